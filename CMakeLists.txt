@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.25)
+project(kvtarn VERSION 0.1.0 DESCRIPTION "A shared cache for attention state" LANGUAGES CXX)
+
+option(KVTARN_TESTS "Build the unit tests and the simulator" OFF)
+option(KVTARN_PROBES "Compile in branch marks and deliberate bugs; never for production" OFF)
+set(KVTARN_SANITIZE "" CACHE STRING "A list for -fsanitize=")
+
+include(cmake/compiler.cmake)
+include(cmake/libraries.cmake)
+include(cmake/parts.cmake)
+
+# The parts, from the bottom up. Each may use only those that it names.
+kvtarn_part(base absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
+            OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog)
+kvtarn_part(wire kvtarn_base protobuf::libprotobuf)
+kvtarn_part(net kvtarn_wire absl::statusor Threads::Threads)
+kvtarn_part(peer kvtarn_net)
+kvtarn_part(client kvtarn_peer)
+kvtarn_part(node kvtarn_peer)
+kvtarn_part(meta kvtarn_net)
+kvtarn_part(bench kvtarn_client nlohmann_json::nlohmann_json)
+kvtarn_part(cli kvtarn_bench kvtarn_meta kvtarn_node CLI11::CLI11)
+
+add_executable(kvtarn src/main.cc)
+target_link_libraries(kvtarn PRIVATE kvtarn_cli)
+
+if(KVTARN_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

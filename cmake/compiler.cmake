@@ -1,0 +1,27 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+# GCC 12 reports -Wrestrict for ordinary std::string appends (its bug 105329).
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>
+                    -fno-omit-frame-pointer)
+add_compile_definitions(KVTARN_VERSION="${PROJECT_VERSION}" $<$<BOOL:${KVTARN_PROBES}>:KVTARN_PROBES>)
+
+if(KVTARN_SANITIZE)
+  add_compile_options(-fsanitize=${KVTARN_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${KVTARN_SANITIZE})
+endif()
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
+endif()
+
+find_program(MOLD mold)
+if(MOLD)
+  add_link_options(-fuse-ld=mold)
+endif()

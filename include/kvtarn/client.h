@@ -1,0 +1,155 @@
+// The kvtarn client: restore a prompt's prefix from the pool, and publish what had to be computed.
+//
+//   kvtarn::Client client({.address = "127.0.0.1:7001", .name_space = "llama-3-8b/bf16"});
+//   const size_t cached = client.Restore(keys, buffers).count;
+//   ... compute the chunks from `cached` on ...
+//   client.Publish(std::span(keys).subspan(cached), computed);
+//
+// Every method may be called from any thread. Every call ends by its deadline, and never touches its
+// buffers after it has ended. Trouble in the pool is a result. Only two things throw: misuse
+// (std::invalid_argument) and a pool that turns this client away (Rejected).
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace kvtarn {
+
+inline constexpr size_t kMaxKeyBytes = 512;
+inline constexpr size_t kMaxObjectBytes = size_t{256} << 20;
+inline constexpr size_t kMaxKeysPerCall = 16384;
+inline constexpr int kMaxReplicas = 3;
+
+// The memory of one object, in one piece or many. The object is the pieces end to end.
+using Buffer = std::vector<std::span<std::byte>>;
+using ConstBuffer = std::vector<std::span<const std::byte>>;
+
+enum class PutResult {
+  kStored,   // Saved: every replica is sealed and published.
+  kExists,   // Another Put of this key was published. These bytes will never be seen.
+  kRefused,  // The pool is overloaded or out of reach. These bytes will never be seen.
+  kUnknown,  // The publish was sent but its outcome was lost. These bytes may or may not be seen.
+};
+
+// Why a read went no further.
+enum class StopReason {
+  kNone,         // It did not stop: every key was there.
+  kMiss,         // The key is not cached.
+  kTimeout,      // The deadline passed, or the call was cancelled.
+  kUnavailable,  // The key's metadata server, or every node that holds it, is out of reach.
+  kOverloaded,   // The pool or this client is shedding load.
+  kCorrupt,      // No replica matched the writer's checksum.
+  kSize,         // The buffer is not exactly as long as the object.
+};
+
+std::string_view ToString(PutResult result);
+std::string_view ToString(StopReason reason);
+
+struct ReadResult {
+  // How many leading keys are cached (Lookup), or how many leading buffers are filled and verified (Restore).
+  size_t count = 0;
+  StopReason stopped_by = StopReason::kNone;
+  // The same for each key. A buffer that is not marked here may hold anything.
+  std::vector<bool> found;
+};
+
+// The pool refused this client's credential or protocol version. Trying again will not help.
+class Rejected : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct ClientOptions {
+  // HOST:PORT of one or more metadata servers, separated by commas.
+  std::string address;
+  // Must name everything that changes the bytes of a key: model, revision, dtype, layout, rank, tenant.
+  std::string name_space = "default";
+  // How many nodes hold each object that this client publishes. Zero means the pool's default.
+  int replicas = 0;
+  std::chrono::nanoseconds timeout = std::chrono::seconds(5);
+  std::string token;
+  // The storage node on this machine, if any. Hot chunks are relayed through it.
+  std::string local_node;
+  // Threads that move and verify bytes. Zero means one for each core, up to eight.
+  int threads = 0;
+  // Connections to storage nodes, however many nodes there are.
+  int max_connections = 256;
+};
+
+struct CallOptions {
+  // Replaces the client's timeout.
+  std::optional<std::chrono::nanoseconds> timeout;
+  // Restore only: also read the keys after the first that fails, for batches that are not a prefix.
+  bool past_gaps = false;
+};
+
+// Names an asynchronous call, to cancel it.
+enum class CallId : uint64_t {};
+
+class Client {
+ public:
+  // Returns at once: connections are made, and remade, as they are needed.
+  explicit Client(ClientOptions options);
+  // Cancels the calls in flight and waits for their callbacks.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  PutResult Put(std::string_view key, std::span<const std::byte> data, const CallOptions& options = {});
+
+  // The object's bytes, or nothing.
+  std::optional<std::vector<std::byte>> Get(std::string_view key, const CallOptions& options = {});
+
+  // Which keys are cached. They are leased for 2 s, so a Restore in that time, from any process, finds them.
+  ReadResult Lookup(std::span<const std::string> keys, const CallOptions& options = {});
+
+  // Fills the buffers of the longest cached prefix of `keys`.
+  ReadResult Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,
+                     const CallOptions& options = {});
+
+  // Puts each buffer under its key. Give the keys in prompt order, so that the tail is evicted first.
+  std::vector<PutResult> Publish(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
+                                 const CallOptions& options = {});
+
+  // Both return whether the pool confirmed it. A node that is absent throughout a Remove may bring the key
+  // back; nothing brings back what Clear has removed, which is this client's whole namespace.
+  bool Remove(std::string_view key, const CallOptions& options = {});
+  bool Clear(const CallOptions& options = {});
+
+  // The asynchronous calls copy `keys` and the lists of pieces, and return at once. The memory itself must
+  // stay valid until `done` is called: exactly once, on the client's own thread, which it must not block.
+  // They report a rejection as an unavailable pool; ThrowIfRejected tells the two apart.
+  CallId LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
+                     const CallOptions& options = {});
+  CallId RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
+                      std::function<void(ReadResult)> done, const CallOptions& options = {});
+  CallId PublishAsync(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
+                      std::function<void(std::vector<PutResult>)> done, const CallOptions& options = {});
+  // For an object of unknown size. `allocate` is called on the client's thread with that size, and again if
+  // the key turns out to hold another object; the bytes are in the last span that it returned.
+  CallId GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,
+                  std::function<void(ReadResult)> done, const CallOptions& options = {});
+
+  // Brings the call's deadline forward to now. Its `done` is still called.
+  void Cancel(CallId call);
+  void ThrowIfRejected() const;
+
+  // Totals since this client was made, by name. docs/client.md lists them.
+  std::map<std::string, uint64_t> Counters() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace kvtarn

@@ -1,0 +1,33 @@
+// Identifiers, as distinct types so that the compiler catches a mix-up. Zero always means "none", except
+// for a shard and a generation.
+#pragma once
+
+#include <cstdint>
+#include <type_traits>
+
+namespace kvtarn {
+
+enum class ShardId : uint32_t {};
+// Counts the leaders of one shard. Below 2^40.
+enum class Epoch : uint64_t {};
+// Random, and drawn by a leader for each Put attempt and each stored copy. No disk remembers a counter, so
+// no rollback can make one repeat.
+enum class ObjectId : uint64_t {};
+enum class ReplicaId : uint64_t {};
+// Random, and drawn by a process when it starts.
+enum class Incarnation : uint64_t {};
+// Random, and drawn when a pool is created.
+enum class PoolId : uint64_t {};
+// The epoch that opened it, times 2^24, plus a count. So a later attachment of a node to a shard is greater.
+enum class AttachmentId : uint64_t {};
+// A digest of the namespace's name.
+enum class NamespaceId : uint64_t {};
+// Zero until the namespace is first cleared, then random.
+enum class Generation : uint64_t {};
+
+template <typename Id>
+constexpr std::underlying_type_t<Id> Raw(Id id) {
+  return static_cast<std::underlying_type_t<Id>>(id);
+}
+
+}  // namespace kvtarn

@@ -1,0 +1,46 @@
+// How a caller's key becomes the fixed-size name that the pool uses. The key itself never leaves the client.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/ids.h"
+
+namespace kvtarn {
+
+// The first half of the SHA-256 of namespace and key, beside the namespace's own id. Servers check that id
+// against a connection's rights, so it is part of a key's identity.
+struct Key {
+  NamespaceId name_space{};
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  auto operator<=>(const Key&) const = default;
+  template <typename H>
+  friend H AbslHashValue(H state, const Key& key) {
+    return H::combine(std::move(state), key.name_space, key.high, key.low);
+  }
+};
+
+struct HashedKey {
+  Key key;
+  // The second half of the SHA-256. Only clients know it: an object's checksum is its payload sum plus this,
+  // so even two keys with one digest cannot pass for each other.
+  Checksum binding;
+};
+
+NamespaceId HashNamespace(std::string_view name_space);
+HashedKey HashKey(std::string_view name_space, std::string_view key);
+
+inline ShardId ShardOf(const Key& key, uint32_t shard_count) {
+  return static_cast<ShardId>(key.high % shard_count);
+}
+
+// The digest as 32 hexadecimal digits.
+std::string ToString(const Key& key);
+
+}  // namespace kvtarn

@@ -1,0 +1,73 @@
+#include "base/log.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/escaping.h>
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "base/time.h"
+
+namespace kvtarn {
+namespace {
+
+constexpr int kLinesPerSecond = 10;
+
+std::atomic<LogLevel> threshold = LogLevel::kWarn;
+
+struct Allowance {
+  Instant window_end;
+  int written = 0;
+  uint64_t dropped = 0;
+};
+
+struct Log {
+  Log() {
+    logger.set_level(spdlog::level::debug);
+    logger.set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);
+  }
+
+  std::mutex mutex;
+  spdlog::logger logger{"kvtarn", std::make_shared<spdlog::sinks::stderr_sink_st>()};
+  absl::flat_hash_map<std::string, Allowance> allowances;
+};
+
+std::string Quoted(const std::string& value) {
+  const std::string escaped = absl::CHexEscape(value);
+  const bool plain = !value.empty() && escaped == value && value.find_first_of(" =") == std::string::npos;
+  return plain ? value : absl::StrCat("\"", escaped, "\"");
+}
+
+}  // namespace
+
+void SetLogLevel(LogLevel level) { threshold = level; }
+
+bool ShouldLog(LogLevel level) { return level >= threshold.load(std::memory_order_relaxed); }
+
+void WriteLog(LogLevel level, std::string_view message, std::initializer_list<LogField> fields) {
+  static Log& log = *new Log;  // Never destroyed: other threads may log during exit.
+  std::string line = "msg=" + Quoted(std::string(message));
+  for (const LogField& field : fields) line.append(" ").append(field.name).append("=" + Quoted(field.value));
+
+  const std::lock_guard lock(log.mutex);
+  if (level > LogLevel::kDebug) {
+    Allowance& allowance = log.allowances[std::string(message)];
+    if (const Instant now = std::chrono::steady_clock::now(); now >= allowance.window_end) {
+      allowance.window_end = now + 1s;
+      allowance.written = 0;
+    }
+    if (++allowance.written > kLinesPerSecond) {
+      ++allowance.dropped;
+      return;
+    }
+    if (allowance.dropped > 0) absl::StrAppend(&line, " dropped=", std::exchange(allowance.dropped, 0));
+  }
+  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                                  spdlog::level::err, spdlog::level::off};
+  log.logger.log(kLevels[static_cast<size_t>(level)], line);
+}
+
+}  // namespace kvtarn

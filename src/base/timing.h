@@ -1,0 +1,40 @@
+// The durations on which clients, nodes and metadata servers must agree. Production uses these values; the
+// simulator draws others.
+#pragma once
+
+#include "base/time.h"
+
+namespace kvtarn {
+
+struct Timing {
+  // Lease terms (R5): the longest that a leader grants, and those that the client asks for.
+  Duration max_lease = 10s;
+  Duration lookup_lease = 2s;
+  Duration restore_lease = 250ms;
+
+  // A claim or a copy ticket lapses this long after it was granted or last renewed.
+  Duration claim_term = 1s;
+  // A node cancels a reservation whose bytes have not advanced for this long.
+  Duration write_stall = 2s;
+  // How long a node waits for the verdict on a sealed replica before it asks, and then between asks.
+  Duration verdict_wait = 500ms;
+
+  // Nodes send a heartbeat to every metadata server this often, and are absent after this much silence.
+  Duration node_heartbeat = 250ms;
+  Duration node_absent = 1500ms;
+  // How long an absent node's records are kept (R11), and a rebuilt shard refuses Puts (R10). It must be
+  // longer than Guarded(max_lease).
+  Duration grace = 12s;
+
+  // The copies of a shard hear from each other this often, and act after this much silence (R9).
+  Duration copy_heartbeat = 30ms;
+  Duration copy_silence = 300ms;
+
+  // A request with no answer after this long is sent again, to whoever leads by then.
+  Duration resend = 100ms;
+};
+
+// How long a grantor honours a lease of this term: any two clocks' rates may differ by up to 2%.
+inline Duration Guarded(Duration term) { return term + term / 50 + 1ms; }
+
+}  // namespace kvtarn

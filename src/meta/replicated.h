@@ -1,0 +1,73 @@
+// The seam between replication, which treats a shard as a log of opaque entries, and the index, which knows
+// nothing of backups or etcd. Both sides live in one actor, on one thread.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace kvtarn::meta {
+
+// Numbers the rounds of one shard under one leader (R9).
+enum class Round : uint64_t {};
+
+// How a new leader came by its copy of the shard.
+enum class Succession {
+  kFirst,      // Nobody has led the shard before.
+  kInherited,  // It was an in-sync copy.
+  kRebuilt,    // Every copy was lost, so it is empty and must serve a grace period (R10).
+};
+
+// The index, as replication drives it.
+class Replicated {
+ public:
+  virtual ~Replicated() = default;
+
+  // Applies committed entries, or a part of a snapshot, to a copy that this server does not lead.
+  // `learned_at` is when they arrived here: leases count from then (R5). Any concatenation of what was given
+  // to ShardLog::Append is valid. Returns false for bytes that are not; the copy is then discarded.
+  virtual bool Apply(Instant learned_at, ShardId shard, std::string_view entries) = 0;
+
+  // Empties the copy, in time that does not depend on its size.
+  virtual void Discard(ShardId shard) = 0;
+
+  // Appends to `entries` the next part, of bounded size, of a snapshot of a shard that this server leads.
+  // `cursor` starts at zero. Returns false after the last part. The shard goes on changing meanwhile: an
+  // empty copy becomes equal to this one if it applies the parts and all entries appended since the first
+  // part, in the order in which they were made.
+  virtual bool Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) = 0;
+
+  // This server may now act as leader: it is fenced in, and has applied its whole log.
+  virtual void StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) = 0;
+  // Claims and unsent answers are void. Nothing more may be appended.
+  virtual void StopLeading(Instant now, ShardId shard) = 0;
+
+  // Every in-sync copy has acknowledged `round` and all that was appended before it. Implies earlier rounds.
+  virtual void RoundDone(Instant now, ShardId shard, Round round) = 0;
+};
+
+// Replication, as a shard's leader uses it.
+class ShardLog {
+ public:
+  virtual ~ShardLog() = default;
+
+  // The leader has already applied these entries to its own copy.
+  virtual void Append(ShardId shard, std::string_view entries) = 0;
+
+  // A round that has not begun yet, and will cover all that is appended in this turn. Asking makes it happen.
+  virtual Round NextRound(ShardId shard) = 0;
+
+  // Too much is waiting for acknowledgement; the leader should shed requests.
+  virtual bool Congested(ShardId shard) const = 0;
+
+  // The namespace's generation, from a reading of etcd that is no older than this server's latest
+  // StartLeading, nor than any Clear that has been answered while it led.
+  virtual Generation CurrentGeneration(NamespaceId name_space) const = 0;
+  // Grows whenever any generation changes.
+  virtual uint64_t generations_version() const = 0;
+};
+
+}  // namespace kvtarn::meta

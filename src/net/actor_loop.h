@@ -1,0 +1,40 @@
+// Runs an Actor on real sockets: one thread, which owns the actor and all its connections.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "net/identity.h"
+#include "net/socket.h"
+#include "wire/actor.h"
+
+namespace kvtarn::net {
+
+// A connection is opened when the actor first sends to an address, and again after it fails. What cannot be
+// sent is dropped, and the actor hears Disconnected.
+class ActorLoop {
+ public:
+  explicit ActorLoop(Identity identity);
+  ~ActorLoop();
+
+  // Before Run: also takes connections on this listening socket.
+  void Serve(Fd listener);
+
+  // Drives the actor on the calling thread until Stop.
+  void Run(Actor& actor);
+
+  // The rest may be called from any thread.
+  void Stop();
+  // Runs `event` on the loop's thread, as part of a turn: the actor is polled afterwards.
+  void Post(std::function<void(Instant now)> event);
+  // Why the server that last answered a handshake turned this process away, if it did.
+  std::optional<std::string> rejection() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace kvtarn::net

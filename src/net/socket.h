@@ -1,0 +1,49 @@
+// Addresses and plain sockets, for those who need no event loop.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace kvtarn::net {
+
+struct HostPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// "HOST:PORT" or "[IPV6]:PORT". Errors here are sentences for the user.
+absl::StatusOr<HostPort> ParseAddress(std::string_view address);
+// The same, separated by commas; at least one.
+absl::StatusOr<std::vector<std::string>> ParseAddressList(std::string_view addresses);
+
+// Owns a file descriptor.
+class Fd {
+ public:
+  explicit Fd(int fd = -1) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(other.Release()) {}
+  Fd& operator=(Fd&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Fd();
+
+  int get() const { return fd_; }
+  int Release() { return std::exchange(fd_, -1); }
+
+ private:
+  int fd_;
+};
+
+// A listening TCP socket. Port 0 picks a free one.
+absl::StatusOr<Fd> Listen(std::string_view address);
+uint16_t LocalPort(const Fd& socket);
+
+// Lets this process open as many files as the system allows.
+void RaiseFileLimit();
+
+}  // namespace kvtarn::net

@@ -1,0 +1,83 @@
+// One TCP connection, for coroutines.
+#pragma once
+
+#include <utility>  // Asio 1.22 needs this first.
+
+#include <google/protobuf/message_lite.h>
+#include <asio/awaitable.hpp>
+#include <asio/io_context.hpp>
+#include <asio/posix/basic_stream_descriptor.hpp>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/pieces.h"
+#include "base/time.h"
+#include "net/socket.h"
+
+namespace kvtarn::net {
+
+template <typename T>
+using Task = asio::awaitable<T>;
+
+// One coroutine at a time uses a stream; on a single-threaded loop, one may read while another writes.
+// Operations have no time limit: whoever watches the stream calls Abort. After a failure, drop the stream.
+class Stream {
+ public:
+  explicit Stream(asio::io_context& io);
+  Stream(asio::io_context& io, Fd accepted);
+
+  Task<bool> Connect(std::string address);
+
+  // False if the connection ends, or the frame is malformed or longer than `max_bytes`.
+  Task<bool> ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes);
+  // At least one byte, or zero if the connection has ended. Returns on the thread that copied the bytes, so
+  // they are in its cache.
+  Task<size_t> ReadSome(const Pieces& into);
+
+  // Adds a frame to those that the next Write or Flush sends first.
+  void QueueFrame(const google::protobuf::MessageLite& message);
+  Task<bool> Write(ConstPieces bytes);
+  Task<bool> Flush() { return Write({}); }
+  size_t queued_bytes() const { return queued_.size(); }
+
+  // Whether the next read has bytes to start on without waiting.
+  bool HasInput() const { return input_begin_ < input_.size(); }
+  // For an idle connection: whether the peer has hung up, or has sent what nobody asked for.
+  bool Spoiled();
+
+  // From any thread: makes every operation, present and future, fail promptly.
+  void Abort();
+  // From any thread: since when an operation has been waiting for the peer, or kNever.
+  Instant waiting_since() const { return waiting_since_.load(std::memory_order_relaxed); }
+
+ private:
+  Task<bool> Wait(asio::posix::descriptor_base::wait_type readiness);
+  Task<size_t> Receive(const Pieces& into);
+  Task<bool> Buffer(size_t bytes);
+  bool Adopt(Fd socket);
+
+  asio::io_context& io_;
+  std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
+  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> socket_;
+  std::atomic<bool> aborted_ = false;
+  std::atomic<Instant> waiting_since_ = kNever;
+  std::string input_;
+  size_t input_begin_ = 0;
+  std::string queued_;
+};
+
+// Calls `accepted` with each new connection, until the loop stops. Outlasts a shortage of descriptors.
+Task<void> AcceptLoop(asio::io_context& io, Fd listener,
+                      std::function<void(std::shared_ptr<Stream>)> accepted);
+
+// Runs a coroutine to its end on the loop.
+void Spawn(asio::io_context& io, Task<void> task);
+// Lets the loop's other work run.
+Task<void> Yield();
+Task<void> Sleep(Duration duration);
+
+}  // namespace kvtarn::net

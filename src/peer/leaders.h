@@ -1,0 +1,48 @@
+// Finding shard leaders: the shard map, and when and whom to ask for a newer one.
+#pragma once
+
+#include <vector>
+
+#include "base/key.h"
+#include "base/random.h"
+#include "base/timing.h"
+#include "wire/actor.h"
+
+namespace kvtarn {
+
+class Leaders {
+ public:
+  // `seeds` are the metadata servers that the user named. The map names the others.
+  Leaders(std::vector<Address> seeds, const Timing& timing, Random& random);
+
+  // Keeps the newest entry for each shard, or the whole of another pool's map. Returns whether any leader or
+  // epoch changed.
+  bool Learn(const wire::ShardMap& map);
+
+  // Zero until a map has arrived.
+  uint32_t shard_count() const { return static_cast<uint32_t>(map_.shards_size()); }
+  const wire::ShardMap& map() const { return map_; }
+  // Empty if unknown.
+  const Address& LeaderOf(ShardId shard) const;
+  const Address& LeaderOf(const Key& key) const;
+  // Every metadata server known, seeds included.
+  const std::vector<Address>& servers() const { return servers_; }
+
+  // A leader has not answered, or says that it does not lead: ask somebody else for the map soon.
+  void Doubt(const Address& leader);
+  // Sends that request, at a pace that keeps a fleet from stampeding. Returns when to call again.
+  Instant Poll(Instant now, Outbox& outbox);
+
+ private:
+  std::vector<Address> seeds_;
+  Timing timing_;
+  Random& random_;
+  wire::ShardMap map_;
+  std::vector<Address> servers_;
+  bool in_doubt_ = false;
+  Address doubted_;
+  size_t next_server_;
+  Instant next_ask_{};
+};
+
+}  // namespace kvtarn

@@ -1,0 +1,62 @@
+// What the logic of a client or a node may ask of whatever moves its bytes: sockets in production
+// (peer/socket_mover.h), and plain copies in the simulator.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/pieces.h"
+#include "base/time.h"
+#include "wire/actor.h"
+
+namespace kvtarn {
+
+enum class TransferId : uint64_t {};
+
+struct ReadPart {
+  wire::Read request;
+  Pieces into;  // Exactly request.length() bytes.
+  // Optional, for relays: told how many leading bytes have arrived, on the thread that moves them.
+  std::function<void(uint64_t)> on_bytes;
+};
+
+struct WritePart {
+  wire::Write request;
+  ConstPieces from;  // Exactly as long as the object.
+  Checksum binding;  // Added to the payload sum to make the checksum.
+};
+
+// Reads or writes, never both, done in order over one connection to one node.
+struct Transfer {
+  Address node;
+  std::vector<ReadPart> reads;
+  std::vector<WritePart> writes;
+};
+
+struct PartResult {
+  wire::TransferStatus status = wire::BROKEN;
+  // The payload sum of the first `bytes` of the part. A read that broke off keeps its finished blocks.
+  uint64_t bytes = 0;
+  Checksum sum;
+  Checksum stored_sum;      // Read: what the node says that the whole object sums to.
+  uint64_t attachment = 0;  // Write: under which the replica was sealed.
+};
+
+class Mover {
+ public:
+  // Called exactly once, as an event of the actor that started the transfer and never from within Start or
+  // Cancel, with a result for each part. From then on the transfer's memory is not touched.
+  using Done = std::function<void(Instant now, std::vector<PartResult> results)>;
+
+  virtual ~Mover() = default;
+
+  // A transfer has no time limit of its own: its owner watches it, and cancels it.
+  virtual TransferId Start(Transfer transfer, Done done) = 0;
+  // Makes `done` come promptly, whatever the node does. Ignores a transfer that has ended.
+  virtual void Cancel(TransferId transfer) = 0;
+  // Payload bytes sent or received so far.
+  virtual uint64_t BytesMoved(TransferId transfer) const = 0;
+};
+
+}  // namespace kvtarn

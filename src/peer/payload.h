@@ -1,0 +1,21 @@
+// Sending and receiving an object's raw bytes, summing them while they are still in the processor's cache.
+#pragma once
+
+#include <functional>
+
+#include "base/checksum.h"
+#include "net/stream.h"
+
+namespace kvtarn {
+
+// No frame on a connection to a node is longer.
+inline constexpr uint32_t kMaxNodeFrameBytes = 4096;
+
+// Told how many more bytes have just been moved.
+using Progress = std::function<void(uint64_t bytes)>;
+
+// Both take turns with the loop's other connections. `summer` may be null when sending.
+net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress);
+net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress);
+
+}  // namespace kvtarn

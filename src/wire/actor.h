@@ -1,0 +1,59 @@
+// The boundary between deciding and doing.
+//
+// A metadata server, a node and a client are each an Actor: a state machine on one thread that is told what
+// happened and what time it is, and leaves what it wants sent in its outbox. net/actor_loop.h runs one on
+// sockets, and the simulator runs the same objects on a network that it makes up.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "base/time.h"
+#include "wire/message.pb.h"
+
+namespace kvtarn {
+
+// HOST:PORT of a server, or the shell's opaque name for a connection that a peer opened.
+using Address = std::string;
+
+class Outbox {
+ public:
+  using Batches = absl::btree_map<Address, std::unique_ptr<wire::Message>>;
+
+  // The batch that leaves for `peer` at the end of this turn. It may be lost, repeated or overtaken.
+  wire::Message& To(const Address& peer) {
+    auto& batch = batches_[peer];
+    if (!batch) batch = std::make_unique<wire::Message>();
+    return *batch;
+  }
+
+  Batches Take() { return std::exchange(batches_, {}); }
+
+ private:
+  Batches batches_;
+};
+
+class Actor {
+ public:
+  virtual ~Actor() = default;
+
+  // `now` is read after the message arrived. The message is well formed, but its values may be anything.
+  virtual void Receive(Instant now, const Address& from, const wire::Message& message) = 0;
+
+  // A connection to or from `peer` failed. It is only a hint: a peer can also fall silent without one.
+  virtual void Disconnected(Instant now, const Address& peer) = 0;
+
+  // Ends a turn: called after each batch of events, and again no later than the instant that it returns.
+  // The shell then empties the outbox.
+  virtual Instant Poll(Instant now) = 0;
+
+  Outbox& outbox() { return outbox_; }
+
+ private:
+  Outbox outbox_;
+};
+
+}  // namespace kvtarn

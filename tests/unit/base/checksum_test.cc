@@ -1,0 +1,61 @@
+#include "base/checksum.h"
+
+#include <gtest/gtest.h>
+
+#include "base/key.h"
+#include "base/random.h"
+
+namespace kvtarn {
+namespace {
+
+std::vector<std::byte> RandomBytes(size_t size) {
+  Random random(size);
+  std::vector<std::byte> bytes(size);
+  for (auto& byte : bytes) byte = static_cast<std::byte>(random.Next());
+  return bytes;
+}
+
+TEST(PayloadSum, DoesNotDependOnHowTheBytesArrive) {
+  Random random(1);
+  for (const uint64_t size :
+       {uint64_t{1}, uint64_t{241}, kBlockBytes, kBlockBytes + 1, 3 * kBlockBytes + 77}) {
+    const auto bytes = RandomBytes(size);
+    ConstPieces pieces;
+    for (std::span rest(bytes); !rest.empty(); rest = rest.subspan(pieces.back().size())) {
+      pieces.push_back(rest.first(std::min<uint64_t>(rest.size(), 1 + random.Below(size / 3))));
+    }
+    EXPECT_EQ(PayloadSum(pieces), PayloadSum({bytes})) << size;
+  }
+}
+
+TEST(PayloadSum, RangesAddUpToTheWhole) {
+  const auto bytes = RandomBytes(3 * kBlockBytes + 5);
+  const std::span all(bytes);
+  EXPECT_EQ(PayloadSum({all.first(kBlockBytes)}) + PayloadSum({all.subspan(kBlockBytes)}, kBlockBytes),
+            PayloadSum({all}));
+}
+
+TEST(PayloadSum, NoticesSwappedBlocksAndOneFlippedBit) {
+  auto bytes = RandomBytes(2 * kBlockBytes);
+  const std::span all(bytes);
+  const Checksum sum = PayloadSum({all});
+  EXPECT_NE(PayloadSum({all.last(kBlockBytes), all.first(kBlockBytes)}), sum);
+  bytes[kBlockBytes + 9] ^= std::byte{4};
+  EXPECT_NE(PayloadSum({all}), sum);
+}
+
+TEST(PayloadSummer, ABrokenReadKeepsOnlyItsFinishedBlocks) {
+  const auto bytes = RandomBytes(2 * kBlockBytes);
+  PayloadSummer summer(0, bytes.size());
+  summer.Add(std::span(bytes).first(kBlockBytes + 100));
+  EXPECT_EQ(summer.summed_bytes(), kBlockBytes);
+  EXPECT_EQ(summer.sum(), PayloadSum({std::span(bytes).first(kBlockBytes)}));
+}
+
+TEST(HashKey, TheNamespaceCannotRunIntoTheKey) {
+  EXPECT_NE(HashKey("ab", "c").key.high, HashKey("a", "bc").key.high);
+  EXPECT_NE(HashKey("ab", "c").binding, HashKey("a", "bc").binding);
+}
+
+}  // namespace
+}  // namespace kvtarn

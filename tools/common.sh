@@ -1,0 +1,58 @@
+# shellcheck shell=bash
+# Shared by ./dev and the suites' scripts, which all run from the top of the tree.
+
+say() { printf '\n== %s\n' "$*" >&2; }
+
+fail() {
+  echo "dev: $*" >&2
+  exit 2
+}
+
+as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# Installs those of the named Debian packages that are missing.
+need_packages() {
+  local package missing=()
+  command -v dpkg-query >/dev/null || fail "this script needs Debian 12; elsewhere, install the equivalents of: $*"
+  for package in "$@"; do
+    [[ $(dpkg-query -W -f='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+  done
+  ((${#missing[@]} > 0)) || return 0
+  say "Installing ${missing[*]}"
+  local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+  as_root "${apt[@]}" update
+  as_root "${apt[@]}" install -y --no-install-recommends "${missing[@]}" >/dev/null
+}
+
+need_build_packages() {
+  local packages
+  mapfile -t packages < <(grep -v '^#' tools/packages.txt)
+  need_packages "${packages[@]}"
+}
+
+# build PRESET [TARGET...]
+build() {
+  need_build_packages
+  [[ $1 == release ]] || need_packages libgtest-dev libgmock-dev
+  [[ -f build/$1/build.ninja ]] || cmake --preset "$1" --log-level=WARNING >&2
+  ninja -C "build/$1" -j "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}" "${@:2}" >&2
+}
+
+# Leaves .venv with the tools that the tests and the linter use.
+need_venv() {
+  need_packages python3-venv
+  [[ -x .venv/bin/pip ]] || /usr/bin/python3 -m venv .venv
+  if ! cmp -s tools/requirements.txt .venv/requirements.txt; then
+    .venv/bin/pip install --quiet --requirement tools/requirements.txt
+    cp tools/requirements.txt .venv/requirements.txt
+  fi
+}
+
+install_python_package() {
+  need_build_packages
+  need_venv
+  say "Installing the Python package into .venv"
+  .venv/bin/pip install --quiet .
+}
