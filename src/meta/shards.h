@@ -1,0 +1,48 @@
+// Every shard that one metadata server holds a copy of, and the decisions of those that it leads.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/random.h"
+#include "base/timing.h"
+#include "meta/replicated.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+class Index;
+struct Commons;
+struct Leader;
+
+// No method of ShardLog may call back into this object.
+class Shards : public Replicated {
+ public:
+  Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random, ShardLog& log,
+         Outbox& outbox);
+  ~Shards() override;
+
+  // Acts on the items of clients and nodes, heartbeats included, and on Explain. Ignores the rest. A client's
+  // request for a shard that this server does not lead is deferred.
+  void Receive(Instant now, const Address& from, const wire::Message& message);
+  void Disconnected(Instant now, const Address& peer);
+  // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
+  Instant Poll(Instant now);
+
+  // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
+  void FillStatus(Instant now, wire::MetaStatus& status) const;
+
+  bool Apply(Instant learned_at, ShardId shard, std::string_view entries) override;
+  void Discard(ShardId shard) override;
+  bool Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) override;
+  void StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) override;
+  void StopLeading(Instant now, ShardId shard) override;
+  void RoundDone(Instant now, ShardId shard, Round round) override;
+
+ private:
+  std::unique_ptr<Commons> commons_;
+  std::vector<std::unique_ptr<Index>> indexes_;
+  std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
+};
+
+}  // namespace kvtarn::meta
