@@ -1,13 +1,22 @@
-// The subcommands of the one binary. Each file adds its own to the parser, with a callback that does the work
-// and leaves through Exit if it fails.
+// The subcommands of the one binary. Each has a file here, and a line in src/main.cc.
 #pragma once
 
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
+#include "cli/command.h"
 
 namespace kvtarn::cli {
 
-int Main(int argc, char** argv);
+// A pool on this machine.
+void AddLaunchCommands(Command& kvtarn);
+
+// Using and looking after any pool.
+void AddStatusCommand(Command& kvtarn);
+void AddObjectCommands(Command& kvtarn);
+void AddAdminCommands(Command& kvtarn);
+
+// The servers.
+void AddMetaCommand(Command& kvtarn);
+void AddNodeCommand(Command& kvtarn);
+
+void AddBenchCommands(Command& kvtarn);
 
 }  // namespace kvtarn::cli

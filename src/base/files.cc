@@ -1,0 +1,45 @@
+#include "base/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "base/units.h"
+
+namespace kvtarn {
+
+absl::StatusOr<std::string> ReadFile(const std::string& path, size_t max_bytes) {
+  const auto failure = [&] {
+    return absl::InvalidArgumentError(absl::StrCat("cannot read ", path, ": ", std::strerror(errno)));
+  };
+  const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (fd < 0) return failure();
+  const absl::Cleanup closer = [fd] { close(fd); };
+  std::string contents;
+  char block[1 << 16];
+  while (const ssize_t count = read(fd, block, sizeof(block))) {
+    if (count < 0) return failure();
+    contents.append(block, count);
+    if (contents.size() > max_bytes) {
+      return absl::InvalidArgumentError(absl::StrCat(path, " is over the limit of ", FormatSize(max_bytes)));
+    }
+  }
+  return contents;
+}
+
+absl::Status ReplaceFile(const std::string& path, std::string_view contents, unsigned mode) {
+  const std::string draft = path + ".new";
+  const int fd = open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode);
+  const absl::Cleanup closer = [fd] { close(fd); };
+  if (fd < 0 || write(fd, contents.data(), contents.size()) != std::ssize(contents) || fsync(fd) != 0 ||
+      std::rename(draft.c_str(), path.c_str()) != 0) {
+    return absl::UnavailableError(absl::StrCat("cannot write ", path, ": ", std::strerror(errno)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace kvtarn

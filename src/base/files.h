@@ -1,0 +1,17 @@
+// Small files, whole. Errors are sentences that name the file.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <string_view>
+
+namespace kvtarn {
+
+// Also reads pipes. The error is InvalidArgument.
+absl::StatusOr<std::string> ReadFile(const std::string& path, size_t max_bytes = size_t{16} << 20);
+
+// Readers, and a crash, see either the old contents or the new. Writers must not race.
+absl::Status ReplaceFile(const std::string& path, std::string_view contents, unsigned mode = 0644);
+
+}  // namespace kvtarn

@@ -1,0 +1,107 @@
+#include "cli/server_flags.h"
+
+#include <absl/strings/str_cat.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "cli/pool_flags.h"
+
+namespace kvtarn::cli {
+namespace {
+
+const std::vector<std::string> kLogLevels = {"debug", "info", "warn", "error", "off"};  // As LogLevel.
+constexpr size_t kMaxNameBytes = 128;
+
+sigset_t StopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+void AddAddress(Command& command, std::string name, std::string& address, std::string help) {
+  command.AddCustom({name, help, "HOST:PORT", address, [&address](const std::string& text) {
+                       address = text;
+                       return net::ParseAddress(text).status();
+                     }});
+}
+
+std::string HostOf(const std::string& address) { return net::ParseAddress(address)->host; }
+
+bool IsLoopback(const std::string& host) {
+  return host == "localhost" || host == "::1" ||
+         (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string::npos);
+}
+
+std::string HostName() {
+  char name[256] = {};
+  gethostname(name, sizeof(name) - 1);
+  return name;
+}
+
+absl::Status Check(const ServerFlags& flags) {
+  const auto plain = [](char c) { return std::isalnum(static_cast<unsigned char>(c)) || std::strchr("-_.", c); };
+  if (flags.name.empty() || flags.name.size() > kMaxNameBytes || !std::ranges::all_of(flags.name, plain)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--name: expected up to 128 letters, digits, '-', '_' and '.', not '", flags.name, "'"));
+  }
+  for (const auto& [flag, address] : {std::pair{"--listen", flags.listen}, {"--http", flags.http}}) {
+    if (address.empty() || IsLoopback(HostOf(address)) || !flags.identity.token.empty() || flags.insecure) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        flag, " ", address, " is open to the network: give a token (--token-file), or say --insecure"));
+  }
+  const std::string advertised = HostOf(flags.advertise.empty() ? flags.listen : flags.advertise);
+  if (advertised == "0.0.0.0" || advertised == "::") {
+    return absl::InvalidArgumentError(absl::StrCat("nobody can connect to ", advertised,
+                                                   ": give this machine's address with --advertise HOST:PORT"));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddServerFlags(Command& command, ServerFlags& flags) {
+  command.ReadsSettings();
+  command.Add("--name", flags.name, "Unique in the pool, and kept across restarts (default: the host's name)")
+      .Shown("NAME");
+  AddAddress(command, "--listen", flags.listen, "Where to take the pool's connections");
+  AddAddress(command, "--advertise", flags.advertise, "Where others reach this server (default: --listen)");
+  AddAddress(command, "--http", flags.http, "Where to serve /metrics, /healthz and /readyz (default: nowhere)");
+  AddTokenFlags(command, flags.identity.token);
+  command.Add("--insecure", flags.insecure, "Listen beyond loopback even without a token");
+  command.AddChoice("--log-level", flags.log_level, "debug, info, warn, error or off", kLogLevels).Shown("LEVEL");
+}
+
+absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
+  if (flags.name.empty()) flags.name = HostName();
+  if (absl::Status status = Check(flags); !status.ok()) return status;
+  SetLogLevel(static_cast<LogLevel>(std::ranges::find(kLogLevels, flags.log_level) - kLogLevels.begin()));
+  HoldStopSignals();
+  std::signal(SIGPIPE, SIG_IGN);
+  net::RaiseFileLimit();
+
+  absl::StatusOr<net::Fd> listener = net::Listen(flags.listen);
+  if (listener.ok() && flags.advertise.empty()) {
+    flags.advertise = absl::StrCat(flags.listen.substr(0, flags.listen.rfind(':')), ":", net::LocalPort(*listener));
+  }
+  return listener;
+}
+
+void HoldStopSignals() {
+  const sigset_t signals = StopSignals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+bool WaitForStopSignal(Duration timeout) {
+  const sigset_t signals = StopSignals();
+  const timespec wait = {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  while (sigtimedwait(&signals, nullptr, timeout == Duration::max() ? nullptr : &wait) < 0) {
+    if (errno != EINTR) return false;  // Being paused and resumed interrupts the wait.
+  }
+  return true;
+}
+
+}  // namespace kvtarn::cli

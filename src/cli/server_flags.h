@@ -1,0 +1,36 @@
+// What `kvtarn meta` and `kvtarn node` share: their common settings, start-up, and being told to stop.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "cli/command.h"
+#include "net/identity.h"
+#include "net/socket.h"
+
+namespace kvtarn::cli {
+
+struct ServerFlags {
+  std::string name;
+  std::string listen;  // Set the role's default before AddServerFlags.
+  std::string advertise;
+  std::string http;  // Empty for none.
+  std::string log_level = "info";
+  bool insecure = false;
+  net::Identity identity;
+};
+
+// Also makes every option of the command a setting: see Command::ReadsSettings.
+void AddServerFlags(Command& command, ServerFlags& flags);
+
+// Call this first, before any thread is started. It sets the log level, holds back the stop signals for
+// WaitForStopSignal, fills in `name` and `advertise`, and returns the listening socket.
+absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags);
+
+// Keeps SIGTERM and SIGINT from ending the process. Threads started afterwards inherit that.
+void HoldStopSignals();
+// Returns whether one of them came, on whichever thread calls it.
+bool WaitForStopSignal(Duration timeout = Duration::max());
+
+}  // namespace kvtarn::cli

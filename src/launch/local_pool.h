@@ -1,0 +1,34 @@
+// A whole pool on this machine: three etcd members, metadata servers and storage nodes, each a process of its
+// own on a loopback port, with a folder for its disk and its log.
+//
+// The folder is the pool's only state, so any process may call these. They take turns under a lock on it.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <string>
+
+#include "launch/pool_file.h"
+
+namespace kvtarn::launch {
+
+struct LaunchOptions {
+  // The kernel kills what is started when the calling thread ends, however it ends.
+  bool bound = false;
+  // Asked during every wait. Once it says yes, the call undoes what it started and fails.
+  std::function<bool()> interrupted;
+};
+
+// Starts a new pool, or whatever is not running of the one that the folder already holds, and returns once it
+// is ready. If that fails, what it started is stopped. The servers run this very program.
+absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options = {});
+
+// Stops the process if it is running, starts it, and returns once it listens.
+absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name,
+                                 const LaunchOptions& options = {});
+
+// Leaves nothing running, and every disk as it is.
+absl::Status Down(const std::string& dir);
+
+}  // namespace kvtarn::launch

@@ -1,0 +1,89 @@
+#include "launch/pool_file.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/files.h"
+
+namespace kvtarn::launch {
+
+using Json = nlohmann::ordered_json;
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kEtcd, "etcd"}, {Role::kMeta, "meta"}, {Role::kNode, "node"}})
+
+namespace {
+
+void FromJson(const Json& json, PoolFile& pool) {
+  const Json& spec = json.at("settings");
+  spec.at("memory").get_to(pool.spec.memory_bytes);
+  spec.at("ssd").get_to(pool.spec.ssd_bytes);
+  spec.at("replicas").get_to(pool.spec.replicas);
+  spec.at("meta_flags").get_to(pool.spec.meta_flags);
+  spec.at("node_flags").get_to(pool.spec.node_flags);
+  pool.spec.meta = pool.spec.nodes = 0;
+  for (const Json& entry : json.at("processes")) {
+    const Process& process = pool.processes.emplace_back(Process{
+        .name = entry.at("name"),
+        .role = entry.at("role"),
+        .id = {.pid = entry.at("pid"), .birth = entry.at("birth")},
+        .listen = entry.at("listen"),
+        .http = entry.at("http"),
+        .peer = entry.value("peer", ""),
+        .dir = absl::StrCat(pool.dir, "/", entry.at("name").get<std::string>()),
+    });
+    pool.spec.meta += process.role == Role::kMeta;
+    pool.spec.nodes += process.role == Role::kNode;
+  }
+}
+
+Json ToJson(const PoolFile& pool) {
+  Json json = {{"address", pool.address()}, {"processes", Json::array()}};
+  for (const Process& process : pool.processes) {
+    Json entry = {{"name", process.name},     {"role", process.role}, {"pid", process.id.pid},
+                  {"listen", process.listen}, {"http", process.http}, {"dir", process.dir},
+                  {"birth", process.id.birth}};
+    if (!process.peer.empty()) entry["peer"] = process.peer;
+    json["processes"].push_back(entry);
+  }
+  json["settings"] = {{"memory", pool.spec.memory_bytes},
+                      {"ssd", pool.spec.ssd_bytes},
+                      {"replicas", pool.spec.replicas},
+                      {"meta_flags", pool.spec.meta_flags},
+                      {"node_flags", pool.spec.node_flags}};
+  return json;
+}
+
+}  // namespace
+
+std::string PoolFile::address() const {
+  std::string list;
+  for (const Process& process : processes) {
+    if (process.role == Role::kMeta) absl::StrAppend(&list, list.empty() ? "" : ",", process.listen);
+  }
+  return list;
+}
+
+absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {
+  const std::string path = dir + "/pool.json";
+  const absl::StatusOr<std::string> text = ReadFile(path);
+  if (!text.ok()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(text.status().message(), "; start a pool there with: kvtarn up --dir ", dir));
+  }
+  PoolFile pool = {.dir = std::filesystem::canonical(dir)};
+  try {
+    FromJson(Json::parse(*text), pool);
+  } catch (const Json::exception& error) {
+    return absl::InvalidArgumentError(absl::StrCat(path, " is not what `kvtarn up` wrote: ", error.what()));
+  }
+  pool.spec.token = ReadFile(pool.token_file()).value_or("");
+  return pool;
+}
+
+absl::Status SavePoolFile(const PoolFile& pool) {
+  return ReplaceFile(pool.dir + "/pool.json", ToJson(pool).dump(2) + "\n");
+}
+
+}  // namespace kvtarn::launch

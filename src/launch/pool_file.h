@@ -1,0 +1,53 @@
+// What is known of a pool on this machine: DIR/pool.json, and DIR/token beside it.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "launch/process.h"
+
+namespace kvtarn::launch {
+
+struct PoolSpec {
+  int meta = 3;
+  int nodes = 4;
+  uint64_t memory_bytes = uint64_t{1} << 30;  // Of each node.
+  uint64_t ssd_bytes = 0;
+  int replicas = 2;
+  std::string token;
+  // Further arguments for every `kvtarn meta` and every `kvtarn node`, such as "--shards=16".
+  std::vector<std::string> meta_flags;
+  std::vector<std::string> node_flags;
+};
+
+enum class Role { kEtcd, kMeta, kNode };
+
+struct Process {
+  std::string name;
+  Role role = Role::kNode;
+  ProcessId id;  // Of its last run.
+  std::string listen;
+  std::string http;
+  std::string peer;  // etcd only: where the members talk to each other.
+  std::string dir;
+
+  std::string log() const { return dir + "/log"; }
+};
+
+struct PoolFile {
+  std::string dir;  // Absolute.
+  PoolSpec spec;
+  std::vector<Process> processes;
+
+  // The metadata servers' addresses, as a client takes them.
+  std::string address() const;
+  std::string token_file() const { return dir + "/token"; }
+};
+
+absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir);
+absl::Status SavePoolFile(const PoolFile& pool);
+
+}  // namespace kvtarn::launch

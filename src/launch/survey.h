@@ -1,0 +1,43 @@
+// The state of any pool, as its servers report it just now.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "net/identity.h"
+#include "wire/admin.pb.h"
+
+namespace kvtarn::launch {
+
+struct Survey {
+  struct Meta {
+    std::string name;  // Empty if it did not answer and no other server knows it.
+    std::string address;
+    bool up = false;
+    wire::MetaStatus status;  // Empty unless it is up.
+  };
+
+  std::vector<Meta> meta;  // By name.
+  // By name. One is `up` if it answered and the metadata servers hear it; then its counters are its own.
+  std::vector<wire::NodeStatus> nodes;
+
+  uint32_t shards = 0;
+  uint32_t leaderless_shards = 0;
+  uint32_t rebuilding_shards = 0;  // Led, but refusing Puts.
+  uint32_t short_shards = 0;       // Led, with a copy missing or out of sync.
+  uint64_t objects = 0;
+  uint64_t under_replicated = 0;
+
+  // Every shard has a leader that takes Puts, and all its copies in sync.
+  bool ready() const { return shards > 0 && leaderless_shards + rebuilding_shards + short_shards == 0; }
+};
+
+// Asks every server at once. One that takes longer than `patience` counts as down. Fails only for a bad
+// address or a refused credential: a pool that is wholly out of reach is a survey with nothing up.
+absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
+                                  Duration patience = 1s);
+
+}  // namespace kvtarn::launch
