@@ -10,7 +10,7 @@ include(cmake/libraries.cmake)
 include(cmake/parts.cmake)
 
 # The parts, from the bottom up. Each may use only those that it names.
-kvtarn_part(base absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
+kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
             OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog)
 kvtarn_part(wire kvtarn_base protobuf::libprotobuf)
 kvtarn_part(net kvtarn_wire absl::statusor Threads::Threads)
@@ -18,8 +18,9 @@ kvtarn_part(peer kvtarn_net)
 kvtarn_part(client kvtarn_peer)
 kvtarn_part(node kvtarn_peer)
 kvtarn_part(meta kvtarn_net)
-kvtarn_part(bench kvtarn_client nlohmann_json::nlohmann_json)
-kvtarn_part(cli kvtarn_bench kvtarn_meta kvtarn_node CLI11::CLI11)
+kvtarn_part(launch kvtarn_meta nlohmann_json::nlohmann_json)
+kvtarn_part(bench kvtarn_client kvtarn_launch nlohmann_json::nlohmann_json)
+kvtarn_part(cli kvtarn_bench kvtarn_meta kvtarn_node CLI11::CLI11 PkgConfig::toml)
 
 add_executable(kvtarn src/main.cc)
 target_link_libraries(kvtarn PRIVATE kvtarn_cli)

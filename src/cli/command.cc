@@ -79,7 +79,8 @@ class Parser {
     if (status.ok()) status = Fill(command, *app);
     if (status.ok()) status = RunCatching(command.body_);
     std::fflush(stdout);
-    if (!status.message().empty()) std::fputs(absl::StrCat(title, ": ", status.message(), "\n").c_str(), stderr);
+    if (!status.message().empty())
+      std::fputs(absl::StrCat(title, ": ", status.message(), "\n").c_str(), stderr);
     return ExitCodeOf(status);
   }
 

@@ -76,9 +76,9 @@ class Command {
   Option& Add(std::string name, std::vector<std::string>& values, std::string help);  // May be repeated.
   Option& Add(std::string name, Duration& value, std::string help, Duration min = 1ms, Duration max = 24h);
   template <typename Number>
-    requires std::is_arithmetic_v<Number>
-  Option& Add(std::string name, Number& value, std::string help, std::type_identity_t<Number> min = 0,
-              std::type_identity_t<Number> max = std::numeric_limits<Number>::max()) {
+  requires std::is_arithmetic_v<Number> Option& Add(
+      std::string name, Number& value, std::string help, std::type_identity_t<Number> min = 0,
+      std::type_identity_t<Number> max = std::numeric_limits<Number>::max()) {
     return AddNumber(name, help, std::is_integral_v<Number>, static_cast<double>(value),
                      static_cast<double>(min), static_cast<double>(max),
                      [&value](double number) { value = static_cast<Number>(number); });
@@ -88,8 +88,8 @@ class Command {
   Option& AddChoice(std::string name, std::string& value, std::string help, std::vector<std::string> choices);
   Option& AddCustom(Option option) { return options_.emplace_back(std::move(option)); }
 
-  // Each option --some-name then comes from the first of: the flag, the variable KVTARN_SOME_NAME, and the key
-  // some-name of the TOML file that --config names.
+  // Each option --some-name then comes from the first of: the flag, the variable KVTARN_SOME_NAME, and the
+  // key some-name of the TOML file that --config names.
   void ReadsSettings();
 
   // An error's message is printed, and its code becomes the exit code:

@@ -46,7 +46,8 @@ Option& Command::Add(std::string name, Duration& value, std::string help, Durati
   const auto set = [&value, min, max](const std::string& text) {
     const std::optional<Duration> parsed = ParseDuration(text);
     if (!parsed || *parsed < min || *parsed > max) {
-      return Expected(absl::StrFormat("a time from %s to %s", FormatDuration(min), FormatDuration(max)), text);
+      return Expected(absl::StrFormat("a time from %s to %s", FormatDuration(min), FormatDuration(max)),
+                      text);
     }
     value = *parsed;
     return absl::OkStatus();
@@ -64,7 +65,8 @@ Option& Command::AddNumber(std::string name, std::string help, bool whole, doubl
       return absl::OkStatus();
     }
     const std::string upper = max < kLargestNumber ? absl::StrFormat("to %.15g", max) : "up";
-    return Expected(absl::StrFormat("a %s from %.15g %s", whole ? "whole number" : "number", min, upper), text);
+    return Expected(absl::StrFormat("a %s from %.15g %s", whole ? "whole number" : "number", min, upper),
+                    text);
   };
   return AddCustom({name, help, whole ? "N" : "X", absl::StrFormat("%.15g", initial), set});
 }

@@ -21,7 +21,8 @@ void AddTokenFlags(Command& command, std::string& token) {
     token = std::string(absl::StripAsciiWhitespace(*text));
     return token.empty() ? absl::InvalidArgumentError(path + " is empty") : absl::OkStatus();
   };
-  command.AddCustom({"--token", "The pool's secret; a variable or a file hides it better", "SECRET", "", take})
+  command
+      .AddCustom({"--token", "The pool's secret; a variable or a file hides it better", "SECRET", "", take})
       .FromVariable();
   command.AddCustom({"--token-file", "A file that holds the token", "FILE", "", read}).FromVariable();
 }

@@ -43,20 +43,23 @@ std::string HostName() {
 }
 
 absl::Status Check(const ServerFlags& flags) {
-  const auto plain = [](char c) { return std::isalnum(static_cast<unsigned char>(c)) || std::strchr("-_.", c); };
+  const auto plain = [](char c) {
+    return std::isalnum(static_cast<unsigned char>(c)) || std::strchr("-_.", c);
+  };
   if (flags.name.empty() || flags.name.size() > kMaxNameBytes || !std::ranges::all_of(flags.name, plain)) {
     return absl::InvalidArgumentError(
         absl::StrCat("--name: expected up to 128 letters, digits, '-', '_' and '.', not '", flags.name, "'"));
   }
   for (const auto& [flag, address] : {std::pair{"--listen", flags.listen}, {"--http", flags.http}}) {
-    if (address.empty() || IsLoopback(HostOf(address)) || !flags.identity.token.empty() || flags.insecure) continue;
+    if (address.empty() || IsLoopback(HostOf(address)) || !flags.identity.token.empty() || flags.insecure)
+      continue;
     return absl::InvalidArgumentError(absl::StrCat(
         flag, " ", address, " is open to the network: give a token (--token-file), or say --insecure"));
   }
   const std::string advertised = HostOf(flags.advertise.empty() ? flags.listen : flags.advertise);
   if (advertised == "0.0.0.0" || advertised == "::") {
-    return absl::InvalidArgumentError(absl::StrCat("nobody can connect to ", advertised,
-                                                   ": give this machine's address with --advertise HOST:PORT"));
+    return absl::InvalidArgumentError(absl::StrCat(
+        "nobody can connect to ", advertised, ": give this machine's address with --advertise HOST:PORT"));
   }
   return absl::OkStatus();
 }
@@ -69,10 +72,12 @@ void AddServerFlags(Command& command, ServerFlags& flags) {
       .Shown("NAME");
   AddAddress(command, "--listen", flags.listen, "Where to take the pool's connections");
   AddAddress(command, "--advertise", flags.advertise, "Where others reach this server (default: --listen)");
-  AddAddress(command, "--http", flags.http, "Where to serve /metrics, /healthz and /readyz (default: nowhere)");
+  AddAddress(command, "--http", flags.http,
+             "Where to serve /metrics, /healthz and /readyz (default: nowhere)");
   AddTokenFlags(command, flags.identity.token);
   command.Add("--insecure", flags.insecure, "Listen beyond loopback even without a token");
-  command.AddChoice("--log-level", flags.log_level, "debug, info, warn, error or off", kLogLevels).Shown("LEVEL");
+  command.AddChoice("--log-level", flags.log_level, "debug, info, warn, error or off", kLogLevels)
+      .Shown("LEVEL");
 }
 
 absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
@@ -85,7 +90,8 @@ absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
 
   absl::StatusOr<net::Fd> listener = net::Listen(flags.listen);
   if (listener.ok() && flags.advertise.empty()) {
-    flags.advertise = absl::StrCat(flags.listen.substr(0, flags.listen.rfind(':')), ":", net::LocalPort(*listener));
+    flags.advertise =
+        absl::StrCat(flags.listen.substr(0, flags.listen.rfind(':')), ":", net::LocalPort(*listener));
   }
   return listener;
 }

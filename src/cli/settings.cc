@@ -63,14 +63,16 @@ absl::Status ReadKey(const std::string& key, const toml::node& value, const std:
     return option.given ? absl::OkStatus() : SetOption(option, AsText(value), place + ": " + key);
   }
   const std::string meant = NearMiss(key, keys);
-  return absl::InvalidArgumentError(absl::StrFormat("%s: there is no setting '%s'; %s", place, key,
-                                                    meant.empty() ? "see --help" : "did you mean '" + meant + "'?"));
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s: there is no setting '%s'; %s", place, key,
+                      meant.empty() ? "see --help" : "did you mean '" + meant + "'?"));
 }
 
 }  // namespace
 
 std::string VariableOf(const Option& option) {
-  return std::string(kPrefix) + absl::AsciiStrToUpper(absl::StrReplaceAll(option.name.substr(2), {{"-", "_"}}));
+  return std::string(kPrefix) +
+         absl::AsciiStrToUpper(absl::StrReplaceAll(option.name.substr(2), {{"-", "_"}}));
 }
 
 absl::Status SetOption(Option& option, const std::string& text, const std::string& source) {
@@ -100,7 +102,8 @@ absl::Status ReadConfigFile(const std::string& path, std::list<Option>& options)
   }
   for (const auto& [key, value] : table) {
     const std::string place = absl::StrCat(path, ":", key.source().begin.line);
-    if (absl::Status status = ReadKey(std::string(key.str()), value, place, options); !status.ok()) return status;
+    if (absl::Status status = ReadKey(std::string(key.str()), value, place, options); !status.ok())
+      return status;
   }
   return absl::OkStatus();
 }
@@ -110,7 +113,8 @@ absl::Status CheckVariableNames(const std::set<std::string>& known) {
     const std::string name(*entry, std::strcspn(*entry, "="));
     if (!name.starts_with(kPrefix) || known.contains(name) || name == "KVTARN_MUTANT") continue;
     if (const std::string meant = NearMiss(name, known); !meant.empty()) {
-      return absl::InvalidArgumentError(absl::StrFormat("there is no setting %s; did you mean %s?", name, meant));
+      return absl::InvalidArgumentError(
+          absl::StrFormat("there is no setting %s; did you mean %s?", name, meant));
     }
     KVTARN_LOG(kWarn, "ignoring a variable that is not a setting", {"variable", name});
   }

@@ -16,8 +16,8 @@ struct ProcessId {
   std::string birth;
 };
 
-// Runs `argv` in a session of its own, appending its output to `log`. If `bound`, the kernel kills it when the
-// calling thread ends.
+// Runs `argv` in a session of its own, appending its output to `log`. If `bound`, the kernel kills it when
+// the calling thread ends.
 absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std::string& log, bool bound);
 
 // A paused process is running; a zombie is not.
@@ -26,7 +26,8 @@ bool IsRunning(const ProcessId& process);
 // Does nothing to a process that has ended.
 void Signal(const ProcessId& process, int signal);
 
-// Wakes them and asks them to end; kills those that take longer than `patience`. Returns whether all are gone.
+// Wakes them and asks them to end; kills those that take longer than `patience`. Returns whether all are
+// gone.
 bool Stop(const std::vector<ProcessId>& processes, Duration patience);
 
 }  // namespace kvtarn::launch
