@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(kvtarn VERSION 0.1.0 DESCRIPTION "A shared cache for attention state" LANGUAGES CXX)
 
 option(KVTARN_TESTS "Build the unit tests and the simulator" OFF)
+option(KVTARN_PYTHON "Build the Python package" OFF)
 option(KVTARN_PROBES "Compile in branch marks and deliberate bugs; never for production" OFF)
 set(KVTARN_SANITIZE "" CACHE STRING "A list for -fsanitize=")
 
@@ -24,6 +25,10 @@ kvtarn_part(cli kvtarn_bench kvtarn_meta kvtarn_node CLI11::CLI11 PkgConfig::tom
 
 add_executable(kvtarn src/main.cc)
 target_link_libraries(kvtarn PRIVATE kvtarn_cli)
+
+if(KVTARN_PYTHON)
+  add_subdirectory(python)
+endif()
 
 if(KVTARN_TESTS)
   enable_testing()

@@ -50,6 +50,23 @@ need_venv() {
   fi
 }
 
+# build_python_module PRESET
+# Builds that preset's binary and Python package, without installing either. Then "$PYTHON" runs a Python that has
+# this package and those of .venv.
+build_python_module() {
+  need_build_packages
+  need_venv
+  [[ $1 == release ]] || need_packages libgtest-dev libgmock-dev
+  grep -qs '^KVTARN_PYTHON:BOOL=ON' "build/$1/CMakeCache.txt" ||
+    cmake --preset "$1" --log-level=WARNING -DKVTARN_PYTHON=ON -DPython_EXECUTABLE="$PWD/.venv/bin/python" >&2
+  build "$1" python_package
+  export PYTHONPATH=$PWD/build/$1/python PYTHON=$PWD/.venv/bin/python
+  if [[ -x build/$1/python/sanitized_python ]]; then
+    PYTHONPATH+=:$("$PYTHON" -c 'import site; print(site.getsitepackages()[0])')
+    PYTHON=$PWD/build/$1/python/sanitized_python
+  fi
+}
+
 install_python_package() {
   need_build_packages
   need_venv

@@ -1,0 +1,73 @@
+"""Calls in flight, for callers that cannot wait."""
+
+import itertools
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+from kvtarn import _native
+
+T = TypeVar("T")
+
+
+class Call(Generic[T]):
+    """A call in flight. Leave its buffers alone until it is done. Dropping it cancels it."""
+
+    def __init__(self, finish: Callable[[_native.Call], T], inbox: _native.Inbox | None = None, tag: int = 0):
+        self._native = _native.Call(inbox, tag)
+        self._finish = finish
+
+    def done(self) -> bool:
+        """Whether result() would return without waiting."""
+        return self._native.done()
+
+    def result(self) -> T:
+        """Waits for the call to end, which it does by its deadline."""
+        return self._finish(self._native)
+
+    def cancel(self) -> None:
+        """Ends the call now, as if its deadline had passed. On return the buffers are the caller's again."""
+        self._native.cancel()
+
+
+class Completions:
+    """Collects calls as they end, for an event loop: fileno() is readable while drain() has something to return.
+
+    Pass it as `completions` to a client's start_ methods. It keeps those calls alive. One thread may drain it
+    while others start calls.
+    """
+
+    def __init__(self) -> None:
+        self._inbox = _native.Inbox()
+        self._tags = itertools.count()
+        self._calls: dict[int, Call[Any]] = {}
+
+    def fileno(self) -> int:
+        """A descriptor to poll. Do not read or close it."""
+        return self._inbox.fileno()
+
+    def drain(self) -> list[Call[Any]]:
+        """The calls that have ended since the last drain. Never waits."""
+        ended = (self._calls.pop(tag, None) for tag in self._inbox.drain())
+        return [call for call in ended if call is not None]
+
+    def _start(self, begin: Callable[[_native.Call], None], finish: Callable[[_native.Call], T]) -> Call[T]:
+        tag = next(self._tags)
+        call = self._calls[tag] = Call(finish, self._inbox, tag)
+        try:
+            begin(call._native)
+        except BaseException:
+            self._calls.pop(tag, None)
+            raise
+        return call
+
+
+def start(
+    begin: Callable[[_native.Call], None],
+    finish: Callable[[_native.Call], T],
+    completions: Completions | None,
+) -> Call[T]:
+    if completions is not None:
+        return completions._start(begin, finish)
+    call = Call(finish)
+    begin(call._native)
+    return call

@@ -1,0 +1,156 @@
+"""The blocking client. Every call is a start_ method followed by a wait."""
+
+from collections.abc import Iterable
+from typing import Self
+
+from kvtarn import _native
+from kvtarn._call import Call, Completions, start
+from kvtarn._types import Buffer, Key, PutResult, ReadResult
+
+
+class Client:
+    """A connection to a pool, for one namespace.
+
+    Any thread may call it, and so may a forked child. Calls release the GIL and end by their deadline; a
+    call's own `timeout` replaces the client's. Trouble in the pool is a result. Only misuse (TypeError,
+    ValueError) and a refused token (Rejected) raise.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        namespace: str = "default",
+        replicas: int | None = None,
+        timeout: float = 5.0,
+        token: str | None = None,
+        *,
+        local_node: str | None = None,
+        threads: int | None = None,
+    ) -> None:
+        """Returns at once: connections are made, and remade, as they are needed.
+
+        Args:
+            address: HOST:PORT of one or more metadata servers, separated by commas.
+            namespace: Must name everything that changes the bytes of a key. See namespace_for().
+            replicas: How many nodes hold each object that this client publishes. By default the pool decides.
+            timeout: Seconds that a call may take.
+            token: The pool's token, if it has one.
+            local_node: The storage node on this machine, if any. Hot chunks are relayed through it.
+            threads: How many threads move and verify bytes. By default one for each core, up to eight.
+        """
+        if replicas is not None and replicas < 1:
+            raise ValueError("replicas must be at least 1, or None for the pool's default")
+        self.address = address
+        self.namespace = namespace
+        self._connection = _native.Connection(
+            address, namespace, replicas or 0, timeout, token or "", local_node or "", threads or 0
+        )
+
+    def put(self, key: Key, data: Buffer, *, timeout: float | None = None) -> PutResult:
+        """Saves one object, of 1 byte to 256 MiB. Objects are immutable: the first put of a key wins."""
+        return self.publish([key], [data], timeout=timeout)[0]
+
+    def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
+        """The object's bytes, or None. When the size is known, restore() is faster and says why it missed."""
+        return self.start_get(key, timeout=timeout).result()
+
+    def lookup(self, keys: Iterable[Key], *, timeout: float | None = None) -> int:
+        """How many leading keys are cached. They are leased for 2 s, so any process can restore them by then."""
+        return self.start_lookup(keys, timeout=timeout).result().count
+
+    def restore(
+        self,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        *,
+        past_gaps: bool = False,
+        timeout: float | None = None,
+    ) -> ReadResult:
+        """Reads the longest cached prefix of `keys` straight into `buffers`, and verifies it.
+
+        Each buffer must be exactly as long as its object. With `past_gaps`, keys after the first failure are
+        read too, for batches that are not a prefix; the result's `found` says which arrived.
+        """
+        return self.start_restore(keys, buffers, past_gaps=past_gaps, timeout=timeout).result()
+
+    def publish(
+        self, keys: Iterable[Key], buffers: Iterable[Buffer], *, timeout: float | None = None
+    ) -> list[PutResult]:
+        """Saves each buffer under its key. Give the keys in prompt order, so that the tail is evicted first."""
+        return self.start_publish(keys, buffers, timeout=timeout).result()
+
+    def remove(self, key: Key, *, timeout: float | None = None) -> bool:
+        """Whether the pool confirmed that the key is gone. A node that is absent meanwhile may bring it back."""
+        return self._connection.remove(key, timeout)
+
+    def clear(self, *, timeout: float | None = None) -> bool:
+        """Whether the pool confirmed that this client's whole namespace is gone, for good."""
+        return self._connection.clear(timeout)
+
+    def start_get(
+        self, key: Key, *, timeout: float | None = None, completions: Completions | None = None
+    ) -> Call[bytes | None]:
+        """get(), without waiting."""
+        return start(
+            lambda call: self._connection.get(call, key, timeout), _native.Call.wait_for_object, completions
+        )
+
+    def start_lookup(
+        self, keys: Iterable[Key], *, timeout: float | None = None, completions: Completions | None = None
+    ) -> Call[ReadResult]:
+        """lookup(), without waiting, and with an answer for each key."""
+        return start(lambda call: self._connection.lookup(call, keys, timeout), _read_result, completions)
+
+    def start_restore(
+        self,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        *,
+        past_gaps: bool = False,
+        timeout: float | None = None,
+        completions: Completions | None = None,
+    ) -> Call[ReadResult]:
+        """restore(), without waiting."""
+        return start(
+            lambda call: self._connection.restore(call, keys, buffers, past_gaps, timeout),
+            _read_result,
+            completions,
+        )
+
+    def start_publish(
+        self,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        *,
+        timeout: float | None = None,
+        completions: Completions | None = None,
+    ) -> Call[list[PutResult]]:
+        """publish(), without waiting."""
+        return start(
+            lambda call: self._connection.publish(call, keys, buffers, timeout), _put_results, completions
+        )
+
+    def counters(self) -> dict[str, int]:
+        """Totals for this client in this process, by name. docs/client.md lists them."""
+        return self._connection.counters()
+
+    def close(self) -> None:
+        """Cancels the calls in flight and frees the threads and sockets. Dropping the client does the same."""
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"kvtarn.Client({self.address!r}, namespace={self.namespace!r})"
+
+
+def _read_result(call: _native.Call) -> ReadResult:
+    return ReadResult(*call.wait_for_read())
+
+
+def _put_results(call: _native.Call) -> list[PutResult]:
+    return [PutResult(name) for name in call.wait_for_puts()]

@@ -1,0 +1,88 @@
+#include "call.h"
+
+#include <sys/eventfd.h>
+
+#include <system_error>
+
+#include "gil.h"
+
+namespace kvtarn::python {
+namespace {
+
+// How long Ctrl-C can go unnoticed.
+constexpr absl::Duration kSignalCheckInterval = absl::Milliseconds(50);
+
+}  // namespace
+
+Inbox::Inbox() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
+}
+
+Inbox::~Inbox() { close(descriptor_); }
+
+void Inbox::Post(uint64_t tag) {
+  const std::lock_guard lock(mutex_);
+  tags_.push_back(tag);
+  if (tags_.size() == 1) eventfd_write(descriptor_, 1);
+}
+
+std::vector<uint64_t> Inbox::Drain() {
+  const std::lock_guard lock(mutex_);
+  eventfd_t ignored = 0;
+  eventfd_read(descriptor_, &ignored);
+  return std::exchange(tags_, {});
+}
+
+void Outcome::End() {
+  ended.Notify();
+  if (inbox != nullptr) inbox->Post(tag);
+}
+
+Call::Call(std::shared_ptr<Inbox> inbox, uint64_t tag)
+    : outcome_(std::make_shared<Outcome>()), owner_(getpid()) {
+  outcome_->inbox = std::move(inbox);
+  outcome_->tag = tag;
+}
+
+Call::~Call() {
+  Cancel();
+  // Leaked on purpose: a thread that the child does not have may hold its lock.
+  if (inherited()) new std::shared_ptr<Outcome>(outcome_);
+}
+
+void Call::Started(const std::shared_ptr<Client>& client, CallId id) {
+  client_ = client;
+  id_ = id;
+}
+
+const Outcome& Call::Wait() {
+  if (inherited())
+    throw std::invalid_argument("this call was started before fork, and belongs to the parent");
+  while (!done()) {
+    {
+      const WithoutGil unlocked;
+      if (outcome_->ended.WaitForNotificationWithTimeout(kSignalCheckInterval)) break;
+    }
+    if (PyErr_CheckSignals() != 0) {
+      nb::python_error raised;
+      Cancel();
+      throw raised;
+    }
+  }
+  memory_.Clear();
+  if (const auto client = client_.lock()) client->ThrowIfRejected();
+  return *outcome_;
+}
+
+void Call::Cancel() {
+  if (id_ && !done() && !inherited()) {
+    if (const auto client = client_.lock()) client->Cancel(*id_);
+    const WithoutGil unlocked;
+    outcome_->ended.WaitForNotification();
+  }
+  memory_.Clear();
+}
+
+bool Call::inherited() const { return owner_ != getpid(); }
+
+}  // namespace kvtarn::python

@@ -1,0 +1,80 @@
+// A call in flight, and the two ways to learn that it has ended: waiting for it, or polling a descriptor.
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "absl/synchronization/notification.h"
+#include "arguments.h"
+#include "kvtarn/client.h"
+
+namespace kvtarn::python {
+
+// The tags of calls that have ended, with a descriptor that is readable while there are any. Thread-safe.
+class Inbox {
+ public:
+  Inbox();
+  ~Inbox();
+  Inbox(const Inbox&) = delete;
+  Inbox& operator=(const Inbox&) = delete;
+
+  int descriptor() const { return descriptor_; }
+  void Post(uint64_t tag);
+  std::vector<uint64_t> Drain();
+
+ private:
+  const int descriptor_;
+  std::mutex mutex_;
+  std::vector<uint64_t> tags_;
+};
+
+// What the client's thread leaves for Python. That thread writes it, and Python reads it after `ended`.
+struct Outcome {
+  void End();
+
+  ReadResult read;
+  std::vector<PutResult> puts;
+  std::unique_ptr<std::byte[]> object;
+  size_t object_bytes = 0;
+
+  absl::Notification ended;
+  std::shared_ptr<Inbox> inbox;  // May be null.
+  uint64_t tag = 0;
+};
+
+// Python's handle on one call. It holds the call's buffers until the client has let go of them, however
+// Python drops the handle. Guarded by the GIL.
+class Call {
+ public:
+  Call(std::shared_ptr<Inbox> inbox, uint64_t tag);
+  ~Call();
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+
+  Borrowed& memory() { return memory_; }
+  const std::shared_ptr<Outcome>& outcome() const { return outcome_; }
+  void Started(const std::shared_ptr<Client>& client, CallId id);
+
+  bool done() const { return outcome_->ended.HasBeenNotified(); }
+
+  // Returns once the call has ended. If a signal handler raises, cancels the call and passes that on.
+  // Throws Rejected if the pool turned the client away.
+  const Outcome& Wait();
+
+  // Ends the call now. On return its buffers are the caller's again.
+  void Cancel();
+
+ private:
+  bool inherited() const;
+
+  Borrowed memory_;
+  const std::shared_ptr<Outcome> outcome_;
+  const pid_t owner_;
+  std::weak_ptr<Client> client_;
+  std::optional<CallId> id_;
+};
+
+}  // namespace kvtarn::python
