@@ -30,7 +30,7 @@ class Call(Generic[T]):
 
 
 class Completions:
-    """Collects calls as they end, for an event loop: fileno() is readable while drain() has something to return.
+    """Collects calls as they end, for an event loop: fileno() is readable while drain() has any to return.
 
     Pass it as `completions` to a client's start_ methods. It keeps those calls alive. One thread may drain it
     while others start calls.

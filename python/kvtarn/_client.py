@@ -55,7 +55,7 @@ class Client:
         return self.start_get(key, timeout=timeout).result()
 
     def lookup(self, keys: Iterable[Key], *, timeout: float | None = None) -> int:
-        """How many leading keys are cached. They are leased for 2 s, so any process can restore them by then."""
+        """How many leading keys are cached. They are leased for 2 s, for any process to restore."""
         return self.start_lookup(keys, timeout=timeout).result().count
 
     def restore(
@@ -76,11 +76,11 @@ class Client:
     def publish(
         self, keys: Iterable[Key], buffers: Iterable[Buffer], *, timeout: float | None = None
     ) -> list[PutResult]:
-        """Saves each buffer under its key. Give the keys in prompt order, so that the tail is evicted first."""
+        """Saves each buffer under its key. Give keys in prompt order, so that the tail is evicted first."""
         return self.start_publish(keys, buffers, timeout=timeout).result()
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
-        """Whether the pool confirmed that the key is gone. A node that is absent meanwhile may bring it back."""
+        """Whether the pool confirmed that the key is gone. A node absent meanwhile may bring it back."""
         return self._connection.remove(key, timeout)
 
     def clear(self, *, timeout: float | None = None) -> bool:
@@ -135,7 +135,7 @@ class Client:
         return self._connection.counters()
 
     def close(self) -> None:
-        """Cancels the calls in flight and frees the threads and sockets. Dropping the client does the same."""
+        """Cancels the calls in flight and frees the threads and sockets, as dropping the client does."""
         self._connection.close()
 
     def __enter__(self) -> Self:

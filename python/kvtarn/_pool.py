@@ -17,7 +17,7 @@ _JANITOR = 'read -r _; "$0" down --dir "$1"; rm -rf "$1"'
 
 
 class LocalPool:
-    """Real servers on loopback ports, made by local_pool(). They stop on close(), or when this process ends."""
+    """Real servers on loopback ports, made by local_pool(). They stop on close() or with this process."""
 
     def __init__(self, flags: list[str], token: str | None) -> None:
         self.dir = Path(tempfile.mkdtemp(prefix="kvtarn-"))
