@@ -1,0 +1,65 @@
+// The one way to make a copy: fetch an object from the replica that the leader names, verify it, and have
+// the leader publish it. Repair, draining and fan-out differ only in how urgent they are.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "node/attachments.h"
+#include "node/inquiries.h"
+#include "node/intake.h"
+#include "node/reading.h"
+#include "peer/mover.h"
+
+namespace kvtarn::node {
+
+// The mover's transfers point into this object: stop them before destroying it.
+class Copier {
+ public:
+  Copier(ReplicaTable& table, Attachments& attachments, Intake& intake, Inquiries& inquiries, Relays& relays,
+         Mover& mover, Outbox& outbox, const Timing& timing)
+      : table_(table),
+        attachments_(attachments),
+        intake_(intake),
+        inquiries_(inquiries),
+        relays_(relays),
+        mover_(mover),
+        outbox_(outbox),
+        timing_(timing) {}
+
+  // For an order whose scope has been accepted.
+  void Begin(Instant now, const wire::CopyOrder& order);
+  void Decline(const wire::CopyOrder& order);
+  void Poll(Instant now);
+
+  uint64_t bytes_received() const { return bytes_received_; }
+
+ private:
+  struct Copy {
+    wire::CopyOrder order;
+    std::unique_ptr<Reservation>
+        reservation;  // Until it is sealed, or has failed and its transfer has ended.
+    std::optional<TransferId> transfer;
+    uint64_t bytes_moved = 0;
+    Instant next_report;
+  };
+
+  // Returns whether there is more to do.
+  bool Step(Instant now, Copy& copy);
+  void Fetch(Copy& copy);
+  void Fetched(Instant now, ReplicaId id, const PartResult& result);
+  void Report(const wire::CopyOrder& order, wire::CopyProgress::State state);
+  bool TicketHolds(const wire::CopyOrder& order) const;
+
+  ReplicaTable& table_;
+  Attachments& attachments_;
+  Intake& intake_;
+  Inquiries& inquiries_;
+  Relays& relays_;
+  Mover& mover_;
+  Outbox& outbox_;
+  Timing timing_;
+  absl::btree_map<ReplicaId, Copy> copies_;
+  uint64_t bytes_received_ = 0;
+};
+
+}  // namespace kvtarn::node

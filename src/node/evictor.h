@@ -1,0 +1,63 @@
+// Proposes one tier's coldest replicas to their leaders. It frees nothing itself (R7).
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/timing.h"
+#include "node/attachments.h"
+#include "node/recency.h"
+
+namespace kvtarn::node {
+
+// How much space is wanted, beyond what is free.
+struct Shortfall {
+  uint64_t needed_bytes = 0;  // Writers are waiting for it.
+  uint64_t ahead_bytes = 0;   // It would restore the headroom...
+  uint64_t ahead_limit = 0;   // ...which is not worth freeing more than this for.
+};
+
+// Each published replica is in one of three places: in the recency order, proposed, or set aside for a while.
+// So a replica that cannot go, because it is leased or its leader is silent, never holds up the next.
+class Evictor {
+ public:
+  Evictor(ReplicaTable& table, Attachments& attachments, const Timing& timing)
+      : table_(table), attachments_(attachments), timing_(timing) {}
+
+  void Published(Replica& replica, Instant now);
+  void Used(Replica& replica, Instant now) { recency_.Used(replica, now); }
+  void Kept(Replica& replica, const wire::Verdict& verdict, Instant now);
+  // Before the replica is dropped.
+  void Forget(const Replica& replica);
+
+  // Returns when to call again.
+  Instant Poll(Instant now, const Shortfall& shortfall);
+  // Repeats unanswered proposals.
+  void Tick(Instant now);
+
+  // How long the next replica to go has been idle.
+  Duration Age(Instant now) const;
+
+ private:
+  struct Proposal {
+    Instant sent;
+    // Zero once it is overdue: then others are proposed in its place.
+    uint64_t expected_bytes = 0;
+  };
+
+  void Send(const Replica& replica, Instant now);
+  void SetAside(const Replica& replica, Instant until) { aside_.emplace(until, replica.id); }
+  bool Withdraw(ReplicaId id);
+  bool CanAskAbout(const Replica& replica) const;
+
+  ReplicaTable& table_;
+  Attachments& attachments_;
+  Timing timing_;
+  Recency recency_;
+  absl::btree_map<ReplicaId, Proposal> proposals_;
+  uint64_t expected_bytes_ = 0;
+  absl::btree_set<std::pair<Instant, ReplicaId>> aside_;  // May name replicas that have gone.
+  // Leaders with an overdue proposal. They get no new ones, or a stall would end with the node emptied.
+  absl::btree_set<Address> silent_;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,48 @@
+// Hands out space as lists of extents, so that every free byte is usable and nothing needs compacting.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+
+namespace kvtarn::node {
+
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+using Extents = absl::InlinedVector<Extent, 1>;
+
+class ExtentAllocator {
+ public:
+  // Offsets and lengths are multiples of `granule_bytes`. A partial granule at the end goes unused.
+  ExtentAllocator(uint64_t capacity_bytes, uint64_t granule_bytes);
+
+  // As few extents as can be, which add up to Footprint(size_bytes). Fails only if less than that is free.
+  std::optional<Extents> Allocate(uint64_t size_bytes);
+  // Takes these very extents, for a tier that outlives the process. False, and takes none, unless all are
+  // free.
+  bool Claim(const Extents& extents);
+  void Free(const Extents& extents);
+
+  uint64_t Footprint(uint64_t size_bytes) const { return (size_bytes + granule_ - 1) / granule_ * granule_; }
+  uint64_t capacity_bytes() const { return capacity_; }
+  uint64_t free_bytes() const { return free_; }
+
+ private:
+  void AddHole(Extent hole);
+  void RemoveHole(Extent hole);
+
+  uint64_t granule_;
+  uint64_t capacity_;
+  uint64_t free_ = 0;
+  // The holes, twice. No two of them touch.
+  absl::btree_map<uint64_t, uint64_t> length_by_offset_;
+  absl::btree_set<std::pair<uint64_t, uint64_t>> by_length_;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,25 @@
+#include "node/inquiries.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::node {
+
+void Inquiries::Tick(Instant now) {
+  while (!due_.empty() && due_.front().first <= now) {
+    const Replica* replica = table_.Find(due_.front().second);
+    due_.pop_front();
+    if (replica == nullptr || (replica->state == ReplicaState::kPublished && !replica->damaged)) continue;
+    Add(now, replica->id);
+
+    const Key& key = replica->object.key;
+    if (attachments_.OpenAttachment(key) == AttachmentId{}) continue;
+    if (replica->state == ReplicaState::kPublished) {
+      attachments_.Report(key, replica->id, wire::ReplicaReport::DAMAGED);
+    } else {
+      KVTARN_REACHED("verdict_requested");
+      attachments_.Tell(key, &wire::Message::add_verdict_requests).set_replica(Raw(replica->id));
+    }
+  }
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,27 @@
+// Keeps asking the leaders about replicas whose fate is open: those with no verdict (R2), and damaged ones.
+#pragma once
+
+#include <deque>
+
+#include "base/timing.h"
+#include "node/attachments.h"
+
+namespace kvtarn::node {
+
+class Inquiries {
+ public:
+  Inquiries(ReplicaTable& table, Attachments& attachments, const Timing& timing)
+      : table_(table), attachments_(attachments), wait_(timing.verdict_wait) {}
+
+  // Asks after each Timing::verdict_wait, until the replica is gone or is published and sound.
+  void Add(Instant now, ReplicaId id) { due_.emplace_back(now + wait_, id); }
+  void Tick(Instant now);
+
+ private:
+  ReplicaTable& table_;
+  Attachments& attachments_;
+  Duration wait_;
+  std::deque<std::pair<Instant, ReplicaId>> due_;
+};
+
+}  // namespace kvtarn::node

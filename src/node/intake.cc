@@ -1,0 +1,91 @@
+#include "node/intake.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kLongestLine = 1024;
+
+}  // namespace
+
+Reservation::Reservation(Intake& intake, Pin pin, ReservationEvents events, Instant now)
+    : intake_(intake), pin_(std::move(pin)), events_(std::move(events)), advanced_(now) {}
+
+Reservation::~Reservation() {
+  if (state() != State::kEnded) intake_.End(*this);
+  intake_.reservations_.erase(replica().id);
+}
+
+Reservation::State Reservation::state() const {
+  if (replica().state == ReplicaState::kWaiting) return State::kWaiting;
+  return replica().state == ReplicaState::kReserved ? State::kOpen : State::kEnded;
+}
+
+std::unique_ptr<Reservation> Intake::Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
+                                           ReservationEvents events) {
+  const uint64_t footprint = table_.memory().Footprint(object.size_bytes);
+  if (id == ReplicaId{} || object.size_bytes == 0 || object.size_bytes > kLargestObjectBytes) return nullptr;
+  if (line_.size() >= kLongestLine || footprint > table_.memory().capacity_bytes()) return nullptr;
+  Replica* replica = table_.Add(id, object, wire::MEMORY);
+  if (replica == nullptr) return nullptr;
+
+  auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(events), now);
+  reservations_.emplace(id, reservation.get());
+  const bool first = line_.empty() || urgency < line_.begin()->first.first;
+  if (!first || !table_.Reserve(*replica)) {
+    reservation->place_in_line_ = {urgency, arrivals_++};
+    line_.emplace(reservation->place_in_line_, reservation.get());
+    waiting_bytes_ += footprint;
+  }
+  return reservation;
+}
+
+void Intake::Grant(Instant now) {
+  while (!line_.empty()) {
+    Reservation& reservation = *line_.begin()->second;
+    if (!table_.Reserve(reservation.replica())) return;
+    LeaveLine(reservation);
+    reservation.Advanced(now);
+    if (reservation.events_.waited) reservation.events_.waited();
+  }
+}
+
+void Intake::Tick(Instant now) {
+  for (const auto& [id, reservation] : reservations_) {
+    const Duration idle = now - reservation->advanced_;
+    // A claim is renewed only while its bytes advance, so a longer wait would be for nothing.
+    if (reservation->state() == Reservation::State::kWaiting && idle >= timing_.claim_term) {
+      KVTARN_REACHED("write_found_no_space");
+      KVTARN_LOG(kWarn, "refused a write: nothing could be evicted in time",
+                 {"size_bytes", reservation->replica().object.size_bytes});
+      Cancel(reservation->replica());
+    } else if (reservation->state() == Reservation::State::kOpen && idle >= timing_.write_stall) {
+      KVTARN_REACHED("write_stalled");
+      KVTARN_LOG(kInfo, "cancelled a stalled write", {"key", ToString(reservation->replica().object.key)});
+      Cancel(reservation->replica());
+    }
+  }
+}
+
+void Intake::Cancel(Replica& replica) {
+  Reservation& reservation = *reservations_.at(replica.id);
+  const bool had_space = reservation.state() == Reservation::State::kOpen;
+  End(reservation);
+  if (had_space && KVTARN_MUTANT("late_write_accepted")) return;
+  const auto& event = had_space ? reservation.events_.cancelled : reservation.events_.waited;
+  if (event) event();
+}
+
+void Intake::End(Reservation& reservation) {
+  if (reservation.state() == Reservation::State::kWaiting) LeaveLine(reservation);
+  table_.Drop(reservation.replica());
+}
+
+void Intake::LeaveLine(Reservation& reservation) {
+  line_.erase(reservation.place_in_line_);
+  waiting_bytes_ -= table_.memory().Footprint(reservation.replica().object.size_bytes);
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,128 @@
+#include "node/replica_table.h"
+
+#include <bit>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+// A record with its share of every index, and of the allocator's and malloc's own tables.
+constexpr uint64_t kTableBytesPerGranule = 320;
+
+// The deliberate bugs that reuse space from under a reader or a writer.
+bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
+  return KVTARN_MUTANT("pins_ignored") ||
+         (KVTARN_MUTANT("late_write_accepted") && replica.readable_bytes < replica.object.size_bytes);
+}
+
+}  // namespace
+
+uint64_t GranuleFor(uint64_t memory_bytes) {
+  const uint64_t most_granules = (memory_bytes / 40 + (uint64_t{48} << 20)) / kTableBytesPerGranule;
+  return std::bit_ceil(memory_bytes / most_granules + 1);
+}
+
+Pin::~Pin() {
+  if (replica_ == nullptr) return;
+  if (--replica_->pins == 0 && replica_->state == ReplicaState::kFreeing) table_->Erase(*replica_);
+}
+
+Pieces Pin::bytes(uint64_t offset, uint64_t length) const& {
+  KVTARN_CHECK(replica_->tier == wire::MEMORY && offset + length <= replica_->object.size_bytes);
+  Pieces whole;
+  whole.reserve(replica_->extents.size());
+  for (const Extent& extent : replica_->extents) {
+    whole.push_back(table_->memory_.subspan(extent.offset, extent.length));
+  }
+  return Slice(whole, offset, length);
+}
+
+ReplicaTable::ReplicaTable(std::span<std::byte> memory, uint64_t granule_bytes)
+    : memory_(memory), allocator_(memory.size(), granule_bytes) {}
+
+Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier) {
+  auto& slot = replicas_[id];
+  if (slot) return nullptr;
+  slot = std::make_unique<Replica>();
+  slot->id = id;
+  slot->object = object;
+  slot->tier = tier;
+  ShardIndexOf(*slot).insert(id);
+  return slot.get();
+}
+
+bool ReplicaTable::Reserve(Replica& replica) {
+  KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
+  auto extents = allocator_.Allocate(replica.object.size_bytes);
+  if (!extents) return false;
+  replica.extents = *std::move(extents);
+  replica.state = ReplicaState::kReserved;
+  reserved_bytes_ += replica.object.size_bytes;
+  return true;
+}
+
+void ReplicaTable::Seal(Replica& replica, const Checksum& payload_sum) {
+  KVTARN_CHECK(replica.state == ReplicaState::kReserved);
+  replica.state = ReplicaState::kSealed;
+  replica.payload_sum = payload_sum;
+  replica.readable_bytes = replica.object.size_bytes;
+}
+
+void ReplicaTable::Publish(Replica& replica) {
+  KVTARN_CHECK(replica.state == ReplicaState::kSealed);
+  replica.state = ReplicaState::kPublished;
+  reserved_bytes_ -= replica.object.size_bytes;
+}
+
+void ReplicaTable::Drop(Replica& replica) {
+  KVTARN_CHECK(replica.state != ReplicaState::kFreeing);
+  if (replica.state == ReplicaState::kReserved || replica.state == ReplicaState::kSealed) {
+    reserved_bytes_ -= replica.object.size_bytes;
+  }
+  replica.state = ReplicaState::kFreeing;
+  ShardIndexOf(replica).erase(replica.id);
+  if (FreesUnderPins(replica)) allocator_.Free(replica.extents);
+  if (replica.pins == 0) Erase(replica);
+}
+
+void ReplicaTable::Erase(Replica& replica) {
+  if (!FreesUnderPins(replica)) allocator_.Free(replica.extents);
+  replicas_.erase(ReplicaId{replica.id});
+}
+
+Replica* ReplicaTable::Find(ReplicaId id) const {
+  const auto it = replicas_.find(id);
+  return it == replicas_.end() || it->second->state == ReplicaState::kFreeing ? nullptr : it->second.get();
+}
+
+Replica* ReplicaTable::Find(const Key& key, ReplicaId id) const {
+  Replica* replica = Find(id);
+  return replica != nullptr && replica->object.key == key ? replica : nullptr;
+}
+
+Replica* ReplicaTable::FirstAfter(ReplicaId id) const {
+  for (auto it = replicas_.upper_bound(id); it != replicas_.end(); ++it) {
+    if (it->second->state != ReplicaState::kFreeing) return it->second.get();
+  }
+  return nullptr;
+}
+
+std::vector<ReplicaId> ReplicaTable::InShard(ShardId shard) const {
+  const auto& ids = by_shard_[Raw(shard)];
+  return {ids.begin(), ids.end()};
+}
+
+void ReplicaTable::SetShardCount(uint32_t shard_count) {
+  by_shard_.assign(shard_count, {});
+  for (const auto& [id, replica] : replicas_) {
+    if (replica->state != ReplicaState::kFreeing) ShardIndexOf(*replica).insert(id);
+  }
+}
+
+absl::btree_set<ReplicaId>& ReplicaTable::ShardIndexOf(const Replica& replica) {
+  return by_shard_[Raw(ShardOf(replica.object.key, static_cast<uint32_t>(by_shard_.size())))];
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,301 @@
+#include "node/storage_node.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+// Eviction runs this far ahead of the writers, so that few of them wait for it.
+uint64_t HeadroomOf(uint64_t capacity_bytes) { return capacity_bytes / 64; }
+
+}  // namespace
+
+StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover)
+    : config_(std::move(config)),
+      random_(config_.seed),
+      incarnation_(random_.NewId<Incarnation>()),
+      leaders_(config_.meta_servers, config_.timing, random_),
+      table_(memory, GranuleFor(memory.size())),
+      attachments_(table_, outbox()),
+      intake_(table_, config_.timing),
+      inquiries_(table_, attachments_, config_.timing),
+      relays_(table_, config_.timing.claim_term),
+      evictor_(table_, attachments_, config_.timing),
+      drainer_(table_, attachments_, config_.timing),
+      rechecker_(
+          table_,
+          [this](Instant, Replica& replica) { return ReadRange(replica, 0, replica.object.size_bytes); },
+          [this](Instant now, Replica& replica, bool sound) { Rechecked(now, replica, sound); }),
+      copier_(table_, attachments_, intake_, inquiries_, relays_, mover, outbox(), config_.timing) {}
+
+void StorageNode::Receive(Instant now, const Address& from, const wire::Message& message) {
+  if (message.has_map() && JoinOrMatchPool(from, message.map())) {
+    if (leaders_.shard_count() == 0) next_heartbeat_ = now;  // To ask for attachments.
+    leaders_.Learn(message.map());
+    attachments_.Learn(leaders_.map());
+  }
+  if (strangers_.contains(from)) return;
+
+  for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
+  for (const auto& attached : message.attacheds()) attachments_.OnAttached(from, attached);
+  for (const auto& order : message.copy_orders()) {
+    if (!attachments_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
+    drainer_.draining() ? copier_.Decline(order) : copier_.Begin(now, order);
+  }
+  for (const auto& verdict : message.verdicts()) {
+    if (attachments_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
+  }
+}
+
+bool StorageNode::JoinOrMatchPool(const Address& from, const wire::ShardMap& map) {
+  if (map.shards().empty()) return false;
+  if (pool_ == PoolId{}) pool_ = PoolId{map.pool()};
+  if (pool_ == PoolId{map.pool()}) {
+    strangers_.erase(from);
+    return true;
+  }
+  if (strangers_.insert(from).second) {
+    KVTARN_LOG(kError,
+               "ignoring a metadata server of another pool; restart this node to have it join that one",
+               {"server", from});
+  }
+  return false;
+}
+
+void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
+  if (Incarnation{request.incarnation()} != incarnation_) return;
+  if (!attachments_.OnInventoryRequest(from, request)) return;
+  // The old attachment's tickets can no longer be published. A sealed replica may have been already, and be
+  // under a lease, so it is left to a verdict.
+  for (const ReplicaId id : table_.InShard(ShardId{request.scope().shard()})) {
+    Replica& replica = *table_.Find(id);
+    if (replica.state < ReplicaState::kSealed) {
+      KVTARN_REACHED("write_ended_by_attachment");
+      intake_.Cancel(replica);
+    }
+  }
+}
+
+void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
+  const Key key = FromWire(verdict.key());
+  const ReplicaId id{verdict.replica()};
+  Replica* replica = table_.Find(key, id);
+  // Only a published replica can be complained of.
+  const bool published =
+      verdict.outcome() == wire::Verdict::PUBLISHED || verdict.outcome() == wire::Verdict::RECHECK;
+  if (published && replica != nullptr && replica->state == ReplicaState::kSealed) {
+    table_.Publish(*replica);
+    evictor_.Published(*replica, now);
+  }
+
+  if (verdict.outcome() == wire::Verdict::PUBLISHED) {
+    ReportOn(key, id);
+  } else if (verdict.outcome() == wire::Verdict::FREE && replica != nullptr) {
+    Free(*replica);
+  } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
+    evictor_.Kept(*replica, verdict, now);
+    drainer_.Kept(*replica, verdict, now);
+  } else if (verdict.outcome() == wire::Verdict::RECHECK) {
+    const bool checkable = replica != nullptr && replica->state >= ReplicaState::kSealed && !replica->damaged;
+    checkable ? rechecker_.Add(id) : ReportOn(key, id);
+  }
+}
+
+void StorageNode::Free(Replica& replica) {
+  if (replica.state < ReplicaState::kSealed) return intake_.Cancel(replica);
+  if (replica.state == ReplicaState::kPublished) {
+    counters_.set_evictions(counters_.evictions() + 1);
+    evictor_.Forget(replica);
+  }
+  if (replica.pins > 0) KVTARN_REACHED("free_waits_for_pins");
+  table_.Drop(replica);
+}
+
+void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
+  if (!sound && !std::exchange(replica.damaged, true)) {
+    KVTARN_REACHED("replica_found_damaged");
+    KVTARN_LOG(kError, "a replica no longer matches its checksum", {"key", ToString(replica.object.key)},
+               {"tier", wire::Tier_Name(replica.tier)});
+    inquiries_.Add(now, replica.id);
+  }
+  ReportOn(replica.object.key, replica.id);
+}
+
+void StorageNode::ReportOn(const Key& key, ReplicaId id) {
+  if (attachments_.OpenAttachment(key) == AttachmentId{}) return;
+  const Replica* replica = table_.Find(key, id);
+  if (replica == nullptr || replica->state < ReplicaState::kSealed) {
+    attachments_.Report(key, id, wire::ReplicaReport::MISSING);
+  } else {
+    attachments_.Report(key, id, replica->damaged ? wire::ReplicaReport::DAMAGED : wire::ReplicaReport::HELD);
+  }
+}
+
+void StorageNode::Disconnected(Instant, const Address& peer) { leaders_.Doubt(peer); }
+
+Instant StorageNode::Poll(Instant now) {
+  poll_wanted_ = false;
+  intake_.Grant(now);
+  if (now >= next_tick_) {
+    next_tick_ = now + config_.timing.resend / 2;
+    intake_.Tick(now);
+    inquiries_.Tick(now);
+    evictor_.Tick(now);
+    relays_.Tick();
+  }
+  copier_.Poll(now);
+  drainer_.Poll(now);
+  Instant next = std::min(next_tick_, evictor_.Poll(now, MemoryShortfall()));
+  polled_free_bytes_ = table_.memory().free_bytes();
+  polled_waiting_bytes_ = intake_.waiting_bytes();
+  if (rechecker_.Step(now)) next = now;
+  if (now >= next_heartbeat_) SendHeartbeats(now);
+  next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
+
+  // A frame from a node names it.
+  for (auto& [peer, batch] : outbox().Take()) {
+    batch->set_node(config_.name);
+    outbox().To(peer).Swap(batch.get());
+  }
+  return next;
+}
+
+Shortfall StorageNode::MemoryShortfall() const {
+  const auto lack = [&](uint64_t bytes) { return bytes - std::min(bytes, table_.memory().free_bytes()); };
+  const uint64_t headroom = drainer_.draining() ? 0 : HeadroomOf(table_.memory().capacity_bytes());
+  const uint64_t waiting = intake_.waiting_bytes();
+  return {.needed_bytes = lack(waiting),
+          .ahead_bytes = lack(waiting + headroom),
+          .ahead_limit = lack(waiting + 2 * headroom)};
+}
+
+bool StorageNode::needs_poll() const {
+  const uint64_t free_bytes = table_.memory().free_bytes();
+  const uint64_t headroom = HeadroomOf(table_.memory().capacity_bytes());
+  if (poll_wanted_ || intake_.waiting_bytes() != polled_waiting_bytes_) return true;
+  if (intake_.waiting_bytes() > 0) return free_bytes != polled_free_bytes_;
+  // Small writes share a batch of proposals.
+  return free_bytes < headroom && free_bytes + headroom / 8 < polled_free_bytes_;
+}
+
+std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake) {
+  const Key key = FromWire(request.key());
+  if (!attachments_.ServesReads(key)) return RefuseRead(wire::BUSY);
+  if (request.length() == 0 || request.offset() % kBlockBytes != 0) return RefuseRead(wire::NO_REPLICA);
+
+  Replica* replica = table_.Find(key, ReplicaId{request.replica()});
+  if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});
+  const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
+  if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
+  if (!sealed || uint64_t{request.offset()} + request.length() > replica->object.size_bytes) {
+    KVTARN_REACHED("stale_read_refused");
+    counters_.set_stale_reads(counters_.stale_reads() + 1);
+    return RefuseRead(wire::NO_REPLICA);
+  }
+  if (replica->damaged) return RefuseRead(wire::DAMAGED);
+
+  if (!request.background()) {
+    counters_.set_memory_reads(counters_.memory_reads() + 1);
+    replica->depth = request.depth();
+    evictor_.Used(*replica, now);
+  }
+  return ReadRange(*replica, request.offset(), request.length());
+}
+
+std::unique_ptr<Reading> StorageNode::ReadRange(Replica& replica, uint64_t offset, uint64_t length) {
+  return ReadMemory(Pin(table_, replica), offset, length);
+}
+
+std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
+                                                     ReservationEvents events) {
+  const Object object = Object::From(request.object());
+  if (drainer_.draining() || attachments_.OpenAttachment(object.key) == AttachmentId{}) return nullptr;
+  const ReplicaId id{request.target().replica()};
+  auto reservation = intake_.Begin(now, id, object, Urgency::kPut, std::move(events));
+  if (reservation) {
+    reservation->replica().depth = request.depth();
+    // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
+    inquiries_.Add(now, id);
+  }
+  return reservation;
+}
+
+wire::WriteAnswer StorageNode::FinishWrite(std::unique_ptr<Reservation> reservation,
+                                           const Checksum& received_sum, const wire::WriteEnd& end) {
+  wire::WriteAnswer answer;
+  if (reservation->state() != Reservation::State::kOpen) {
+    answer.set_status(wire::BUSY);
+  } else if (received_sum != FromWire(end.payload_sum())) {
+    answer.set_status(wire::DAMAGED);
+  } else {
+    Replica& replica = reservation->replica();
+    replica.object.checksum = FromWire(end.checksum());
+    table_.Seal(replica, received_sum);
+    answer.set_status(wire::OK);
+    // The one that the write began under, since a new one would have cancelled it.
+    answer.set_attachment(Raw(attachments_.OpenAttachment(replica.object.key)));
+  }
+  return answer;
+}
+
+void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
+  counters_.set_payload_bytes_sent(counters_.payload_bytes_sent() + bytes_sent);
+  counters_.set_payload_bytes_received(counters_.payload_bytes_received() + bytes_received);
+}
+
+void StorageNode::SetDraining(bool draining) {
+  if (draining == drainer_.draining()) return;
+  KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
+  drainer_.SetDraining(draining);
+  next_heartbeat_ = {};
+  poll_wanted_ = true;
+}
+
+void StorageNode::SendHeartbeats(Instant now) {
+  next_heartbeat_ = now + config_.timing.node_heartbeat;
+  wire::Heartbeat heartbeat;
+  heartbeat.set_name(config_.name);
+  heartbeat.set_incarnation(Raw(incarnation_));
+  heartbeat.set_address(config_.address);
+  heartbeat.set_rack(config_.rack);
+  heartbeat.set_pool(Raw(pool_));
+  heartbeat.set_map_version(leaders_.map().version());
+  *heartbeat.mutable_stats() = Stats(now);
+  heartbeat.set_draining(drainer_.draining());
+  for (const ShardId shard : attachments_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
+  for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
+}
+
+wire::NodeStats StorageNode::Stats(Instant now) const {
+  const ExtentAllocator& memory = table_.memory();
+  wire::NodeStats stats = counters_;
+  stats.set_memory_bytes(memory.capacity_bytes());
+  stats.set_memory_used_bytes(memory.capacity_bytes() - memory.free_bytes());
+  stats.set_reserved_bytes(table_.reserved_bytes());
+  stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received());
+  stats.set_replicas(table_.size());
+  // A full node with large objects has gaps that come and go, so those do not count as room.
+  if (memory.free_bytes() < memory.capacity_bytes() / 8) {
+    stats.set_eviction_age_us(std::max<uint64_t>(1, ToMicros(evictor_.Age(now))));
+  }
+  stats.set_link_bytes_per_s(config_.link_bytes_per_s);
+  stats.set_transfers(static_cast<uint32_t>(intake_.size()));
+  return stats;
+}
+
+wire::NodeStatus StorageNode::Status(Instant now) const {
+  wire::NodeStatus status;
+  status.set_name(config_.name);
+  status.set_address(config_.address);
+  status.set_rack(config_.rack);
+  status.set_up(true);
+  status.set_draining(drainer_.draining());
+  *status.mutable_stats() = Stats(now);
+  // Before the first map there is at least one.
+  status.set_unattached_shards(
+      leaders_.shard_count() == 0 ? 1 : static_cast<uint32_t>(attachments_.Unattached().size()));
+  return status;
+}
+
+}  // namespace kvtarn::node

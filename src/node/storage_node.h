@@ -1,0 +1,93 @@
+// A storage node's logic: everything but the sockets, the threads and the clock.
+//
+// It is not thread-safe. That goes for the handles that it gives out too, destructors included, and none may
+// outlive it. Only their bytes may be touched from outside its thread or lock.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/copier.h"
+#include "node/drainer.h"
+#include "node/evictor.h"
+#include "node/rechecker.h"
+#include "peer/leaders.h"
+
+namespace kvtarn::node {
+
+struct NodeConfig {
+  std::string name;
+  Address address;  // Where clients reach it.
+  std::string rack;
+  std::vector<Address> meta_servers;
+  uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
+  Timing timing;
+  uint64_t seed = 0;
+};
+
+class StorageNode final : public Actor {
+ public:
+  StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover);
+
+  void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Disconnected(Instant now, const Address& peer) override;
+  Instant Poll(Instant now) override;
+
+  // The data path. None of it touches the outbox: whoever calls it, or destroys a handle, then sees to it
+  // that the node is polled if it needs_poll.
+  bool needs_poll() const;
+
+  // Never null. A refusal is the status of its first slice.
+  std::unique_ptr<Reading> OpenRead(Instant now, const wire::Read& request, Wake wake);
+  // Null means BUSY, as does a reservation that ends without having been open. To abandon it, destroy it.
+  std::unique_ptr<Reservation> BeginWrite(Instant now, const wire::Write& request, ReservationEvents events);
+  // Seals the replica if the bytes that arrived, which sum to `received_sum`, are those that were sent.
+  wire::WriteAnswer FinishWrite(std::unique_ptr<Reservation> reservation, const Checksum& received_sum,
+                                const wire::WriteEnd& end);
+  void CountPayload(uint64_t bytes_sent, uint64_t bytes_received);
+
+  void SetDraining(bool draining);
+  wire::NodeStatus Status(Instant now) const;
+
+  // For tests, which check what is stored and damage it.
+  ReplicaTable& table() { return table_; }
+
+ private:
+  bool JoinOrMatchPool(const Address& from, const wire::ShardMap& map);
+  void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
+  void OnVerdict(Instant now, const wire::Verdict& verdict);
+  void Free(Replica& replica);
+  void Rechecked(Instant now, Replica& replica, bool sound);
+  void ReportOn(const Key& key, ReplicaId id);
+  std::unique_ptr<Reading> ReadRange(Replica& replica, uint64_t offset, uint64_t length);
+  Shortfall MemoryShortfall() const;
+  void SendHeartbeats(Instant now);
+  wire::NodeStats Stats(Instant now) const;
+
+  NodeConfig config_;
+  Random random_;
+  Incarnation incarnation_;
+  PoolId pool_{};                       // The first that it hears of, for good.
+  absl::btree_set<Address> strangers_;  // Servers whose last map was another pool's.
+  Leaders leaders_;
+
+  ReplicaTable table_;
+  Attachments attachments_;
+  Intake intake_;
+  Inquiries inquiries_;
+  Relays relays_;
+  Evictor evictor_;
+  Drainer drainer_;
+  Rechecker rechecker_;
+  Copier copier_;
+
+  wire::NodeStats counters_;
+  Instant next_heartbeat_{};
+  Instant next_tick_{};
+  bool poll_wanted_ = false;
+  // What eviction last acted on.
+  uint64_t polled_free_bytes_ = 0;
+  uint64_t polled_waiting_bytes_ = 0;
+};
+
+}  // namespace kvtarn::node
