@@ -37,6 +37,17 @@ std::vector<std::span<Byte>> Slice(const std::vector<std::span<Byte>>& pieces, u
   return slice;
 }
 
+// What is left after the first `bytes`. Trims the piece in which they end.
+template <typename Byte>
+std::span<std::span<Byte>> Advance(std::span<std::span<Byte>> pieces, uint64_t bytes) {
+  while (!pieces.empty() && bytes >= pieces.front().size()) {
+    bytes -= pieces.front().size();
+    pieces = pieces.subspan(1);
+  }
+  if (!pieces.empty()) pieces.front() = pieces.front().subspan(bytes);
+  return pieces;
+}
+
 inline ConstPieces AsConst(const Pieces& pieces) { return {pieces.begin(), pieces.end()}; }
 
 }  // namespace kvtarn

@@ -43,6 +43,10 @@ class Fd {
 absl::StatusOr<Fd> Listen(std::string_view address);
 uint16_t LocalPort(const Fd& socket);
 
+// Before connecting or accepting: swaps BBR, whose pacing costs a bulk stream a third of its speed, for CUBIC
+// if the host allows it. Any other choice of the host's stands.
+void PreferCubic(const Fd& socket);
+
 // Lets this process open as many files as the system allows.
 void RaiseFileLimit();
 

@@ -34,9 +34,9 @@ class Stream {
 
   // False if the connection ends, or the frame is malformed or longer than `max_bytes`.
   Task<bool> ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes);
-  // At least one byte, or zero if the connection has ended. Returns on the thread that copied the bytes, so
-  // they are in its cache.
-  Task<size_t> ReadSome(const Pieces& into);
+  // Into pieces of which none is empty: at least one byte, or zero if the connection has ended. Returns on
+  // the thread that copied the bytes, so they are in its cache.
+  Task<size_t> ReadSome(std::span<const std::span<std::byte>> into);
 
   // Adds a frame to those that the next Write or Flush sends first.
   void QueueFrame(const google::protobuf::MessageLite& message);
@@ -56,8 +56,6 @@ class Stream {
 
  private:
   Task<bool> Wait(asio::posix::descriptor_base::wait_type readiness);
-  Task<size_t> Receive(const Pieces& into);
-  Task<bool> Buffer(size_t bytes);
   bool Adopt(Fd socket);
 
   asio::io_context& io_;

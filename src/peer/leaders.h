@@ -25,10 +25,10 @@ class Leaders {
   // Empty if unknown.
   const Address& LeaderOf(ShardId shard) const;
   const Address& LeaderOf(const Key& key) const;
-  // Every metadata server known, seeds included.
+  // The metadata servers that the map names; until there is one, the seeds.
   const std::vector<Address>& servers() const { return servers_; }
 
-  // A leader has not answered, or says that it does not lead: ask somebody else for the map soon.
+  // A leader is unknown, has not answered, or says that it does not lead: ask somebody else for the map soon.
   void Doubt(const Address& leader);
   // Sends that request, at a pace that keeps a fleet from stampeding. Returns when to call again.
   Instant Poll(Instant now, Outbox& outbox);
@@ -42,6 +42,7 @@ class Leaders {
   bool in_doubt_ = false;
   Address doubted_;
   size_t next_server_;
+  int asks_without_news_ = 0;
   Instant next_ask_{};
 };
 

@@ -1,0 +1,96 @@
+#include "net/socket.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <memory>
+
+namespace kvtarn::net {
+
+absl::StatusOr<HostPort> ParseAddress(std::string_view address) {
+  const size_t colon = address.rfind(':');
+  uint32_t port = 0;
+  if (colon == std::string_view::npos || colon == 0 ||
+      !absl::SimpleAtoi(std::string(address.substr(colon + 1)), &port) || port > UINT16_MAX) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("'", std::string(address), "' is not an address; write HOST:PORT, like 127.0.0.1:7001"));
+  }
+  std::string_view host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return HostPort{std::string(host), static_cast<uint16_t>(port)};
+}
+
+absl::StatusOr<std::vector<std::string>> ParseAddressList(std::string_view addresses) {
+  std::vector<std::string> list = absl::StrSplit(std::string(addresses), ',');
+  for (std::string& address : list) {
+    absl::StripAsciiWhitespace(&address);
+    if (const auto parsed = ParseAddress(address); !parsed.ok()) return parsed.status();
+  }
+  return list;
+}
+
+Fd::~Fd() {
+  if (fd_ >= 0) ::close(fd_);
+}
+
+absl::StatusOr<Fd> Listen(std::string_view address) {
+  const auto parsed = ParseAddress(address);
+  if (!parsed.ok()) return parsed.status();
+  const auto failure = [&](const char* reason, const char* advice) {
+    return absl::UnavailableError(
+        absl::StrCat("cannot listen on ", std::string(address), ": ", reason, advice));
+  };
+
+  const addrinfo hints{.ai_flags = AI_PASSIVE, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error =
+          getaddrinfo(parsed->host.c_str(), std::to_string(parsed->port).c_str(), &hints, &found)) {
+    return failure(gai_strerror(error), "; give an address of this machine");
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
+
+  Fd listener(::socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  if (listener.get() < 0 || setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      ::bind(listener.get(), found->ai_addr, found->ai_addrlen) != 0 ||
+      ::listen(listener.get(), 16384) != 0) {
+    const int error = errno;
+    return failure(std::strerror(error),
+                   error == EADDRINUSE ? "; stop the program that has this port, or choose another" : "");
+  }
+  PreferCubic(listener);
+  return listener;
+}
+
+uint16_t LocalPort(const Fd& socket) {
+  sockaddr_in6 address{};  // The port is at the same offset in both families.
+  socklen_t length = sizeof address;
+  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &length);
+  return ntohs(address.sin6_port);
+}
+
+void PreferCubic(const Fd& socket) {
+  char current[16] = {};
+  socklen_t length = sizeof current - 1;
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, current, &length) == 0 &&
+      std::string_view(current).starts_with("bbr")) {
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "cubic", 5);
+  }
+}
+
+void RaiseFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace kvtarn::net

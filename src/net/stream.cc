@@ -1,0 +1,236 @@
+#include "net/stream.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <asio/co_spawn.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+#include <asio/redirect_error.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/use_awaitable.hpp>
+
+#include <array>
+#include <cstring>
+
+#include "base/log.h"
+#include "net/clock.h"
+#include "wire/frame.h"
+
+namespace kvtarn::net {
+namespace {
+
+constexpr size_t kMaxPiecesPerCall = 256;
+constexpr size_t kMaxReadAheadBytes = 64 * 1024;
+
+void SetOption(int fd, int level, int option, int value) {
+  setsockopt(fd, level, option, &value, sizeof value);
+}
+
+// A peer that has vanished is noticed within seconds if we are sending, and within a minute if not.
+void Tune(int fd) {
+  SetOption(fd, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
+  SetOption(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(fd, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  SetOption(fd, IPPROTO_TCP, TCP_KEEPINTVL, 2);
+}
+
+// One sendmsg or recvmsg over the first of the pieces.
+template <typename Byte, typename Call>
+ssize_t Scatter(std::span<const std::span<Byte>> pieces, Call call) {
+  std::array<iovec, kMaxPiecesPerCall> vectors;
+  msghdr header{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
+  for (size_t i = 0; i < header.msg_iovlen; ++i) {
+    vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+  }
+  const ssize_t moved = call(&header);
+  return moved >= 0 ? moved : -errno;
+}
+
+// These return a count, or minus the error. Not inlined: errno belongs to a thread, and a coroutine may not.
+[[gnu::noinline]] ssize_t SendNow(int fd, std::span<const std::span<const std::byte>> pieces) {
+  return Scatter(pieces, [&](msghdr* header) { return sendmsg(fd, header, MSG_NOSIGNAL | MSG_DONTWAIT); });
+}
+
+[[gnu::noinline]] ssize_t ReceiveNow(int fd, std::span<const std::span<std::byte>> pieces) {
+  return Scatter(pieces, [&](msghdr* header) { return recvmsg(fd, header, MSG_DONTWAIT); });
+}
+
+[[gnu::noinline]] ssize_t AppendNow(int fd, std::string& input, size_t max_bytes) {
+  std::array<char, kMaxReadAheadBytes> scratch;
+  const ssize_t got = recv(fd, scratch.data(), std::min(max_bytes, scratch.size()), MSG_DONTWAIT);
+  if (got < 0) return -errno;
+  input.append(scratch.data(), got);
+  return got;
+}
+
+[[gnu::noinline]] int AcceptNow(int listener) {
+  const int fd = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
+  return fd >= 0 ? fd : -errno;
+}
+
+Task<std::vector<asio::ip::tcp::endpoint>> Resolve(asio::io_context& io, HostPort address) {
+  std::vector<asio::ip::tcp::endpoint> endpoints;
+  asio::error_code error;
+  if (const auto literal = asio::ip::make_address(address.host, error); !error) {
+    endpoints.emplace_back(literal, address.port);
+    co_return endpoints;
+  }
+  asio::ip::tcp::resolver resolver(io);
+  const std::string port = std::to_string(address.port);
+  const auto found =
+      co_await resolver.async_resolve(address.host, port, asio::redirect_error(asio::use_awaitable, error));
+  for (const auto& entry : found) endpoints.push_back(entry.endpoint());
+  co_return endpoints;
+}
+
+}  // namespace
+
+Stream::Stream(asio::io_context& io) : io_(io), socket_(io) {}
+
+Stream::Stream(asio::io_context& io, Fd accepted) : Stream(io) { Adopt(std::move(accepted)); }
+
+bool Stream::Adopt(Fd socket) {
+  const std::lock_guard lock(adoption_mutex_);
+  if (aborted_) return false;
+  Tune(socket.get());
+  asio::error_code error;
+  socket_.close(error);
+  socket_.assign(socket.get(), error);
+  if (!error) socket.Release();
+  return !error;
+}
+
+Task<bool> Stream::Connect(std::string address) {
+  const auto parsed = ParseAddress(address);
+  if (!parsed.ok()) co_return false;
+  const auto endpoints = co_await Resolve(io_, *parsed);
+  for (const auto& endpoint : endpoints) {
+    Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+    PreferCubic(socket);
+    if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) continue;
+    if (!Adopt(std::move(socket))) co_return false;
+    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_write);
+    int error = 0;
+    socklen_t length = sizeof error;
+    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &length);
+    if (ready && error == 0) co_return true;
+  }
+  co_return false;
+}
+
+Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
+  asio::error_code error;
+  waiting_since_.store(Now(), std::memory_order_relaxed);
+  co_await socket_.async_wait(readiness, asio::redirect_error(asio::use_awaitable, error));
+  waiting_since_.store(kNever, std::memory_order_relaxed);
+  co_return !error && !aborted_;
+}
+
+Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes) {
+  while (!aborted_) {
+    std::string_view unread = std::string_view(input_).substr(input_begin_);
+    const wire::FrameState state = wire::TakeFrame(unread, max_bytes, message);
+    if (state == wire::FrameState::kMalformed) {
+      KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
+      co_return false;
+    }
+    input_begin_ = input_.size() - unread.size();
+    if (state == wire::FrameState::kComplete) co_return true;
+
+    input_.erase(0, std::exchange(input_begin_, 0));
+    const ssize_t got = AppendNow(socket_.native_handle(), input_, max_bytes);
+    if (got > 0) continue;
+    if (got != -EAGAIN) co_return false;
+    if (input_.empty() && input_.capacity() > 1024) std::string().swap(input_);  // Idle connections are many.
+    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
+    if (!ready) co_return false;
+  }
+  co_return false;
+}
+
+Task<size_t> Stream::ReadSome(std::span<const std::span<std::byte>> into) {
+  if (HasInput()) {
+    const size_t count = std::min(into.front().size(), input_.size() - input_begin_);
+    std::memcpy(into.front().data(), input_.data() + input_begin_, count);
+    input_begin_ += count;
+    co_return count;
+  }
+  while (!aborted_) {
+    const ssize_t got = ReceiveNow(socket_.native_handle(), into);
+    if (got != -EAGAIN) co_return std::max<ssize_t>(got, 0);
+    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
+    if (!ready) break;
+  }
+  co_return 0;
+}
+
+void Stream::QueueFrame(const google::protobuf::MessageLite& message) { wire::AppendFrame(message, queued_); }
+
+Task<bool> Stream::Write(ConstPieces bytes) {
+  const std::string frames = std::exchange(queued_, {});
+  if (!frames.empty()) bytes.insert(bytes.begin(), std::as_bytes(std::span(frames)));
+  std::span<std::span<const std::byte>> rest(bytes);
+  while (!rest.empty()) {
+    if (aborted_) co_return false;
+    const ssize_t sent = SendNow(socket_.native_handle(), rest);
+    if (sent >= 0) {
+      rest = Advance(rest, sent);
+      continue;
+    }
+    if (sent != -EAGAIN) co_return false;
+    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_write);
+    if (!ready) co_return false;
+  }
+  co_return true;
+}
+
+bool Stream::Spoiled() {
+  return aborted_ || HasInput() || AppendNow(socket_.native_handle(), input_, 1) != -EAGAIN;
+}
+
+void Stream::Abort() {
+  const std::lock_guard lock(adoption_mutex_);
+  aborted_ = true;
+  // Unlike closing, this is safe beside another thread's call on the socket, and it wakes a wait.
+  if (socket_.is_open()) ::shutdown(socket_.native_handle(), SHUT_RDWR);
+}
+
+Task<void> AcceptLoop(asio::io_context& io, Fd listener,
+                      std::function<void(std::shared_ptr<Stream>)> accepted) {
+  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> socket(io, listener.Release());
+  socket.native_non_blocking(true);
+  while (true) {
+    const int fd = AcceptNow(socket.native_handle());
+    if (fd >= 0) {
+      accepted(std::make_shared<Stream>(io, Fd(fd)));
+      co_await Yield();
+    } else if (fd == -EAGAIN) {
+      asio::error_code error;
+      co_await socket.async_wait(socket.wait_read, asio::redirect_error(asio::use_awaitable, error));
+    } else if (fd != -ECONNABORTED) {
+      KVTARN_LOG(kWarn, "cannot accept a connection", {"error", std::strerror(-fd)});
+      co_await Sleep(50ms);
+    }
+  }
+}
+
+void Spawn(asio::io_context& io, Task<void> task) {
+  asio::co_spawn(io, std::move(task), [](const std::exception_ptr& error) {
+    if (error) std::rethrow_exception(error);
+  });
+}
+
+Task<void> Yield() {
+  const auto executor = co_await asio::this_coro::executor;
+  co_await asio::post(executor, asio::use_awaitable);
+}
+
+Task<void> Sleep(Duration duration) {
+  const auto executor = co_await asio::this_coro::executor;
+  asio::steady_timer timer(executor, duration);
+  asio::error_code error;
+  co_await timer.async_wait(asio::redirect_error(asio::use_awaitable, error));
+}
+
+}  // namespace kvtarn::net

@@ -1,0 +1,31 @@
+#include "net/workers.h"
+
+#include <sched.h>
+#include <asio/executor_work_guard.hpp>
+
+namespace kvtarn::net {
+namespace {
+
+int UsableCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace
+
+Workers::Workers(int threads) {
+  if (threads == 0) threads = std::min(UsableCores(), 8);
+  for (int i = 0; i < threads; ++i) {
+    threads_.emplace_back([this, work = asio::make_work_guard(io_)] {
+      pthread_setname_np(pthread_self(), "kvtarn-bytes");
+      io_.run();
+    });
+  }
+}
+
+void Workers::Stop() {
+  io_.stop();
+  threads_.clear();
+}
+
+}  // namespace kvtarn::net

@@ -1,0 +1,66 @@
+#include "peer/leaders.h"
+
+namespace kvtarn {
+
+Leaders::Leaders(std::vector<Address> seeds, const Timing& timing, Random& random)
+    : seeds_(std::move(seeds)),
+      timing_(timing),
+      random_(random),
+      servers_(seeds_),
+      next_server_(random.Below(seeds_.size())) {}
+
+bool Leaders::Learn(const wire::ShardMap& map) {
+  if (map.shards().empty()) return false;
+  bool changed = map.pool() != map_.pool() || map.shards_size() != map_.shards_size();
+  if (changed) map_ = map;
+  for (int i = 0; i < map.shards_size(); ++i) {
+    const auto& offered = map.shards(i);
+    auto& known = *map_.mutable_shards(i);
+    if (offered.epoch() > known.epoch()) {
+      known = offered;
+      changed = true;
+    }
+  }
+  if (map.version() >= map_.version()) {
+    map_.set_version(map.version());
+    *map_.mutable_servers() = map.servers();
+    servers_.clear();
+    for (const auto& server : map.servers()) servers_.push_back(server.address());
+  }
+  if (changed) asks_without_news_ = 0;
+  return changed;
+}
+
+const Address& Leaders::LeaderOf(ShardId shard) const {
+  static const Address kNobody;
+  return Raw(shard) < shard_count() ? map_.shards(static_cast<int>(Raw(shard))).leader() : kNobody;
+}
+
+const Address& Leaders::LeaderOf(const Key& key) const {
+  return LeaderOf(ShardOf(key, std::max(shard_count(), 1U)));
+}
+
+void Leaders::Doubt(const Address& leader) {
+  in_doubt_ = true;
+  doubted_ = leader;
+}
+
+Instant Leaders::Poll(Instant now, Outbox& outbox) {
+  if (!in_doubt_) return kNever;
+  if (now < next_ask_) return next_ask_;
+  if (now - next_ask_ > 10 * timing_.resend) asks_without_news_ = 0;
+
+  // The seeds stay in the rota, in case every server that the map names has moved.
+  std::vector<Address> rota = servers_;
+  for (const Address& seed : seeds_) {
+    if (std::ranges::find(rota, seed) == rota.end()) rota.push_back(seed);
+  }
+  if (rota.size() > 1) std::erase(rota, doubted_);
+  if (!rota.empty()) outbox.To(rota[next_server_++ % rota.size()]).mutable_map_request();
+
+  in_doubt_ = false;
+  next_ask_ = now + random_.Jitter(timing_.resend * std::min(++asks_without_news_, 8) / 10);
+  return kNever;
+}
+
+}  // namespace kvtarn

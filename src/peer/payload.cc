@@ -1,0 +1,62 @@
+#include "peer/payload.h"
+
+namespace kvtarn {
+namespace {
+
+// How much one connection moves before the others get a turn.
+constexpr uint64_t kTurnBytes = 2 << 20;
+// Summed bytes should still be in the cache when they are copied, and the other way round.
+constexpr uint64_t kSliceBytes = 2 * kBlockBytes;
+
+// The first `bytes` of the pieces.
+template <typename Byte>
+std::vector<std::span<Byte>> Front(std::span<std::span<Byte>> pieces, uint64_t bytes) {
+  std::vector<std::span<Byte>> front;
+  for (size_t i = 0; i < pieces.size() && bytes > 0; ++i) {
+    if (pieces[i].empty()) continue;
+    front.push_back(pieces[i].first(std::min<uint64_t>(bytes, pieces[i].size())));
+    bytes -= front.back().size();
+  }
+  return front;
+}
+
+}  // namespace
+
+net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress) {
+  uint64_t turn_bytes = 0;
+  for (auto rest = Advance(std::span(from), 0); !rest.empty();) {
+    ConstPieces slice = Front(rest, kSliceBytes);
+    const uint64_t bytes = SizeOf(slice);
+    if (summer != nullptr) {
+      for (const auto piece : slice) summer->Add(piece);
+    }
+    const bool sent = co_await stream.Write(std::move(slice));
+    if (!sent) co_return false;
+    if (progress) progress(bytes);
+    rest = Advance(rest, bytes);
+    if ((turn_bytes += bytes) >= kTurnBytes && !rest.empty()) {
+      turn_bytes = 0;
+      co_await net::Yield();
+    }
+  }
+  co_return true;
+}
+
+net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress) {
+  uint64_t turn_bytes = 0;
+  for (auto rest = Advance(std::span(into), 0); !rest.empty();) {
+    Pieces slice = Front(rest, kSliceBytes);
+    const size_t bytes = co_await stream.ReadSome(slice);
+    if (bytes == 0) co_return false;
+    for (const auto piece : Front(std::span(slice), bytes)) summer.Add(piece);
+    if (progress) progress(bytes);
+    rest = Advance(rest, bytes);
+    if ((turn_bytes += bytes) >= kTurnBytes && !rest.empty()) {
+      turn_bytes = 0;
+      co_await net::Yield();
+    }
+  }
+  co_return true;
+}
+
+}  // namespace kvtarn

@@ -1,0 +1,208 @@
+#include "peer/socket_mover.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <list>
+
+#include "base/log.h"
+#include "net/handshake.h"
+#include "net/workers.h"
+#include "peer/payload.h"
+#include "wire/convert.h"
+
+namespace kvtarn {
+namespace {
+
+// One transfer. Between its launch and its report, a worker owns all but `moved` and the stream's Abort.
+struct Job {
+  TransferId id;
+  Transfer transfer;
+  Mover::Done done;
+  std::vector<PartResult> results;
+  std::shared_ptr<net::Stream> stream;  // Null while the job waits for a connection.
+  std::atomic<uint64_t> moved = 0;
+};
+
+// Both return whether the connection is fit for another transfer.
+net::Task<bool> DoReads(Job& job) {
+  net::Stream& stream = *job.stream;
+  wire::NodeMessage frame;
+  for (const ReadPart& part : job.transfer.reads) {
+    *frame.mutable_read() = part.request;
+    stream.QueueFrame(frame);
+  }
+  const bool asked = co_await stream.Flush();
+  if (!asked) co_return false;
+
+  for (size_t i = 0; i < job.results.size(); ++i) {
+    const ReadPart& part = job.transfer.reads[i];
+    PartResult& result = job.results[i];
+    const bool answered = co_await stream.ReadFrame(frame, kMaxNodeFrameBytes);
+    if (!answered || !frame.has_read_answer()) co_return false;
+    if (frame.read_answer().status() != wire::OK) {
+      if (wire::TransferStatus_IsValid(frame.read_answer().status()))
+        result.status = frame.read_answer().status();
+      continue;
+    }
+    result.stored_sum = FromWire(frame.read_answer().payload_sum());
+    PayloadSummer summer(part.request.offset(), part.request.length());
+    uint64_t arrived = 0;
+    const Progress progress = [&](uint64_t bytes) {
+      job.moved.fetch_add(bytes, std::memory_order_relaxed);
+      if (part.on_bytes) part.on_bytes(arrived += bytes);
+    };
+    const bool received = co_await ReceivePayload(stream, part.into, summer, progress);
+    result.bytes = summer.summed_bytes();
+    result.sum = summer.sum();
+    if (!received) co_return false;
+    result.status = wire::OK;
+  }
+  co_return true;
+}
+
+net::Task<bool> DoWrites(Job& job) {
+  net::Stream& stream = *job.stream;
+  wire::NodeMessage frame;
+  const Progress progress = [&](uint64_t bytes) { job.moved.fetch_add(bytes, std::memory_order_relaxed); };
+  for (size_t i = 0; i < job.results.size(); ++i) {
+    const WritePart& part = job.transfer.writes[i];
+    *frame.mutable_write() = part.request;
+    stream.QueueFrame(frame);
+    PayloadSummer summer(0, SizeOf(part.from));
+    const bool sent = co_await SendPayload(stream, part.from, &summer, progress);
+    if (!sent) co_return false;
+    job.results[i].bytes = summer.summed_bytes();
+    job.results[i].sum = summer.sum();
+    ToWire(summer.sum(), frame.mutable_write_end()->mutable_payload_sum());
+    ToWire(summer.sum() + part.binding, frame.mutable_write_end()->mutable_checksum());
+    stream.QueueFrame(frame);
+  }
+  const bool flushed = co_await stream.Flush();
+  if (!flushed) co_return false;
+
+  for (PartResult& result : job.results) {
+    const bool answered = co_await stream.ReadFrame(frame, kMaxNodeFrameBytes);
+    if (!answered || !frame.has_write_answer()) co_return false;
+    if (wire::TransferStatus_IsValid(frame.write_answer().status()))
+      result.status = frame.write_answer().status();
+    result.attachment = frame.write_answer().attachment();
+  }
+  co_return true;
+}
+
+}  // namespace
+
+class SocketMover::Impl {
+ public:
+  Impl(net::ActorLoop& loop, net::Workers& workers, net::Identity identity, size_t max_connections)
+      : loop_(loop), workers_(workers), identity_(std::move(identity)), max_connections_(max_connections) {}
+
+  TransferId Start(Transfer transfer, Done done) {
+    const TransferId id{++started_};
+    const size_t parts = transfer.reads.size() + transfer.writes.size();
+    auto& job = jobs_[id];
+    job.reset(new Job{id, std::move(transfer), std::move(done), std::vector<PartResult>(parts)});
+    waiting_.push_back(job.get());
+    LaunchWaiting();
+    return id;
+  }
+
+  void Cancel(TransferId id) {
+    const auto it = jobs_.find(id);
+    if (it == jobs_.end()) return;
+    Job* job = it->second.get();
+    if (job->stream) {
+      job->stream->Abort();
+    } else if (std::erase(waiting_, job) > 0) {
+      loop_.Post([this, id](Instant now) { Report(now, id, false); });
+    }
+  }
+
+  uint64_t BytesMoved(TransferId id) const {
+    const auto it = jobs_.find(id);
+    return it == jobs_.end() ? 0 : it->second->moved.load(std::memory_order_relaxed);
+  }
+
+ private:
+  struct Idle {
+    Address node;
+    std::shared_ptr<net::Stream> stream;
+  };
+
+  void LaunchWaiting() {
+    while (!waiting_.empty() && busy_ < max_connections_) {
+      Job& job = *waiting_.front();
+      waiting_.pop_front();
+      job.stream = TakeIdle(job.transfer.node);
+      const bool dial = job.stream == nullptr;
+      if (dial) {
+        if (busy_ + idle_.size() >= max_connections_) idle_.pop_back();
+        job.stream = std::make_shared<net::Stream>(workers_.io());
+      }
+      ++busy_;
+      net::Spawn(workers_.io(), Run(job, dial));
+    }
+  }
+
+  // The most recently used, whose congestion window is likeliest to be open.
+  std::shared_ptr<net::Stream> TakeIdle(const Address& node) {
+    for (auto it = idle_.begin(); it != idle_.end();) {
+      if (it->node != node) {
+        ++it;
+        continue;
+      }
+      auto stream = std::move(it->stream);
+      it = idle_.erase(it);
+      if (!stream->Spoiled()) return stream;
+    }
+    return nullptr;
+  }
+
+  net::Task<void> Run(Job& job, bool dial) {
+    absl::Status connected;
+    if (dial) connected = co_await net::Dial(*job.stream, job.transfer.node, identity_);
+    bool reusable = false;
+    if (absl::IsPermissionDenied(connected)) {
+      KVTARN_LOG(kError, "turned away", {"reason", std::string(connected.message())});
+      for (PartResult& result : job.results) result.status = wire::FORBIDDEN;
+    } else if (connected.ok() && job.transfer.writes.empty()) {
+      reusable = co_await DoReads(job);
+    } else if (connected.ok()) {
+      reusable = co_await DoWrites(job);
+    }
+    loop_.Post([this, id = job.id, reusable](Instant now) { Report(now, id, reusable); });
+  }
+
+  void Report(Instant now, TransferId id, bool reusable) {
+    const std::unique_ptr<Job> job = std::move(jobs_.extract(id).mapped());
+    if (job->stream) --busy_;
+    if (reusable) idle_.push_front({job->transfer.node, std::move(job->stream)});
+    job->stream.reset();
+    LaunchWaiting();
+    job->done(now, std::move(job->results));
+  }
+
+  net::ActorLoop& loop_;
+  net::Workers& workers_;
+  const net::Identity identity_;
+  const size_t max_connections_;
+  uint64_t started_ = 0;
+  absl::flat_hash_map<TransferId, std::unique_ptr<Job>> jobs_;
+  std::deque<Job*> waiting_;
+  std::list<Idle> idle_;  // Most recently used first.
+  size_t busy_ = 0;
+};
+
+SocketMover::SocketMover(net::ActorLoop& loop, net::Workers& workers, net::Identity identity,
+                         size_t max_connections)
+    : impl_(std::make_unique<Impl>(loop, workers, std::move(identity), max_connections)) {}
+SocketMover::~SocketMover() = default;
+
+TransferId SocketMover::Start(Transfer transfer, Done done) {
+  return impl_->Start(std::move(transfer), std::move(done));
+}
+void SocketMover::Cancel(TransferId transfer) { impl_->Cancel(transfer); }
+uint64_t SocketMover::BytesMoved(TransferId transfer) const { return impl_->BytesMoved(transfer); }
+
+}  // namespace kvtarn

@@ -1,0 +1,21 @@
+// A frame is a length, as four little-endian bytes, and a protobuf message of that length.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <string>
+#include <string_view>
+
+namespace kvtarn::wire {
+
+// The longest frame to or from a metadata server.
+inline constexpr uint32_t kMaxFrameBytes = 32 << 20;
+
+enum class FrameState { kComplete, kIncomplete, kMalformed };
+
+void AppendFrame(const google::protobuf::MessageLite& message, std::string& output);
+
+// If `input` begins with a complete frame, parses it and takes it off.
+FrameState TakeFrame(std::string_view& input, uint32_t max_bytes, google::protobuf::MessageLite& message);
+
+}  // namespace kvtarn::wire
