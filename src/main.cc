@@ -11,7 +11,7 @@ int main(int argc, char** argv) {
 
   // AddMetaCommand(kvtarn);
 
-  // AddNodeCommand(kvtarn);
+  AddNodeCommand(kvtarn);
 
   // AddBenchCommands(kvtarn);
 

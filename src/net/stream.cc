@@ -64,6 +64,11 @@ ssize_t Scatter(std::span<const std::span<Byte>> pieces, Call call) {
   return got;
 }
 
+[[gnu::noinline]] ssize_t DiscardNow(int fd, uint64_t max_bytes) {
+  const ssize_t got = recv(fd, nullptr, max_bytes, MSG_TRUNC | MSG_DONTWAIT);
+  return got >= 0 ? got : -errno;
+}
+
 [[gnu::noinline]] int AcceptNow(int listener) {
   const int fd = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
   return fd >= 0 ? fd : -errno;
@@ -163,6 +168,22 @@ Task<size_t> Stream::ReadSome(std::span<const std::span<std::byte>> into) {
     if (!ready) break;
   }
   co_return 0;
+}
+
+Task<bool> Stream::Skip(uint64_t bytes) {
+  const uint64_t buffered = std::min<uint64_t>(bytes, input_.size() - input_begin_);
+  input_begin_ += buffered;
+  for (bytes -= buffered; bytes > 0 && !aborted_;) {
+    const ssize_t got = DiscardNow(socket_.native_handle(), bytes);
+    if (got > 0) {
+      bytes -= got;
+      continue;
+    }
+    if (got != -EAGAIN) break;
+    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
+    if (!ready) break;
+  }
+  co_return bytes == 0;
 }
 
 void Stream::QueueFrame(const google::protobuf::MessageLite& message) { wire::AppendFrame(message, queued_); }

@@ -37,6 +37,8 @@ class Stream {
   // Into pieces of which none is empty: at least one byte, or zero if the connection has ended. Returns on
   // the thread that copied the bytes, so they are in its cache.
   Task<size_t> ReadSome(std::span<const std::span<std::byte>> into);
+  // Discards the next `bytes`, without copying them out of the kernel.
+  Task<bool> Skip(uint64_t bytes);
 
   // Adds a frame to those that the next Write or Flush sends first.
   void QueueFrame(const google::protobuf::MessageLite& message);

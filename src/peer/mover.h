@@ -17,8 +17,9 @@ enum class TransferId : uint64_t {};
 struct ReadPart {
   wire::Read request;
   Pieces into;  // Exactly request.length() bytes.
-  // Optional, for relays: told how many leading bytes have arrived, on the thread that moves them.
-  std::function<void(uint64_t)> on_bytes;
+  // Optional, for relays: told how many leading bytes have arrived, and what the node says that the whole
+  // object sums to. It is called on the thread that moves them.
+  std::function<void(uint64_t bytes, const Checksum& stored_sum)> on_bytes;
 };
 
 struct WritePart {

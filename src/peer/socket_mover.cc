@@ -50,7 +50,7 @@ net::Task<bool> DoReads(Job& job) {
     uint64_t arrived = 0;
     const Progress progress = [&](uint64_t bytes) {
       job.moved.fetch_add(bytes, std::memory_order_relaxed);
-      if (part.on_bytes) part.on_bytes(arrived += bytes);
+      if (part.on_bytes) part.on_bytes(arrived += bytes, result.stored_sum);
     };
     const bool received = co_await ReceivePayload(stream, part.into, summer, progress);
     result.bytes = summer.summed_bytes();

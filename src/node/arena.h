@@ -1,0 +1,29 @@
+// The memory that a node donates: one mapping, all of it resident from the start.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+namespace kvtarn::node {
+
+class Arena {
+ public:
+  // Asks for huge pages and touches every page, so that no Put pays for a page fault, and a host that lacks
+  // the memory finds out now and not under load.
+  static absl::StatusOr<std::unique_ptr<Arena>> Map(uint64_t size_bytes);
+  Arena(const Arena&) = delete;
+  ~Arena();
+
+  std::span<std::byte> bytes() const { return bytes_; }
+
+ private:
+  Arena(std::span<std::byte> mapping, std::span<std::byte> bytes) : mapping_(mapping), bytes_(bytes) {}
+
+  std::span<std::byte> mapping_;
+  std::span<std::byte> bytes_;  // Begins at a huge page.
+};
+
+}  // namespace kvtarn::node

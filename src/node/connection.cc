@@ -1,0 +1,187 @@
+#include "node/connection.h"
+
+#include "net/handshake.h"
+#include "peer/payload.h"
+#include "wire/frame.h"
+
+namespace kvtarn::node {
+namespace {
+
+// A reader that takes nothing for this long is cut off, which ends its pins.
+constexpr Duration kPatience = net::kHandshakeTimeout;
+constexpr uint64_t kBatchBytes = 512 << 10;
+constexpr size_t kBatchFrames = 64;
+// A connection with work to do lets the others run after this much of it. A request counts as some bytes.
+constexpr uint64_t kTurnBytes = 2 << 20;
+constexpr uint64_t kRequestBytes = 16 << 10;
+// A write takes the node's mutex this often, to say that it has not stalled.
+constexpr Duration kProgressPeriod = 50ms;
+
+wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice) {
+  wire::NodeMessage message;
+  message.mutable_read_answer()->set_status(slice.status);
+  if (slice.status == wire::OK)
+    ToWire(slice.payload_sum, message.mutable_read_answer()->mutable_payload_sum());
+  return message;
+}
+
+}  // namespace
+
+bool Connection::Stalled(Instant now) const { return !idle_ && stream_->waiting_since() < now - kPatience; }
+
+net::Task<void> Connection::Serve(const net::Identity& identity) {
+  bool healthy = co_await net::Admit(*stream_, identity);
+  while (healthy) {
+    wire::NodeMessage request;
+    idle_ = !batch_ && !stream_->HasInput();
+    healthy = co_await stream_->ReadFrame(request, kMaxNodeFrameBytes);
+    idle_ = false;
+    if (healthy) healthy = co_await ServeRequest(request);
+
+    const bool full =
+        batch_ && (batch_->payload_bytes >= kBatchBytes || batch_->frames.size() >= kBatchFrames);
+    if (healthy && (full || !stream_->HasInput())) healthy = co_await Flush();
+    if ((turn_bytes_ += kRequestBytes) >= kTurnBytes) {
+      turn_bytes_ = 0;
+      co_await net::Yield();
+    }
+  }
+  batch_.reset();
+}
+
+net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
+  if (request.has_read()) co_return co_await ServeRead(request.read());
+  if (request.has_write()) co_return co_await ServeWrite(request.write());
+  if (!request.has_status_request() && !request.has_drain()) co_return false;
+
+  wire::NodeMessage answer;
+  *answer.mutable_node_status() = node_.With([&](StorageNode& node, Instant now) {
+    if (request.has_drain()) node.SetDraining(!request.drain().cancel());
+    return node.Status(now);
+  });
+  Queue(answer);
+  co_return true;
+}
+
+net::Task<bool> Connection::ServeRead(const wire::Read& request) {
+  Reading::Slice slice;
+  SharedNode::Held<Reading> reading = node_.With([&](StorageNode& node, Instant now) {
+    auto opened = node.OpenRead(now, request, [this] { signal_.Raise(); });
+    slice = opened->Next(now);
+    return node_.Hold(std::move(opened));
+  });
+
+  uint64_t queued_bytes = 0;
+  while (slice.status == wire::OK) {
+    const uint64_t bytes = SizeOf(slice.bytes);
+    if (bytes > 0) {
+      if (queued_bytes == 0) Queue(ReadAnswerFor(slice));
+      if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
+      batch_->pieces.insert(batch_->pieces.end(), slice.bytes.begin(), slice.bytes.end());
+      batch_->payload_bytes += bytes;
+      if ((queued_bytes += bytes) == request.length()) {
+        batch_->readings.emplace_back(reading.release());
+        co_return true;
+      }
+    }
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+    if (bytes == 0) co_await signal_.Wait();
+    slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now); });
+  }
+  if (queued_bytes > 0) co_return false;
+  Queue(ReadAnswerFor(slice));
+  co_return true;
+}
+
+net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
+  const uint64_t size_bytes = request.object().size_bytes();
+  if (size_bytes > kLargestObjectBytes) co_return false;
+  if (batch_ && size_bytes >= kBatchBytes) {
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+  }
+
+  SharedNode::Held<Reservation> reservation;
+  Pieces space;
+  const auto waiting = [&] {
+    if (reservation && reservation->state() == Reservation::State::kOpen) space = reservation->bytes();
+    return reservation && reservation->state() == Reservation::State::kWaiting;
+  };
+  bool must_wait = node_.With([&](StorageNode& node, Instant now) {
+    reservation = node_.Hold(node.BeginWrite(
+        now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }}));
+    return waiting();
+  });
+  while (must_wait) {
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+    co_await signal_.Wait();
+    must_wait = node_.With([&](StorageNode&, Instant) { return waiting(); });
+  }
+  if (space.empty()) {
+    reservation.reset();
+    co_return co_await RefuseWrite(request);
+  }
+
+  uint64_t uncounted_bytes = 0;
+  Instant reported = Now();
+  const Progress progress = [&](uint64_t bytes) {
+    uncounted_bytes += bytes;
+    if (Now() - reported < kProgressPeriod) return;
+    node_.With([&](StorageNode& node, Instant now) {
+      reservation->Advanced(reported = now);
+      node.CountPayload(0, std::exchange(uncounted_bytes, 0));
+    });
+  };
+  PayloadSummer summer(0, size_bytes);
+  wire::NodeMessage end;
+  bool whole = co_await ReceivePayload(*stream_, std::move(space), summer, progress);
+  if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
+  whole = whole && end.has_write_end();
+  turn_bytes_ += size_bytes;
+
+  wire::NodeMessage answer;
+  node_.With([&](StorageNode& node, Instant) {
+    node.CountPayload(0, uncounted_bytes);
+    std::unique_ptr<Reservation> owned(reservation.release());
+    if (whole)
+      *answer.mutable_write_answer() = node.FinishWrite(std::move(owned), summer.sum(), end.write_end());
+  });
+  if (whole) Queue(answer);
+  co_return whole;
+}
+
+net::Task<bool> Connection::RefuseWrite(const wire::Write& request) {
+  wire::NodeMessage message;
+  bool whole = co_await stream_->Skip(request.object().size_bytes());
+  if (whole) whole = co_await stream_->ReadFrame(message, kMaxNodeFrameBytes);
+  if (!whole || !message.has_write_end()) co_return false;
+  turn_bytes_ += request.object().size_bytes();
+  message.mutable_write_answer()->set_status(wire::BUSY);
+  Queue(message);
+  co_return true;
+}
+
+void Connection::Queue(const wire::NodeMessage& answer) {
+  if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
+  std::string& frame = batch_->frames.emplace_back();
+  wire::AppendFrame(answer, frame);
+  batch_->pieces.push_back(std::as_bytes(std::span(frame)));
+}
+
+net::Task<bool> Connection::Flush() {
+  if (!batch_) co_return true;
+  uint64_t sent_bytes = 0;
+  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
+  const bool sent = co_await SendPayload(*stream_, std::move(batch_->pieces), nullptr, progress);
+  turn_bytes_ += sent_bytes;
+  // The kernel has its own copy by now, so the pins can go.
+  node_.With([&](StorageNode& node, Instant) {
+    const std::unique_ptr<Batch> batch(batch_.release());
+    node.CountPayload(std::min(sent_bytes, batch->payload_bytes), 0);
+  });
+  co_return sent;
+}
+
+}  // namespace kvtarn::node

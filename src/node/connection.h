@@ -1,0 +1,53 @@
+// One connection to a node's data server: requests in, answers out, in order (wire/payload.proto).
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <string>
+
+#include "net/signal.h"
+#include "net/stream.h"
+#include "node/shared_node.h"
+
+namespace kvtarn::node {
+
+class Connection {
+ public:
+  Connection(SharedNode& node, std::shared_ptr<net::Stream> stream)
+      : node_(node), stream_(std::move(stream)) {}
+
+  // Until the peer hangs up, breaks the protocol or is cut off.
+  net::Task<void> Serve(const net::Identity& identity);
+
+  // These may be called from any thread.
+  bool idle() const { return idle_; }
+  // Whether the peer has kept a handshake or a request waiting for too long.
+  bool Stalled(Instant now) const;
+  void Abort() { stream_->Abort(); }
+
+ private:
+  // Answers that will leave in one system call, and the pins on their bytes.
+  struct Batch {
+    std::deque<std::string> frames;
+    ConstPieces pieces;
+    uint64_t payload_bytes = 0;
+    std::vector<std::unique_ptr<Reading>> readings;
+  };
+
+  // Each returns whether the connection can go on.
+  net::Task<bool> ServeRequest(const wire::NodeMessage& request);
+  net::Task<bool> ServeRead(const wire::Read& request);
+  net::Task<bool> ServeWrite(const wire::Write& request);
+  net::Task<bool> RefuseWrite(const wire::Write& request);
+  net::Task<bool> Flush();
+  void Queue(const wire::NodeMessage& answer);
+
+  SharedNode& node_;
+  std::shared_ptr<net::Stream> stream_;
+  net::Signal signal_;
+  std::atomic<bool> idle_ = false;
+  SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.
+  uint64_t turn_bytes_ = 0;
+};
+
+}  // namespace kvtarn::node
