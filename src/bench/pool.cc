@@ -1,0 +1,101 @@
+#include "bench/pool.h"
+
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "launch/local_pool.h"
+
+namespace kvtarn::bench {
+namespace {
+
+// Leaves a process behind that removes the folder once the result is closed, which outlasts even SIGKILL.
+net::Fd SweepLater(const std::string& dir) {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return net::Fd();
+  if (fork() == 0) {
+    setsid();
+    dup2(ends[0], STDIN_FILENO);
+    close_range(STDOUT_FILENO, ~0u, 0);
+    for (char nothing; read(STDIN_FILENO, &nothing, 1) > 0;) {
+    }
+    std::this_thread::sleep_for(200ms);  // For the servers to die.
+    std::error_code ignored;
+    std::filesystem::remove_all(dir, ignored);
+    _exit(0);
+  }
+  close(ends[0]);
+  return net::Fd(ends[1]);
+}
+
+std::string RoleName(launch::Role role) {
+  return role == launch::Role::kEtcd ? "etcd" : role == launch::Role::kMeta ? "meta" : "node";
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Pool>> Pool::Join(const std::string& address, const std::string& token,
+                                                 const std::string& dir) {
+  std::unique_ptr<Pool> pool(new Pool);
+  pool->address_ = address;
+  pool->token_ = token;
+  pool->dir_ = dir;
+  if (absl::Status status = pool->Inspect(); !status.ok()) return status;
+  return pool;
+}
+
+absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(const launch::PoolSpec& spec) {
+  std::unique_ptr<Pool> pool(new Pool);
+  pool->dir_ = std::filesystem::temp_directory_path() / "kvtarn-bench-XXXXXX";
+  if (mkdtemp(pool->dir_.data()) == nullptr) {
+    return absl::FailedPreconditionError(absl::StrCat("cannot make ", pool->dir_, "; set TMPDIR"));
+  }
+  pool->sweeper_ = SweepLater(pool->dir_);
+  const auto file = launch::Up(pool->dir_, spec, {.bound = true});
+  if (!file.ok()) return file.status();
+  pool->address_ = file->address();
+  pool->token_ = spec.token;
+  if (absl::Status status = pool->Inspect(); !status.ok()) return status;
+  return pool;
+}
+
+Pool::~Pool() {
+  if (sweeper_.get() >= 0) launch::Down(dir_).IgnoreError();
+}
+
+absl::Status Pool::Inspect() {
+  const auto survey = launch::TakeSurvey(address_, {.token = token_}, 5s);
+  if (!survey.ok()) return survey.status();
+  capacity_bytes_ =
+      Total(*survey, &wire::NodeStats::memory_bytes) + Total(*survey, &wire::NodeStats::ssd_bytes);
+  if (capacity_bytes_ == 0) {
+    return absl::UnavailableError(absl::StrCat("no storage node of ", address_, " is up; see kvtarn status"));
+  }
+  if (dir_.empty()) return absl::OkStatus();
+  const auto file = launch::LoadPoolFile(dir_);
+  if (!file.ok()) return file.status();
+  for (const launch::Process& process : file->processes) {
+    if (launch::IsRunning(process.id))
+      servers_.push_back({process.name, RoleName(process.role), process.id.pid});
+  }
+  return absl::OkStatus();
+}
+
+ClientOptions Pool::client_options() const {
+  return {.address = address_, .name_space = "bench", .token = token_};
+}
+
+launch::Survey Pool::Survey() const {
+  return launch::TakeSurvey(address_, {.token = token_}, 500ms).value_or(launch::Survey());
+}
+
+uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const) {
+  uint64_t total = 0;
+  for (const wire::NodeStatus& node : survey.nodes) total += node.up() ? (node.stats().*counter)() : 0;
+  return total;
+}
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,50 @@
+// The pool that a benchmark runs against: one that exists, or one started for the occasion.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bench/usage.h"
+#include "kvtarn/client.h"
+#include "launch/pool_file.h"
+#include "launch/survey.h"
+#include "net/socket.h"
+
+namespace kvtarn::bench {
+
+class Pool {
+ public:
+  // `dir` is the folder of a pool on this machine, or empty; then its processes are unknown.
+  static absl::StatusOr<std::unique_ptr<Pool>> Join(const std::string& address, const std::string& token,
+                                                    const std::string& dir);
+  // In a temporary folder. It is all gone when this object or this process ends.
+  static absl::StatusOr<std::unique_ptr<Pool>> Start(const launch::PoolSpec& spec);
+  ~Pool();
+
+  ClientOptions client_options() const;
+  const std::vector<Server>& servers() const { return servers_; }
+  // Memory and SSD of the nodes that were up at first.
+  uint64_t capacity_bytes() const { return capacity_bytes_; }
+
+  // As it is now. A server that is slow to answer counts as down.
+  launch::Survey Survey() const;
+
+ private:
+  Pool() = default;
+  absl::Status Inspect();
+
+  std::string address_;
+  std::string token_;
+  std::string dir_;
+  std::vector<Server> servers_;
+  uint64_t capacity_bytes_ = 0;
+  net::Fd sweeper_;  // When this closes, the temporary folder goes.
+};
+
+// One of the nodes' counters, added up over those that are up: Total(survey, &NodeStats::reserved_bytes).
+uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const);
+
+}  // namespace kvtarn::bench

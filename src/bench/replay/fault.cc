@@ -1,0 +1,49 @@
+#include "bench/replay/fault.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+
+#include <csignal>
+#include <map>
+#include <thread>
+
+#include "bench/stats.h"
+#include "net/clock.h"
+
+namespace kvtarn::bench {
+
+absl::StatusOr<Fault> Fault::Parse(const std::string& text, std::span<const Server> servers) {
+  const std::map<std::string, Kind> kinds = {{"kill", kKill}, {"pause", kPause}, {"slow", kSlow}};
+  const std::vector<std::string> words = absl::StrSplit(text, absl::ByAnyChar(":@"));
+  double seconds = 0;
+  if (words.size() != 3 || !kinds.contains(words[0]) || !absl::SimpleAtod(words[2], &seconds) ||
+      !(seconds >= 0 && seconds < 1e6)) {
+    return absl::InvalidArgumentError("--fault must be like kill:node@20, pause:store-b@20 or slow:meta@20");
+  }
+  const auto victim = std::ranges::find_if(
+      servers, [&](const Server& server) { return server.name == words[1] || server.role == words[1]; });
+  if (victim == servers.end()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--fault: no server known on this machine has the name or role '", words[1], "'"));
+  }
+  return Fault{text, kinds.at(words[0]), victim->pid, FromSeconds(seconds)};
+}
+
+void Fault::Inflict(Instant start, const std::stop_token& stop) const {
+  const auto wait_until = [&](Instant time) {
+    while (Now() < time && !stop.stop_requested())
+      std::this_thread::sleep_until(std::min(time, Now() + 50ms));
+    return !stop.stop_requested();
+  };
+  if (!wait_until(start + at)) return;
+  if (kind == kKill) return void(kill(victim, SIGKILL));
+  const Instant end = start + at + kFaultWindow;
+  do {
+    kill(victim, SIGSTOP);
+    wait_until(kind == kPause ? end : Now() + 9ms);
+    kill(victim, SIGCONT);
+  } while (wait_until(Now() + 1ms) && Now() < end);
+}
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,37 @@
+// Something that a replay does to a server on this machine, to see what it costs.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <span>
+#include <stop_token>
+#include <string>
+
+#include "base/time.h"
+#include "bench/usage.h"
+
+namespace kvtarn::bench {
+
+struct Fault {
+  enum Kind {
+    kKill,
+    kPause,
+    kSlow,  // It runs for a tenth of every 10 ms.
+  };
+
+  // From "KIND:SERVER@SECONDS", such as "kill:store-a@20". SERVER is a name, or a role for its first server.
+  static absl::StatusOr<Fault> Parse(const std::string& text, std::span<const Server> servers);
+
+  // Waits for its time and strikes. A pause or a slowing lasts kFaultWindow, and this returns after it.
+  void Inflict(Instant start, const std::stop_token& stop) const;
+
+  std::string text;
+  Kind kind = kKill;
+  pid_t victim = 0;
+  Duration at{};
+};
+
+// How long after a fault its cost is measured.
+inline constexpr Duration kFaultWindow = 10s;
+
+}  // namespace kvtarn::bench

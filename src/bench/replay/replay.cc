@@ -1,0 +1,180 @@
+#include "bench/replay/replay.h"
+
+#include <absl/strings/str_format.h>
+
+#include <thread>
+
+#include "base/random.h"
+#include "bench/crew.h"
+#include "bench/floor.h"
+#include "bench/replay/player.h"
+#include "bench/replay/summary.h"
+#include "bench/report.h"
+#include "bench/stats.h"
+#include "net/clock.h"
+
+namespace kvtarn::bench {
+namespace {
+
+constexpr Duration kGettingReady = 5min;
+
+// Adds up the CPU that servers use between readings. One that dies keeps what it had at its last.
+class CpuMeter {
+ public:
+  explicit CpuMeter(const std::vector<Server>& servers) : servers_(servers), last_(servers.size() + 1) {}
+
+  void Read(Record& record) {
+    for (size_t i = 0; i <= servers_.size(); ++i) {
+      const bool machine = i == servers_.size();
+      const std::optional<double> now = machine ? MachineCpuSeconds() : CpuSeconds(servers_[i].pid);
+      if (now && last_[i])
+        (*record.mutable_cpu_s())[machine ? "machine" : servers_[i].role] += *now - *last_[i];
+      last_[i] = now;
+    }
+  }
+
+ private:
+  const std::vector<Server>& servers_;
+  std::vector<std::optional<double>> last_;
+};
+
+class Run {
+ public:
+  Run(const Plan& plan, const Tape& tape, const Subject& subject, const ReplayOptions& options)
+      : plan_(plan), tape_(tape), subject_(subject), options_(options), setup_(options.setup) {
+    *record_.mutable_setup() = setup_;
+    record_.add_parts(options.part);
+    record_.set_cores(Cores());
+  }
+
+  absl::StatusOr<Record> All() {
+    const bool first = options_.part == 0;
+    absl::Status status = first ? TimeFloor() : absl::OkStatus();
+    if (status.ok()) status = PlayScripts();
+    if (status.ok() && first) status = TimeIdleRestores();
+    if (!status.ok()) return status;
+    return std::move(record_);
+  }
+
+ private:
+  absl::Status TimeFloor() {
+    progress_.Show(0, "measuring the floor");
+    const auto floor = MeasureFloor(plan_.floor_bytes, options_.floor_source);
+    if (!floor.ok()) return floor.status();
+    record_.set_floor_bytes(plan_.floor_bytes);
+    record_.set_floor_ms(Percentile(floor->copies_ms, 0.5));
+    record_.set_congestion_control(floor->congestion_control);
+    return absl::OkStatus();
+  }
+
+  absl::Status PlayScripts() {
+    progress_.Show(0, "starting the clients");
+    const int clients = static_cast<int>(setup_.clients() / setup_.parts());
+    const uint64_t budget = options_.buffer_budget_bytes > 0 ? options_.buffer_budget_bytes
+                                                             : AvailableMemoryBytes() / 2 / clients;
+    Crew crew(clients, [&](const Member& member) {
+      const Script& script = plan_.scripts[member.index() * setup_.parts() + options_.part];
+      const Prefaulted buffers(BufferBytes(script, budget));
+      const auto store = subject_.open(tape_, buffers.bytes());
+      const Instant start = member.AwaitStart();
+      const Record record = Play(script, MakeStage(*store, buffers, start));
+      // Giving memory back is work, which would disturb the clients that are still playing.
+      std::this_thread::sleep_until(start + FromSeconds(setup_.seconds()) + 500ms);
+      return record.SerializeAsString();
+    });
+    if (absl::Status ready = crew.AwaitReady(kGettingReady); !ready.ok()) return ready;
+    const auto start = SharedStart(setup_.start_at());
+    if (!start.ok()) return start.status();
+    crew.Start(*start);
+
+    std::jthread saboteur;
+    if (const auto& fault = options_.fault) {
+      record_.set_fault(fault->text);
+      record_.set_fault_s(ToSeconds(fault->at));
+      saboteur = std::jthread([&](const std::stop_token& stop) { fault->Inflict(*start, stop); });
+    }
+    Watch(crew, *start);
+    return Collect(crew);
+  }
+
+  void Watch(Crew& crew, Instant start) {
+    const Instant give_up = start + FromSeconds(setup_.seconds()) + 2 * options_.timeout + 2min;
+    CpuMeter cpu(subject_.servers);
+    uint32_t next_second = 0;
+    for (bool ended = false; !ended && Now() < give_up;) {
+      const Instant tick = Now() + 200ms;
+      ended = crew.AwaitEnd(Now() < WarmedUp(start) ? std::min(tick, WarmedUp(start)) : tick);
+      if (Now() >= WarmedUp(start)) cpu.Read(record_);
+      const double seconds = ToSeconds(Now() - start);
+      if (options_.part == 0 && subject_.fill && seconds >= next_second) {
+        next_second = static_cast<uint32_t>(seconds) + 1;
+        if (const auto fill = subject_.fill()) (*record_.mutable_fill())[next_second - 1] = *fill;
+      }
+      const auto offered = static_cast<double>(tally_->offered_bytes);
+      progress_.Show(
+          Ratio(seconds, setup_.seconds()),
+          absl::StrFormat("%.0f of %.0f s, %.1f GB, %.0f%% hits, %d errors%s", seconds, setup_.seconds(),
+                          offered / kGB, 100 * Ratio(static_cast<double>(tally_->restored_bytes), offered),
+                          tally_->errors.load(), Now() < WarmedUp(start) ? ", warming up" : ""));
+    }
+  }
+
+  absl::Status TimeIdleRestores() {
+    progress_.Show(1, "timing one-chunk restores on the idle pool");
+    Crew crew(1, [&](const Member& member) {
+      const Prefaulted buffers(plan_.largest_chunk_bytes);
+      const auto store = subject_.open(tape_, buffers.bytes());
+      const auto waits = TimeLoneRestores(plan_.one_chunk_sizes, FreshSeed(),
+                                          MakeStage(*store, buffers, member.AwaitStart()));
+      Record record;
+      record.mutable_idle_one_chunk_ms()->Add(waits.begin(), waits.end());
+      return record.SerializeAsString();
+    });
+    if (absl::Status ready = crew.AwaitReady(kGettingReady); !ready.ok()) return ready;
+    crew.Start(Now());
+    crew.AwaitEnd(Now() + 2 * options_.timeout + 2min);
+    return Collect(crew);
+  }
+
+  absl::Status Collect(const Crew& crew) {
+    for (int i = 0; i < crew.size(); ++i) {
+      const std::optional<std::string> result = crew.Result(i);
+      Record record;
+      if (!result || !record.ParseFromString(*result)) {
+        return absl::AbortedError(
+            absl::StrFormat("client process %d died or hung, so there is no result", i));
+      }
+      Merge(record, record_);
+    }
+    return absl::OkStatus();
+  }
+
+  Instant WarmedUp(Instant start) const { return start + FromSeconds(setup_.seconds() * kWarmUpShare); }
+
+  Stage MakeStage(Store& store, const Prefaulted& buffers, Instant start) const {
+    return {store, tape_, buffers.bytes(), *tally_, start, WarmedUp(start), options_.timeout};
+  }
+
+  const Plan& plan_;
+  const Tape& tape_;
+  const Subject& subject_;
+  const ReplayOptions& options_;
+  const Setup& setup_;
+  Shared<Tally> tally_;
+  Progress progress_;
+  Record record_;
+};
+
+}  // namespace
+
+Tape MakeTape(const Plan& plan, const Setup& setup) {
+  const auto spread_bytes = std::clamp<uint64_t>(setup.capacity_bytes() / 8, 64 << 20, uint64_t{2} << 30);
+  return Tape(spread_bytes, plan.largest_chunk_bytes);
+}
+
+absl::StatusOr<Record> Replay(const Plan& plan, const Tape& tape, const Subject& subject,
+                              const ReplayOptions& options) {
+  return Run(plan, tape, subject, options).All();
+}
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,41 @@
+// Measures the wait for a restore: plays a trace against a store from client processes on this machine.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/replay/fault.h"
+#include "bench/replay/plan.h"
+#include "bench/stores/store.h"
+#include "bench/usage.h"
+
+namespace kvtarn::bench {
+
+// The system under test, already running.
+struct Subject {
+  StoreOpener open;
+  std::vector<Server> servers;                  // Those on this machine, whose CPU is counted.
+  std::function<std::optional<double>()> fill;  // The share of its memory in use, if it can tell.
+};
+
+struct ReplayOptions {
+  Setup setup;
+  uint32_t part = 0;  // This machine plays the clients whose number leaves this remainder.
+  Duration timeout = 5s;
+  uint64_t buffer_budget_bytes = 0;  // For each client. Zero shares out half of the free memory.
+  std::string floor_source;
+  std::optional<Fault> fault;
+};
+
+// A tape for this plan, the same on every machine.
+Tape MakeTape(const Plan& plan, const Setup& setup);
+
+// Makes crews, so this process must have no other thread.
+absl::StatusOr<Record> Replay(const Plan& plan, const Tape& tape, const Subject& subject,
+                              const ReplayOptions& options);
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,345 @@
+#include "bench/replay/summary.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <map>
+#include <set>
+
+#include "bench/replay/fault.h"
+#include "bench/replay/ideal_lru.h"
+#include "bench/replay/plan.h"
+#include "bench/stats.h"
+#include "kvtarn/client.h"
+
+namespace kvtarn::bench {
+namespace {
+
+constexpr double kHitRateSlack = 0.05;
+
+using Samples = std::vector<const Sample*>;
+
+StopReason StoppedBy(const Sample& sample) { return static_cast<StopReason>(sample.stopped_by()); }
+bool Failed(const Sample& sample) {
+  return StoppedBy(sample) != StopReason::kNone && StoppedBy(sample) != StopReason::kMiss;
+}
+double WaitMs(const Sample& sample) {
+  return Failed(sample) ? kInfinite : (sample.ended_s() - sample.arrival_s()) * 1e3;
+}
+double Bytes(const Sample& sample, double chunks) { return chunks * sample.chunk_bytes(); }
+double PromptBytes(const Sample& sample) { return Bytes(sample, sample.ids_size()); }
+double RestoredBytes(const Sample& sample) { return Bytes(sample, sample.restored()); }
+double IdealBytes(const Sample& sample) { return Bytes(sample, sample.ideal()); }
+double Puts(const Sample& sample, PutResult result) {
+  return static_cast<double>(std::ranges::count(sample.puts(), static_cast<uint32_t>(result)));
+}
+double StoredBytes(const Sample& sample) { return Bytes(sample, Puts(sample, PutResult::kStored)); }
+
+template <typename Measure>
+std::vector<double> Each(const Samples& samples, Measure measure) {
+  std::vector<double> values;
+  for (const Sample* sample : samples) values.push_back(std::invoke(measure, *sample));
+  return values;
+}
+
+template <typename Measure>
+double Total(const Samples& samples, Measure measure) {
+  double total = 0;
+  for (const double value : Each(samples, measure)) total += value;
+  return total;
+}
+
+template <typename Measure>
+uint64_t Count(const Samples& samples, Measure measure) {
+  return static_cast<uint64_t>(Total(samples, measure));
+}
+
+template <typename Predicate>
+Samples Where(Samples samples, Predicate wanted) {
+  std::erase_if(samples, [&](const Sample* sample) { return !wanted(*sample); });
+  return samples;
+}
+
+Samples Arriving(const Samples& samples, double from_s, double before_s) {
+  return Where(samples, [&](const Sample& s) { return s.arrival_s() >= from_s && s.arrival_s() < before_s; });
+}
+
+double P99Ms(const Samples& samples) { return Percentile(Each(samples, WaitMs), 0.99); }
+
+// The restores that stopped at a chunk which eviction does not explain: it was saved or restored before they
+// began, and so lately that an LRU of half the size, fed with what really happened, would still hold it.
+std::set<const Sample*> MissesOfSavedData(const Samples& samples, uint64_t cache_bytes) {
+  enum Step { kBegan, kRestored, kPublished };
+  std::multimap<double, std::pair<Step, const Sample*>> history;
+  for (const Sample* sample : samples) {
+    history.insert({sample->began_s(), {kBegan, sample}});
+    history.insert({sample->ended_s(), {kRestored, sample}});
+    if (!sample->puts().empty()) history.insert({sample->published_s(), {kPublished, sample}});
+  }
+  IdealLru cache(cache_bytes / 2);
+  std::set<const Sample*> misses;
+  for (const auto& [time, event] : history) {
+    const auto [step, sample] = event;
+    const std::span<const uint64_t> ids(sample->ids().data(), sample->ids_size());
+    const auto rest = ids.subspan(sample->restored());
+    if (step == kBegan && !rest.empty() && cache.Holds(rest.front())) misses.insert(sample);
+    if (step == kRestored) cache.Use(ids.first(sample->restored()), sample->chunk_bytes());
+    if (step != kPublished) continue;
+    for (int i = sample->puts_size() - 1; i >= 0; --i) {
+      if (static_cast<PutResult>(sample->puts(i)) == PutResult::kStored) {
+        cache.Use(rest.subspan(i, 1), sample->chunk_bytes());
+      }
+    }
+  }
+  return misses;
+}
+
+class Summary {
+ public:
+  explicit Summary(const Record& record) : record_(record), setup_(record.setup()) {
+    for (const Sample& sample : record.samples()) all_.push_back(&sample);
+    measured_ = Arriving(all_, warm_up_s_, kInfinite);
+    const double large = Percentile(Each(measured_, PromptBytes), 0.9);
+    largest_tenth_ = Where(measured_, [&](const Sample& sample) { return PromptBytes(sample) >= large; });
+    lost_ = MissesOfSavedData(all_, setup_.capacity_bytes() / std::max(setup_.replicas(), 1u));
+  }
+
+  Report Whole() const {
+    const std::vector<std::string> flaws = Flaws();
+    Report report = {{"setup", SetupReport()}, {"valid", flaws.empty()}};
+    if (!flaws.empty()) report["invalid_because"] = absl::StrJoin(flaws, "; ");
+    report.update({{"wait_ms", Percentiles(Each(measured_, WaitMs))},
+                   {"wait_floors", Percentiles(Each(measured_, WaitMs), record_.floor_ms())},
+                   {"floor", FloorReport()},
+                   {"one_chunk", OneChunk()},
+                   {"hit_rate", HitRates(measured_)},
+                   {"hit_rate_largest_tenth", HitRates(largest_tenth_)},
+                   {"wrong_chunks", Count(all_, &Sample::wrong_chunks)},
+                   {"restores", Restores()},
+                   {"puts", PutCounts()},
+                   {"gbit_per_s", Throughput()}});
+    if (!record_.fill().empty()) report["fill"] = Fill();
+    AddCpu(report);
+    if (!record_.fault().empty()) report["fault"] = FaultCost();
+    report["harness"] = Harness();
+    report["counters"] =
+        std::map<std::string, uint64_t>(record_.counters().begin(), record_.counters().end());
+    report["series"] = Series();
+    return report;
+  }
+
+ private:
+  std::vector<std::string> Flaws() const {
+    const auto short_of_ideal = [](const Samples& samples) {
+      return Total(samples, IdealBytes) - Total(samples, RestoredBytes) >
+             kHitRateSlack * Total(samples, PromptBytes);
+    };
+    std::vector<std::string> flaws;
+    if (Count(all_, &Sample::wrong_chunks) > 0) flaws.push_back("WRONG BYTES were restored");
+    if (short_of_ideal(measured_)) flaws.push_back("the hit rate is over 5 points below the ideal LRU's");
+    if (short_of_ideal(largest_tenth_))
+      flaws.push_back("the largest prompts' hit rate is over 5 points below");
+    if (static_cast<uint32_t>(record_.parts_size()) < setup_.parts())
+      flaws.push_back("this is only one part");
+    return flaws;
+  }
+
+  Report SetupReport() const {
+    return {{"store", setup_.store()},
+            {"traffic", setup_.traffic()},
+            {"seed", setup_.seed()},
+            {"seconds", Figure(setup_.seconds())},
+            {"capacity_bytes", setup_.capacity_bytes()},
+            {"replicas", setup_.replicas()},
+            {"clients", setup_.clients()},
+            {"machines", setup_.parts()},
+            {"cores", record_.cores()}};
+  }
+
+  Report FloorReport() const {
+    return {{"ms", Figure(record_.floor_ms())},
+            {"bytes", record_.floor_bytes()},
+            {"congestion_control", record_.congestion_control()}};
+  }
+
+  Report OneChunk() const {
+    const Samples ones = Where(measured_, [](const Sample& sample) {
+      return (Failed(sample) ? sample.ideal() : sample.restored()) == 1;
+    });
+    const double idle_ms =
+        Percentile({record_.idle_one_chunk_ms().begin(), record_.idle_one_chunk_ms().end()}, 0.99);
+    return {{"restores", ones.size()},
+            {"p99_ms", Figure(P99Ms(ones))},
+            {"idle_p99_ms", Figure(idle_ms)},
+            {"times_idle", Figure(Ratio(P99Ms(ones), idle_ms))}};
+  }
+
+  static Report HitRates(const Samples& samples) {
+    const double offered = Total(samples, PromptBytes);
+    return {{"bytes", Figure(Ratio(Total(samples, RestoredBytes), offered))},
+            {"ideal_lru", Figure(Ratio(Total(samples, IdealBytes), offered))}};
+  }
+
+  uint64_t Lost(const Samples& samples) const {
+    return Count(samples, [&](const Sample& sample) { return lost_.contains(&sample); });
+  }
+
+  Report Restores() const {
+    std::map<std::string, uint64_t> stops;
+    for (const Sample* sample : measured_) ++stops[std::string(ToString(StoppedBy(*sample)))];
+    return {{"count", measured_.size()},
+            {"errors", Count(measured_, Failed)},
+            {"misses_of_saved_data", Lost(measured_)},
+            {"stopped_by", stops}};
+  }
+
+  Report PutCounts() const {
+    const auto count = [&](PutResult result) {
+      return Count(measured_, [&](const Sample& sample) { return Puts(sample, result); });
+    };
+    const Samples publishes = Where(measured_, [](const Sample& sample) { return !sample.puts().empty(); });
+    const auto took_ms = [](const Sample& sample) {
+      return (sample.published_s() - sample.ended_s()) * 1e3 - ToMillis(kPublishDelay);
+    };
+    return {
+        {"stored", count(PutResult::kStored)},
+        {"exists", count(PutResult::kExists)},
+        {"refused", count(PutResult::kRefused)},
+        {"unknown", count(PutResult::kUnknown)},
+        {"refused_share", Figure(Ratio(count(PutResult::kRefused), Total(measured_, &Sample::puts_size)))},
+        {"publish_p99_ms", Figure(Percentile(Each(publishes, took_ms), 0.99))}};
+  }
+
+  Report Throughput() const {
+    const auto rate = [&](auto bytes) {
+      return Figure(Ratio(Total(measured_, bytes) * 8 / kGB, setup_.seconds() - warm_up_s_));
+    };
+    return {{"offered", rate(PromptBytes)}, {"restored", rate(RestoredBytes)}, {"stored", rate(StoredBytes)}};
+  }
+
+  Report Fill() const {
+    std::vector<double> fills;
+    for (const auto& [second, fill] : record_.fill()) {
+      if (second >= std::floor(warm_up_s_)) fills.push_back(fill);
+    }
+    return {{"median", Figure(Percentile(fills, 0.5))}, {"least", Figure(Percentile(fills, 0))}};
+  }
+
+  double MovedGB() const { return (Total(measured_, RestoredBytes) + Total(measured_, StoredBytes)) / kGB; }
+
+  double CpuSecondsOf(const std::string& role) const {
+    return record_.cpu_s().contains(role) ? record_.cpu_s().at(role) : 0;
+  }
+
+  std::map<std::string, double> SystemCpuSeconds() const {
+    std::map<std::string, double> by_role(record_.cpu_s().begin(), record_.cpu_s().end());
+    by_role.erase("harness");
+    by_role.erase("machine");
+    return by_role;
+  }
+
+  double TotalSystemCpuSeconds() const {
+    double total = 0;
+    for (const auto& [role, seconds] : SystemCpuSeconds()) total += seconds;
+    return total;
+  }
+
+  // Without the servers' share there is no total.
+  void AddCpu(Report& report) const {
+    Report& per_gb = report["cpu_s_per_gb"];
+    for (const auto& [role, seconds] : SystemCpuSeconds()) per_gb[role] = Figure(Ratio(seconds, MovedGB()));
+    if (!record_.cpu_s().contains("node")) return;
+    per_gb["total"] = Figure(Ratio(TotalSystemCpuSeconds(), MovedGB()));
+    report["gb_per_s_per_core"] = Figure(Ratio(MovedGB(), TotalSystemCpuSeconds()));
+  }
+
+  Report FaultCost() const {
+    const Samples before = Arriving(measured_, 0, record_.fault_s() - 1);
+    const Samples after = Arriving(all_, record_.fault_s() - 1, record_.fault_s() + ToSeconds(kFaultWindow));
+    return {{"what", record_.fault()},
+            {"p99_before_ms", Figure(P99Ms(before))},
+            {"p99_after_ms", Figure(P99Ms(after))},
+            {"longest_after_ms", Figure(Percentile(Each(after, WaitMs), 1))},
+            {"errors", Count(after, Failed)},
+            {"misses_of_saved_data", Lost(after)}};
+  }
+
+  // Whether the harness, or anything else on the machine, got in the way.
+  Report Harness() const {
+    const auto late_ms = [](const Sample& sample) { return (sample.began_s() - sample.arrival_s()) * 1e3; };
+    const double others_s = CpuSecondsOf("machine") - CpuSecondsOf("harness") - TotalSystemCpuSeconds();
+    return {{"cpu_s_per_gb", Figure(Ratio(CpuSecondsOf("harness"), MovedGB()))},
+            {"late_p99_ms", Figure(Percentile(Each(measured_, late_ms), 0.99))},
+            {"buffer_waits", Count(measured_, &Sample::waited_for_buffers)},
+            {"buffer_bytes", record_.buffer_bytes()},
+            {"other_busy_cores", Figure(Ratio(std::max(others_s, 0.0), setup_.seconds() - warm_up_s_))}};
+  }
+
+  Report Series() const {
+    std::map<uint32_t, Samples> by_second;
+    for (const Sample* sample : all_) by_second[static_cast<uint32_t>(sample->arrival_s())].push_back(sample);
+    Report series = Report::array();
+    for (const auto& [second, samples] : by_second) {
+      const Samples in_time = Where(samples, std::not_fn(Failed));
+      Report row = {{"second", second},
+                    {"restores", samples.size()},
+                    {"p50_ms", Figure(Percentile(Each(samples, WaitMs), 0.5))},
+                    {"p99_ms", Figure(P99Ms(samples))},
+                    {"errors", Count(samples, Failed)},
+                    {"misses_of_saved_data", Lost(samples)},
+                    {"offered_gb", Figure(Total(samples, PromptBytes) / kGB)},
+                    {"restored_gb", Figure(Total(in_time, RestoredBytes) / kGB)},
+                    {"stored_gb", Figure(Total(samples, StoredBytes) / kGB)}};
+      if (record_.fill().contains(second)) row["fill"] = Figure(record_.fill().at(second));
+      series.push_back(std::move(row));
+    }
+    return series;
+  }
+
+  const Record& record_;
+  const Setup& setup_;
+  const double warm_up_s_ = setup_.seconds() * kWarmUpShare;
+  Samples all_;
+  Samples measured_;
+  Samples largest_tenth_;
+  std::set<const Sample*> lost_;
+};
+
+}  // namespace
+
+void Merge(const Record& from, Record& into) {
+  Record sums;
+  *sums.mutable_cpu_s() = into.cpu_s();
+  *sums.mutable_counters() = into.counters();
+  for (const auto& [role, seconds] : from.cpu_s()) (*sums.mutable_cpu_s())[role] += seconds;
+  for (const auto& [name, count] : from.counters()) (*sums.mutable_counters())[name] += count;
+  sums.set_buffer_bytes(into.buffer_bytes() + from.buffer_bytes());
+  sums.set_cores(into.cores() + from.cores());
+  into.MergeFrom(from);
+  into.MergeFrom(sums);
+}
+
+absl::StatusOr<Record> MergeParts(std::span<const Record> parts) {
+  Record whole;
+  for (const Record& part : parts) {
+    if (part.setup().SerializeAsString() != parts.front().setup().SerializeAsString()) {
+      return absl::InvalidArgumentError("these records are from different runs");
+    }
+    Merge(part, whole);
+  }
+  const bool consistent = std::ranges::all_of(whole.samples(), [](const Sample& sample) {
+    return uint64_t{sample.restored()} + sample.puts_size() == static_cast<uint64_t>(sample.ids_size()) &&
+           sample.stopped_by() <= static_cast<uint32_t>(StopReason::kSize);
+  });
+  if (!consistent) return absl::InvalidArgumentError("a record is damaged");
+  const std::set<uint32_t> distinct(whole.parts().begin(), whole.parts().end());
+  if (distinct.size() != parts.size() || distinct.size() != whole.setup().parts()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the run had ", whole.setup().parts(), " parts; give the record of each, once"));
+  }
+  return whole;
+}
+
+Report Summarize(const Record& record) { return Summary(record).Whole(); }
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,40 @@
+// Traffic to replay: which prompts arrive when. docs/benchmarks.md gives the file format.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <iosfwd>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace kvtarn::bench {
+
+struct Request {
+  Duration arrival{};
+  std::vector<uint64_t> ids;  // Each names a chunk together with its whole prefix.
+  uint32_t chunk_bytes = 0;
+  std::optional<uint32_t> client;
+
+  uint64_t size_bytes() const { return uint64_t{chunk_bytes} * ids.size(); }
+};
+
+// In order of arrival.
+using Trace = std::vector<Request>;
+
+// The first request arrives at zero. An error names the line and says what is wrong with it.
+absl::StatusOr<Trace> ReadTrace(std::istream& lines, uint32_t default_chunk_bytes);
+void WriteTrace(const Trace& trace, std::ostream& lines);
+
+// What the trace offers: each chunk of each prompt is either restored or published.
+uint64_t OfferedBytes(const Trace& trace);
+
+// Stretches or squeezes time, so that the trace offers this load on average.
+void Pace(Trace& trace, double gbit_per_s);
+
+// Drops the requests after the one that reaches either limit.
+void Shorten(Trace& trace, double most_bytes, Duration longest);
+
+}  // namespace kvtarn::bench

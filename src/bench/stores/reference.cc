@@ -1,0 +1,137 @@
+#include "bench/stores/reference.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <atomic>
+#include <thread>
+
+#include "bench/blocking_io.h"
+#include "bench/stores/lanes.h"
+
+namespace kvtarn::bench {
+namespace {
+
+constexpr int kStreams = 8;
+// Chunks are cut up, so that a short restore uses every stream.
+constexpr uint32_t kSliceBytes = 4 << 20;
+
+// A read is answered with the bytes. A write is followed by them, and answered with one byte.
+struct Header {
+  uint64_t tape_offset;
+  uint32_t size_bytes;
+  uint32_t writing;
+};
+
+void ServeConnection(net::Fd connection, const Tape& tape, std::span<std::byte> memory,
+                     std::atomic<uint64_t>& written_bytes) {
+  const int socket = connection.get();
+  const uint64_t tape_bytes = tape.bytes().size();
+  for (Header header{}; ReceiveValue(socket, header);) {
+    const uint32_t size = header.size_bytes;
+    if (size > kSliceBytes || size > tape_bytes || header.tape_offset > tape_bytes - size) return;
+    if (header.writing) {
+      const uint64_t at = written_bytes.fetch_add(size) % (memory.size() - kSliceBytes);
+      if (!ReceiveAll(socket, memory.subspan(at, size)) || !SendValue(socket, true)) return;
+    } else if (!SendAll(socket, tape.bytes().subspan(header.tape_offset, size))) {
+      return;
+    }
+  }
+}
+
+class ReferenceStore : public Store {
+ public:
+  ReferenceStore(const Tape& tape, const std::vector<std::string>& servers, int replicas)
+      : tape_(tape), replicas_(replicas), lanes_(kStreams) {
+    for (auto& stream : connections_) {
+      for (const std::string& server : servers) stream.push_back(Connect(server).value());
+    }
+  }
+
+  void Restore(Restoring call) override {
+    std::vector<Lanes::Job> jobs;
+    for (size_t i = 0; i < call.ideal; ++i) AddSlices(call.ids[i], 0, call.buffers[i], jobs);
+    const StopReason stop = call.ideal == call.ids.size() ? StopReason::kNone : StopReason::kMiss;
+    lanes_.Run(Lanes::kUrgent, std::move(jobs), [call = std::move(call), stop](bool moved) {
+      call.done(moved ? call.ideal : 0, moved ? stop : StopReason::kUnavailable);
+    });
+  }
+
+  void Publish(Publishing call) override {
+    std::vector<Lanes::Job> jobs;
+    for (size_t i = 0; i < call.ids.size(); ++i) {
+      for (int replica = 0; replica < replicas_; ++replica)
+        AddSlices(call.ids[i], replica, call.chunks[i], jobs);
+    }
+    lanes_.Run(Lanes::kPatient, std::move(jobs), [call = std::move(call)](bool moved) {
+      call.done(std::vector(call.ids.size(), moved ? PutResult::kStored : PutResult::kRefused));
+    });
+  }
+
+ private:
+  static bool Move(int socket, uint64_t tape_offset, std::span<std::byte> into) {
+    return SendValue(socket, Header{tape_offset, static_cast<uint32_t>(into.size()), false}) &&
+           ReceiveAll(socket, into);
+  }
+
+  static bool Move(int socket, uint64_t tape_offset, std::span<const std::byte> from) {
+    bool received = false;
+    return SendValue(socket, Header{tape_offset, static_cast<uint32_t>(from.size()), true}) &&
+           SendAll(socket, from) && ReceiveValue(socket, received);
+  }
+
+  template <typename Byte>
+  void AddSlices(uint64_t id, int replica, std::span<Byte> chunk, std::vector<Lanes::Job>& jobs) {
+    const size_t server = (id + replica) % connections_[0].size();
+    for (size_t at = 0; at < chunk.size(); at += kSliceBytes) {
+      const auto slice = chunk.subspan(at, std::min<size_t>(kSliceBytes, chunk.size() - at));
+      jobs.push_back([this, server, slice, offset = tape_.OffsetOf(id) + at](int lane) {
+        return Move(connections_[lane][server].get(), offset, slice);
+      });
+    }
+  }
+
+  const Tape& tape_;
+  const int replicas_;
+  std::vector<net::Fd> connections_[kStreams];
+  Lanes lanes_;
+};
+
+}  // namespace
+
+absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64_t memory_bytes) {
+  Reference reference;
+  std::vector<net::Fd> listeners;
+  for (int i = 0; i < servers; ++i) {
+    auto listener = Listen("127.0.0.1:0");
+    if (!listener.ok()) return listener.status();
+    reference.addresses_.push_back(absl::StrCat("127.0.0.1:", net::LocalPort(*listener)));
+    listeners.push_back(*std::move(listener));
+  }
+  reference.crew_ = std::make_unique<Crew>(servers, [&](const Member& member) -> std::string {
+    const Prefaulted memory(memory_bytes + kSliceBytes + 1);
+    std::atomic<uint64_t> written_bytes = 0;
+    member.AwaitStart();
+    while (true) {
+      std::thread(ServeConnection, Accept(listeners[member.index()]), std::cref(tape), memory.bytes(),
+                  std::ref(written_bytes))
+          .detach();
+    }
+  });
+  if (absl::Status ready = reference.crew_->AwaitReady(5min); !ready.ok()) return ready;
+  reference.crew_->Start(Instant());
+  return reference;
+}
+
+StoreOpener Reference::Opener(int replicas) const {
+  return [servers = addresses_, replicas](const Tape& tape, std::span<std::byte>) {
+    return std::make_unique<ReferenceStore>(tape, servers, replicas);
+  };
+}
+
+std::vector<Server> Reference::servers() const {
+  std::vector<Server> servers;
+  for (int i = 0; i < crew_->size(); ++i) servers.push_back({addresses_[i], "node", crew_->pid(i)});
+  return servers;
+}
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,55 @@
+#include "bench/stores/store.h"
+
+#include <absl/strings/str_format.h>
+
+#include "net/clock.h"
+
+namespace kvtarn::bench {
+namespace {
+
+template <typename Span>
+std::vector<std::vector<Span>> InOnePiece(const std::vector<Span>& chunks) {
+  std::vector<std::vector<Span>> buffers;
+  for (const Span& chunk : chunks) buffers.push_back({chunk});
+  return buffers;
+}
+
+CallOptions Until(Instant deadline) { return {.timeout = std::max<Duration>(deadline - Now(), 1us)}; }
+
+class PoolStore : public Store {
+ public:
+  explicit PoolStore(const ClientOptions& options) : client_(options) {}
+
+  void Restore(Restoring call) override {
+    client_.RestoreAsync(
+        KeysOf(call.ids), InOnePiece(call.buffers),
+        [done = std::move(call.done)](const ReadResult& result) { done(result.count, result.stopped_by); },
+        Until(call.deadline));
+  }
+
+  void Publish(Publishing call) override {
+    client_.PublishAsync(KeysOf(call.ids), InOnePiece(call.chunks), std::move(call.done),
+                         Until(call.deadline));
+  }
+
+  std::map<std::string, uint64_t> Counters() const override { return client_.Counters(); }
+
+ private:
+  Client client_;
+};
+
+}  // namespace
+
+std::vector<std::string> KeysOf(std::span<const uint64_t> ids) {
+  std::vector<std::string> keys;
+  for (const uint64_t id : ids) keys.push_back(absl::StrFormat("bench/%016x", id));
+  return keys;
+}
+
+StoreOpener PoolOpener(ClientOptions options) {
+  return [options = std::move(options)](const Tape&, std::span<std::byte>) {
+    return std::make_unique<PoolStore>(options);
+  };
+}
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,50 @@
+// A cache, as a replay sees it. One harness drives kvtarn and whatever it is compared with.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "bench/tape.h"
+#include "kvtarn/client.h"
+
+namespace kvtarn::bench {
+
+// Calls return at once. `done` is called exactly once, on any thread, when the memory is no longer in use.
+class Store {
+ public:
+  struct Restoring {
+    std::vector<uint64_t> ids;
+    std::vector<std::span<std::byte>> buffers;
+    uint32_t ideal = 0;  // What an ideal LRU would restore. Only the reference may look.
+    Instant deadline;
+    std::function<void(size_t count, StopReason stopped_by)> done;
+  };
+  struct Publishing {
+    std::vector<uint64_t> ids;
+    std::vector<std::span<const std::byte>> chunks;
+    Instant deadline;
+    std::function<void(std::vector<PutResult>)> done;
+  };
+
+  virtual ~Store() = default;
+
+  virtual void Restore(Restoring call) = 0;
+  virtual void Publish(Publishing call) = 0;
+  virtual std::map<std::string, uint64_t> Counters() const { return {}; }
+};
+
+// Called in each client process. Every chunk will lie on the tape, and every buffer within `buffers`.
+using StoreOpener = std::function<std::unique_ptr<Store>(const Tape& tape, std::span<std::byte> buffers)>;
+
+// The keys under which chunks are stored.
+std::vector<std::string> KeysOf(std::span<const uint64_t> ids);
+
+// A kvtarn pool.
+StoreOpener PoolOpener(ClientOptions options);
+
+}  // namespace kvtarn::bench

@@ -1,0 +1,59 @@
+#include "bench/usage.h"
+
+#include <absl/strings/str_cat.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <filesystem>
+#include <fstream>
+
+namespace kvtarn::bench {
+namespace {
+
+std::optional<double> ReadClock(clockid_t clock) {
+  timespec time{};
+  if (clock_gettime(clock, &time) != 0) return std::nullopt;
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
+}  // namespace
+
+std::optional<double> CpuSeconds(pid_t pid) {
+  clockid_t clock{};
+  if (clock_getcpuclockid(pid, &clock) != 0) return std::nullopt;
+  return ReadClock(clock);
+}
+
+double ThreadCpuSeconds() { return ReadClock(CLOCK_THREAD_CPUTIME_ID).value_or(0); }
+
+double MachineCpuSeconds() {
+  std::ifstream table("/proc/stat");
+  std::string label;
+  double user = 0, nice = 0, system = 0, idle = 0, io_wait = 0, irq = 0, soft_irq = 0;
+  table >> label >> user >> nice >> system >> idle >> io_wait >> irq >> soft_irq;
+  return (user + nice + system + irq + soft_irq) / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+uint64_t ResidentBytes(pid_t pid) {
+  std::ifstream table(absl::StrCat("/proc/", pid, "/statm"));
+  uint64_t mapped_pages = 0, resident_pages = 0;
+  table >> mapped_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+int OpenSockets(pid_t pid) {
+  int count = 0;
+  std::error_code ignored;
+  for (const auto& file : std::filesystem::directory_iterator(absl::StrCat("/proc/", pid, "/fd"), ignored)) {
+    if (file.is_socket(ignored)) ++count;
+  }
+  return count;
+}
+
+int Cores() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof(allowed), &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
+}  // namespace kvtarn::bench

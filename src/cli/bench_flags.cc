@@ -1,0 +1,51 @@
+#include "cli/bench_flags.h"
+
+#include <bit>
+
+#include "base/random.h"
+#include "bench/tape.h"
+
+namespace kvtarn::cli {
+
+void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags) {
+  AddPoolFlags(command, flags.named);
+  launch::PoolSpec& spec = flags.spec;
+  command.Add("--replicas", spec.replicas, "How many nodes hold each chunk", 1, kMaxReplicas);
+  command.Add("--nodes", spec.nodes, "If no pool is named, one is started: its storage nodes", 1, 1000);
+  command.Add("--meta", spec.meta, "Its metadata servers", 1, 64);
+  command.AddSize("--memory", spec.memory_bytes, "The memory of each of its nodes", 1 << 20);
+  command.AddSize("--ssd", spec.ssd_bytes, "The SSD space of each of its nodes, under $TMPDIR");
+  command.Add("--node-flag", spec.node_flags, "A flag for its nodes: --node-flag=--threads=4");
+  command.Add("--meta-flag", spec.meta_flags, "A flag for its metadata servers");
+}
+
+absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags) {
+  PoolFlags& named = flags.named;
+  if (!named.names_a_pool()) {
+    flags.spec.token = named.token;
+    return bench::Pool::Start(flags.spec);
+  }
+  if (absl::Status status = Resolve(named); !status.ok()) return status;
+  return bench::Pool::Join(named.address, named.token, named.dir);
+}
+
+void AddPartFlags(Command& command, PartFlags& flags) {
+  command.Add("--parts", flags.parts, "How many machines share the run, all with the same flags", 1, 10'000);
+  command.Add("--part", flags.part, "Which of them this is, from 0", 0, 9'999);
+  command.Add("--start-at", flags.start_at, "When they all start, in seconds since 1970", 0, 9e9);
+}
+
+absl::Status Check(const PartFlags& flags, const BenchPoolFlags& pool) {
+  if (flags.part >= flags.parts) return absl::InvalidArgumentError("--part must be less than --parts");
+  if (flags.parts > 1 && (flags.start_at == 0 || !pool.named.names_a_pool())) {
+    return absl::InvalidArgumentError(
+        "a run in parts needs --address and --start-at, the same in every part");
+  }
+  return absl::OkStatus();
+}
+
+uint64_t RunId(const PartFlags& flags) {
+  return flags.parts > 1 ? bench::Mix(std::bit_cast<uint64_t>(flags.start_at)) : FreshSeed();
+}
+
+}  // namespace kvtarn::cli

@@ -1,0 +1,37 @@
+// What the benchmarks' commands share. Each has a file here, and a line in bench_command.cc.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+
+#include "bench/pool.h"
+#include "cli/command.h"
+#include "cli/pool_flags.h"
+
+namespace kvtarn::cli {
+
+void AddBenchReplayCommands(Command& bench);
+
+// A pool that exists, or else the one to start.
+struct BenchPoolFlags {
+  PoolFlags named;
+  launch::PoolSpec spec;  // Set the benchmark's defaults before AddBenchPoolFlags.
+};
+
+void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags);
+absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags);
+
+// For a run from several machines, each of which plays one part.
+struct PartFlags {
+  uint32_t parts = 1;
+  uint32_t part = 0;
+  double start_at = 0;  // For bench::SharedStart.
+};
+
+void AddPartFlags(Command& command, PartFlags& flags);
+absl::Status Check(const PartFlags& flags, const BenchPoolFlags& pool);
+// Goes into every key, so that no earlier run's keys are met. It is the same in every part.
+uint64_t RunId(const PartFlags& flags);
+
+}  // namespace kvtarn::cli
