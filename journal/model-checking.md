@@ -1,0 +1,44 @@
+# Modelling the protocol before the code
+
+**Problem.** The replication is our own, and its rules had only been argued on paper. Earlier drafts of them had
+been broken by fourteen different executions, so a fifteenth was likely.
+
+**Choice.** Two Spin models, written while the code was, each with a switch for every safeguard. Spin, because it is
+one Debian package and compiles a model to C. One model of everything was not tried: the second takes the first's
+result as given.
+
+## What changed in the rules
+
+Working out what the models had to say showed these holes in the rules and in the first `.proto` files. None was a
+surprise from the checker: each was seen while writing the model, and the checker then confirmed that it fails without
+the fix and holds with it. `./dev test spec MODEL SAFEGUARD` prints the execution.
+
+| Hole | Fix | Safeguard |
+|---|---|---|
+| A new attachment made the node drop its unpublished replicas. But the index shows and leases a replica before its node hears that it is published, so this freed space under a lease. | Sealed replicas stay, and wait for a verdict. | `SEALED_OUTLIVE` |
+| A replica is unpublished while its node's inventory is on the way. The inventory brings it back, a reader leases it, and the delayed FREE, whose attachment is still current, arrives. | No FREE until the attachment is open. | `FREE_AFTER_INVENTORY` |
+| The same, through a repeated page. | Each page is taken once. | `INVENTORY_ONCE` |
+| "My epoch, no entry, no claim" is also true of an object that was published, read and evicted. | "Never published" needs a memory of the lapse. | `REFUSE_FROM_MEMORY` |
+| An outsider adds a backup while it waits for its fence, and dies. The backup takes over as an heir, with no grace period. | No joiners before the grace entry. | `NO_JOINER_UNFENCED` |
+| A leader proposes to remove its last backup, which then answers again. The swap lands unheard, so an outsider needs no fence, and the leader is not reading etcd. | Reading starts with the proposal. | `READ_WHILE_REMOVING` |
+| A listed backup has discarded its copy to take a snapshot when the leader dies. | Only a whole copy inherits. | `ONLY_WHOLE_INHERIT` |
+
+Two switches turned out to change nothing, and were removed. Refusing writes during an inventory is not needed for
+safety, given that no verdict is sent before the attachment opens; the code keeps it, since such a write would be
+wasted. That a copy joins only a published object cannot matter with two replicas; it takes a third, so it is left to
+the simulator.
+
+## Making them small
+
+| Handover model | States, 2 epochs | States, 3 epochs |
+|---|---|---|
+| Each swap in flight, crashes and rounds all explicit | unfinished after 100 s | not tried |
+| "Any swap that could have been proposed may land"; a crash is an endless pause | 4.1 M | unfinished after 45 s |
+| Also: only the two rounds that the properties speak of | 142 k | 1.6 M, 3 s |
+
+Two epochs cannot hold a second outsider or a second heir, so three is the least that is worth checking.
+
+In the publish model a message, once sent, stays deliverable for ever, which covers loss, repetition and reordering
+with one bit. Requests that may come at any time are not messages at all. That gives 1.6 M states with one new
+attachment and 9.1 M (29 s) with two. Forgetting messages that would be ignored was expected to shrink it several
+times over, and saved 15%.

@@ -1,0 +1,266 @@
+/*
+ * Publishing and reclaiming one key (R1-R3, R7, R8, R11), with the messages of src/wire.
+ *
+ * handover.pml shows that a shard behaves as one index, which a failover leaves with its log and a rebuild
+ * leaves with nothing. So there is one index here. Node n is the home of replica n, whose ticket is either a
+ * Put of a new object or a copy of the published one.
+ *
+ * A message, once sent, may arrive any number of times at any later moment. What a node or a client may ask
+ * for at will (a lookup, a verdict, an eviction) is not a message here: the index acts as if it had just come.
+ *
+ *   Leased.   A node never frees a replica under an unexpired lease.
+ *   Backed.   A node holds what the index shows under the node's current attachment.
+ *   Saved.    After STORED, the node holds the replica as published, and the index has it whenever the node is
+ *             attached, until it is evicted, lost, or absent for a whole grace period.
+ *   Single.   No Put is published while another object is saved in that sense.
+ *   Refused.  The bytes of a Put that was told "refused" are never shown.
+ */
+
+mtype = {
+  NONE,
+  CLAIM_CHECKS_INDEX,   /* safeguard: no ticket for a key that holds an object, even a hidden one */
+  PUBLISH_NEEDS_CLAIM,  /* safeguard: only a live claim is published */
+  PUBLISH_NAMES_SEAL,   /* safeguard: a publish fails if its seal's attachment has ended */
+  STORED_AFTER_NODES,   /* safeguard: STORED waits until the node knows */
+  REFUSE_FROM_MEMORY,   /* safeguard: "never published" comes only from a claim that was seen to lapse */
+  IDS_ARE_NEW,          /* safeguard: a replica id is used once */
+  NODE_NEVER_GUESSES,   /* safeguard: a sealed replica waits for its verdict */
+  SEALED_OUTLIVE,       /* safeguard: even across a new attachment */
+  FREE_AFTER_LEASE,     /* safeguard: FREE waits for the lease deadline */
+  FREE_AFTER_TICKET,    /* safeguard: and for the ticket to be dead */
+  FREE_AFTER_GRACE,     /* safeguard: and for a rebuilt shard's grace period */
+  FREE_AFTER_INVENTORY, /* safeguard: and for the attachment to be open */
+  LEASES_ARE_LOGGED,    /* safeguard: a new leader knows the deadlines */
+  DEADLINE_OUTLIVES,    /* safeguard: a record that is forgotten keeps its deadline */
+  VERDICTS_ARE_SCOPED,  /* safeguard: a new attachment voids earlier verdicts */
+  INVENTORY_ONCE,       /* safeguard: a repeated page is ignored */
+  NO_PUT_IN_GRACE,      /* safeguard: a rebuilt shard refuses Puts */
+  ADOPTION_ENDS_CLAIM,  /* safeguard: an adopted object ends the claim on its key */
+  LATE_NODES_ADOPTED    /* safeguard: an inventory is adopted whenever it comes */
+};
+
+#ifndef OFF
+#define OFF NONE
+#endif
+#define ON(safeguard) (OFF != safeguard)
+
+/* How many attachments may be begun, beyond each node's first. */
+#ifndef REATTACHMENTS
+#define REATTACHMENTS 2
+#endif
+
+#define BIT(number) (1 << (number))
+#define HAS(set, attachment) (((set) & BIT(attachment)) != 0)
+
+#define EMPTY 0
+#define SEALED 1
+#define PUBLISHED 2
+
+typedef Node {
+  unsigned holds : 2;
+  unsigned attachment : 3; /* Zero after a restart. */
+  unsigned attached : 1
+};
+
+#define UNUSED 0
+#define LIVE 1
+#define LAPSED 2 /* Dead, and its issuer remembers that it never published it. */
+#define ENDED 3
+
+/* What the index knows of a node and its replica. */
+typedef Record {
+  unsigned attachment : 3; /* The latest that was begun. */
+  unsigned begun : 1;      /* That one has not ended. */
+  unsigned open : 1;
+  unsigned ticket : 2;
+  unsigned object : 1; /* The replica whose Put made it. */
+  unsigned indexed : 1;
+  unsigned deadline : 1
+};
+
+/* All that has been sent about a replica. Each is the set of attachments under which it was. */
+typedef Sent {
+  byte inventory_request, inventory_with, inventory_without, attached;
+  byte seal, published, held, free
+};
+
+/* For the properties only. */
+typedef Truth {
+  unsigned leased : 1;
+  unsigned leased_before_rebuild : 1;
+  unsigned owed : 1; /* Published, and nothing has happened since that excuses a miss. */
+  unsigned stored : 1;
+  unsigned refused : 1
+};
+
+Node nodes[2];
+Record records[2];
+Sent sent[2];
+Truth truth[2];
+bool grace;
+byte reattachments;
+
+#define node nodes[_pid]
+#define record records[_pid]
+#define other records[1 - _pid]
+#define net sent[_pid]
+#define fact truth[_pid]
+
+#define IS_PUT (record.object == _pid)
+#define SAVED(r) (truth[r].owed && nodes[r].holds == PUBLISHED)
+#define TAKES_INVENTORY (record.begun && (!record.open || !ON(INVENTORY_ONCE)))
+#define IN_STEP (record.open && node.attachment == record.attachment)
+
+inline Check() {
+  assert(!(record.indexed && IN_STEP && node.holds == EMPTY));                /* Backed */
+  assert(!(fact.stored && fact.owed && node.holds != PUBLISHED));             /* Saved */
+  assert(!(fact.stored && fact.owed && record.open && !record.indexed));      /* Saved */
+  assert(!(record.indexed && truth[record.object].refused));                  /* Refused */
+  assert(!(record.indexed && other.indexed && record.object != other.object)) /* Single */
+}
+
+inline Free() {
+  assert(!fact.leased && !fact.leased_before_rebuild); /* Leased */
+  node.holds = EMPTY
+}
+
+inline Lapse(which) { if :: which.ticket == LIVE -> which.ticket = LAPSED :: else fi }
+
+inline Forget() {
+  record.indexed = 0;
+  record.deadline = record.deadline && ON(DEADLINE_OUTLIVES)
+}
+
+inline Publish() {
+  assert(!(IS_PUT && SAVED(1 - _pid) && other.object != _pid)); /* Single */
+  record.ticket = ENDED; record.indexed = 1;
+  fact.owed = node.holds != EMPTY
+}
+
+inline Adopt() {
+  if
+  :: other.indexed && other.object != record.object -> fact.owed = 0 /* The key holds another: an eviction. */
+  :: else ->
+     record.indexed = record.indexed || grace || ON(LATE_NODES_ADOPTED);
+     if :: ON(ADOPTION_ENDS_CLAIM) && other.object != _pid -> Lapse(other) :: else fi
+  fi
+}
+
+/* These change no behaviour: they forget messages that would be ignored, which keeps the search small. */
+#define FROM(set, first) (set & ~(BIT(first) - 1))
+inline DropUseless(current) {
+  net.inventory_request = FROM(net.inventory_request, current + 1);
+  net.attached = FROM(net.attached, current);
+  if :: ON(VERDICTS_ARE_SCOPED) -> net.published = FROM(net.published, current); net.free = FROM(net.free, current) :: else fi
+}
+inline DropUselessAtIndex() {
+  if
+  :: !TAKES_INVENTORY -> net.inventory_with = 0; net.inventory_without = 0
+  :: else -> net.inventory_with = FROM(net.inventory_with, record.attachment);
+             net.inventory_without = FROM(net.inventory_without, record.attachment)
+  fi;
+  if :: ON(PUBLISH_NAMES_SEAL) -> net.seal = FROM(net.seal, record.attachment) :: else fi
+}
+
+inline SeeInventoryRequest(a) {
+  node.attachment = a; node.attached = 0;
+  DropUseless(a);
+  if :: node.holds == SEALED && !ON(SEALED_OUTLIVE) -> Free() :: else fi;
+  if
+  :: node.holds == PUBLISHED -> net.inventory_with = net.inventory_with | BIT(a)
+  :: else -> net.inventory_without = net.inventory_without | BIT(a)
+  fi;
+  DropUselessAtIndex()
+}
+
+/* Requests name an incarnation, so those in flight are void. */
+inline Restart() { node.attachment = 0; node.attached = 0; DropUseless(6) }
+
+inline ChangeLeader(which) {
+  which.ticket = (which.ticket == UNUSED -> UNUSED : ENDED);
+  which.begun = which.open;
+  which.deadline = which.deadline && ON(LEASES_ARE_LOGGED)
+}
+
+inline LoseIndex(r) {
+  records[r].open = 0; records[r].indexed = 0; records[r].deadline = 0;
+  ChangeLeader(records[r]);
+  truth[r].leased_before_rebuild = truth[r].leased_before_rebuild || truth[r].leased;
+  truth[r].leased = 0
+}
+
+#define MAY_ISSUE ((record.ticket == UNUSED || (!ON(IDS_ARE_NEW) && !record.indexed && node.holds == EMPTY)) && \
+                   record.open && (_pid == 0 || other.ticket != UNUSED))
+#define REQUESTED(a) :: d_step { HAS(net.inventory_request, a) && a > node.attachment -> SeeInventoryRequest(a) }
+#define ARRIVES(verdicts) (node.attached && (HAS(verdicts, node.attachment) || (verdicts && !ON(VERDICTS_ARE_SCOPED))))
+
+active [2] proctype Replica() {
+  d_step { record.attachment = 1; record.begun = 1; record.open = 1; node.attachment = 1; node.attached = 1 }
+  do
+  /* ---- Put and copy ---- */
+  :: d_step { MAY_ISSUE && other.ticket != LIVE && (!other.indexed || !ON(CLAIM_CHECKS_INDEX)) &&
+              (!grace || !ON(NO_PUT_IN_GRACE)) -> record.ticket = LIVE; record.object = _pid }
+  :: d_step { MAY_ISSUE && other.indexed -> record.ticket = LIVE; record.object = other.object }
+  :: d_step { record.ticket == LIVE -> record.ticket = LAPSED }
+  :: d_step { record.ticket != UNUSED && node.holds == EMPTY && node.attached ->
+              node.holds = SEALED; net.seal = net.seal | BIT(node.attachment) }
+  :: d_step { (record.ticket == LIVE || (record.ticket == LAPSED && !ON(PUBLISH_NEEDS_CLAIM))) &&
+              (IS_PUT || (other.indexed && other.object == record.object)) &&
+              ((record.begun && HAS(net.seal, record.attachment)) || (net.seal && !ON(PUBLISH_NAMES_SEAL))) ->
+              Publish(); Check() }
+  :: d_step { record.indexed && record.open -> net.published = net.published | BIT(record.attachment) }
+  :: d_step { node.holds != EMPTY && ARRIVES(net.published) ->
+              node.holds = PUBLISHED; net.held = 1 }
+  :: d_step { record.indexed && (net.held || !ON(STORED_AFTER_NODES)) -> fact.stored = 1; Check() }
+  :: d_step { IS_PUT && (record.ticket == LAPSED || (record.ticket == ENDED && !record.indexed && !ON(REFUSE_FROM_MEMORY))) ->
+              fact.refused = 1 }
+
+  /* ---- Leases. A grantor's deadline, and a grace period, outlast the holder's (R5). ---- */
+  :: d_step { record.indexed -> record.deadline = 1; fact.leased = node.holds != EMPTY }
+  :: d_step { fact.leased -> fact.leased = 0 }
+  :: d_step { fact.leased_before_rebuild -> fact.leased_before_rebuild = 0 }
+  :: d_step { record.deadline && !fact.leased -> record.deadline = 0 }
+
+  /* ---- Reclaiming. A record may go at any time: evicted, removed, damaged, or along with its sibling. ---- */
+  :: d_step { record.indexed -> Forget(); fact.owed = 0 }
+  :: d_step { !record.indexed && record.ticket != UNUSED && record.begun &&
+              (!record.deadline || !ON(FREE_AFTER_LEASE)) && (record.ticket != LIVE || !ON(FREE_AFTER_TICKET)) &&
+              (!grace || !ON(FREE_AFTER_GRACE)) && (record.open || !ON(FREE_AFTER_INVENTORY)) ->
+              net.free = net.free | BIT(record.attachment) }
+  :: d_step { node.holds != EMPTY && ARRIVES(net.free) -> Free(); Check() }
+  :: d_step { node.holds == SEALED && !ON(NODE_NEVER_GUESSES) -> Free(); Check() }
+
+  /* ---- Attachments ---- */
+  :: d_step { reattachments < REATTACHMENTS ->
+              reattachments++; record.attachment++; record.begun = 1; record.open = 0;
+              net.inventory_request = net.inventory_request | BIT(record.attachment); DropUselessAtIndex() }
+  REQUESTED(2) REQUESTED(3) REQUESTED(4)
+  :: d_step { TAKES_INVENTORY && HAS(net.inventory_with, record.attachment) ->
+              Adopt(); record.open = 1; net.attached = net.attached | BIT(record.attachment); DropUselessAtIndex(); Check() }
+  :: d_step { TAKES_INVENTORY && HAS(net.inventory_without, record.attachment) ->
+              Forget(); fact.owed = fact.owed && (fact.stored || node.holds == PUBLISHED);
+              record.open = 1; net.attached = net.attached | BIT(record.attachment); DropUselessAtIndex(); Check() }
+  :: d_step { !node.attached && HAS(net.attached, node.attachment) -> node.attached = 1 }
+
+  /* ---- Faults ---- */
+  /* The node has seemed absent for a grace period. */
+  :: d_step { record.begun && !grace -> Forget(); record.begun = 0; record.open = 0; fact.owed = 0 }
+  /* It restarts with what its SSD had, or with nothing. */
+  :: d_step { node.holds == PUBLISHED -> Restart() }
+  :: d_step { Restart(); node.holds = EMPTY;
+              fact.owed = 0; fact.leased = 0; fact.leased_before_rebuild = 0 }
+  od
+}
+
+active proctype Shard() {
+  records[0].attachment && records[1].attachment;
+  do
+  :: d_step { ChangeLeader(records[0]); ChangeLeader(records[1]) }
+  :: d_step { LoseIndex(0); LoseIndex(1); grace = true }
+  /* A node that has not attached by now has been absent for a grace period. */
+  :: d_step { grace && !truth[0].leased_before_rebuild && !truth[1].leased_before_rebuild ->
+              grace = false;
+              truth[0].owed = truth[0].owed && (records[0].open || !ON(LATE_NODES_ADOPTED));
+              truth[1].owed = truth[1].owed && (records[1].open || !ON(LATE_NODES_ADOPTED)) }
+  od
+}
