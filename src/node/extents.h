@@ -13,6 +13,8 @@ namespace kvtarn::node {
 struct Extent {
   uint64_t offset = 0;
   uint64_t length = 0;
+
+  bool operator==(const Extent&) const = default;
 };
 
 using Extents = absl::InlinedVector<Extent, 1>;

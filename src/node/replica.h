@@ -19,6 +19,8 @@ struct Object {
   uint32_t wanted_replicas = 0;
   Checksum checksum;
 
+  bool operator==(const Object&) const = default;
+
   static Object From(const wire::Object& object) {
     return {FromWire(object.key()), Generation{object.generation()}, ObjectId{object.id()},
             object.size_bytes(),    object.wanted_replicas(),        FromWire(object.checksum())};

@@ -1,0 +1,43 @@
+// The durable list of the replicas on an SSD: one SQLite table, in which each row carries its own checksum.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "node/ssd/disk.h"
+
+struct sqlite3;
+
+namespace kvtarn::node {
+
+// Blocks on the disk. One thread at a time.
+class Catalogue {
+ public:
+  struct Changes {
+    std::vector<ReplicaId> erased;
+    std::vector<CatalogueEntry> added;
+  };
+
+  // Appends the stored entries to `entries`, oldest first. A damaged file is replaced by one with the rows
+  // that could be saved, so this fails only if the disk does.
+  static absl::StatusOr<Catalogue> Open(const std::filesystem::path& folder,
+                                        std::vector<CatalogueEntry>& entries);
+  static void Destroy(const std::filesystem::path& folder);
+
+  // All or nothing, and durable on success. Never DataLoss, which Disk keeps for payloads.
+  absl::Status Commit(const Changes& changes);
+
+ private:
+  Catalogue() = default;
+
+  absl::Status Connect(const std::filesystem::path& folder);
+  absl::Status Scan(std::vector<CatalogueEntry>& entries);
+  bool Apply(const Changes& changes);
+  bool Execute(const char* sql);
+  absl::Status LastError() const;
+
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_{nullptr, nullptr};
+  uint64_t last_sequence_ = 0;
+};
+
+}  // namespace kvtarn::node

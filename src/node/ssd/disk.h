@@ -1,0 +1,69 @@
+// What a node's logic may ask of its SSD: files in production (file_disk.h), and a fake in the simulator.
+//
+// The disk is one range of bytes, which the logic allocates, and a catalogue of the replicas that lie in it.
+// It may lie: after a restart the catalogue and the bytes can each be old, partial or garbage.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "node/replica.h"
+
+namespace kvtarn::node {
+
+// Direct I/O needs the offsets and lengths of extents to be multiples of this.
+inline constexpr uint64_t kSectorBytes = 4096;
+
+struct CatalogueEntry {
+  ReplicaId replica{};
+  Object object;
+  Checksum payload_sum;
+  Extents extents;
+};
+
+struct DiskContents {
+  uint64_t capacity_bytes = 0;
+  std::vector<CatalogueEntry> entries;  // In the order in which they were stored.
+};
+
+// A range of a replica as it streams off the disk. It may be dropped at any time.
+class DiskRead {
+ public:
+  virtual ~DiskRead() = default;
+
+  // The next bytes, valid until the next call, or none yet: then call again once woken. ResourceExhausted
+  // means that too many are reading. Any other error is the disk's.
+  virtual absl::StatusOr<std::span<const std::byte>> Next() = 0;
+};
+
+// Every callback is called once, as an event of the node's actor and never from within the call; on a disk
+// that hangs, never. Until then the caller keeps the extents and the memory that it named.
+class Disk {
+ public:
+  using Opened = std::function<void(Instant now, absl::StatusOr<DiskContents> contents)>;
+  // DataLoss means that the bytes did not match the entry's sum, and ResourceExhausted that the disk is full.
+  using Done = std::function<void(Instant now, absl::Status status)>;
+
+  virtual ~Disk() = default;
+
+  // Comes first. Reads the catalogue and no payload. Another pool's disk is FailedPrecondition, and
+  // untouched.
+  virtual void Open(PoolId pool, Opened opened) = 0;
+
+  // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
+  virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
+  // Reads and verifies a payload. With no pieces, only verifies.
+  virtual void Load(CatalogueEntry entry, Pieces into, Done done) = 0;
+  // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.
+  virtual void Erase(ReplicaId replica, Done done) = 0;
+
+  // Unverified. `offset` is a multiple of kSectorBytes. `wake` may be called on any thread, and for nothing,
+  // but not after the read has been dropped.
+  virtual std::unique_ptr<DiskRead> Read(Extents extents, uint64_t offset, uint64_t length,
+                                         std::function<void()> wake) = 0;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,94 @@
+#include "node/ssd/folder.h"
+
+#include <absl/strings/str_format.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <fstream>
+#include <thread>
+
+#include "base/time.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr char kLabelFile[] = "pool";
+constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
+
+// The id is followed by its complement, so that a damaged label does not pass for another pool's.
+std::string LabelText(PoolId pool) {
+  return absl::StrFormat("%s%016x %016x\n", std::string(kLabelPrefix), Raw(pool), ~Raw(pool));
+}
+
+PoolId ReadLabel(const std::filesystem::path& folder) {
+  std::string text(LabelText(PoolId{}).size(), '\0');
+  std::ifstream(folder / kLabelFile).read(text.data(), static_cast<std::streamsize>(text.size()));
+  uint64_t id = 0;
+  std::from_chars(text.data() + kLabelPrefix.size(), text.data() + text.size(), id, 16);
+  return text == LabelText(PoolId{id}) ? PoolId{id} : PoolId{};
+}
+
+// A node that has just been killed holds its lock until the kernel has finished its I/O.
+bool TakeLock(const net::Fd& folder) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    if (flock(folder.get(), LOCK_EX | LOCK_NB) == 0) return true;
+    if (errno != EWOULDBLOCK) return false;
+    std::this_thread::sleep_for(10ms);
+  }
+  errno = EWOULDBLOCK;
+  return false;
+}
+
+}  // namespace
+
+absl::Status FileError(std::string_view action, const std::filesystem::path& file, int error) {
+  return {error == ENOSPC || error == EDQUOT ? absl::StatusCode::kResourceExhausted
+                                             : absl::StatusCode::kUnavailable,
+          absl::StrFormat("cannot %s %s: %s", std::string(action), file.string(),
+                          std::generic_category().message(error))};
+}
+
+absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path) {
+  std::error_code ignored;  // Opening it tells the story.
+  std::filesystem::create_directories(path, ignored);
+  // The lock is on the folder itself, so taking it writes nothing.
+  net::Fd lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock.get() < 0) return FileError("open the folder", path);
+  if (TakeLock(lock)) return Folder(path, std::move(lock));
+  if (errno != EWOULDBLOCK) return FileError("lock", path);
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the folder %s is in use by another node; stop that node, or give this one a folder of its own",
+      path.string()));
+}
+
+Folder::Folder(std::filesystem::path path, net::Fd lock)
+    : path_(std::move(path)), lock_(std::move(lock)), pool_(ReadLabel(path_)) {}
+
+absl::Status Folder::Admit(PoolId pool) const {
+  if (pool_ == PoolId{} || pool_ == pool) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the folder %s belongs to another pool (%016x; this one is %016x); choose another folder, or delete "
+      "this one to discard what it holds",
+      path_.string(), Raw(pool_), Raw(pool)));
+}
+
+absl::Status Folder::Label(PoolId pool) {
+  // A crash in here leaves no valid label, and nothing has been stored yet.
+  const std::filesystem::path file = path_ / kLabelFile;
+  const std::string text = LabelText(pool);
+  const net::Fd label(open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (label.get() < 0 || write(label.get(), text.data(), text.size()) != std::ssize(text) ||
+      fsync(label.get()) != 0) {
+    return FileError("write", file);
+  }
+  pool_ = pool;
+  return Sync();
+}
+
+absl::Status Folder::Sync() const {
+  return fsync(lock_.get()) == 0 ? absl::OkStatus() : FileError("sync", path_);
+}
+
+}  // namespace kvtarn::node

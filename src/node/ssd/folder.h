@@ -1,0 +1,43 @@
+// The folder that holds a node's SSD tier: who is using it, and to which pool it belongs.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cerrno>
+#include <filesystem>
+
+#include "base/ids.h"
+#include "net/socket.h"
+
+namespace kvtarn::node {
+
+// A refusal is FailedPrecondition, with a sentence for the operator, and leaves the folder untouched. Any
+// other error means that the disk is bad.
+class Folder {
+ public:
+  // Makes the folder if need be, and keeps other nodes out until this object or its process ends.
+  static absl::StatusOr<Folder> Lock(const std::filesystem::path& path);
+
+  const std::filesystem::path& path() const { return path_; }
+  // Zero for a new folder, and for one whose label is unreadable: nothing in that can be trusted.
+  PoolId pool() const { return pool_; }
+
+  // Refuses a pool other than the one that the folder belongs to.
+  absl::Status Admit(PoolId pool) const;
+  // Durably makes the folder this pool's.
+  absl::Status Label(PoolId pool);
+  // Makes the creation and removal of files durable.
+  absl::Status Sync() const;
+
+ private:
+  Folder(std::filesystem::path path, net::Fd lock);
+
+  std::filesystem::path path_;
+  net::Fd lock_;
+  PoolId pool_;
+};
+
+// "cannot ACTION FILE: REASON". ResourceExhausted if the disk is full.
+absl::Status FileError(std::string_view action, const std::filesystem::path& file, int error = errno);
+
+}  // namespace kvtarn::node

@@ -1,0 +1,194 @@
+#include "node/ssd/streaming.h"
+
+#include <condition_variable>
+#include <cstring>
+#include <future>
+#include <optional>
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kMostFlights = 8;  // Of one read.
+
+uint64_t Padded(uint64_t bytes) { return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes; }
+
+absl::Status Compare(const PayloadSummer& summer, const CatalogueEntry& entry) {
+  if (summer.sum() == entry.payload_sum) return absl::OkStatus();
+  return absl::DataLossError("the bytes do not match their checksum");
+}
+
+// Zeroes the padding, so that no other object's bytes reach the disk with this one's.
+std::span<std::byte> Stage(const ConstPieces& slice, std::byte* buffer, PayloadSummer& summer) {
+  uint64_t bytes = 0;
+  for (const auto& piece : slice) {
+    std::memcpy(buffer + bytes, piece.data(), piece.size());
+    bytes += piece.size();
+  }
+  summer.Add({buffer, bytes});
+  std::memset(buffer + bytes, 0, Padded(bytes) - bytes);
+  return {buffer, Padded(bytes)};
+}
+
+// Lets one thread sleep until another has news for it.
+class Bell {
+ public:
+  void Ring() {
+    std::lock_guard lock(mutex_);
+    rung_ = true;
+    changed_.notify_one();
+  }
+  void Wait() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return std::exchange(rung_, false); });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  bool rung_ = false;
+};
+
+}  // namespace
+
+// The I/O shares these two with the reader, which may therefore leave at any time.
+struct ReadAhead::Flight {
+  Staging::Buffer buffer;
+  uint64_t bytes;                      // Without the padding.
+  std::optional<absl::Status> result;  // Guarded by the mailbox.
+};
+
+struct ReadAhead::Mailbox {
+  std::mutex mutex;
+  std::function<void()> wake;
+  bool asleep = false;  // The last call had nothing to hand out.
+  Staging::Buffer granted;
+
+  void WakeLocked() {
+    if (std::exchange(asleep, false) && wake) wake();
+  }
+};
+
+ReadAhead::ReadAhead(Segments& segments, Staging& staging, Extents extents, uint64_t offset, uint64_t length,
+                     std::function<void()> wake)
+    : segments_(segments),
+      staging_(staging),
+      extents_(std::move(extents)),
+      next_(offset),
+      end_(offset + length),
+      mailbox_(std::make_shared<Mailbox>()) {
+  mailbox_->wake = std::move(wake);
+}
+
+ReadAhead::~ReadAhead() {
+  std::lock_guard lock(mailbox_->mutex);
+  mailbox_->wake = nullptr;
+}
+
+absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
+  current_ = nullptr;
+  if (flights_.empty() && !LaunchFirst()) return absl::ResourceExhaustedError("too many are reading the SSD");
+  if (flights_.empty()) return std::span<const std::byte>();
+  while (next_ < end_ && flights_.size() < kMostFlights) {
+    Staging::Buffer buffer = staging_.TakeSpare();
+    if (!buffer) break;
+    Launch(std::move(buffer));
+  }
+
+  const std::shared_ptr<Flight> flight = flights_.front();
+  std::lock_guard lock(mailbox_->mutex);
+  mailbox_->asleep = !flight->result;
+  if (!flight->result) return std::span<const std::byte>();
+  if (!flight->result->ok()) return *flight->result;
+  flights_.pop_front();
+  current_ = std::move(flight->buffer);
+  return std::span<const std::byte>(current_.get(), flight->bytes);
+}
+
+bool ReadAhead::LaunchFirst() {
+  if (!place_in_queue_) {
+    place_in_queue_ = std::make_shared<Staging::Receiver>([mailbox = mailbox_](Staging::Buffer buffer) {
+      std::lock_guard lock(mailbox->mutex);
+      mailbox->granted = std::move(buffer);
+      mailbox->WakeLocked();
+    });
+    if (!staging_.Request(place_in_queue_)) return false;
+  }
+  std::unique_lock lock(mailbox_->mutex);
+  Staging::Buffer granted = std::move(mailbox_->granted);
+  mailbox_->asleep = !granted;
+  lock.unlock();
+  if (granted) {
+    place_in_queue_ = nullptr;
+    Launch(std::move(granted));
+  }
+  return true;
+}
+
+void ReadAhead::Launch(Staging::Buffer buffer) {
+  const uint64_t bytes = std::min(Staging::kBufferBytes, end_ - next_);
+  const auto flight = std::make_shared<Flight>(Flight{std::move(buffer), bytes});
+  segments_.Move(IoDirection::kRead, extents_, next_, {flight->buffer.get(), Padded(bytes)},
+                 [flight, mailbox = mailbox_](absl::Status status) {
+                   std::lock_guard lock(mailbox->mutex);
+                   flight->result = std::move(status);
+                   mailbox->WakeLocked();
+                 });
+  flights_.push_back(flight);
+  next_ += bytes;
+}
+
+absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+                          const ConstPieces& payload) {
+  const uint64_t size = entry.object.size_bytes;
+  PayloadSummer summer(0, size);
+  std::deque<std::pair<Staging::Buffer, std::future<absl::Status>>> flights;
+  absl::Status status;
+  const auto land = [&] {
+    status.Update(flights.front().second.get());
+    flights.pop_front();
+  };
+
+  for (uint64_t offset = 0; offset < size && status.ok();) {
+    Staging::Buffer buffer = buffers.TakeSpare();
+    if (!buffer) {
+      // With nothing in flight, a read that failed before this has yet to give the buffers back.
+      flights.empty() ? std::this_thread::sleep_for(1ms) : land();
+      continue;
+    }
+    const auto result = std::make_shared<std::promise<absl::Status>>();
+    const std::span<std::byte> staged =
+        Stage(Slice(payload, offset, Staging::kBufferBytes), buffer.get(), summer);
+    flights.emplace_back(std::move(buffer), result->get_future());
+    segments.Move(IoDirection::kWrite, entry.extents, offset, staged,
+                  [result](absl::Status written) { result->set_value(std::move(written)); });
+    offset += Staging::kBufferBytes;
+  }
+  while (!flights.empty()) land();
+  return status.ok() ? Compare(summer, entry) : status;
+}
+
+absl::Status ReadPayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+                         const Pieces& into) {
+  const uint64_t size = entry.object.size_bytes;
+  Bell bell;
+  ReadAhead read(segments, buffers, entry.extents, 0, size, [&bell] { bell.Ring(); });
+  PayloadSummer summer(0, size);
+  for (uint64_t offset = 0; offset < size;) {
+    const absl::StatusOr<std::span<const std::byte>> bytes = read.Next();
+    if (!bytes.ok()) return bytes.status();
+    if (bytes->empty()) {
+      bell.Wait();
+      continue;
+    }
+    summer.Add(*bytes);
+    const std::byte* from = bytes->data();
+    for (const auto& piece : Slice(into, offset, bytes->size())) {
+      std::memcpy(piece.data(), from, piece.size());
+      from += piece.size();
+    }
+    offset += bytes->size();
+  }
+  return Compare(summer, entry);
+}
+
+}  // namespace kvtarn::node

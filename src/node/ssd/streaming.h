@@ -1,0 +1,50 @@
+// Streaming an object off or onto the SSD, with several buffers in flight so that the disk never waits for
+// whoever consumes or produces the bytes.
+#pragma once
+
+#include <deque>
+
+#include "node/ssd/segments.h"
+#include "node/ssd/staging.h"
+
+namespace kvtarn::node {
+
+class ReadAhead final : public DiskRead {
+ public:
+  // As for Disk::Read.
+  ReadAhead(Segments& segments, Staging& staging, Extents extents, uint64_t offset, uint64_t length,
+            std::function<void()> wake);
+  ~ReadAhead() override;
+
+  absl::StatusOr<std::span<const std::byte>> Next() override;
+
+ private:
+  struct Flight;
+  struct Mailbox;
+
+  // Returns whether it has a buffer or a place in the queue for one.
+  bool LaunchFirst();
+  void Launch(Staging::Buffer buffer);
+
+  Segments& segments_;
+  Staging& staging_;
+  const Extents extents_;
+  uint64_t next_;
+  const uint64_t end_;
+  const std::shared_ptr<Mailbox> mailbox_;
+  std::shared_ptr<Staging::Receiver> place_in_queue_;
+  std::deque<std::shared_ptr<Flight>> flights_;
+  Staging::Buffer current_;
+};
+
+// These two block, and have `buffers` to themselves. They return DataLoss unless the payload matches the
+// entry's sum.
+
+// Nothing is in flight when this returns, and nothing is durable yet.
+absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+                          const ConstPieces& payload);
+// With no pieces, only verifies.
+absl::Status ReadPayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+                         const Pieces& into);
+
+}  // namespace kvtarn::node

@@ -1,0 +1,42 @@
+// How much may be written to the SSD, and which replicas get to use that allowance.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace kvtarn::node {
+
+// journal/ssd-admission.md compares them.
+enum class Admission {
+  // The emptier the budget, the choosier: first the tails of long prompts are turned away, then all that
+  // nobody has read. What is kept of a prompt is its head, and nodes under like pressure choose alike.
+  kLikeliest,
+  kFirstCome,
+};
+
+// A token bucket that holds a sixteenth of the SSD, and starts full.
+class WriteBudget {
+ public:
+  // A rate of zero means no limit.
+  WriteBudget(double drive_writes_per_day, Admission admission, uint64_t capacity_bytes, Instant now);
+
+  // For a replica that is about to leave memory, and is the chunk at `depth` in its prompt.
+  bool Admits(uint32_t depth, bool was_read, Instant now) const;
+  // Whether to follow another node that has admitted the object: a no would waste that node's write. This
+  // may run into debt, by one bucket at most.
+  bool CanFollow(Instant now) const { return Level(now) > -1; }
+  void Spend(uint64_t bytes, Instant now);
+
+ private:
+  // One when full, zero when empty.
+  double Level(Instant now) const;
+
+  Admission admission_;
+  double bucket_bytes_;
+  double bytes_per_s_;
+  double level_ = 1;
+  Instant level_at_;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,96 @@
+#include "node/ssd/catalogue.h"
+
+#include <gtest/gtest.h>
+
+#include "base/log.h"
+#include "base/random.h"
+#include "unit/node/ssd/scratch.h"
+
+namespace kvtarn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Everything in an entry follows from its id, so any entry that comes back can be checked.
+CatalogueEntry EntryFor(ReplicaId replica) {
+  CatalogueEntry entry{
+      replica, {}, {Raw(replica), ~Raw(replica)}, {{Raw(replica) % 1000 * 4096, 8192}, {0, 4096}}};
+  entry.object = {.key = {.high = Raw(replica)}, .id = ObjectId{Raw(replica) + 1}, .size_bytes = 10'000};
+  return entry;
+}
+
+std::vector<ReplicaId> CheckedIds(const std::vector<CatalogueEntry>& entries) {
+  std::vector<ReplicaId> ids;
+  for (const CatalogueEntry& entry : entries) {
+    const CatalogueEntry expected = EntryFor(entry.replica);
+    EXPECT_TRUE(entry.object == expected.object);
+    EXPECT_EQ(entry.payload_sum, expected.payload_sum);
+    EXPECT_TRUE(entry.extents == expected.extents);
+    ids.push_back(entry.replica);
+  }
+  return ids;
+}
+
+TEST(Catalogue, MatchesAListThroughChangesAndCrashes) {
+  Random random(1);
+  auto folder = std::make_unique<Scratch>();
+  std::vector<ReplicaId> model;
+  for (int life = 0; life < 10; ++life) {
+    std::vector<CatalogueEntry> entries;
+    absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder->path(), entries);
+    ASSERT_TRUE(catalogue.ok()) << catalogue.status();
+    ASSERT_EQ(CheckedIds(entries), model);
+    for (int commit = 0; commit < 5; ++commit) {
+      Catalogue::Changes changes;
+      for (uint64_t left = random.Below(model.size() / 2); left > 0; --left) {
+        changes.erased.push_back(model[random.Below(model.size())]);
+        std::erase(model, changes.erased.back());
+      }
+      for (uint64_t left = random.Below(100); left > 0; --left) {
+        changes.added.push_back(EntryFor(model.emplace_back(random.NewId<ReplicaId>())));
+      }
+      ASSERT_TRUE(catalogue->Commit(changes).ok());
+    }
+    // The next life sees the files as a killed process leaves them.
+    auto copy = std::make_unique<Scratch>();
+    fs::copy(folder->path(), copy->path());
+    folder = std::move(copy);
+  }
+}
+
+TEST(Catalogue, AnyDamageYieldsOnlyTrueEntriesAndAUsableCatalogue) {
+  SetLogLevel(LogLevel::kOff);
+  Random random(2);
+  const Scratch pristine;
+  Catalogue::Changes changes;
+  for (int i = 0; i < 200; ++i) changes.added.push_back(EntryFor(random.NewId<ReplicaId>()));
+  std::vector<CatalogueEntry> none;
+  ASSERT_TRUE(Catalogue::Open(pristine.path(), none)->Commit(changes).ok());
+  const uint64_t size = fs::file_size(pristine.path() / "catalogue.db");
+
+  size_t saved = 0;
+  constexpr uint64_t kTrials = 200;
+  for (uint64_t trial = 0; trial < kTrials; ++trial) {
+    SCOPED_TRACE(trial);
+    const Scratch folder;
+    fs::copy(pristine.path(), folder.path());
+    const fs::path file = folder.path() / "catalogue.db";
+    if (trial < 100) {
+      FlipBit(file, trial, static_cast<int>(random.Below(8)));  // Each byte of SQLite's header.
+    } else if (trial % 5 == 0) {
+      fs::resize_file(file, random.Below(size));
+    } else {
+      for (int flips = 0; flips < 3; ++flips)
+        FlipBit(file, random.Below(size), static_cast<int>(random.Below(8)));
+    }
+    std::vector<CatalogueEntry> entries;
+    absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder.path(), entries);
+    ASSERT_TRUE(catalogue.ok()) << catalogue.status();
+    saved += CheckedIds(entries).size();
+    ASSERT_EQ(catalogue->Commit(changes), absl::OkStatus());
+  }
+  EXPECT_GT(saved, kTrials * changes.added.size() / 2);
+}
+
+}  // namespace
+}  // namespace kvtarn::node

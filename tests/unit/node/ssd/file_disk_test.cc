@@ -1,0 +1,182 @@
+#include "node/ssd/file_disk.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <map>
+
+#include "base/random.h"
+#include "net/clock.h"
+#include "unit/node/ssd/scratch.h"
+
+namespace kvtarn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr PoolId kPool{7};
+constexpr uint64_t kMiB = 1 << 20;
+
+struct Stored {
+  CatalogueEntry entry;
+  std::vector<std::byte> payload;
+};
+
+// In two extents, the second before the first.
+Stored MakeStored(uint64_t id, uint64_t offset, uint32_t size) {
+  Stored stored{{ReplicaId{id}}, std::vector<std::byte>(size)};
+  Random random(id);
+  for (std::byte& byte : stored.payload) byte = static_cast<std::byte>(random.Next());
+  stored.entry.object.size_bytes = size;
+  stored.entry.payload_sum = PayloadSum({stored.payload});
+  const uint64_t half = (size / 2 / kSectorBytes + 1) * kSectorBytes;
+  stored.entry.extents = {{offset + half, half}, {offset, half}};
+  return stored;
+}
+
+// One life of a disk, with calls that block.
+class Life {
+ public:
+  explicit Life(const fs::path& path)
+      : disk_(Folder::Lock(path).value(), 64 * kMiB, [](const auto& event) { event(Now()); }) {}
+
+  absl::StatusOr<DiskContents> Open(PoolId pool = kPool) {
+    return Await<absl::StatusOr<DiskContents>>([&](auto done) { disk_.Open(pool, done); });
+  }
+  absl::Status Store(const Stored& stored) {
+    return Await([&](auto done) { disk_.Store(stored.entry, {stored.payload}, done); });
+  }
+  absl::Status Load(const CatalogueEntry& entry, const Pieces& into) {
+    return Await([&](auto done) { disk_.Load(entry, into, done); });
+  }
+  absl::Status Erase(ReplicaId replica) {
+    return Await([&](auto done) { disk_.Erase(replica, done); });
+  }
+  // Streams from `offset` to the end, or gives up after the first piece.
+  std::vector<std::byte> Stream(const Stored& stored, uint64_t offset, bool give_up) {
+    std::atomic<int> wakes = 0;
+    const uint64_t length = stored.payload.size() - offset;
+    const auto read = disk_.Read(stored.entry.extents, offset, length, [&] {
+      ++wakes;
+      wakes.notify_one();
+    });
+    std::vector<std::byte> all;
+    while (all.size() < (give_up ? 1 : length)) {
+      const int seen = wakes;
+      const std::span<const std::byte> bytes = read->Next().value();
+      if (bytes.empty()) wakes.wait(seen);
+      all.insert(all.end(), bytes.begin(), bytes.end());
+    }
+    return all;
+  }
+
+ private:
+  template <typename Result = absl::Status>
+  Result Await(const auto& start) {
+    const auto result = std::make_shared<std::promise<Result>>();
+    start([result](Instant, Result value) { result->set_value(std::move(value)); });
+    return result->get_future().get();
+  }
+
+  FileDisk disk_;
+};
+
+std::map<fs::path, std::pair<uint64_t, fs::file_time_type>> Snapshot(const fs::path& folder) {
+  std::map<fs::path, std::pair<uint64_t, fs::file_time_type>> files = {
+      {folder, {0, fs::last_write_time(folder)}}};
+  for (const auto& file : fs::directory_iterator(folder))
+    files[file] = {file.file_size(), file.last_write_time()};
+  return files;
+}
+
+TEST(FileDisk, KeepsWhatWasStoredAndNotWhatWasErased) {
+  const Scratch folder;
+  const Stored all[] = {MakeStored(9, 0, 1), MakeStored(5, kMiB, 9 * kMiB + 1),
+                        MakeStored(7, 20 * kMiB, kMiB)};
+  {
+    Life life(folder.path());
+    ASSERT_EQ(life.Open().value().capacity_bytes, 64 * kMiB);
+    for (const Stored& stored : all) ASSERT_EQ(life.Store(stored), absl::OkStatus());
+    ASSERT_EQ(life.Erase(ReplicaId{7}), absl::OkStatus());
+  }
+  Life life(folder.path());
+  const std::vector<CatalogueEntry> entries = life.Open().value().entries;
+  ASSERT_EQ(entries.size(), 2);
+  for (size_t i = 0; i < entries.size(); ++i) {
+    std::vector<std::byte> read(all[i].payload.size());
+    const Pieces halves = {std::span(read).first(read.size() / 2), std::span(read).subspan(read.size() / 2)};
+    ASSERT_EQ(life.Load(entries[i], halves), absl::OkStatus());
+    EXPECT_TRUE(read == all[i].payload);
+  }
+}
+
+TEST(FileDisk, MoreReadersThanBuffersAllFinishThoughSomeWalkAway) {
+  const Scratch folder;
+  Life life(folder.path());
+  ASSERT_TRUE(life.Open().ok());
+  const Stored stored = MakeStored(1, 0, 3 * kMiB + 17);
+  ASSERT_TRUE(life.Store(stored).ok());
+  std::vector<std::future<std::vector<std::byte>>> reads;
+  for (uint64_t i = 0; i < 120; ++i) {
+    reads.push_back(std::async(std::launch::async,
+                               [&, i] { return life.Stream(stored, i % 13 * kBlockBytes, i % 2 == 1); }));
+  }
+  for (uint64_t i = 0; i < reads.size(); ++i) {
+    const std::vector<std::byte> read = reads[i].get();
+    if (i % 2 == 1) continue;
+    EXPECT_TRUE(std::ranges::equal(read, std::span(stored.payload).subspan(i % 13 * kBlockBytes))) << i;
+  }
+}
+
+TEST(FileDisk, BadBytesAreNeitherStoredNorLoaded) {
+  const Scratch folder;
+  Stored good = MakeStored(1, 0, kMiB);
+  Stored bad = MakeStored(2, 8 * kMiB, kMiB);
+  bad.payload[5] ^= std::byte{1};
+  {
+    Life life(folder.path());
+    ASSERT_TRUE(life.Open().ok());
+    EXPECT_TRUE(life.Store(good).ok());
+    EXPECT_TRUE(absl::IsDataLoss(life.Store(bad)));
+  }
+  FlipBit(folder.path() / "segment-0000", 100);
+  Life life(folder.path());
+  EXPECT_EQ(life.Open().value().entries.size(), 1);
+  EXPECT_TRUE(absl::IsDataLoss(life.Load(good.entry, {})));
+}
+
+TEST(FileDisk, AFolderInUseOrOfAnotherPoolIsRefusedUntouched) {
+  const Scratch folder;
+  {
+    Life life(folder.path());
+    ASSERT_TRUE(life.Open().ok());
+    ASSERT_TRUE(life.Store(MakeStored(1, 0, 100)).ok());
+    const auto before = Snapshot(folder.path());
+    EXPECT_TRUE(absl::IsFailedPrecondition(Folder::Lock(folder.path()).status()));
+    EXPECT_TRUE(Snapshot(folder.path()) == before);
+  }
+  const auto before = Snapshot(folder.path());
+  EXPECT_TRUE(absl::IsFailedPrecondition(Life(folder.path()).Open(PoolId{8}).status()));
+  EXPECT_TRUE(Snapshot(folder.path()) == before);
+}
+
+TEST(FileDisk, ADamagedLabelOrALostSegmentMeansAnEmptyDisk) {
+  const std::function<void(const fs::path&)> damages[] = {
+      [](const fs::path& folder) { FlipBit(folder / "pool", 29); },
+      [](const fs::path& folder) { fs::remove(folder / "segment-0000"); },
+  };
+  for (const auto& damage : damages) {
+    const Scratch folder;
+    {
+      Life life(folder.path());
+      ASSERT_TRUE(life.Open().ok());
+      ASSERT_TRUE(life.Store(MakeStored(1, 0, 100)).ok());
+    }
+    damage(folder.path());
+    for (int restart = 0; restart < 2; ++restart)
+      EXPECT_TRUE(Life(folder.path()).Open().value().entries.empty());
+  }
+}
+
+}  // namespace
+}  // namespace kvtarn::node

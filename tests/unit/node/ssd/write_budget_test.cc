@@ -1,0 +1,58 @@
+#include "node/ssd/write_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace kvtarn::node {
+namespace {
+
+constexpr uint64_t kCapacity = 1'600'000'000;
+constexpr uint64_t kBucket = kCapacity / 16;
+constexpr Instant kStart{1h};
+
+TEST(WriteBudget, ADayOfPressureWritesTheStatedNumberOfDrives) {
+  for (const Admission admission : {Admission::kLikeliest, Admission::kFirstCome}) {
+    WriteBudget budget(3, admission, kCapacity, kStart);
+    uint64_t written = 0;
+    for (Instant now = kStart; now < kStart + 24h; now += 1s) {
+      if (!budget.Admits(0, true, now)) continue;
+      budget.Spend(1'000'000, now);
+      written += 1'000'000;
+    }
+    EXPECT_NEAR(static_cast<double>(written), 3 * kCapacity + kBucket, 2e6);
+  }
+}
+
+TEST(WriteBudget, ZeroMeansNoLimit) {
+  WriteBudget budget(0, Admission::kLikeliest, kCapacity, kStart);
+  budget.Spend(100 * kCapacity, kStart);
+  EXPECT_TRUE(budget.Admits(10'000, false, kStart));
+}
+
+TEST(WriteBudget, GrowsChoosierAsItEmpties) {
+  const struct {
+    std::string_view claim;
+    double spent;  // In buckets.
+    uint32_t depth;
+    bool was_read;
+    bool admits;
+    bool can_follow;
+  } scenarios[] = {
+      {"a full bucket takes anything", 0, 10'000, false, true, true},
+      {"tails are turned away first", 0.4, 100, false, false, true},
+      {"while heads are not", 0.4, 3, false, true, true},
+      {"the last of it is not for the unread", 0.8, 0, false, false, true},
+      {"but for what has been read", 0.8, 100, true, true, true},
+      {"an empty bucket only follows", 1.1, 0, true, false, true},
+      {"debt is bounded", 2.1, 0, true, false, false},
+  };
+  for (const auto& scenario : scenarios) {
+    SCOPED_TRACE(scenario.claim);
+    WriteBudget budget(1, Admission::kLikeliest, kCapacity, kStart);
+    budget.Spend(static_cast<uint64_t>(scenario.spent * kBucket), kStart);
+    EXPECT_EQ(budget.Admits(scenario.depth, scenario.was_read, kStart), scenario.admits);
+    EXPECT_EQ(budget.CanFollow(kStart), scenario.can_follow);
+  }
+}
+
+}  // namespace
+}  // namespace kvtarn::node
