@@ -141,7 +141,8 @@ absl::Status Catalogue::Scan(std::vector<CatalogueEntry>& entries) {
   const Statement check =
       Prepare(database_.get(), "SELECT 1 FROM pragma_quick_check WHERE quick_check = 'ok'");
   if (sqlite3_step(check.get()) != SQLITE_ROW) return absl::DataLossError("SQLite's own check failed");
-  return Execute("BEGIN IMMEDIATE; COMMIT") ? absl::OkStatus() : LastError();
+  // This changes nothing, but finds out whether a change would be refused.
+  return Execute("DELETE FROM replicas WHERE id = 0") ? absl::OkStatus() : LastError();
 }
 
 bool Catalogue::Apply(const Changes& changes) {
