@@ -1,0 +1,197 @@
+// The public API: checks its arguments, and hands each call to the client's thread.
+#include "kvtarn/client.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <csignal>
+#include <future>
+
+#include "client/client_thread.h"
+
+namespace kvtarn {
+namespace {
+
+using client::CallStart;
+using client::ClientActor;
+
+template <typename... Parts>
+void Require(bool condition, const Parts&... message) {
+  if (!condition) throw std::invalid_argument(absl::StrCat(message...));
+}
+
+client::Settings Checked(const ClientOptions& options) {
+  const auto seeds = net::ParseAddressList(options.address);
+  Require(seeds.ok(), seeds.status().message());
+  Require(!options.name_space.empty() && options.name_space.size() <= kMaxKeyBytes, "a namespace is 1 to ",
+          kMaxKeyBytes, " bytes long");
+  Require(options.replicas >= 0 && options.replicas <= kMaxReplicas, "replicas must be from 1 to ",
+          kMaxReplicas);
+  Require(options.timeout > 0s, "the timeout must be positive");
+  Require(options.threads >= 0 && options.threads <= 256, "threads must be from 1 to 256");
+  Require(options.max_connections > 0, "max_connections must be positive");
+  return {.seeds = *seeds, .replicas = options.replicas, .local_node = options.local_node};
+}
+
+// Threads made while this lives inherit a mask that leaves the application's signals to its own threads.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    for (const int own : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGPROF}) sigdelset(&all, own);
+    pthread_sigmask(SIG_BLOCK, &all, &before_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_;
+};
+
+}  // namespace
+
+class Client::Impl {
+ public:
+  explicit Impl(const ClientOptions& options)
+      : name_space(options.name_space), timeout(options.timeout), thread(Checked(options), options) {}
+
+  HashedKey Hash(std::string_view key) const {
+    Require(!key.empty() && key.size() <= kMaxKeyBytes, "a key is 1 to ", kMaxKeyBytes,
+            " bytes long, and this one has ", key.size());
+    return HashKey(name_space, key);
+  }
+
+  std::vector<HashedKey> Hash(std::span<const std::string> keys, size_t buffers) const {
+    Require(keys.size() <= kMaxKeysPerCall, "a call takes at most ", kMaxKeysPerCall,
+            " keys; split the batch");
+    Require(keys.size() == buffers, "give one buffer for each key, not ", buffers, " for ", keys.size());
+    std::vector<HashedKey> hashed;
+    for (const std::string& key : keys) hashed.push_back(Hash(key));
+    return hashed;
+  }
+
+  CallId Start(const CallOptions& options, std::function<void(ClientActor&, CallStart)> begin) {
+    Require(options.timeout.value_or(timeout) > 0s, "the timeout must be positive");
+    return thread.Start(std::min<Duration>(options.timeout.value_or(timeout), 24h), std::move(begin));
+  }
+
+  CallId Restore(client::RestoreRequest request, std::function<void(ReadResult)> done,
+                 const CallOptions& options) {
+    return Start(options, [request = std::move(request), done = std::move(done)](ClientActor& logic,
+                                                                                 CallStart start) mutable {
+      logic.Restore(start, std::move(request), std::move(done));
+    });
+  }
+
+  // Turns `start(done)`, an asynchronous call, into a blocking one.
+  template <typename Result, typename Starter>
+  Result Await(Starter start) {
+    Require(!thread.IsCurrent(), "a callback must not make a blocking call");
+    const auto promise = std::make_shared<std::promise<Result>>();
+    auto future = promise->get_future();
+    start([promise](Result result) { promise->set_value(std::move(result)); });
+    Result result = future.get();
+    ThrowIfRejected();
+    return result;
+  }
+
+  void ThrowIfRejected() const {
+    if (const auto rejection = thread.rejection()) throw Rejected(*rejection);
+  }
+
+  const std::string name_space;
+  const Duration timeout;
+  client::ClientThread thread;
+};
+
+Client::Client(ClientOptions options) {
+  const SignalsBlocked blocked;
+  impl_ = std::make_unique<Impl>(options);
+}
+
+Client::~Client() = default;
+
+CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
+                           const CallOptions& options) {
+  return impl_->Start(options, [hashed = impl_->Hash(keys, keys.size()), done = std::move(done)](
+                                   ClientActor& logic, CallStart start) mutable {
+    logic.Lookup(start, hashed, std::move(done));
+  });
+}
+
+CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
+                            std::function<void(ReadResult)> done, const CallOptions& options) {
+  client::RestoreRequest request{.keys = impl_->Hash(keys, buffers.size()), .past_gaps = options.past_gaps};
+  for (const Buffer& buffer : buffers) request.buffers.emplace_back([buffer](size_t) { return buffer; });
+  return impl_->Restore(std::move(request), std::move(done), options);
+}
+
+CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,
+                        std::function<void(ReadResult)> done, const CallOptions& options) {
+  client::RestoreRequest request{.keys = {impl_->Hash(key)}};
+  request.buffers.emplace_back(
+      [allocate = std::move(allocate)](size_t size) { return Pieces{allocate(size)}; });
+  return impl_->Restore(std::move(request), std::move(done), options);
+}
+
+CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
+                            std::function<void(std::vector<PutResult>)> done, const CallOptions& options) {
+  for (const ConstBuffer& buffer : buffers) {
+    const uint64_t size = SizeOf(buffer);
+    Require(size > 0 && size <= kMaxObjectBytes, "an object is 1 byte to ", kMaxObjectBytes >> 20,
+            " MiB long, and this one has ", size, " bytes");
+  }
+  return impl_->Start(options, [hashed = impl_->Hash(keys, buffers.size()),
+                                bytes = std::vector(buffers.begin(), buffers.end()),
+                                done = std::move(done)](ClientActor& logic, CallStart start) mutable {
+    logic.Publish(start, hashed, std::move(bytes), std::move(done));
+  });
+}
+
+ReadResult Client::Lookup(std::span<const std::string> keys, const CallOptions& options) {
+  return impl_->Await<ReadResult>([&](auto done) { LookupAsync(keys, done, options); });
+}
+
+ReadResult Client::Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,
+                           const CallOptions& options) {
+  return impl_->Await<ReadResult>([&](auto done) { RestoreAsync(keys, buffers, done, options); });
+}
+
+std::vector<PutResult> Client::Publish(std::span<const std::string> keys,
+                                       std::span<const ConstBuffer> buffers, const CallOptions& options) {
+  return impl_->Await<std::vector<PutResult>>([&](auto done) { PublishAsync(keys, buffers, done, options); });
+}
+
+PutResult Client::Put(std::string_view key, std::span<const std::byte> data, const CallOptions& options) {
+  return Publish(std::array{std::string(key)}, std::array{ConstBuffer{data}}, options).front();
+}
+
+std::optional<std::vector<std::byte>> Client::Get(std::string_view key, const CallOptions& options) {
+  std::vector<std::byte> bytes;
+  const auto allocate = [&](size_t size) {
+    bytes.resize(size);
+    return std::span(bytes);
+  };
+  const auto result = impl_->Await<ReadResult>([&](auto done) { GetAsync(key, allocate, done, options); });
+  if (result.count == 0) return std::nullopt;
+  return bytes;
+}
+
+bool Client::Remove(std::string_view key, const CallOptions& options) {
+  const Key hashed = impl_->Hash(key).key;
+  return impl_->Await<bool>([&](auto done) {
+    impl_->Start(options, [=](ClientActor& logic, CallStart start) { logic.Remove(start, hashed, done); });
+  });
+}
+
+bool Client::Clear(const CallOptions& options) {
+  const NamespaceId name_space = HashNamespace(impl_->name_space);
+  return impl_->Await<bool>([&](auto done) {
+    impl_->Start(options, [=](ClientActor& logic, CallStart start) { logic.Clear(start, name_space, done); });
+  });
+}
+
+void Client::Cancel(CallId call) { impl_->thread.Cancel(call); }
+void Client::ThrowIfRejected() const { impl_->ThrowIfRejected(); }
+std::map<std::string, uint64_t> Client::Counters() const { return impl_->thread.counters().ByName(); }
+
+}  // namespace kvtarn

@@ -1,0 +1,98 @@
+#include "client/client_actor.h"
+
+#include "client/command_call.h"
+#include "client/lookup_call.h"
+#include "client/publish_call.h"
+#include "wire/convert.h"
+
+namespace kvtarn::client {
+namespace {
+
+constexpr size_t kMaxCalls = 4096;
+
+}  // namespace
+
+ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover, Counters& counters)
+    : context_{settings,
+               random,
+               mover,
+               counters,
+               Questions(settings.seeds, settings.timing, random, outbox()),
+               NodeHealth(settings.timing)} {}
+
+void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
+                         std::function<void(ReadResult)> done) {
+  Add(start.id, std::make_unique<LookupCall>(context_, start.now, start.deadline, keys, std::move(done)));
+}
+
+void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {
+  Add(start.id, std::make_unique<RestoreCall>(context_, start.now, start.deadline, std::move(request),
+                                              std::move(done)));
+}
+
+void ClientActor::Publish(CallStart start, const std::vector<HashedKey>& keys,
+                          std::vector<ConstPieces> buffers,
+                          std::function<void(std::vector<PutResult>)> done) {
+  Add(start.id,
+      std::make_unique<PublishCall>(context_, start.deadline, keys, std::move(buffers), std::move(done)));
+}
+
+void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
+  const auto request = [key](uint64_t tag, wire::Message& batch) {
+    wire::Remove& remove = *batch.add_removes();
+    remove.set_tag(tag);
+    ToWire(key, remove.mutable_key());
+  };
+  Add(start.id,
+      std::make_unique<CommandCall>(context_, start.now, start.deadline, key, request, std::move(done)));
+}
+
+void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done) {
+  const auto generation = context_.random.NewId<Generation>();
+  const auto request = [name_space, generation](uint64_t tag, wire::Message& batch) {
+    wire::ClearNamespace& clear = *batch.add_clears();
+    clear.set_tag(tag);
+    clear.set_name_space(Raw(name_space));
+    clear.set_generation(Raw(generation));
+  };
+  // Any server will do, and a shard's leader is one that is alive.
+  Add(start.id,
+      std::make_unique<CommandCall>(context_, start.now, start.deadline, Key{}, request, std::move(done)));
+}
+
+void ClientActor::Add(CallId id, std::unique_ptr<Call> call) {
+  if (calls_.size() >= kMaxCalls) call->GiveUp(StopReason::kOverloaded);
+  calls_.emplace(id, std::move(call));
+}
+
+void ClientActor::Cancel(CallId id) {
+  if (const auto it = calls_.find(id); it != calls_.end()) it->second->GiveUp(StopReason::kTimeout);
+}
+
+void ClientActor::CancelAll(StopReason why) {
+  for (const auto& [id, call] : calls_) call->GiveUp(why);
+}
+
+void ClientActor::Receive(Instant now, const Address& from, const wire::Message& message) {
+  context_.questions.Receive(now, from, message);
+}
+
+void ClientActor::Disconnected(Instant now, const Address& peer) {
+  context_.questions.Disconnected(now, peer);
+}
+
+Instant ClientActor::Poll(Instant now) {
+  Instant wake = kNever;
+  for (auto it = calls_.begin(); it != calls_.end();) {
+    const Instant call_wake = it->second->Poll(now);
+    if (it->second->ended()) {
+      it = calls_.erase(it);
+    } else {
+      wake = std::min(wake, call_wake);
+      ++it;
+    }
+  }
+  return std::min(wake, context_.questions.Poll(now));
+}
+
+}  // namespace kvtarn::client

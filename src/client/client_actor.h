@@ -1,0 +1,43 @@
+// A client's logic: its calls in flight. client.cc runs it on sockets.
+#pragma once
+
+#include "client/call.h"
+#include "client/restore_call.h"
+
+namespace kvtarn::client {
+
+struct CallStart {
+  CallId id;  // Chosen by the caller, and not in use.
+  Instant now;
+  Instant deadline;
+};
+
+// Each call reports from within a later Poll, exactly once; its callback must not start another call
+// directly.
+class ClientActor final : public Actor {
+ public:
+  ClientActor(const Settings& settings, Random& random, Mover& mover, Counters& counters);
+
+  void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
+  void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
+  void Publish(CallStart start, const std::vector<HashedKey>& keys, std::vector<ConstPieces> buffers,
+               std::function<void(std::vector<PutResult>)> done);
+  void Remove(CallStart start, const Key& key, std::function<void(bool)> done);
+  void Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done);
+
+  void Cancel(CallId id);
+  void CancelAll(StopReason why);
+  bool idle() const { return calls_.empty(); }
+
+  void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Disconnected(Instant now, const Address& peer) override;
+  Instant Poll(Instant now) override;
+
+ private:
+  void Add(CallId id, std::unique_ptr<Call> call);
+
+  Context context_;
+  absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
+};
+
+}  // namespace kvtarn::client

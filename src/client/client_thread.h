@@ -1,0 +1,44 @@
+// The client's shell: a ClientActor on its own thread, with sockets and the workers that move its bytes.
+#pragma once
+
+#include <thread>
+
+#include "client/client_actor.h"
+#include "net/actor_loop.h"
+#include "peer/socket_mover.h"
+
+namespace kvtarn::client {
+
+// An Actor itself, which stands between the loop and the logic to notice a rejection, and the end of the last
+// call when closing. Its public methods may be called from any thread.
+class ClientThread : private Actor {
+ public:
+  ClientThread(const Settings& settings, const ClientOptions& options);
+  // Cancels the calls in flight and waits for them.
+  ~ClientThread() override;
+
+  // Runs `begin` on the client's thread.
+  CallId Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin);
+  void Cancel(CallId call);
+
+  bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }
+  std::optional<std::string> rejection() const { return loop_.rejection(); }
+  const Counters& counters() const { return counters_; }
+
+ private:
+  void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Disconnected(Instant now, const Address& peer) override;
+  Instant Poll(Instant now) override;
+
+  std::atomic<uint64_t> last_call_ = 0;
+  bool closing_ = false;
+  Random random_{FreshSeed()};
+  Counters counters_;
+  net::ActorLoop loop_;
+  std::unique_ptr<net::Workers> workers_;
+  SocketMover mover_;
+  ClientActor logic_;
+  std::thread thread_;
+};
+
+}  // namespace kvtarn::client

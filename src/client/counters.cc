@@ -1,0 +1,28 @@
+#include "client/counters.h"
+
+namespace kvtarn::client {
+
+std::map<std::string, uint64_t> Counters::ByName() const {
+  std::map<std::string, uint64_t> named = {
+      {"lookups", lookups},
+      {"restore_microseconds", restore_microseconds},
+      {"chunks_restored", chunks_restored},
+      {"bytes_restored", bytes_restored},
+      {"bytes_written", bytes_written},
+      {"missing_replicas", missing_replicas},
+      {"checksum_failures", checksum_failures},
+      {"guards_fired_under_lease", guards_fired_under_lease},
+      {"slow_transfers_moved", slow_transfers_moved},
+      {"broken_transfers", broken_transfers},
+  };
+  named["restores_complete"] = restores[0];
+  for (size_t i = 1; i < restores.size(); ++i) {
+    named["restores_stopped_by_" + std::string(ToString(static_cast<StopReason>(i)))] = restores[i];
+  }
+  for (size_t i = 0; i < puts.size(); ++i) {
+    named["puts_" + std::string(ToString(static_cast<PutResult>(i)))] = puts[i];
+  }
+  return named;
+}
+
+}  // namespace kvtarn::client

@@ -1,0 +1,34 @@
+// What a client counts. docs/client.md describes each.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "kvtarn/client.h"
+
+namespace kvtarn::client {
+
+// Written by the client's thread, read by any.
+struct Counters {
+  using Counter = std::atomic<uint64_t>;
+
+  std::array<Counter, static_cast<size_t>(StopReason::kSize) + 1> restores{};  // By why they stopped.
+  std::array<Counter, static_cast<size_t>(PutResult::kUnknown) + 1> puts{};
+  Counter lookups = 0;
+  Counter restore_microseconds = 0;
+  Counter chunks_restored = 0;
+  Counter bytes_restored = 0;
+  Counter bytes_written = 0;
+  Counter missing_replicas = 0;
+  Counter checksum_failures = 0;
+  Counter guards_fired_under_lease = 0;
+  Counter slow_transfers_moved = 0;
+  Counter broken_transfers = 0;
+
+  std::map<std::string, uint64_t> ByName() const;
+};
+
+}  // namespace kvtarn::client

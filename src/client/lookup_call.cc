@@ -1,0 +1,64 @@
+#include "client/lookup_call.h"
+
+#include "wire/convert.h"
+
+namespace kvtarn::client {
+
+ReadResult Summarise(const std::vector<StopReason>& outcomes) {
+  ReadResult result;
+  for (const StopReason outcome : outcomes) {
+    result.found.push_back(outcome == StopReason::kNone);
+    if (result.stopped_by == StopReason::kNone) result.stopped_by = outcome;
+    if (result.stopped_by == StopReason::kNone) ++result.count;
+  }
+  return result;
+}
+
+StopReason OutcomeOf(const Key& key, const Answer& answer) {
+  if (answer == Answer(NoAnswer::kOverloaded)) return StopReason::kOverloaded;
+  if (!std::holds_alternative<const wire::LookupAnswer*>(answer)) return StopReason::kUnavailable;
+  const wire::LookupAnswer& found = *std::get<const wire::LookupAnswer*>(answer);
+  if (found.outcome() == wire::LookupAnswer::MISS) return StopReason::kMiss;
+  const bool usable = found.outcome() == wire::LookupAnswer::HIT && !found.locations().empty() &&
+                      FromWire(found.object().key()) == key && found.object().size_bytes() > 0 &&
+                      found.object().size_bytes() <= kMaxObjectBytes;
+  return usable ? StopReason::kNone : StopReason::kUnavailable;
+}
+
+LookupCall::LookupCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
+                       std::function<void(ReadResult)> done)
+    : Call(context, deadline), outcomes_(keys.size()), open_(keys.size()), done_(std::move(done)) {
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const Key key = keys[i].key;
+    const auto write = [this, key](uint64_t tag, wire::Message& batch) {
+      wire::Lookup& lookup = *batch.add_lookups();
+      lookup.set_tag(tag);
+      ToWire(key, lookup.mutable_key());
+      lookup.set_term_us(ToMicros(timing().lookup_lease));
+    };
+    tags_.push_back(context_.questions.Ask(
+        now, key, write, [this, i, key](Instant, Answer answer) { Settle(i, OutcomeOf(key, answer)); }));
+  }
+}
+
+void LookupCall::Settle(size_t index, StopReason outcome) {
+  context_.questions.Withdraw(tags_[index]);
+  outcomes_[index] = outcome;
+  if (--open_ == 0) Wake();
+}
+
+void LookupCall::Expire(StopReason why) {
+  for (size_t i = 0; i < tags_.size(); ++i) {
+    if (tags_[i] != Tag{}) Settle(i, why);
+  }
+}
+
+Instant LookupCall::Advance(Instant /*now*/) {
+  if (open_ > 0) return kNever;
+  End();
+  ++context_.counters.lookups;
+  done_(Summarise(outcomes_));
+  return kNever;
+}
+
+}  // namespace kvtarn::client

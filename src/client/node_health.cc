@@ -1,0 +1,44 @@
+#include "client/node_health.h"
+
+namespace kvtarn::client {
+namespace {
+
+// A shorter transfer measures the round trip, not the pace.
+constexpr uint64_t kMinSampleBytes = 512 * 1024;
+constexpr double kSlowFactor = 4;
+constexpr size_t kMaxSuspects = 16;
+
+}  // namespace
+
+void NodeHealth::NoteFinished(uint64_t bytes, Duration took) {
+  if (bytes < kMinSampleBytes) return;
+  usual_seconds_per_byte_ += (ToSeconds(took) / static_cast<double>(bytes) - usual_seconds_per_byte_) / 8;
+}
+
+bool NodeHealth::Slow(uint64_t bytes, Duration elapsed) const {
+  const double allowed = kSlowFactor * usual_seconds_per_byte_ * static_cast<double>(bytes + kMinSampleBytes);
+  return ToSeconds(elapsed - timing_.resend / 5) > allowed;
+}
+
+void NodeHealth::Suspect(Instant now, const Address& node) {
+  suspect_until_[node] = now + timing_.node_absent;  // By then the leaders know, if it is gone.
+  if (suspect_until_.size() > kMaxSuspects) {
+    suspect_until_.erase(
+        std::ranges::min_element(suspect_until_, {}, [](auto& entry) { return entry.second; }));
+  }
+}
+
+bool NodeHealth::IsSuspect(Instant now, const Address& node) const {
+  const auto it = suspect_until_.find(node);
+  return it != suspect_until_.end() && now < it->second;
+}
+
+std::vector<Address> NodeHealth::Suspects(Instant now) const {
+  std::vector<Address> suspects;
+  for (const auto& [node, until] : suspect_until_) {
+    if (now < until) suspects.push_back(node);
+  }
+  return suspects;
+}
+
+}  // namespace kvtarn::client

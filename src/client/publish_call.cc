@@ -1,0 +1,100 @@
+#include "client/publish_call.h"
+
+namespace kvtarn::client {
+namespace {
+
+// Fewer than a restore gets: nobody waits for a publish.
+constexpr size_t kStreams = 4;
+// Small objects for one node share a transfer, up to these bounds.
+constexpr uint64_t kStreamBytes = 2 << 20;
+constexpr size_t kMaxCopiesPerStream = 128;
+
+}  // namespace
+
+PublishCall::PublishCall(Context& context, Instant deadline, const std::vector<HashedKey>& keys,
+                         std::vector<ConstPieces> buffers, std::function<void(std::vector<PutResult>)> done)
+    : Call(context, deadline), done_(std::move(done)) {
+  for (uint32_t i = 0; i < keys.size(); ++i) {
+    puts_.emplace_back(context, keys[i], i, std::move(buffers[i]), [this] { Wake(); });
+  }
+}
+
+void PublishCall::Expire(StopReason /*why*/) {
+  for (Put& put : puts_) put.GiveUp();
+}
+
+Instant PublishCall::Advance(Instant now) {
+  while (streams_.size() < kStreams && StartStream(now)) {
+  }
+  bool advancing = false;
+  for (Stream& stream : streams_) {
+    Watch(now, stream);
+    advancing |= !stream.transfer.cancelled;
+  }
+  Instant wake = streams_.empty() ? kNever : now + timing().resend / 2;
+  for (size_t i = ended_puts_; i < puts_.size(); ++i) {
+    wake = std::min(wake, puts_[i].Poll(now, advancing));
+    if (i == ended_puts_ && puts_[i].result()) ++ended_puts_;
+  }
+
+  if (ended_puts_ == puts_.size() && streams_.empty()) {
+    std::vector<PutResult> results;
+    for (const Put& put : puts_) results.push_back(*put.result());
+    End();
+    done_(std::move(results));
+  }
+  return wake;
+}
+
+void PublishCall::Watch(Instant now, Stream& stream) {
+  stream.transfer.Observe(now, context_.mover);
+  const bool stalled = now - stream.transfer.advanced_at > timing().node_absent;
+  if (stalled) context_.health.Suspect(now, stream.transfer.node);
+  const auto wanted = [](const auto& entry) { return entry.first->Wants(entry.second); };
+  if (stalled || std::ranges::none_of(stream.copies, wanted)) stream.transfer.Cancel(context_.mover);
+}
+
+// Takes the earliest copy that waits, and as many later ones for the same node as make a full load.
+bool PublishCall::StartStream(Instant now) {
+  Transfer transfer;
+  std::vector<std::pair<Put*, Put::Copy>> copies;
+  uint64_t bytes = 0;
+  for (size_t i = ended_puts_;
+       i < puts_.size() && bytes < kStreamBytes && copies.size() < kMaxCopiesPerStream; ++i) {
+    Put& put = puts_[i];
+    if (!copies.empty() && bytes + put.size_bytes() > kStreamBytes) continue;
+    for (const auto& [node, copy] : put.UnsentCopies()) {
+      if (!copies.empty() && node != transfer.node) continue;
+      transfer.node = node;
+      transfer.writes.push_back(put.Take(copy));
+      copies.emplace_back(&put, copy);
+      bytes += put.size_bytes();
+    }
+  }
+  if (copies.empty()) return false;
+
+  const auto stream =
+      streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now}, std::move(copies)});
+  stream->transfer.id = context_.mover.Start(
+      std::move(transfer), [this, stream](Instant then, const std::vector<PartResult>& results) {
+        Finish(then, stream, results);
+      });
+  return true;
+}
+
+void PublishCall::Finish(Instant now, std::list<Stream>::iterator stream,
+                         const std::vector<PartResult>& results) {
+  for (size_t i = 0; i < results.size(); ++i) {
+    const auto& [put, copy] = stream->copies[i];
+    put->Finish(now, copy, results[i]);
+    context_.counters.bytes_written += results[i].bytes;
+  }
+  if (results.back().status == wire::BROKEN && !stream->transfer.cancelled) {
+    ++context_.counters.broken_transfers;
+    context_.health.Suspect(now, stream->transfer.node);
+  }
+  streams_.erase(stream);
+  Wake();
+}
+
+}  // namespace kvtarn::client

@@ -1,0 +1,36 @@
+// Publish: a batch of Puts that share a few streams. A Put that has its ticket never waits for another's.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "client/put.h"
+#include "client/watched_transfer.h"
+
+namespace kvtarn::client {
+
+class PublishCall final : public Call {
+ public:
+  PublishCall(Context& context, Instant deadline, const std::vector<HashedKey>& keys,
+              std::vector<ConstPieces> buffers, std::function<void(std::vector<PutResult>)> done);
+
+ private:
+  struct Stream {
+    WatchedTransfer transfer;
+    std::vector<std::pair<Put*, Put::Copy>> copies;
+  };
+
+  void Expire(StopReason why) override;
+  Instant Advance(Instant now) override;
+
+  void Watch(Instant now, Stream& stream);
+  bool StartStream(Instant now);
+  void Finish(Instant now, std::list<Stream>::iterator stream, const std::vector<PartResult>& results);
+
+  std::function<void(std::vector<PutResult>)> done_;
+  std::deque<Put> puts_;
+  size_t ended_puts_ = 0;  // The Puts before this one have their result.
+  std::list<Stream> streams_;
+};
+
+}  // namespace kvtarn::client

@@ -1,0 +1,179 @@
+#include "client/put.h"
+
+#include "base/probe.h"
+#include "wire/convert.h"
+
+namespace kvtarn::client {
+namespace {
+
+constexpr int kMaxAttempts = 6;
+
+}  // namespace
+
+Put::Put(Context& context, const HashedKey& key, uint32_t depth, ConstPieces bytes,
+         std::function<void()> wake)
+    : context_(context),
+      key_(key),
+      depth_(depth),
+      bytes_(std::move(bytes)),
+      size_bytes_(SizeOf(bytes_)),
+      wake_(std::move(wake)) {}
+
+Instant Put::Poll(Instant now, bool advancing) {
+  if (phase_ == Phase::kResting) {
+    if (now < due_at_) return due_at_;
+    phase_ = Phase::kClaiming;
+    attempt_ = context_.random.Next() | 1;
+    if (attempts_++ == 0) avoid_ = context_.health.Suspects(now);
+    AskForClaim(now, false);
+  }
+  if (phase_ != Phase::kCopying || question_ != Tag{}) return kNever;
+  if (now < due_at_) return due_at_;
+  if (advancing) AskForClaim(now, true);
+  return kNever;
+}
+
+void Put::AskForClaim(Instant now, bool renewal) {
+  const auto write = [this, renewal](uint64_t tag, wire::Message& batch) {
+    wire::Claim& claim = *batch.add_claims();
+    claim.set_tag(tag);
+    ToWire(key_.key, claim.mutable_key());
+    claim.set_attempt(attempt_);
+    claim.set_size_bytes(size_bytes_);
+    claim.set_replicas(context_.settings.replicas);
+    for (const Address& node : avoid_) claim.add_avoid_nodes(node);
+    claim.set_renewal(renewal);
+  };
+  question_ = context_.questions.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
+    if (const auto* claim = std::get_if<const wire::ClaimAnswer*>(&answer)) {
+      OnClaimAnswer(then, **claim);
+    } else if (phase_ == Phase::kClaiming || answer == Answer(NoAnswer::kUnreachable)) {
+      GiveUp();
+    }
+    wake_();
+  });
+}
+
+void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
+  const Duration repeat = context_.settings.timing.claim_term / 4;
+  if (answer.outcome() == wire::ClaimAnswer::WAIT && phase_ == Phase::kClaiming) {
+    return context_.questions.RepeatAt(question_, now + repeat);
+  }
+  context_.questions.Withdraw(question_);
+
+  if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
+    End(may_be_visible_ ? PutResult::kUnknown : PutResult::kExists);
+  } else if (answer.outcome() == wire::ClaimAnswer::REFUSED && phase_ == Phase::kClaiming) {
+    if (avoid_.empty()) return GiveUp();
+    avoid_.clear();  // The pool may be too small to do without them.
+    StartOver(now);
+  } else if (answer.outcome() != wire::ClaimAnswer::GRANTED || answer.targets().empty() ||
+             answer.object().size_bytes() != size_bytes_) {
+    KVTARN_REACHED("client_lost_its_claim");
+    StartOver(now);
+  } else {
+    due_at_ = now + repeat;
+    if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return;
+    object_ = answer.object();
+    for (const wire::Target& target : answer.targets()) targets_.push_back({target});
+  }
+}
+
+std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
+  std::vector<std::pair<Address, Copy>> copies;
+  for (size_t i = 0; i < targets_.size(); ++i) {
+    if (!targets_[i].taken) copies.emplace_back(targets_[i].target.node(), Copy{attempt_, i});
+  }
+  return copies;
+}
+
+WritePart Put::Take(const Copy& copy) {
+  targets_[copy.target].taken = true;
+  WritePart part{.from = bytes_, .binding = key_.binding};
+  *part.request.mutable_object() = object_;
+  *part.request.mutable_target() = targets_[copy.target].target;
+  part.request.set_depth(depth_);
+  return part;
+}
+
+void Put::Finish(Instant now, const Copy& copy, const PartResult& result) {
+  if (!Wants(copy)) return;
+  if (result.status != wire::OK) {
+    avoid_.push_back(targets_[copy.target].target.node());
+    return StartOver(now);
+  }
+  targets_[copy.target].seal = result;
+  for (const Target& target : targets_) {
+    if (!target.seal) return;
+    if (target.seal->sum != result.sum) return GiveUp();  // The caller changed the buffer under us.
+  }
+  ToWire(result.sum + key_.binding, object_.mutable_checksum());
+  AskToPublish(now);
+}
+
+void Put::AskToPublish(Instant now) {
+  context_.questions.Withdraw(question_);
+  phase_ = Phase::kPublishing;
+  const auto write = [this](uint64_t tag, wire::Message& batch) {
+    wire::Publish& publish = *batch.add_publishes();
+    publish.set_tag(tag);
+    *publish.mutable_object() = object_;
+    for (const Target& target : targets_) {
+      wire::Publish::Seal& seal = *publish.add_seals();
+      seal.set_replica(target.target.replica());
+      seal.set_attachment(target.seal->attachment);
+    }
+  };
+  question_ = context_.questions.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
+    if (const auto* publish = std::get_if<const wire::PublishAnswer*>(&answer)) {
+      OnPublishAnswer(then, **publish);
+    } else if (answer == Answer(NoAnswer::kUnreachable)) {
+      GiveUp();
+    }
+    wake_();
+  });
+}
+
+void Put::OnPublishAnswer(Instant now, const wire::PublishAnswer& answer) {
+  if (answer.outcome() == wire::PublishAnswer::STORED) return End(PutResult::kStored);
+  if (answer.outcome() != wire::PublishAnswer::REJECTED) return End(PutResult::kUnknown);
+  if (!answer.never_published() && !KVTARN_MUTANT("rejected_means_refused")) {
+    KVTARN_REACHED("client_cannot_tell_if_published");
+    may_be_visible_ = true;
+  }
+  StartOver(now);
+}
+
+void Put::StartOver(Instant now) {
+  DropAttempt();
+  if (attempts_ >= kMaxAttempts) return GiveUp();
+  due_at_ = now + context_.random.Jitter(context_.settings.timing.resend / 5 * (attempts_ - 1));
+}
+
+void Put::GiveUp() {
+  if (phase_ == Phase::kEnded) return;
+  const bool unknown = may_be_visible_ || phase_ == Phase::kPublishing;
+  DropAttempt();
+  End(unknown ? PutResult::kUnknown : PutResult::kRefused);
+}
+
+void Put::DropAttempt() {
+  if (phase_ == Phase::kClaiming || phase_ == Phase::kCopying) {
+    wire::Abandon& abandon = *context_.questions.ToLeaderOf(key_.key).add_abandons();
+    ToWire(key_.key, abandon.mutable_key());
+    abandon.set_attempt(attempt_);
+  }
+  context_.questions.Withdraw(question_);
+  targets_.clear();
+  phase_ = Phase::kResting;
+}
+
+void Put::End(PutResult result) {
+  context_.questions.Withdraw(question_);
+  targets_.clear();
+  phase_ = Phase::kEnded;
+  result_ = result;
+  ++context_.counters.puts[static_cast<size_t>(result)];
+}
+
+}  // namespace kvtarn::client

@@ -1,0 +1,71 @@
+// One key of a publish: claim, copy, publish, and start over if an attempt fails.
+#pragma once
+
+#include <optional>
+
+#include "client/call.h"
+
+namespace kvtarn::client {
+
+class Put {
+ public:
+  // One replica of one attempt.
+  struct Copy {
+    uint64_t attempt;
+    size_t target;
+  };
+
+  // `wake` is called when an answer has given it something to do. A Put must not move once polled.
+  Put(Context& context, const HashedKey& key, uint32_t depth, ConstPieces bytes, std::function<void()> wake);
+
+  // Asks whatever is due. A claim is renewed only while `advancing`, so a stuck writer yields to a waiter.
+  Instant Poll(Instant now, bool advancing);
+  // Ends it as refused, or as unknown if a publish may have got through (R3).
+  void GiveUp();
+
+  // The targets that wait for their bytes.
+  std::vector<std::pair<Address, Copy>> UnsentCopies() const;
+  // Every copy taken must come back through Finish.
+  WritePart Take(const Copy& copy);
+  void Finish(Instant now, const Copy& copy, const PartResult& result);
+  bool Wants(const Copy& copy) const { return phase_ == Phase::kCopying && copy.attempt == attempt_; }
+
+  uint64_t size_bytes() const { return size_bytes_; }
+  std::optional<PutResult> result() const { return result_; }
+
+ private:
+  enum class Phase { kResting, kClaiming, kCopying, kPublishing, kEnded };
+  struct Target {
+    wire::Target target;
+    bool taken = false;
+    std::optional<PartResult> seal;
+  };
+
+  void AskForClaim(Instant now, bool renewal);
+  void OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer);
+  void AskToPublish(Instant now);
+  void OnPublishAnswer(Instant now, const wire::PublishAnswer& answer);
+  void StartOver(Instant now);
+  void DropAttempt();
+  void End(PutResult result);
+
+  Context& context_;
+  HashedKey key_;
+  uint32_t depth_;
+  ConstPieces bytes_;
+  uint64_t size_bytes_;
+  std::function<void()> wake_;
+
+  Phase phase_ = Phase::kResting;
+  Instant due_at_ = Instant::min();  // Of the next attempt, or of the claim's renewal.
+  Tag question_{};
+  int attempts_ = 0;
+  uint64_t attempt_ = 0;
+  std::vector<Address> avoid_;
+  wire::Object object_;
+  std::vector<Target> targets_;
+  bool may_be_visible_ = false;  // Through an earlier attempt, whose fate nobody could tell.
+  std::optional<PutResult> result_;
+};
+
+}  // namespace kvtarn::client

@@ -1,0 +1,129 @@
+#include "client/questions.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::client {
+
+Questions::Questions(std::vector<Address> seeds, const Timing& timing, Random& random, Outbox& outbox)
+    : timing_(timing),
+      random_(random),
+      outbox_(outbox),
+      leaders_(std::move(seeds), timing, random),
+      last_tag_(random.Next() >> 16) {}  // An answer to an earlier life of this client fits no question.
+
+Tag Questions::Ask(Instant now, const Key& key, Writer writer, Listener listener) {
+  const Tag tag{++last_tag_};
+  open_.emplace(
+      tag, std::make_unique<Question>(Question{key, std::move(writer), std::move(listener), now, now, now}));
+  schedule_.emplace(now, tag);
+  return tag;
+}
+
+void Questions::RepeatAt(Tag tag, Instant when) {
+  Question& question = *open_.at(tag);
+  question.sends = 0;
+  question.asked_at = question.resend_at = when;
+  CheckAt(tag, question, when);
+}
+
+void Questions::Withdraw(Tag& tag) {
+  if (const auto it = open_.find(tag); it != open_.end()) {
+    schedule_.erase({it->second->check_at, tag});
+    open_.erase(it);
+  }
+  tag = {};
+}
+
+void Questions::Receive(Instant now, const Address& from, const wire::Message& message) {
+  refusing_.erase(from);
+  if (message.has_map() && leaders_.Learn(message.map())) {
+    for (auto& [tag, question] : open_) {
+      if (EpochOf(question->key) != question->sent_in) CheckAt(tag, *question, now);
+    }
+  }
+  for (const auto& answer : message.lookup_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.claim_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.publish_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.dones()) Deliver(now, answer.tag(), &answer);
+  for (const auto& deferral : message.deferrals()) {
+    if (deferral.reason() == wire::Deferral::OVERLOADED) {
+      Deliver(now, deferral.tag(), NoAnswer::kOverloaded);
+    } else if (const auto it = open_.find(Tag{deferral.tag()}); it != open_.end()) {
+      // Either the map is old, or the leader that it names is still taking over.
+      KVTARN_REACHED("client_asked_a_server_that_does_not_lead");
+      leaders_.Doubt(from);
+      Question& question = *it->second;
+      question.resend_at = now + random_.Jitter(timing_.resend * std::min(question.sends, 10) / 10);
+      CheckAt(it->first, question, question.resend_at);
+    }
+  }
+}
+
+void Questions::Disconnected(Instant now, const Address& peer) {
+  refusing_.insert(peer);
+  if (!open_.empty()) leaders_.Doubt(peer);
+  for (auto& [tag, question] : open_) {
+    if (question->sent_to != peer) continue;
+    question->resend_at = now + random_.Jitter(timing_.resend / 10);
+    CheckAt(tag, *question, question->resend_at);
+  }
+}
+
+Instant Questions::Poll(Instant now) {
+  bool gave_up = false;
+  while (!schedule_.empty() && schedule_.begin()->first <= now) {
+    const Tag tag = schedule_.begin()->second;
+    Question& question = *open_.at(tag);
+    Check(now, tag, question);
+    if (Refusing(question.sent_to) && now - question.asked_at > 4 * timing_.copy_silence) {
+      Deliver(now, Raw(tag), NoAnswer::kUnreachable);
+      gave_up = true;
+    }
+  }
+  if (gave_up) return now;  // Its call needs a turn.
+  return std::min(leaders_.Poll(now, outbox_), schedule_.empty() ? kNever : schedule_.begin()->first);
+}
+
+void Questions::Deliver(Instant now, uint64_t tag, Answer answer) {
+  const auto it = open_.find(Tag{tag});
+  if (it == open_.end()) return;
+  const Listener listener = it->second->listener;  // It may withdraw its own question.
+  listener(now, answer);
+}
+
+void Questions::CheckAt(Tag tag, Question& question, Instant when) {
+  schedule_.erase({question.check_at, tag});
+  question.check_at = when;
+  schedule_.emplace(when, tag);
+}
+
+// The map is doubted at a steady pace, so that a failover is noticed soon. The request itself backs off, so
+// that a leader which is merely behind is not pushed further behind.
+void Questions::Check(Instant now, Tag tag, Question& question) {
+  const Address& leader = leaders_.LeaderOf(question.key);
+  if (const Epoch epoch = EpochOf(question.key); epoch != question.sent_in || leader != question.sent_to) {
+    question.sent_to = leader;
+    question.sent_in = epoch;
+    question.sends = 0;
+    question.resend_at = now;
+  }
+  if (leader.empty() || question.sends > 0 || Refusing(leader)) leaders_.Doubt(leader);
+  if (!leader.empty() && now >= question.resend_at) {
+    question.writer(Raw(tag), outbox_.To(leader));
+    question.resend_at = now + timing_.resend * std::min(++question.sends, 4);
+  }
+  CheckAt(tag, question, now + random_.Jitter(timing_.resend));
+}
+
+Epoch Questions::EpochOf(const Key& key) const {
+  const uint32_t count = leaders_.shard_count();
+  return Epoch{count == 0 ? 0 : leaders_.map().shards(static_cast<int>(ShardOf(key, count))).epoch()};
+}
+
+bool Questions::Refusing(const Address& leader) const {
+  if (!leader.empty()) return refusing_.contains(leader);
+  return std::ranges::all_of(leaders_.servers(),
+                             [&](const Address& each) { return refusing_.contains(each); });
+}
+
+}  // namespace kvtarn::client

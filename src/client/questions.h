@@ -1,0 +1,74 @@
+// The requests that a client has put to shard leaders and still wants answered. Each is sent to whoever
+// leads, and again when that changes or time passes, until its asker withdraws it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <variant>
+
+#include "peer/leaders.h"
+
+namespace kvtarn::client {
+
+// Names a question; its answers repeat it. Zero is none.
+enum class Tag : uint64_t {};
+
+// The leader is shedding load, or has refused connections for longer than a failover takes.
+enum class NoAnswer { kOverloaded, kUnreachable };
+
+using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,
+                            const wire::Done*, NoAnswer>;
+
+class Questions {
+ public:
+  // Adds the request, with this tag, to a batch.
+  using Writer = std::function<void(uint64_t tag, wire::Message& batch)>;
+  // May be called many times, and may ask and withdraw.
+  using Listener = std::function<void(Instant now, Answer answer)>;
+
+  Questions(std::vector<Address> seeds, const Timing& timing, Random& random, Outbox& outbox);
+
+  Tag Ask(Instant now, const Key& key, Writer writer, Listener listener);
+  // The leader has it in hand: stay silent until `when`, then ask again.
+  void RepeatAt(Tag tag, Instant when);
+  // Clears `tag`, which may be none.
+  void Withdraw(Tag& tag);
+  // The batch for the key's leader, for what needs no answer.
+  wire::Message& ToLeaderOf(const Key& key) { return outbox_.To(leaders_.LeaderOf(key)); }
+
+  void Receive(Instant now, const Address& from, const wire::Message& message);
+  void Disconnected(Instant now, const Address& peer);
+  Instant Poll(Instant now);
+
+ private:
+  struct Question {
+    Key key;
+    Writer writer;
+    Listener listener;
+    Instant asked_at;
+    Instant check_at;  // When to wonder about it next.
+    Instant resend_at;
+    Address sent_to;
+    Epoch sent_in{};
+    int sends = 0;  // To that leader in that epoch, without an answer.
+  };
+
+  void Deliver(Instant now, uint64_t tag, Answer answer);
+  void CheckAt(Tag tag, Question& question, Instant when);
+  void Check(Instant now, Tag tag, Question& question);
+  Epoch EpochOf(const Key& key) const;
+  bool Refusing(const Address& leader) const;
+
+  const Timing timing_;
+  Random& random_;
+  Outbox& outbox_;
+  Leaders leaders_;
+  uint64_t last_tag_;
+  absl::btree_map<Tag, std::unique_ptr<Question>> open_;
+  absl::btree_set<std::pair<Instant, Tag>> schedule_;
+  absl::btree_set<Address> refusing_;  // Servers whose connection failed and that have not spoken since.
+};
+
+}  // namespace kvtarn::client

@@ -1,0 +1,190 @@
+#include "client/restore_call.h"
+
+#include "base/probe.h"
+#include "client/lookup_call.h"
+#include "wire/convert.h"
+
+namespace kvtarn::client {
+namespace {
+
+// What one transfer carries. The bytes left are shared out evenly within these bounds, so a lone chunk is
+// split over the streams, and the streams of a long restore end together.
+constexpr uint64_t kMinStripeBytes = 2 << 20;
+constexpr uint64_t kMaxStripeBytes = 32 << 20;
+// All of a transfer's requests are sent before any answer is read, so they must fit in the socket's buffer.
+constexpr size_t kMaxStripesPerStream = 128;
+
+}  // namespace
+
+RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
+                         std::function<void(ReadResult)> done)
+    : Call(context, deadline), started_at_(now), past_gaps_(request.past_gaps), done_(std::move(done)) {
+  chunks_.reserve(request.keys.size());
+  for (uint32_t i = 0; i < request.keys.size(); ++i) {
+    chunks_.push_back({ChunkRead(context, request.keys[i], i, std::move(request.buffers[i]))});
+  }
+}
+
+void RestoreCall::Expire(StopReason why) {
+  DropChunksPastGap();
+  for (Chunk& chunk : chunks_) chunk.read.Fail(why);
+}
+
+Instant RestoreCall::Advance(Instant now) {
+  for (Stream& stream : streams_) Watch(now, stream);
+  DropChunksPastGap();
+  const Instant wake = KeepLeased(now);
+  for (Stream& stream : streams_) {
+    const auto settled = [&](const auto& stripe) { return chunks_[stripe.first].read.outcome().has_value(); };
+    if (std::ranges::all_of(stream.stripes, settled)) stream.transfer.Cancel(context_.mover);
+  }
+  StartStreams(now);
+
+  if (!streams_.empty()) return std::min(wake, now + timing().resend / 10);
+  if (settled_ == chunks_.size()) Report(now);
+  return wake;
+}
+
+void RestoreCall::DropChunksPastGap() {
+  if (past_gaps_) return;
+  std::optional<StopReason> gap;
+  for (size_t i = settled_; i < chunks_.size(); ++i) {
+    ChunkRead& read = chunks_[i].read;
+    if (gap) read.Fail(*gap);
+    if (read.outcome().value_or(StopReason::kNone) != StopReason::kNone) gap = read.outcome();
+  }
+}
+
+Instant RestoreCall::KeepLeased(Instant now) {
+  Instant wake = kNever;
+  for (size_t i = settled_; i < chunks_.size(); ++i) {
+    Chunk& chunk = chunks_[i];
+    if (chunk.read.outcome()) {
+      context_.questions.Withdraw(chunk.lookup);
+      if (i == settled_) ++settled_;
+      continue;
+    }
+    if (chunk.lookup == Tag{} && (now >= chunk.renew_at || chunk.read.WantsLookup())) LookUp(now, chunk);
+    wake = std::min({wake, chunk.lookup == Tag{} ? chunk.renew_at : kNever, chunk.read.RestedAt(now)});
+  }
+  return wake;
+}
+
+void RestoreCall::LookUp(Instant now, Chunk& chunk) {
+  const auto write = [this, &chunk](uint64_t tag, wire::Message& batch) {
+    wire::Lookup& lookup = *batch.add_lookups();
+    lookup.set_tag(tag);
+    ToWire(chunk.read.key(), lookup.mutable_key());
+    lookup.set_term_us(ToMicros(timing().restore_lease));
+    lookup.set_will_read(!chunk.read.found());
+    lookup.set_local_node(context_.settings.local_node);
+  };
+  const auto listen = [this, &chunk](Instant, Answer answer) {
+    context_.questions.Withdraw(chunk.lookup);
+    if (const StopReason outcome = OutcomeOf(chunk.read.key(), answer); outcome == StopReason::kNone) {
+      // The lease counts from before we asked (R5), which was half a term before the renewal is due.
+      chunk.read.Found(*std::get<const wire::LookupAnswer*>(answer),
+                       chunk.renew_at + timing().restore_lease / 2);
+    } else {
+      chunk.read.NotFound(outcome);
+    }
+    Wake();
+  };
+  chunk.renew_at = now + timing().restore_lease / 2;
+  chunk.lookup = context_.questions.Ask(now, chunk.read.key(), write, listen);
+}
+
+// Two writers must never share a buffer, so a slow stream is not raced: it is stopped, and another replica
+// carries on from its last whole block.
+void RestoreCall::Watch(Instant now, Stream& stream) {
+  WatchedTransfer& transfer = stream.transfer;
+  if (transfer.cancelled) return;
+  transfer.Observe(now, context_.mover);
+  const Duration stalled = now - transfer.advanced_at;
+  const bool slow = stream.relayed ? stalled > timing().claim_term
+                                   : context_.health.Slow(transfer.bytes_moved, now - transfer.started_at);
+  for (const auto& [index, stripe] : stream.stripes) {
+    ChunkRead& read = chunks_[index].read;
+    if (slow && read.HasAlternativeTo(now, transfer.node)) {
+      KVTARN_REACHED("client_left_a_slow_replica");
+      ++context_.counters.slow_transfers_moved;
+      context_.health.Suspect(now, transfer.node);
+      return transfer.Cancel(context_.mover);
+    }
+    if (read.lost() && stalled > timing().node_absent / 2) read.Fail(StopReason::kUnavailable);
+  }
+  // A connection can hang by itself, on a node that is well.
+  if (stalled > timing().write_stall) transfer.Cancel(context_.mover);
+}
+
+void RestoreCall::StartStreams(Instant now) {
+  // Nothing is read past a chunk that may yet turn out to be a miss.
+  size_t end = settled_;
+  uint64_t wanted_bytes = 0;
+  for (; end < chunks_.size() && (past_gaps_ || chunks_[end].read.found()); ++end) {
+    wanted_bytes += chunks_[end].read.wanted_bytes();
+  }
+  const size_t streams = context_.settings.streams;
+  const uint64_t stripe_bytes = std::clamp(wanted_bytes / streams, kMinStripeBytes, kMaxStripeBytes);
+  for (size_t i = settled_; i < end && streams_.size() < streams;) {
+    if (chunks_[i].read.NextSource(now) == nullptr) {
+      ++i;
+    } else {
+      StartStream(now, i, end, stripe_bytes);
+    }
+  }
+}
+
+// Takes a stripe of chunk `first`, and as many later small chunks on the same node as make a full load.
+void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes) {
+  Transfer transfer{.node = chunks_[first].read.NextSource(now)->node()};
+  const auto stream = streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now}});
+  uint64_t bytes = 0;
+  for (size_t i = first; i < end && bytes < stripe_bytes && transfer.reads.size() < kMaxStripesPerStream;
+       ++i) {
+    ChunkRead& read = chunks_[i].read;
+    if (i > first && bytes + read.wanted_bytes() > stripe_bytes) continue;
+    const wire::Location* source = read.NextSource(now);
+    if (source == nullptr || source->node() != transfer.node) continue;
+    auto [stripe, part] = read.TakeStripe(*source, stripe_bytes);
+    bytes += stripe.length;
+    stream->relayed |= source->relay();
+    stream->stripes.emplace_back(i, stripe);
+    transfer.reads.push_back(std::move(part));
+  }
+  stream->transfer.id = context_.mover.Start(
+      std::move(transfer), [this, stream](Instant then, const std::vector<PartResult>& results) {
+        Finish(then, stream, results);
+      });
+}
+
+void RestoreCall::Finish(Instant now, std::list<Stream>::iterator stream,
+                         const std::vector<PartResult>& results) {
+  const WatchedTransfer& transfer = stream->transfer;
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < results.size(); ++i) {
+    const auto& [index, stripe] = stream->stripes[i];
+    chunks_[index].read.Finish(now, stripe, results[i], transfer.cancelled);
+    bytes += results[i].bytes;
+  }
+  if (results.back().status == wire::OK) {
+    context_.health.NoteFinished(bytes, now - transfer.started_at);
+  } else if (results.back().status == wire::BROKEN && !transfer.cancelled) {
+    ++context_.counters.broken_transfers;
+    context_.health.Suspect(now, transfer.node);
+  }
+  streams_.erase(stream);
+  Wake();
+}
+
+void RestoreCall::Report(Instant now) {
+  std::vector<StopReason> outcomes;
+  for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.read.outcome());
+  ReadResult result = Summarise(outcomes);
+  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
+  context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  End();
+  done_(std::move(result));
+}
+
+}  // namespace kvtarn::client

@@ -1,0 +1,54 @@
+// Restore: look up a prompt's chunks, keep them leased, and read the cached prefix over several streams.
+#pragma once
+
+#include <list>
+
+#include "client/chunk_read.h"
+#include "client/watched_transfer.h"
+
+namespace kvtarn::client {
+
+struct RestoreRequest {
+  std::vector<HashedKey> keys;
+  std::vector<ChunkRead::BufferFor> buffers;
+  bool past_gaps = false;
+};
+
+class RestoreCall final : public Call {
+ public:
+  RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
+              std::function<void(ReadResult)> done);
+
+ private:
+  struct Chunk {
+    ChunkRead read;
+    Tag lookup{};
+    Instant renew_at = Instant::min();
+  };
+  struct Stream {
+    WatchedTransfer transfer;
+    std::vector<std::pair<size_t, ChunkRead::Stripe>> stripes;  // By chunk.
+    bool relayed = false;
+  };
+
+  void Expire(StopReason why) override;
+  Instant Advance(Instant now) override;
+
+  void DropChunksPastGap();
+  Instant KeepLeased(Instant now);
+  void LookUp(Instant now, Chunk& chunk);
+  void Watch(Instant now, Stream& stream);
+  void StartStreams(Instant now);
+  void StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes);
+  void Finish(Instant now, std::list<Stream>::iterator stream, const std::vector<PartResult>& results);
+  void Report(Instant now);
+
+  const Instant started_at_;
+  const bool past_gaps_;
+  std::function<void(ReadResult)> done_;
+  std::vector<Chunk> chunks_;
+  size_t settled_ = 0;  // The chunks before this one have their outcome.
+  std::list<Stream> streams_;
+};
+
+}  // namespace kvtarn::client

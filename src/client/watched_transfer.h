@@ -1,0 +1,28 @@
+// A transfer as its owner sees it: how long it has run, and when its bytes last advanced.
+#pragma once
+
+#include "peer/mover.h"
+
+namespace kvtarn::client {
+
+struct WatchedTransfer {
+  TransferId id{};
+  Address node;
+  Instant started_at;
+  Instant advanced_at = started_at;
+  uint64_t bytes_moved = 0;
+  bool cancelled = false;
+
+  void Observe(Instant now, const Mover& mover) {
+    if (const uint64_t moved = mover.BytesMoved(id); moved > bytes_moved) {
+      bytes_moved = moved;
+      advanced_at = now;
+    }
+  }
+
+  void Cancel(Mover& mover) {
+    if (!std::exchange(cancelled, true)) mover.Cancel(id);
+  }
+};
+
+}  // namespace kvtarn::client
