@@ -26,6 +26,8 @@ kvtarn_part(cli kvtarn_bench kvtarn_meta kvtarn_node CLI11::CLI11 PkgConfig::tom
 add_executable(kvtarn src/main.cc)
 target_link_libraries(kvtarn PRIVATE kvtarn_cli)
 
+add_subdirectory(tools/peers EXCLUDE_FROM_ALL)
+
 if(KVTARN_PYTHON)
   add_subdirectory(python)
 endif()

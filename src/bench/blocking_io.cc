@@ -13,11 +13,9 @@
 namespace kvtarn::bench {
 namespace {
 
-void Tune(int socket) {
+void SendAtOnce(const net::Fd& socket) {
   const int on = 1;
-  setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof(on));
-  constexpr std::string_view kCubic = "cubic";
-  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof(on));
 }
 
 }  // namespace
@@ -35,7 +33,8 @@ absl::StatusOr<net::Fd> Connect(std::string_view address) {
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, &freeaddrinfo);
 
   net::Fd connection(socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  Tune(connection.get());
+  net::PreferCubic(connection);
+  SendAtOnce(connection);
   const timeval patience{.tv_sec = 60};
   setsockopt(connection.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof(patience));
   setsockopt(connection.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof(patience));
@@ -43,19 +42,14 @@ absl::StatusOr<net::Fd> Connect(std::string_view address) {
   return connection;
 }
 
-absl::StatusOr<net::Fd> Listen(std::string_view address) {
-  auto listener = net::Listen(address);
-  // Connections inherit this. One that begins under BBR goes on being paced after a change.
-  if (listener.ok()) Tune(listener->get());
-  return listener;
-}
-
 net::Fd Accept(const net::Fd& listener) {
   while (true) {
     pollfd waiting{.fd = listener.get(), .events = POLLIN};
     poll(&waiting, 1, -1);
     net::Fd connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
-    if (connection.get() >= 0 || errno == EINVAL) return connection;
+    if (connection.get() < 0 && errno != EINVAL) continue;
+    SendAtOnce(connection);
+    return connection;
   }
 }
 

@@ -10,13 +10,12 @@
 
 namespace kvtarn::bench {
 
-// The connection is tuned, and its sends and receives fail after a minute without progress.
+// The connection's sends and receives fail after a minute without progress.
 absl::StatusOr<net::Fd> Connect(std::string_view address);
-absl::StatusOr<net::Fd> Listen(std::string_view address);
-// Waits for a tuned connection. The result is -1 if the listener has been shut down.
+// Waits for a connection. The result is -1 if the listener has been shut down.
 net::Fd Accept(const net::Fd& listener);
 
-// Tuning turns off Nagle's algorithm and asks for CUBIC. This says what the system granted.
+// These sockets choose theirs as kvtarn's do: see net::PreferCubic.
 std::string CongestionControl(const net::Fd& socket);
 
 // These return false if the connection fails or ends first.

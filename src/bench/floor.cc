@@ -66,7 +66,7 @@ absl::StatusOr<Floor> TimeCopies(uint64_t size_bytes, const std::string& source)
 
 absl::StatusOr<Floor> MeasureFloor(uint64_t size_bytes, const std::string& source) {
   if (!source.empty()) return TimeCopies(size_bytes, source);
-  const auto listener = Listen("127.0.0.1:0");
+  const auto listener = net::Listen("127.0.0.1:0");
   if (!listener.ok()) return listener.status();
   const std::jthread sender([&] { SendCopies(Accept(*listener)); });
   auto floor = TimeCopies(size_bytes, absl::StrCat("127.0.0.1:", net::LocalPort(*listener)));
@@ -75,7 +75,7 @@ absl::StatusOr<Floor> MeasureFloor(uint64_t size_bytes, const std::string& sourc
 }
 
 absl::Status ServeFloor(const std::string& address) {
-  const auto listener = Listen(address);
+  const auto listener = net::Listen(address);
   if (!listener.ok()) return listener.status();
   while (true) SendCopies(Accept(*listener));
 }

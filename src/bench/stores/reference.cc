@@ -102,7 +102,7 @@ absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64
   Reference reference;
   std::vector<net::Fd> listeners;
   for (int i = 0; i < servers; ++i) {
-    auto listener = Listen("127.0.0.1:0");
+    auto listener = net::Listen("127.0.0.1:0");
     if (!listener.ok()) return listener.status();
     reference.addresses_.push_back(absl::StrCat("127.0.0.1:", net::LocalPort(*listener)));
     listeners.push_back(*std::move(listener));
