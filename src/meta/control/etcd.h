@@ -1,0 +1,28 @@
+// etcd as the logic sees it: one linearizable register, which holds the pool's record.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace kvtarn::meta {
+
+// A server has at most one call in progress. Every call ends, within about a second, by calling `done` once:
+// later, on the actor's thread, as an event of a turn. An empty value means that nothing has been written.
+class Etcd {
+ public:
+  // `value` is what the register held at some moment during the call, or nothing if the call failed.
+  using Done = std::function<void(Instant now, std::optional<std::string> value)>;
+
+  virtual ~Etcd() = default;
+
+  virtual void Read(Done done) = 0;
+
+  // Writes `desired` if the register holds `expected`, then reads it. The write of a call that failed may
+  // still be tried, at any later time.
+  virtual void Swap(std::string expected, std::string desired, Done done) = 0;
+};
+
+}  // namespace kvtarn::meta

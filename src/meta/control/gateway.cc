@@ -1,0 +1,201 @@
+#include "meta/control/gateway.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <curl/curl.h>
+#include <nlohmann/json.hpp>
+
+#include <list>
+
+#include "base/check.h"
+#include "net/clock.h"
+#include "net/socket.h"
+
+namespace kvtarn::meta {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kKey = "kvtarn/pool";
+// A member forwards a write to its leader, and if that has just died the request hangs for seconds. A fresh
+// one gets through as soon as the election is over.
+constexpr Duration kHedgeAfter = 80ms;
+constexpr size_t kMaxAnswerBytes = 8 << 20;
+
+long ToMillis(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
+
+// One HTTP request.
+class Attempt {
+ public:
+  Attempt(const std::string& url, std::string_view path, const std::string& body) : url_(url) {
+    [[maybe_unused]] static const CURLcode kInitialised = curl_global_init(CURL_GLOBAL_DEFAULT);
+    static curl_slist* const kHeaders = curl_slist_append(nullptr, "Expect:");  // Saves a round trip.
+    easy_ = curl_easy_init();
+    KVTARN_CHECK(easy_ != nullptr);
+    curl_easy_setopt(easy_, CURLOPT_URL, absl::StrCat(url, std::string(path)).c_str());
+    curl_easy_setopt(easy_, CURLOPT_POSTFIELDS, body.c_str());
+    curl_easy_setopt(easy_, CURLOPT_HTTPHEADER, kHeaders);
+    curl_easy_setopt(easy_, CURLOPT_NOPROXY, "*");
+    curl_easy_setopt(easy_, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(easy_, CURLOPT_QUICK_EXIT, 1L);  // Never waits for a name lookup that was given up.
+    curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &Attempt::Collect);
+    curl_easy_setopt(easy_, CURLOPT_WRITEDATA, &answer_);
+  }
+  Attempt(const Attempt&) = delete;
+  ~Attempt() { curl_easy_cleanup(easy_); }
+
+  CURL* easy() const { return easy_; }
+  const std::string& url() const { return url_; }
+
+  absl::StatusOr<std::string> Outcome(CURLcode code) {
+    if (code != CURLE_OK) return absl::UnavailableError(absl::StrCat(url_, ": ", curl_easy_strerror(code)));
+    long http_status = 0;
+    curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &http_status);
+    if (http_status == 200) return std::move(answer_);
+    return absl::UnavailableError(absl::StrCat(url_, ": HTTP ", http_status, " ", answer_.substr(0, 300)));
+  }
+
+ private:
+  static size_t Collect(char* bytes, size_t, size_t size, std::string* answer) {
+    if (answer->size() + size > kMaxAnswerBytes) return 0;
+    answer->append(bytes, size);
+    return size;
+  }
+
+  const std::string& url_;
+  CURL* easy_;
+  std::string answer_;
+};
+
+std::string Base64(std::string_view bytes) { return absl::Base64Escape(std::string(bytes)); }
+
+// The value in the range response at `where`.
+absl::StatusOr<std::string> ValueIn(const json& answer, const std::string& where) {
+  const auto strange = absl::UnavailableError("the answer is not from etcd's v3 gateway");
+  if (!answer.is_object() || !answer.contains(json::json_pointer(where + "/header"))) return strange;
+  const json::json_pointer value_at(where + "/kvs/0/value");
+  std::string value;
+  if (!answer.contains(value_at)) return value;
+  if (!answer[value_at].is_string()) return strange;
+  if (!absl::Base64Unescape(answer[value_at].get<std::string>(), &value)) return strange;
+  return value;
+}
+
+}  // namespace
+
+// The attempts of one call that are in progress.
+class Gateway::Race {
+ public:
+  explicit Race(CURLM* multi) : multi_(multi) {}
+  ~Race() {
+    for (const Attempt& attempt : attempts_) curl_multi_remove_handle(multi_, attempt.easy());
+  }
+
+  bool empty() const { return attempts_.empty(); }
+  const std::string* last_url() const { return last_url_; }
+
+  void Enter(const std::string& url, std::string_view path, const std::string& body) {
+    curl_multi_add_handle(multi_, attempts_.emplace_back(url, path, body).easy());
+  }
+
+  // The outcome of the next attempt to end, if one does in time.
+  std::optional<absl::StatusOr<std::string>> Await(Instant until) {
+    for (int unused = 0;; curl_multi_poll(multi_, nullptr, 0, std::max(ToMillis(until - Now()), 0L), nullptr)) {
+      curl_multi_perform(multi_, &unused);
+      if (const CURLMsg* ended = curl_multi_info_read(multi_, &unused)) {
+        const auto attempt = std::ranges::find(attempts_, ended->easy_handle, &Attempt::easy);
+        auto outcome = attempt->Outcome(ended->data.result);
+        last_url_ = &attempt->url();
+        curl_multi_remove_handle(multi_, attempt->easy());
+        attempts_.erase(attempt);
+        return outcome;
+      }
+      if (Now() >= until) return std::nullopt;
+    }
+  }
+
+ private:
+  CURLM* multi_;
+  std::list<Attempt> attempts_;
+  const std::string* last_url_ = nullptr;
+};
+
+Gateway::Gateway(std::vector<std::string> urls) : urls_(std::move(urls)), multi_(curl_multi_init()) {
+  KVTARN_CHECK(multi_ != nullptr && !urls_.empty());
+}
+
+Gateway::~Gateway() { curl_multi_cleanup(multi_); }
+
+absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::string& body, Duration timeout) {
+  const Instant deadline = Now() + timeout;
+  absl::Status failure = absl::UnavailableError(absl::StrCat(urls_[preferred_], ": no answer in time"));
+  Race race(multi_);
+  for (size_t tried = 0; Now() < deadline; ++tried) {
+    const bool all_tried = tried >= urls_.size();
+    if (all_tried && race.empty()) break;
+    race.Enter(urls_[(preferred_ + tried) % urls_.size()], path, body);
+
+    const Instant hedge_at = std::min(deadline, Now() + kHedgeAfter);
+    while (auto outcome = race.Await(hedge_at)) {
+      if (outcome->ok()) {
+        preferred_ = race.last_url() - urls_.data();
+        return *std::move(outcome);
+      }
+      failure = outcome->status();
+      if (!all_tried || race.empty()) break;  // Otherwise members that refuse at once would be hammered.
+    }
+  }
+  return failure;
+}
+
+absl::StatusOr<std::string> Gateway::Read(Duration timeout) {
+  const auto answer = Post("/v3/kv/range", json{{"key", Base64(kKey)}}.dump(), timeout);
+  if (!answer.ok()) return answer;
+  return ValueIn(json::parse(*answer, nullptr, false), "");
+}
+
+absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string_view desired,
+                                          Duration timeout) {
+  // It compares values, which never repeat, and not revisions, which do once etcd has been restored.
+  const std::string key = Base64(kKey);
+  const json unchanged = expected.empty()
+                             ? json{{"key", key}, {"target", "CREATE"}, {"create_revision", "0"}}
+                             : json{{"key", key}, {"target", "VALUE"}, {"value", Base64(expected)}};
+  const json request = {
+      {"compare", json::array({unchanged})},
+      {"success", json::array({{{"request_put", {{"key", key}, {"value", Base64(desired)}}}}})},
+      {"failure", json::array({{{"request_range", {{"key", key}}}}})},
+  };
+  const auto text = Post("/v3/kv/txn", request.dump(), timeout);
+  if (!text.ok()) return text;
+  const json answer = json::parse(*text, nullptr, false);
+  if (answer.contains("succeeded") && answer["succeeded"] == true) return std::string(desired);
+  return ValueIn(answer, "/responses/0/response_range");
+}
+
+absl::StatusOr<std::string> PostToEtcd(const std::string& url, std::string_view path, const std::string& body,
+                                       Duration timeout) {
+  Attempt attempt(url, path, body);
+  curl_easy_setopt(attempt.easy(), CURLOPT_TIMEOUT_MS, std::max(ToMillis(timeout), 1L));
+  return attempt.Outcome(curl_easy_perform(attempt.easy()));
+}
+
+absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls) {
+  std::vector<std::string> parsed;
+  for (absl::string_view url : absl::StrSplit(std::string(urls), ',')) {
+    const bool secure = absl::ConsumePrefix(&url, "https://");
+    if (!secure) absl::ConsumePrefix(&url, "http://");
+    absl::ConsumeSuffix(&url, "/");
+    if (absl::StrContains(url, '/') || !net::ParseAddress(std::string(url)).ok()) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "'", std::string(urls), "' is not a list of etcd URLs, such as http://10.0.0.1:2379,http://10.0.0.2:2379"));
+    }
+    parsed.push_back(absl::StrCat(secure ? "https://" : "http://", url));
+  }
+  return parsed;
+}
+
+}  // namespace kvtarn::meta

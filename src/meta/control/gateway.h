@@ -1,0 +1,45 @@
+// Blocking calls to etcd's JSON gateway.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+
+namespace kvtarn::meta {
+
+// For one thread at a time. Connections are kept between calls.
+class Gateway {
+ public:
+  // Each URL is that of one member, such as http://10.0.0.1:2379.
+  explicit Gateway(std::vector<std::string> urls);
+  ~Gateway();
+
+  // Posts JSON and returns the first successful answer. It asks the member that answered last, and one more
+  // whenever an attempt fails or is slow, so a request may take effect more than once.
+  absl::StatusOr<std::string> Post(std::string_view path, const std::string& body, Duration timeout);
+
+  // The register that control/etcd.h describes.
+  absl::StatusOr<std::string> Read(Duration timeout);
+  absl::StatusOr<std::string> Swap(std::string_view expected, std::string_view desired, Duration timeout);
+
+ private:
+  class Race;
+
+  std::vector<std::string> urls_;
+  size_t preferred_ = 0;
+  void* multi_;  // libcurl's CURLM.
+};
+
+// One request to one member, sent once. The error carries etcd's own message.
+absl::StatusOr<std::string> PostToEtcd(const std::string& url, std::string_view path, const std::string& body,
+                                       Duration timeout);
+
+// URLs separated by commas; "http://" may be left out.
+absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls);
+
+}  // namespace kvtarn::meta

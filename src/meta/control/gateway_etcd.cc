@@ -1,0 +1,56 @@
+#include "meta/control/gateway_etcd.h"
+
+#include "base/log.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// Longer than an election in etcd.
+constexpr Duration kCallTimeout = 1s;
+
+}  // namespace
+
+GatewayEtcd::GatewayEtcd(std::vector<std::string> urls, net::ActorLoop& loop)
+    : gateway_(std::move(urls)), loop_(loop), thread_([this](std::stop_token stop) { Work(stop); }) {}
+
+void GatewayEtcd::Read(Done done) {
+  Submit([this] { return gateway_.Read(kCallTimeout); }, std::move(done));
+}
+
+void GatewayEtcd::Swap(std::string expected, std::string desired, Done done) {
+  Submit([this, from = std::move(expected), to = std::move(desired)] { return gateway_.Swap(from, to, kCallTimeout); },
+         std::move(done));
+}
+
+void GatewayEtcd::Submit(Call call, Done done) {
+  {
+    const std::lock_guard lock(mutex_);
+    call_ = std::move(call);
+    done_ = std::move(done);
+  }
+  submitted_.notify_one();
+}
+
+void GatewayEtcd::Work(std::stop_token stop) {
+  bool failing = false;
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (!submitted_.wait(lock, stop, [this] { return call_ != nullptr; })) return;
+    const Call call = std::exchange(call_, nullptr);
+    Done done = std::move(done_);
+    lock.unlock();
+
+    absl::StatusOr<std::string> result = call();
+    if (result.ok() && failing) KVTARN_LOG(kInfo, "etcd answers again");
+    if (!result.ok() && !failing) {
+      KVTARN_LOG(kWarn, "etcd does not answer; no shard can fail over until it does",
+                 {"error", std::string(result.status().message())});
+    }
+    failing = !result.ok();
+    std::optional<std::string> value;
+    if (result.ok()) value = *std::move(result);
+    loop_.Post([done = std::move(done), value = std::move(value)](Instant now) { done(now, value); });
+  }
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,92 @@
+#include "meta/control/record.h"
+
+#include "meta/control/stored.pb.h"
+
+namespace kvtarn::meta {
+
+const ServerRecord* PoolRecord::Server(Incarnation server) const {
+  const auto it = std::ranges::find(servers, server, &ServerRecord::id);
+  return it == servers.end() ? nullptr : &*it;
+}
+
+ServerRecord* PoolRecord::Server(Incarnation server) {
+  return const_cast<ServerRecord*>(std::as_const(*this).Server(server));
+}
+
+std::string Serialize(const PoolRecord& record) {
+  stored::Pool pool;
+  pool.set_id(Raw(record.id));
+  pool.set_version(record.version);
+  pool.set_default_replicas(record.default_replicas);
+  for (const ServerRecord& server : record.servers) {
+    auto& out = *pool.add_servers();
+    out.set_name(server.name);
+    out.set_address(server.address);
+    out.set_id(Raw(server.id));
+    out.set_retiring(server.retiring);
+    out.set_challenged_in(server.challenged_in);
+  }
+  for (const ShardRecord& shard : record.shards) {
+    auto& out = *pool.add_shards();
+    out.set_epoch(Raw(shard.epoch));
+    out.set_leader(Raw(shard.leader));
+    for (const Incarnation backup : shard.backups) out.add_backups(Raw(backup));
+    out.set_emptied_in(Raw(shard.emptied_in));
+  }
+  for (const auto& [id, name_space] : record.namespaces) {
+    auto& out = *pool.add_namespaces();
+    out.set_id(Raw(id));
+    out.set_generation(Raw(name_space.generation));
+    for (const uint64_t token : name_space.clears) out.add_clears(token);
+  }
+  return pool.SerializeAsString();
+}
+
+std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
+  if (bytes.empty()) return PoolRecord{};
+  stored::Pool pool;
+  if (!pool.ParseFromString(bytes) || pool.id() == 0 || pool.version() == 0 || pool.default_replicas() == 0 ||
+      pool.shards().empty() || pool.shards_size() > int{kMaxShards}) {
+    return std::nullopt;
+  }
+  PoolRecord record{.id = PoolId{pool.id()}, .version = pool.version(), .default_replicas = pool.default_replicas()};
+  for (const auto& server : pool.servers()) {
+    if (server.id() == 0 || record.Server(Incarnation{server.id()}) != nullptr) return std::nullopt;
+    record.servers.push_back(
+        {server.name(), server.address(), Incarnation{server.id()}, server.retiring(), server.challenged_in()});
+  }
+  for (const auto& in : pool.shards()) {
+    ShardRecord shard{.epoch = Epoch{in.epoch()}, .leader = Incarnation{in.leader()}, .emptied_in = Epoch{in.emptied_in()}};
+    for (const uint64_t backup : in.backups()) {
+      if (shard.Has(Incarnation{backup})) return std::nullopt;
+      shard.backups.push_back(Incarnation{backup});
+    }
+    record.shards.push_back(std::move(shard));
+  }
+  for (const auto& in : pool.namespaces()) {
+    NamespaceRecord& name_space = record.namespaces[NamespaceId{in.id()}];
+    name_space.generation = Generation{in.generation()};
+    std::copy_n(in.clears().begin(), std::min<size_t>(in.clears_size(), name_space.clears.size()),
+                name_space.clears.begin());
+  }
+  return record;
+}
+
+wire::ShardMap MapOf(const PoolRecord& record) {
+  wire::ShardMap map;
+  map.set_pool(Raw(record.id));
+  map.set_version(record.version);
+  for (const ServerRecord& server : record.servers) {
+    auto& out = *map.add_servers();
+    out.set_name(server.name);
+    out.set_address(server.address);
+  }
+  for (const ShardRecord& shard : record.shards) {
+    auto& out = *map.add_shards();
+    out.set_epoch(Raw(shard.epoch));
+    if (const ServerRecord* leader = record.Server(shard.leader)) out.set_leader(leader->address);
+  }
+  return map;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,77 @@
+// All that a pool keeps in etcd. It is one value, so one swap can fail over every shard, and any later version
+// proves that an earlier swap has either landed or never will.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+inline constexpr uint32_t kMaxShards = 1024;
+// The in-sync copies that a shard wants, the leader's included.
+inline constexpr size_t kCopies = 3;
+// Keeps a swap under etcd's limit on the size of a request.
+inline constexpr size_t kMaxClearedNamespaces = 8192;
+
+// One process. An id that has left the record is "gone": it will never acknowledge anything again, because
+// its server has restarted or been retired.
+struct ServerRecord {
+  std::string name;
+  Address address;
+  Incarnation id{};
+  bool retiring = false;
+  // The version in which another server asked for a sign of life, or zero. Resetting it is that sign.
+  uint64_t challenged_in = 0;
+
+  bool operator==(const ServerRecord&) const = default;
+};
+
+struct ShardRecord {
+  Epoch epoch{};
+  // With the backups, the in-sync set. None before the first epoch, and after a recovery.
+  Incarnation leader{};
+  std::vector<Incarnation> backups;
+  // The last epoch whose whole set began with empty copies.
+  Epoch emptied_in{};
+
+  bool HasBackup(Incarnation id) const { return std::ranges::count(backups, id) > 0; }
+  bool Has(Incarnation id) const { return leader == id || HasBackup(id); }
+  bool operator==(const ShardRecord&) const = default;
+};
+
+struct NamespaceRecord {
+  Generation generation{};
+  // The tokens of the latest requests to clear it, so that a repeat does not clear it again.
+  std::array<uint64_t, 4> clears{};
+
+  bool operator==(const NamespaceRecord&) const = default;
+};
+
+struct PoolRecord {
+  PoolId id{};
+  uint64_t version = 0;  // Zero until the pool exists; grows with every swap.
+  uint32_t default_replicas = 0;
+  std::vector<ServerRecord> servers;
+  std::vector<ShardRecord> shards;
+  absl::btree_map<NamespaceId, NamespaceRecord> namespaces;  // Those that have been cleared.
+
+  // Null for one that is gone.
+  const ServerRecord* Server(Incarnation server) const;
+  ServerRecord* Server(Incarnation server);
+  bool operator==(const PoolRecord&) const = default;
+};
+
+std::string Serialize(const PoolRecord& record);
+// No bytes make the record of a pool that does not exist yet.
+std::optional<PoolRecord> ParseRecord(const std::string& bytes);
+
+wire::ShardMap MapOf(const PoolRecord& record);
+
+}  // namespace kvtarn::meta
