@@ -103,7 +103,8 @@ class Gateway::Race {
 
   // The outcome of the next attempt to end, if one does in time.
   std::optional<absl::StatusOr<std::string>> Await(Instant until) {
-    for (int unused = 0;; curl_multi_poll(multi_, nullptr, 0, std::max(ToMillis(until - Now()), 0L), nullptr)) {
+    for (int unused = 0;;
+         curl_multi_poll(multi_, nullptr, 0, std::max(ToMillis(until - Now()), 0L), nullptr)) {
       curl_multi_perform(multi_, &unused);
       if (const CURLMsg* ended = curl_multi_info_read(multi_, &unused)) {
         const auto attempt = std::ranges::find(attempts_, ended->easy_handle, &Attempt::easy);
@@ -190,8 +191,9 @@ absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls) {
     if (!secure) absl::ConsumePrefix(&url, "http://");
     absl::ConsumeSuffix(&url, "/");
     if (absl::StrContains(url, '/') || !net::ParseAddress(std::string(url)).ok()) {
-      return absl::InvalidArgumentError(absl::StrCat(
-          "'", std::string(urls), "' is not a list of etcd URLs, such as http://10.0.0.1:2379,http://10.0.0.2:2379"));
+      return absl::InvalidArgumentError(
+          absl::StrCat("'", std::string(urls),
+                       "' is not a list of etcd URLs, such as http://10.0.0.1:2379,http://10.0.0.2:2379"));
     }
     parsed.push_back(absl::StrCat(secure ? "https://" : "http://", url));
   }

@@ -18,7 +18,8 @@ void GatewayEtcd::Read(Done done) {
 }
 
 void GatewayEtcd::Swap(std::string expected, std::string desired, Done done) {
-  Submit([this, from = std::move(expected), to = std::move(desired)] { return gateway_.Swap(from, to, kCallTimeout); },
+  Submit([this, from = std::move(expected),
+          to = std::move(desired)] { return gateway_.Swap(from, to, kCallTimeout); },
          std::move(done));
 }
 

@@ -49,14 +49,16 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
       pool.shards().empty() || pool.shards_size() > int{kMaxShards}) {
     return std::nullopt;
   }
-  PoolRecord record{.id = PoolId{pool.id()}, .version = pool.version(), .default_replicas = pool.default_replicas()};
+  PoolRecord record{
+      .id = PoolId{pool.id()}, .version = pool.version(), .default_replicas = pool.default_replicas()};
   for (const auto& server : pool.servers()) {
     if (server.id() == 0 || record.Server(Incarnation{server.id()}) != nullptr) return std::nullopt;
-    record.servers.push_back(
-        {server.name(), server.address(), Incarnation{server.id()}, server.retiring(), server.challenged_in()});
+    record.servers.push_back({server.name(), server.address(), Incarnation{server.id()}, server.retiring(),
+                              server.challenged_in()});
   }
   for (const auto& in : pool.shards()) {
-    ShardRecord shard{.epoch = Epoch{in.epoch()}, .leader = Incarnation{in.leader()}, .emptied_in = Epoch{in.emptied_in()}};
+    ShardRecord shard{
+        .epoch = Epoch{in.epoch()}, .leader = Incarnation{in.leader()}, .emptied_in = Epoch{in.emptied_in()}};
     for (const uint64_t backup : in.backups()) {
       if (shard.Has(Incarnation{backup})) return std::nullopt;
       shard.backups.push_back(Incarnation{backup});

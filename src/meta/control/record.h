@@ -1,5 +1,5 @@
-// All that a pool keeps in etcd. It is one value, so one swap can fail over every shard, and any later version
-// proves that an earlier swap has either landed or never will.
+// All that a pool keeps in etcd. It is one value, so one swap can fail over every shard, and any later
+// version proves that an earlier swap has either landed or never will.
 #pragma once
 
 #include <absl/container/btree_map.h>

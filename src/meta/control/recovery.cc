@@ -11,7 +11,8 @@ PoolRecord Recovered(PoolRecord record, uint64_t floor) {
   constexpr uint64_t kLeap = 1 << 24;  // A swap every second for half a year.
   record.version = std::max(record.version + kLeap, floor);
   record.servers.clear();
-  for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{std::max(Raw(shard.epoch) + kLeap, floor)}};
+  for (ShardRecord& shard : record.shards)
+    shard = {.epoch = Epoch{std::max(Raw(shard.epoch) + kLeap, floor)}};
   return record;
 }
 
@@ -19,10 +20,12 @@ absl::Status RecoverPool(const std::vector<std::string>& etcd_urls) {
   // 128 a second outruns any pool's epochs, and stays below 2^40 until the year 2242. A wrong clock leaves
   // the leap.
   const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
-  const uint64_t floor = std::min(static_cast<uint64_t>(std::max(ToSeconds(since_1970), 0.0) * 128), uint64_t{1} << 39);
+  const uint64_t floor =
+      std::min(static_cast<uint64_t>(std::max(ToSeconds(since_1970), 0.0) * 128), uint64_t{1} << 39);
 
   Gateway gateway(etcd_urls);
-  absl::Status failure = absl::UnavailableError("the pool's record keeps changing: stop every metadata server");
+  absl::Status failure =
+      absl::UnavailableError("the pool's record keeps changing: stop every metadata server");
   for (const Instant deadline = Now() + 15s; Now() < deadline; std::this_thread::sleep_for(100ms)) {
     const auto current = gateway.Read(2s);
     if (!current.ok()) {

@@ -1,0 +1,44 @@
+#include "cli/commands.h"
+#include "cli/server_flags.h"
+#include "meta/control/gateway.h"
+#include "meta/control/record.h"
+#include "meta/run.h"
+
+namespace kvtarn::cli {
+namespace {
+
+struct MetaFlags {
+  ServerFlags server;
+  meta::MetaOptions options;
+};
+
+absl::Status Serve(MetaFlags& flags) {
+  absl::StatusOr<net::Fd> listener = PrepareServer(flags.server);
+  if (!listener.ok()) return listener.status();
+  flags.options.config.name = flags.server.name;
+  flags.options.config.address = flags.server.advertise;
+  flags.options.identity = flags.server.identity;
+  return meta::RunMeta(flags.options, *std::move(listener), WaitForStopSignal);
+}
+
+}  // namespace
+
+void AddMetaCommand(Command& kvtarn) {
+  Command& command = kvtarn.Subcommand("meta", "Run one metadata server");
+  auto& flags = command.Keep<MetaFlags>();
+  flags.server.listen = "127.0.0.1:7001";
+  AddServerFlags(command, flags.server);
+  const auto set_urls = [&flags](const std::string& text) {
+    auto urls = meta::ParseEtcdUrls(text);
+    if (urls.ok()) flags.options.etcd_urls = *urls;
+    return urls.status();
+  };
+  command.AddCustom({"--etcd", "The client URL of each etcd member", "URL[,...]", "", set_urls}).Required();
+  meta::MetaConfig& config = flags.options.config;
+  command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1, meta::kMaxShards);
+  command.Add("--replicas", config.replicas, "For a new pool: how many replicas a Put makes by default", 1, 3);
+  command.Footer("SIGTERM hands this server's shards to the others before it exits.");
+  command.Run([&flags] { return Serve(flags); });
+}
+
+}  // namespace kvtarn::cli

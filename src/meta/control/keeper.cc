@@ -1,0 +1,70 @@
+#include "meta/control/keeper.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
+  if (earlier.version == 0) return true;
+  return later.id == earlier.id && std::ranges::equal(later.shards, earlier.shards, std::greater_equal(),
+                                                      &ShardRecord::epoch, &ShardRecord::epoch);
+}
+
+}  // namespace
+
+void Keeper::Read() { etcd_.Read(BeginCall()); }
+
+void Keeper::Propose(PoolRecord next) {
+  if (next == record_ && !undecided_) return;
+  if (undecided_) KVTARN_REACHED("swap_outcome_unknown");
+  undecided_ = true;
+  ++next.version;
+  etcd_.Swap(bytes_, Serialize(next), BeginCall());
+}
+
+Etcd::Done Keeper::BeginCall() {
+  busy_ = true;
+  return [this, version_when_asked = record_.version](Instant now, std::optional<std::string> value) {
+    busy_ = false;
+    reachable_ = value.has_value();
+    next_read_ = now + (reachable_ ? timing_.copy_silence : timing_.copy_heartbeat);
+    if (!value) {
+      ++failed_calls_;
+      return;
+    }
+    Learn(now, *value, version_when_asked);
+    if (verdict_.ok()) events_.answered(now);
+  };
+}
+
+void Keeper::Overhear(Instant now, const std::string& bytes) {
+  const auto heard = ParseRecord(bytes);
+  if (heard && heard->version > record_.version && CanFollow(*heard, record_)) Learn(now, bytes, 0);
+}
+
+void Keeper::Learn(Instant now, const std::string& bytes, uint64_t at_least) {
+  if (!verdict_.ok() || bytes == bytes_) return;
+  auto learned = ParseRecord(bytes);
+  if (!learned) {
+    verdict_ = absl::FailedPreconditionError("the key kvtarn/pool in etcd does not hold a pool's record");
+    return;
+  }
+  if (learned->version >= at_least && learned->version < record_.version) return;  // A peer was quicker.
+  if (learned->version <= record_.version || !CanFollow(*learned, record_)) {
+    KVTARN_REACHED("etcd_found_behind");
+    verdict_ = absl::FailedPreconditionError(absl::StrCat(
+        "etcd is behind what this server has seen: it holds version ", learned->version,
+        " of the pool's record, which cannot follow version ", record_.version,
+        ". etcd has lost writes or been replaced; stop every metadata server and recover the pool"));
+    return;
+  }
+  const PoolRecord previous = std::exchange(record_, *std::move(learned));
+  bytes_ = bytes;
+  undecided_ = false;
+  events_.changed(now, previous);
+}
+
+}  // namespace kvtarn::meta

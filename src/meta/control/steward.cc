@@ -1,0 +1,188 @@
+#include "meta/control/steward.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// For each leader. Few snapshots keep its turns short; few handovers keep leaders from overshooting together.
+constexpr int kMaxSnapshots = 2;
+constexpr int kMaxHandovers = 2;
+constexpr Incarnation kNobody{};
+
+}  // namespace
+
+Steward::Steward(PoolRecord& next, Copies& copies, Peers& peers, Roster& roster, bool stopping)
+    : next_(next), copies_(copies), peers_(peers), roster_(roster), self_(peers.self()), stopping_(stopping) {
+  for (const ServerRecord& server : next_.servers) {
+    load_[server.id] = {};
+    if (!Leaving(server.id) && peers_.Responsive(server.id) && !peers_.Shunned(server.id)) usable_.push_back(server.id);
+  }
+  for (uint32_t i = 0; i < next_.shards.size(); ++i) Count(ShardId{i}, +1);
+}
+
+void Steward::Count(ShardId shard, int sign) {
+  const ShardRecord& record = next_.shards[Raw(shard)];
+  const bool handing_over = record.leader == self_ && copies_.Heir(shard) != kNobody;
+  load_[handing_over ? copies_.Heir(shard) : record.leader].leads += sign;
+  handovers_ += handing_over ? sign : 0;
+  load_[record.leader].copies += sign;
+  for (const Incarnation backup : record.backups) load_[backup].copies += sign;
+
+  const LeaderLog* log = copies_.Leading(shard);
+  const Follower* joiner = log != nullptr ? log->joiner() : nullptr;
+  if (joiner == nullptr || record.Has(joiner->id)) return;
+  load_[joiner->id].copies += sign;
+  snapshots_ += joiner->standing == Standing::kCopying ? sign : 0;
+}
+
+void Steward::Plan() {
+  for (uint32_t i = 0; i < next_.shards.size(); ++i) {
+    const ShardId shard{i};
+    ShardRecord& record = next_.shards[i];
+    Count(shard, -1);
+    if (LeaderLog* leading = copies_.Leading(shard)) {
+      Tend(shard, record, *leading);
+    } else if (record.leader == self_) {
+      KVTARN_REACHED("leader_without_a_copy");
+      record.backups.empty() ? StartEmpty(record) : Succeed(record);
+    } else if (BackupLog* following = copies_.Following(shard);
+               following != nullptr && (record.HasBackup(self_) || KVTARN_MUTANT("stale_backup_promoted"))) {
+      Watch(record, *following);
+    } else if (record.HasBackup(self_)) {
+      KVTARN_REACHED("backup_without_a_copy");
+      std::erase(record.backups, self_);
+    } else {
+      Rescue(record);
+    }
+    Count(shard, +1);
+  }
+}
+
+void Steward::Tend(ShardId shard, ShardRecord& record, LeaderLog& log) {
+  std::erase_if(record.backups, [&](Incarnation backup) {
+    const bool slow = log.Stalled(backup) && !peers_.isolated();
+    if (slow) peers_.Shun(backup);
+    return slow || peers_.Failed(backup) || peers_.Stopping(backup);
+  });
+  if (copies_.Yielded(shard)) {
+    KVTARN_REACHED("leadership_handed_over");
+    if (!stopping_ || record.backups.empty()) record.backups.push_back(self_);
+    return Succeed(record);
+  }
+
+  const Follower* joiner = log.joiner();
+  if (joiner != nullptr && joiner->standing >= Standing::kReady && peers_.Responsive(joiner->id) &&
+      !log.Stalled(joiner->id)) {
+    record.backups.push_back(joiner->id);
+  }
+  Trim(record);
+  log.Propose(record.backups);
+
+  if (copies_.Heir(shard) != kNobody) return;
+  if (joiner == nullptr || Leaving(self_)) ConsiderHandover(shard, record);
+  if (joiner == nullptr && copies_.Heir(shard) == kNobody) Recruit(record, log);
+}
+
+// Removes a backup that is retiring, or one too many, once the shard can spare it.
+void Steward::Trim(ShardRecord& record) {
+  if (record.backups.empty()) return;
+  const auto rank = [&](Incarnation id) { return std::pair(Leaving(id), load_[id].copies); };
+  const Incarnation extra = std::ranges::max(record.backups, {}, rank);
+  const size_t staying = Staying(record);
+  if (Leaving(extra) ? staying >= std::clamp<size_t>(usable_.size(), 1, kCopies) : staying > kCopies) {
+    std::erase(record.backups, extra);
+  }
+}
+
+void Steward::Recruit(const ShardRecord& record, LeaderLog& log) {
+  if (snapshots_ >= kMaxSnapshots || stopping_) return;
+  const Incarnation recruit = EmptiestOutsider(record);
+  if (recruit == kNobody) return;
+  const bool relieves = std::ranges::any_of(record.backups, [&](auto id) { return load_[id].copies > load_[recruit].copies; });
+  if (Staying(record) < kCopies || relieves) log.Invite(recruit);
+}
+
+void Steward::ConsiderHandover(ShardId shard, const ShardRecord& record) {
+  const Incarnation heir = FewestLeads(record.backups);
+  if (heir == kNobody) return;
+  const int share = static_cast<int>(next_.shards.size() / usable_.size());
+  const bool evens = load_[self_].leads >= share && load_[self_].leads > load_[heir].leads;
+  if (Leaving(self_) || (evens && handovers_ < kMaxHandovers)) copies_.BeginHandover(shard, heir);
+}
+
+void Steward::Watch(ShardRecord& record, BackupLog& log) {
+  const auto failed = [&](Incarnation id) { return peers_.Failed(id); };
+  // A leader that has lost etcd cannot remove a dead backup, so it is as stuck as if it had died itself.
+  const bool stuck = peers_.EtcdLost(record.leader) && std::ranges::any_of(record.backups, failed);
+  if (!failed(record.leader) && !stuck) return;
+  KVTARN_REACHED("backup_takes_over");
+  log.set_resigned(true);
+  std::erase_if(record.backups, failed);
+  if (KVTARN_MUTANT("stale_backup_promoted") && !record.HasBackup(self_)) record.backups = {self_};
+  Succeed(record);
+}
+
+void Steward::Rescue(ShardRecord& record) {
+  std::vector<Incarnation> members = record.backups;
+  members.push_back(record.leader);
+  if (!std::ranges::all_of(members, [&](auto id) { return peers_.Silent(id); })) return;
+  // A leader with backups needs no etcd, so a swap alone would not stop it. It is fenced only when one of the
+  // set is gone. One without backups reads etcd in every round.
+  const bool fenced = record.backups.empty() || std::ranges::any_of(members, [&](auto id) { return peers_.Gone(id); });
+  if (!fenced && !KVTARN_MUTANT("no_fence")) return KVTARN_REACHED("shard_awaits_fence");
+
+  bool all_lost = true;
+  for (const Incarnation id : members) {
+    if (next_.Server(id) != nullptr) all_lost &= roster_.Challenge(id, next_);
+  }
+  if (all_lost && roster_.Settled() && Usable(self_)) StartEmpty(record);
+}
+
+void Steward::Succeed(ShardRecord& record) {
+  Incarnation heir = FewestLeads(record.backups);
+  if (heir == kNobody) heir = record.HasBackup(self_) ? self_ : record.backups.front();
+  std::erase(record.backups, heir);
+  record.leader = heir;
+  record.epoch = Epoch{Raw(record.epoch) + 1};
+}
+
+void Steward::StartEmpty(ShardRecord& record) {
+  if (record.epoch != Epoch{}) KVTARN_REACHED("shard_rebuilt");
+  const Epoch epoch{Raw(record.epoch) + 1};
+  const Incarnation leader = FewestLeads(usable_);
+  record = {.epoch = epoch, .leader = leader == kNobody ? self_ : leader, .emptied_in = epoch};
+  while (record.backups.size() + 1 < kCopies && EmptiestOutsider(record) != kNobody) {
+    record.backups.push_back(EmptiestOutsider(record));
+  }
+}
+
+bool Steward::Leaving(Incarnation id) const {
+  const ServerRecord* server = next_.Server(id);
+  return server == nullptr || server->retiring || (id == self_ ? stopping_ : peers_.Stopping(id));
+}
+
+size_t Steward::Staying(const ShardRecord& record) const {
+  return !Leaving(record.leader) + std::ranges::count_if(record.backups, [&](auto id) { return !Leaving(id); });
+}
+
+bool Steward::Usable(Incarnation id) const { return std::ranges::count(usable_, id) > 0; }
+
+Incarnation Steward::FewestLeads(const std::vector<Incarnation>& candidates) const {
+  Incarnation best = kNobody;
+  for (const Incarnation id : candidates) {
+    if (!Usable(id) || peers_.EtcdLost(id)) continue;
+    if (best == kNobody || load_.at(id).leads < load_.at(best).leads) best = id;
+  }
+  return best;
+}
+
+Incarnation Steward::EmptiestOutsider(const ShardRecord& record) const {
+  Incarnation best = kNobody;
+  for (const Incarnation id : usable_) {
+    if (!record.Has(id) && (best == kNobody || load_.at(id).copies < load_.at(best).copies)) best = id;
+  }
+  return best;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,20 @@
+// What a metadata server's logic is told when it starts.
+#pragma once
+
+#include <string>
+
+#include "base/timing.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+struct MetaConfig {
+  std::string name;
+  Address address;  // Where the others reach it.
+  // These count only for the server that creates the pool.
+  uint32_t shards = 64;
+  uint32_t replicas = 2;
+  Timing timing;
+};
+
+}  // namespace kvtarn::meta

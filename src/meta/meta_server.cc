@@ -1,0 +1,54 @@
+#include "meta/meta_server.h"
+
+namespace kvtarn::meta {
+
+MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd)
+    : replicator_(config, random, etcd, outbox(),
+                  [this, &random, timing = config.timing](const PoolRecord& record, ShardLog& log) -> Replicated& {
+                    return shards_.emplace(record.shards.size(), record.default_replicas, timing, random, log, outbox());
+                  }) {}
+
+void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
+  if (outcome()) return;
+  if (message.has_replication()) return replicator_.Receive(now, message.replication());
+  if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
+  if (!shards_) return;
+
+  shards_->Receive(now, from, message);
+  if (message.has_map_request() || (message.has_heartbeat() && message.heartbeat().map_version() != record().version)) {
+    *outbox().To(from).mutable_map() = map();
+  }
+  for (const wire::ClearNamespace& clear : message.clears()) replicator_.petitions().Clear(from, clear);
+  if (message.has_retire()) {
+    const std::string refusal = replicator_.petitions().Retire(from, message.retire());
+    if (!refusal.empty()) outbox().To(from).mutable_meta_status()->set_refusal(refusal);
+  }
+}
+
+void MetaServer::Disconnected(Instant now, const Address& peer) {
+  if (outcome()) return;
+  replicator_.Disconnected(now, peer);
+  if (shards_) shards_->Disconnected(now, peer);
+}
+
+Instant MetaServer::Poll(Instant now) {
+  if (outcome()) return kNever;
+  replicator_.Advance(now);
+  for (const Address& asker : replicator_.TakeRetireAskers()) *outbox().To(asker).mutable_meta_status() = Status(now);
+  const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
+  return std::min(index_wakes, replicator_.Flush(now));
+}
+
+wire::MetaStatus MetaServer::Status(Instant now) const {
+  wire::MetaStatus status;
+  replicator_.FillStatus(status);
+  if (shards_) shards_->FillStatus(now, status);
+  return status;
+}
+
+const wire::ShardMap& MetaServer::map() {
+  if (map_.version() != record().version) map_ = MapOf(record());
+  return map_;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,35 @@
+// A metadata server: replication and the index, as one actor.
+#pragma once
+
+#include "meta/replicator.h"
+#include "meta/shards.h"
+
+namespace kvtarn::meta {
+
+class MetaServer : public Actor {
+ public:
+  // No call to `etcd` may end after this object has been destroyed.
+  MetaServer(const MetaConfig& config, Random& random, Etcd& etcd);
+
+  void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Disconnected(Instant now, const Address& peer) override;
+  Instant Poll(Instant now) override;
+
+  // Begins to hand this server's shards to the others, as an event of a turn.
+  void Stop(Instant now) { replicator_.Stop(now); }
+  // Set once the server has stopped acting, and its process should exit.
+  std::optional<absl::Status> outcome() const { return replicator_.outcome(); }
+
+  // Its version is zero until etcd has answered.
+  const PoolRecord& record() const { return replicator_.record(); }
+  wire::MetaStatus Status(Instant now) const;
+
+ private:
+  const wire::ShardMap& map();
+
+  std::optional<Shards> shards_;  // From enrolment on.
+  Replicator replicator_;
+  wire::ShardMap map_;
+};
+
+}  // namespace kvtarn::meta

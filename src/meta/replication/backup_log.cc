@@ -1,0 +1,45 @@
+#include "meta/replication/backup_log.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+
+bool BackupLog::Accept(Instant now, const wire::LogBatch& batch, Replicated& index) {
+  if (resigned_) return true;
+  ack_due_ = true;
+  // What was committed is the same on every copy that was in sync.
+  if (joined_at_ == 0) matched_ = std::max(matched_, std::min(batch.committed(), tail_.last()));
+
+  if (batch.sequence() > matched_ + 1) {
+    gap_ = true;
+  } else if (batch.sequence() == matched_ + 1) {
+    // An unconfirmed batch goes only when the leader contradicts it. It may be committed without either of us
+    // knowing, and this copy may be the next to lead.
+    const Epoch made_in{batch.made_in()};
+    if (tail_.last() > matched_ && tail_[matched_ + 1].made_in != made_in && !KVTARN_MUTANT("stale_tail_kept")) {
+      KVTARN_REACHED("backup_tail_replaced");
+      tail_.TruncateAfter(matched_);
+    }
+    if (tail_.last() == matched_) {
+      tail_.Push({.made_in = made_in, .is_part = batch.is_part(), .entries = batch.entries(), .learned_at = now});
+    }
+    ++matched_;
+  }
+
+  for (; tail_.base() < std::min(matched_, batch.committed()); tail_.PopFront()) {
+    const Batch& next = tail_[tail_.base() + 1];
+    if (!next.entries.empty() && !index.Apply(next.learned_at, shard_, next.entries)) return false;
+  }
+  return true;
+}
+
+void BackupLog::Acknowledge(wire::LogAck& ack) {
+  ack.set_shard(Raw(shard_));
+  ack.set_epoch(Raw(epoch_));
+  ack.set_joined_at(joined_at_);
+  ack.set_matched(matched_);
+  ack.set_gap(gap_);
+  ack_due_ = gap_ = false;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,189 @@
+#include "meta/replication/copies.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+
+void Copies::FollowRecord(Instant now) {
+  if (namespaces_ != record_.namespaces) {
+    namespaces_ = record_.namespaces;
+    ++generations_version_;
+  }
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    Copy& copy = copies_[i];
+    const ShardRecord& record = record_.shards[i];
+    const bool listed = record.Has(peers_.self());
+    if (record.epoch != copy.epoch) {
+      EnterEpoch(now, ShardId{i});
+    } else if (copy.leader) {
+      copy.leader->Adopt(record.backups);
+    } else if (copy.backup && copy.listed && !listed && !KVTARN_MUTANT("stale_backup_promoted")) {
+      DropBackup(ShardId{i});
+    } else if (copy.backup) {
+      copy.backup->set_resigned(false);  // If it proposed a takeover, this record shows that it lost.
+    }
+    copy.listed = listed;
+  }
+}
+
+void Copies::EnterEpoch(Instant now, ShardId shard) {
+  Copy& copy = copies_[Raw(shard)];
+  const ShardRecord& record = record_.shards[Raw(shard)];
+  StopServing(now, shard);
+
+  // A deposed leader may have applied what was never committed, so it keeps its copy only after a handover.
+  const bool listed = record.Has(peers_.self());
+  const bool emptied = record.emptied_in > copy.epoch;
+  std::optional<LogTail> tail;
+  if (listed && !emptied && copy.backup) tail = std::move(*copy.backup).TakeTail();
+  if (listed && !emptied && copy.yielded) tail.emplace(copy.leader->last());
+  if (!tail && (copy.leader || copy.backup)) index_->Discard(shard);
+  // A copy is added only with its own help, so one that has missed the emptying was listed by it. And without
+  // this copy nothing has been committed since.
+  if (listed && emptied) tail.emplace();
+
+  copy = {.epoch = record.epoch};
+  if (tail && record.leader == peers_.self()) {
+    Lead(now, shard, *std::move(tail));
+  } else if (tail) {
+    copy.backup = std::make_unique<BackupLog>(shard, record.epoch, 0, *std::move(tail));
+  }
+}
+
+void Copies::Lead(Instant now, ShardId shard, LogTail tail) {
+  for (uint64_t sequence = tail.base() + 1; sequence <= tail.last(); ++sequence) {
+    const Batch& batch = tail[sequence];
+    if (batch.entries.empty() || index_->Apply(batch.learned_at, shard, batch.entries)) continue;
+    KVTARN_LOG(kError, "a shard's log is malformed; dropping this copy", {"shard", shard});
+    index_->Discard(shard);
+    return;
+  }
+  // The first batch after a rebuild holds the grace period. A leader that lacks it must begin its own.
+  const ShardRecord& record = record_.shards[Raw(shard)];
+  const Succession succession = tail.last() > 0                 ? Succession::kInherited
+                                : record.emptied_in == Epoch{1} ? Succession::kFirst
+                                                                : Succession::kRebuilt;
+  Copy& copy = copies_[Raw(shard)];
+  copy.leader = std::make_unique<LeaderLog>(shard, record, std::move(tail), peers_, timing_);
+  copy.serving = true;
+  KVTARN_LOG(kDebug, "leading a shard", {"shard", shard}, {"epoch", record.epoch});
+  index_->StartLeading(now, shard, record.epoch, succession);
+}
+
+void Copies::StopServing(Instant now, ShardId shard) {
+  if (std::exchange(copies_[Raw(shard)].serving, false)) index_->StopLeading(now, shard);
+}
+
+void Copies::DropBackup(ShardId shard) {
+  copies_[Raw(shard)].backup.reset();
+  index_->Discard(shard);
+}
+
+Copies::Copy* Copies::Find(uint32_t shard, uint64_t epoch) {
+  return shard < copies_.size() && copies_[shard].epoch == Epoch{epoch} ? &copies_[shard] : nullptr;
+}
+
+void Copies::Receive(Instant now, const wire::Replication& frame) {
+  const Incarnation from{frame.from()};
+  for (const wire::LogBatch& batch : frame.batches()) Accept(now, frame, batch);
+  for (const wire::LogAck& ack : frame.acks()) {
+    const Copy* copy = Find(ack.shard(), ack.epoch());
+    if (copy == nullptr || !copy->leader || copy->leader->Acknowledge(from, ack)) continue;
+    dismissals_.emplace_back(from, ack);
+  }
+  for (const wire::LogAck& dismissal : frame.dismissals()) {
+    const Copy* copy = Find(dismissal.shard(), dismissal.epoch());
+    if (copy == nullptr || !copy->backup || copy->listed || copy->backup->joined_at() != dismissal.joined_at()) continue;
+    KVTARN_REACHED("joiner_dismissed");
+    if (!KVTARN_MUTANT("stale_backup_promoted")) DropBackup(ShardId{dismissal.shard()});
+  }
+}
+
+void Copies::Accept(Instant now, const wire::Replication& frame, const wire::LogBatch& batch) {
+  const ShardId shard{batch.shard()};
+  Copy* copy = Find(batch.shard(), batch.epoch());
+  if (copy == nullptr || record_.shards[batch.shard()].leader != Incarnation{frame.from()}) return;
+
+  // A join begins only on a record as new as the leader's, so no older record can end it.
+  if (batch.joined_at() > copy->newest_join && !copy->listed && frame.record_version() <= record_.version) {
+    if (copy->backup) DropBackup(shard);
+    copy->newest_join = batch.joined_at();
+    copy->backup = std::make_unique<BackupLog>(shard, copy->epoch, batch.joined_at(), LogTail(batch.joined_at() - 1));
+  }
+  if (!copy->backup || copy->backup->joined_at() != batch.joined_at()) return;
+  if (!copy->backup->Accept(now, batch, *index_)) {
+    KVTARN_LOG(kError, "a shard's log is malformed; dropping this copy", {"shard", shard});
+    DropBackup(shard);
+  }
+}
+
+bool Copies::Advance(Instant now) {
+  bool ready_for_change = false;
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    Copy& copy = copies_[i];
+    if (!copy.leader) continue;
+    LeaderLog& log = *copy.leader;
+    if (log.Commit() && copy.serving) index_->RoundDone(now, ShardId{i}, Round{log.committed()});
+    ready_for_change |= log.AdvanceJoiner();
+
+    if (copy.heir == Incarnation{} || copy.yielded) continue;
+    if (log.Drained() || peers_.awake() - copy.handover_began > timing_.copy_heartbeat) StopServing(now, ShardId{i});
+    copy.yielded = log.Drained();
+    ready_for_change |= copy.yielded;
+  }
+  return ready_for_change;
+}
+
+bool Copies::Flush(Instant now, bool heartbeat) {
+  bool more = false;
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    Copy& copy = copies_[i];
+    if (copy.leader) {
+      const bool sealed = copy.leader->Seal();
+      if (KVTARN_MUTANT("answer_before_round") && sealed && copy.serving) {
+        index_->RoundDone(now, ShardId{i}, Round{copy.leader->last()});
+        more = true;
+      } else if (copy.serving) {
+        more |= copy.leader->AddSnapshotPart(now, *index_);
+      }
+      if (heartbeat) copy.leader->Nudge();
+      copy.leader->Send();
+    } else if (copy.backup && (copy.backup->ack_due() || (heartbeat && !copy.listed))) {
+      const Incarnation leader = record_.shards[i].leader;
+      if (!peers_.Gone(leader)) copy.backup->Acknowledge(*peers_.FrameTo(leader).add_acks());
+    }
+  }
+  for (auto& [joiner, ack] : std::exchange(dismissals_, {})) {
+    if (!peers_.Gone(joiner)) *peers_.FrameTo(joiner).add_dismissals() = std::move(ack);
+  }
+  return more;
+}
+
+bool Copies::WantsEtcdRead() const {
+  return std::ranges::any_of(copies_, [](const Copy& copy) { return copy.leader && copy.leader->WantsEtcdRead(); });
+}
+
+void Copies::EtcdAsked() {
+  for (Copy& copy : copies_) {
+    if (copy.leader) copy.leader->EtcdAsked();
+  }
+}
+
+void Copies::EtcdAnswered() {
+  for (Copy& copy : copies_) {
+    if (copy.leader) copy.leader->EtcdAnswered();
+  }
+}
+
+void Copies::BeginHandover(ShardId shard, Incarnation heir) {
+  copies_[Raw(shard)].heir = heir;
+  copies_[Raw(shard)].handover_began = peers_.awake();
+}
+
+Generation Copies::CurrentGeneration(NamespaceId name_space) const {
+  const auto it = namespaces_.find(name_space);
+  return it == namespaces_.end() ? Generation{} : it->second.generation;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,84 @@
+// This server's copy of each shard, if it has one, and the part that the pool's record gives it there.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "meta/control/record.h"
+#include "meta/replication/backup_log.h"
+#include "meta/replication/leader_log.h"
+
+namespace kvtarn::meta {
+
+class Copies : public ShardLog {
+ public:
+  // `record` is always the latest that this server knows.
+  Copies(const PoolRecord& record, Peers& peers, const Timing& timing)
+      : record_(record), peers_(peers), timing_(timing), copies_(record.shards.size()) {}
+  // Before anything else.
+  void Drive(Replicated& index) { index_ = &index; }
+
+  // After each change of the record.
+  void FollowRecord(Instant now);
+  void Receive(Instant now, const wire::Replication& frame);
+
+  // A turn ends with Advance, then the index's own work, then Flush. Advance tells the index which rounds are
+  // done, and returns whether some shard is now ready for a change in the record.
+  bool Advance(Instant now);
+  // Returns whether there is more to do at once.
+  bool Flush(Instant now, bool heartbeat);
+
+  // For the rounds of leaders that may have no backup: see LeaderLog.
+  bool WantsEtcdRead() const;
+  void EtcdAsked();
+  void EtcdAnswered();
+
+  // Null unless this server has that part.
+  LeaderLog* Leading(ShardId shard) { return copies_[Raw(shard)].leader.get(); }
+  BackupLog* Following(ShardId shard) { return copies_[Raw(shard)].backup.get(); }
+
+  // The leader stops for good, at a moment when no request is in progress if one comes soon. Once all that it
+  // did is committed it has Yielded, and may name a successor.
+  void BeginHandover(ShardId shard, Incarnation heir);
+  Incarnation Heir(ShardId shard) const { return copies_[Raw(shard)].heir; }
+  bool Yielded(ShardId shard) const { return copies_[Raw(shard)].yielded; }
+  bool Serving(ShardId shard) const { return copies_[Raw(shard)].serving; }
+
+  void Append(ShardId shard, std::string_view entries) override { Leading(shard)->Append(entries); }
+  Round NextRound(ShardId shard) override { return Leading(shard)->NextRound(); }
+  bool Congested(ShardId shard) const override { return copies_[Raw(shard)].leader->Congested(); }
+  Generation CurrentGeneration(NamespaceId name_space) const override;
+  uint64_t generations_version() const override { return generations_version_; }
+
+ private:
+  struct Copy {
+    Epoch epoch{};
+    std::unique_ptr<LeaderLog> leader;
+    std::unique_ptr<BackupLog> backup;
+    bool listed = false;
+    uint64_t newest_join = 0;  // Outlives the copy, so that a late batch cannot start an old join again.
+    bool serving = false;      // Between the index's StartLeading and StopLeading.
+    Incarnation heir{};
+    Duration handover_began{};
+    bool yielded = false;
+  };
+
+  void EnterEpoch(Instant now, ShardId shard);
+  void Lead(Instant now, ShardId shard, LogTail tail);
+  void StopServing(Instant now, ShardId shard);
+  void DropBackup(ShardId shard);
+  void Accept(Instant now, const wire::Replication& frame, const wire::LogBatch& batch);
+  // Null unless the shard exists and is in that epoch.
+  Copy* Find(uint32_t shard, uint64_t epoch);
+
+  const PoolRecord& record_;
+  Peers& peers_;
+  const Timing& timing_;
+  Replicated* index_ = nullptr;
+  std::vector<Copy> copies_;
+  std::vector<std::pair<Incarnation, wire::LogAck>> dismissals_;
+  absl::btree_map<NamespaceId, NamespaceRecord> namespaces_;
+  uint64_t generations_version_ = 0;
+};
+
+}  // namespace kvtarn::meta

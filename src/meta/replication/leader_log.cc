@@ -1,0 +1,187 @@
+#include "meta/replication/leader_log.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// Of one shard, to one follower.
+constexpr uint64_t kMaxBytesInFlight = 512 << 10;
+// A joiner's server has other shards' rounds to acknowledge, and they queue behind this much snapshot.
+constexpr uint64_t kSnapshotWindowBytes = 128 << 10;
+constexpr uint64_t kCongestedBytes = 4 << 20;
+constexpr uint64_t kMaxJoinerBacklogBytes = 16 << 20;
+
+}  // namespace
+
+LeaderLog::LeaderLog(ShardId shard, const ShardRecord& record, LogTail tail, Peers& peers, const Timing& timing)
+    : shard_(shard),
+      epoch_(record.epoch),
+      peers_(peers),
+      timing_(timing),
+      tail_(std::move(tail)),
+      committed_(tail_.base()),
+      may_be_alone_(record.backups.empty()) {
+  for (uint64_t sequence = committed_ + 1; sequence <= last(); ++sequence) tail_[sequence].sealed_at = peers_.awake();
+  for (const Incarnation id : record.backups) followers_.push_back({.id = id, .acked = committed_, .sent = committed_});
+}
+
+Duration LeaderLog::Lag(uint64_t sequence) const {
+  return sequence == last() ? Duration::zero() : peers_.awake() - tail_[sequence + 1].sealed_at;
+}
+
+bool LeaderLog::Congested() const {
+  return pending_.size() + tail_.Bytes(committed_, last()) > kCongestedBytes || Lag(committed_) > 4 * timing_.copy_silence;
+}
+
+bool LeaderLog::Seal() {
+  if (!round_wanted_ && pending_.empty()) return false;
+  tail_.Push({.made_in = epoch_, .entries = std::exchange(pending_, {}), .sealed_at = peers_.awake()});
+  round_wanted_ = false;
+  return true;
+}
+
+bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
+  const auto has_room = [this] {
+    const Follower* follower = joiner();
+    return follower != nullptr && follower->snapshot_end == 0 && tail_.Bytes(tail_.base(), last()) < kSnapshotWindowBytes;
+  };
+  if (!has_room()) return false;
+  Follower& follower = followers_.back();
+  if (follower.joined_at == 0) {
+    follower.joined_at = last() + 1;
+    follower.acked = follower.sent = last();
+  }
+  Batch part{.made_in = epoch_, .is_part = true, .sealed_at = peers_.awake()};
+  const bool more = index.Snapshot(now, shard_, follower.cursor, part.entries);
+  tail_.Push(std::move(part));
+  if (!more) follower.snapshot_end = last();
+  return has_room();
+}
+
+void LeaderLog::Send() {
+  for (Follower& follower : followers_) {
+    if (follower.standing == Standing::kCopying && follower.joined_at == 0) continue;
+    if (follower.sent == last() || peers_.Gone(follower.id)) continue;
+    if (follower.sent == follower.acked) follower.waiting_since = peers_.awake();
+    while (follower.sent < last() && tail_.Bytes(follower.acked, follower.sent) < kMaxBytesInFlight) {
+      SendBatch(follower, ++follower.sent);
+    }
+  }
+}
+
+void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
+  const Batch& batch = tail_[sequence];
+  wire::LogBatch& out = *peers_.FrameTo(follower.id).add_batches();
+  out.set_shard(Raw(shard_));
+  out.set_epoch(Raw(epoch_));
+  out.set_sequence(sequence);
+  out.set_made_in(Raw(batch.made_in));
+  out.set_committed(committed_);
+  out.set_joined_at(follower.joined_at);
+  out.set_is_part(batch.is_part);
+  if (!batch.is_part || follower.standing == Standing::kCopying) out.set_entries(batch.entries);
+}
+
+void LeaderLog::Nudge() {
+  if (const Follower* follower = joiner(); follower != nullptr && follower->standing != Standing::kProposed) {
+    const Duration patience = (follower->standing == Standing::kCopying ? 4 : 1) * timing_.copy_silence;
+    const bool stuck = follower->joined_at != 0 && (Lag(follower->acked) > patience ||
+                                                    tail_.Bytes(follower->acked, last()) > kMaxJoinerBacklogBytes);
+    if (stuck || peers_.Silent(follower->id) || peers_.Stopping(follower->id)) {
+      KVTARN_REACHED("joiner_given_up");
+      peers_.Shun(follower->id);
+      followers_.pop_back();
+    }
+  }
+  // Only the latest batch goes again. The answer says whether any before it was lost.
+  for (Follower& follower : followers_) {
+    if (follower.acked == follower.sent || peers_.Silent(follower.id)) continue;
+    if (peers_.awake() - follower.waiting_since < timing_.copy_heartbeat) continue;
+    follower.rewound = false;
+    SendBatch(follower, follower.sent);
+  }
+}
+
+bool LeaderLog::Acknowledge(Incarnation from, const wire::LogAck& ack) {
+  const auto follower = std::ranges::find(followers_, from, &Follower::id);
+  if (follower == followers_.end() || follower->joined_at != ack.joined_at()) return false;
+  if (follower->standing == Standing::kCopying && follower->joined_at == 0) return false;
+  if (ack.matched() < follower->acked || ack.matched() > last()) return true;
+  if (ack.matched() > follower->acked) {
+    follower->acked = ack.matched();
+    follower->sent = std::max(follower->sent, follower->acked);
+    follower->waiting_since = peers_.awake();
+    follower->rewound = false;
+  }
+  if (ack.gap() && !follower->rewound) {
+    KVTARN_REACHED("log_resent");
+    follower->sent = follower->acked;
+    follower->rewound = true;
+  }
+  return true;
+}
+
+bool LeaderLog::Commit() {
+  if (tail_.base() == last()) return false;
+  uint64_t done = may_be_alone_ && !KVTARN_MUTANT("lone_leader_skips_etcd") ? confirmed_ : last();
+  uint64_t everywhere = last();
+  for (const Follower& follower : followers_) {
+    if (follower.standing != Standing::kCopying) done = std::min(done, follower.acked);
+    if (follower.standing != Standing::kCopying || follower.joined_at != 0) everywhere = std::min(everywhere, follower.acked);
+  }
+  const bool advanced = done > committed_;
+  if (advanced) committed_ = done;
+  while (tail_.base() < std::min(committed_, everywhere)) tail_.PopFront();
+  return advanced;
+}
+
+bool LeaderLog::AdvanceJoiner() {
+  if (joiner() == nullptr) return false;
+  Follower& follower = followers_.back();
+  if (follower.snapshot_end == 0 || follower.acked < follower.snapshot_end) return false;
+  if (follower.standing == Standing::kCopying && Lag(follower.acked) < timing_.copy_silence / 2) {
+    follower.standing = Standing::kCounted;
+  }
+  if (follower.standing != Standing::kCounted || follower.acked < committed_ || committed_ < follower.snapshot_end) return false;
+  follower.standing = Standing::kReady;
+  return true;
+}
+
+void LeaderLog::Propose(const std::vector<Incarnation>& backups) {
+  may_be_alone_ |= backups.empty();
+  for (Follower& follower : followers_) {
+    if (follower.standing == Standing::kReady && std::ranges::count(backups, follower.id) > 0 &&
+        !KVTARN_MUTANT("proposed_joiner_forgotten")) {
+      follower.standing = Standing::kProposed;
+    }
+  }
+}
+
+void LeaderLog::Adopt(const std::vector<Incarnation>& backups) {
+  const auto listed = [&](const Follower& follower) { return std::ranges::count(backups, follower.id) > 0; };
+  std::erase_if(followers_, [&](const Follower& follower) {
+    return follower.standing == Standing::kListed && !listed(follower);
+  });
+  for (Follower& follower : followers_) {
+    if (listed(follower)) {
+      follower.standing = Standing::kListed;
+    } else if (follower.standing == Standing::kProposed) {
+      follower.standing = Standing::kReady;
+    }
+  }
+  may_be_alone_ = backups.empty();
+}
+
+void LeaderLog::Invite(Incarnation id) { followers_.push_back({.id = id, .standing = Standing::kCopying}); }
+
+const Follower* LeaderLog::joiner() const {
+  return followers_.empty() || followers_.back().standing == Standing::kListed ? nullptr : &followers_.back();
+}
+
+bool LeaderLog::Stalled(Incarnation id) const {
+  const auto follower = std::ranges::find(followers_, id, &Follower::id);
+  return follower != followers_.end() && Lag(follower->acked) > timing_.copy_silence;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,130 @@
+#include "meta/replication/peers.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// One broken connection may be an accident. When two more fail at once, nobody is listening.
+constexpr int kFailuresOfTheDead = 3;
+
+}  // namespace
+
+void Peers::AdvanceClock(Instant now) {
+  if (now > last_turn_) awake_ += std::min(now - last_turn_, timing_.copy_heartbeat * 3 / 2);
+  last_turn_ = now;
+}
+
+void Peers::Track(const PoolRecord& record) {
+  absl::erase_if(peers_, [&](const auto& entry) { return record.Server(entry.first) == nullptr; });
+  for (const ServerRecord& server : record.servers) {
+    if (server.id == self_) continue;
+    Peer& peer = peers_.try_emplace(server.id, Peer{.address = server.address, .echoed_at = awake_}).first->second;
+    peer.holds_copies = std::ranges::any_of(record.shards, [&](const auto& shard) { return shard.Has(server.id); });
+  }
+}
+
+bool Peers::Hear(const wire::Replication& frame) {
+  const auto it = peers_.find(Incarnation{frame.from()});
+  if (it == peers_.end() || Incarnation{frame.to()} != self_) return false;
+  Peer& peer = it->second;
+  if (peer.beat == 0) peer.frame_due = true;
+  if (frame.beat() >= peer.beat) {
+    peer.beat = frame.beat();
+    peer.etcd_lost = frame.etcd_lost();
+  }
+  peer.stopping |= frame.stopping();
+  peer.record_version = std::max(peer.record_version, frame.record_version());
+  if (frame.echo() > peer.echo && frame.echo() <= beat_) {
+    if (peer.echo != 0 && Silent(it->first)) Shun(it->first);
+    peer.echo = frame.echo();
+    peer.echoed_at = awake_;
+    peer.failed_connections = 0;
+  }
+  return true;
+}
+
+bool Peers::Disconnected(const Address& address) {
+  for (auto& [id, peer] : peers_) {
+    if (peer.address != address || peer.failed_connections == kFailuresOfTheDead) continue;
+    if (++peer.failed_connections == kFailuresOfTheDead) return true;
+    peer.frame_due = true;
+  }
+  return false;
+}
+
+bool Peers::Beat(Instant now) {
+  if (now < next_beat_) return false;
+  next_beat_ = now + timing_.copy_heartbeat;
+  ++beat_;
+  for (auto& [id, peer] : peers_) {
+    peer.frame_due = true;
+    if (Responsive(id)) peer.record_version_sent = 0;  // In case it was lost.
+  }
+  return true;
+}
+
+wire::Replication& Peers::FrameTo(Incarnation id) {
+  Peer& peer = peers_.at(id);
+  if (peer.frame == nullptr) peer.frame = outbox_.To(peer.address).mutable_replication();
+  return *peer.frame;
+}
+
+void Peers::Send(const Greeting& greeting) {
+  const uint64_t version = greeting.record.version;
+  for (auto& [id, peer] : peers_) {
+    const bool news = peer.record_version_sent < version;
+    if (!peer.frame_due && !news && peer.frame == nullptr) continue;
+    wire::Replication& frame = FrameTo(id);
+    frame.set_pool(Raw(greeting.record.id));
+    frame.set_from(Raw(self_));
+    frame.set_to(Raw(id));
+    frame.set_beat(beat_);
+    frame.set_echo(peer.beat);
+    frame.set_record_version(version);
+    frame.set_etcd_lost(greeting.etcd_lost);
+    frame.set_stopping(greeting.stopping);
+    if (news && peer.record_version < version) frame.set_record(greeting.record_bytes);
+    peer.record_version_sent = version;
+    peer.frame_due = false;
+    peer.frame = nullptr;
+  }
+}
+
+bool Peers::Responsive(Incarnation id) const { return id == self_ || (Of(id).echo != 0 && !Silent(id)); }
+
+bool Peers::Silent(Incarnation id) const {
+  if (id == self_) return false;
+  const Peer& peer = Of(id);
+  return Gone(id) || peer.failed_connections == kFailuresOfTheDead || awake_ - peer.echoed_at > timing_.copy_silence;
+}
+
+bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()); }
+
+bool Peers::isolated() const {
+  int lately_lost = 0;
+  for (const auto& [id, peer] : peers_) {
+    const Duration quiet = awake_ - peer.echoed_at;
+    if (quiet < timing_.copy_silence / 2 && !Silent(id)) return false;
+    lately_lost += peer.holds_copies && quiet < 2 * timing_.copy_silence;
+  }
+  return lately_lost >= 2;
+}
+
+void Peers::Shun(Incarnation id) {
+  const auto it = peers_.find(id);
+  if (it == peers_.end() || Shunned(id)) return;
+  Peer& peer = it->second;
+  const Duration unit = timing_.copy_silence;
+  const bool relapse = awake_ - peer.shunned_until < 16 * unit;
+  peer.penalty = relapse ? std::clamp(2 * peer.penalty, unit, 16 * unit) : unit;
+  peer.shunned_until = awake_ + peer.penalty;
+}
+
+const Peers::Peer& Peers::Of(Incarnation id) const {
+  static const Peer kBlank;
+  const auto it = peers_.find(id);
+  return it == peers_.end() ? kBlank : it->second;
+}
+
+}  // namespace kvtarn::meta

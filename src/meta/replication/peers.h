@@ -1,0 +1,95 @@
+// What one metadata server believes about the others, and its frames to them. Beliefs decide only how soon
+// things move; no answer's truth rests on them (R9).
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/timing.h"
+#include "meta/control/record.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+class Peers {
+ public:
+  // What every frame says of its sender.
+  struct Greeting {
+    const PoolRecord& record;
+    const std::string& record_bytes;
+    bool etcd_lost;
+    bool stopping;
+  };
+
+  Peers(Incarnation self, const Timing& timing, Outbox& outbox) : self_(self), timing_(timing), outbox_(outbox) {}
+
+  Incarnation self() const { return self_; }
+
+  // How long this server has been paying attention. A gap between two turns counts for little, so every
+  // timeout is measured on this clock: a server that was paused or busy must not blame others for it.
+  Duration awake() const { return awake_; }
+  void AdvanceClock(Instant now);
+
+  // Follows the record's list of servers.
+  void Track(const PoolRecord& record);
+  // Returns false for a frame that is not from a known peer to this incarnation.
+  bool Hear(const wire::Replication& frame);
+  // Returns whether that peer has just become silent.
+  bool Disconnected(const Address& address);
+  // Returns whether a heartbeat is due, in which case this turn's frames go to everyone.
+  bool Beat(Instant now);
+  Instant next_beat() const { return next_beat_; }
+  void BeatNow() { next_beat_ = {}; }
+
+  // Only between Beat and Send, and only for a server that is not gone.
+  wire::Replication& FrameTo(Incarnation id);
+  void Send(const Greeting& greeting);
+
+  bool Gone(Incarnation id) const { return id != self_ && !peers_.contains(id); }
+  // A peer that has only just appeared is neither of these.
+  bool Responsive(Incarnation id) const;
+  bool Silent(Incarnation id) const;
+  // Whether to go on without it. A server that hears nobody suspects itself first, and waits twice as long,
+  // so that the other side of a partition gets to etcd before it.
+  bool Failed(Incarnation id) const;
+  bool isolated() const;
+
+  // It was silent or slow. It gets no new copy for a while, and for longer each time if it goes on.
+  void Shun(Incarnation id);
+  bool Shunned(Incarnation id) const { return awake_ < Of(id).shunned_until; }
+
+  bool Stopping(Incarnation id) const { return Of(id).stopping; }
+  bool EtcdLost(Incarnation id) const { return Of(id).etcd_lost; }
+  uint64_t RecordVersion(Incarnation id) const { return Of(id).record_version; }
+
+ private:
+  struct Peer {
+    Address address;
+    bool holds_copies = false;
+    uint64_t beat = 0;
+    uint64_t echo = 0;
+    Duration echoed_at{};
+    int failed_connections = 0;  // Since it last echoed.
+    uint64_t record_version = 0;
+    uint64_t record_version_sent = 0;
+    bool etcd_lost = false;
+    bool stopping = false;
+    Duration shunned_until{};
+    Duration penalty{};
+    bool frame_due = true;
+    wire::Replication* frame = nullptr;
+  };
+
+  // A blank for this server itself, or one that is gone.
+  const Peer& Of(Incarnation id) const;
+
+  Incarnation self_;
+  const Timing& timing_;
+  Outbox& outbox_;
+  absl::btree_map<Incarnation, Peer> peers_;
+  Duration awake_{};
+  Instant last_turn_ = kNever;
+  Instant next_beat_{};
+  uint64_t beat_ = 1;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,168 @@
+#include "meta/replicator.h"
+
+#include "base/log.h"
+#include "meta/control/steward.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr Duration kHandoverLimit = 2s;
+
+int64_t CountLed(const PoolRecord& record, Incarnation server) {
+  return std::ranges::count(record.shards, server, &ShardRecord::leader);
+}
+
+int64_t CountHeld(const PoolRecord& record, Incarnation server) {
+  return std::ranges::count_if(record.shards, [&](const ShardRecord& shard) { return shard.Has(server); });
+}
+
+}  // namespace
+
+Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& outbox, MakeIndex make_index)
+    : config_(std::move(config)),
+      make_index_(std::move(make_index)),
+      peers_(random.NewId<Incarnation>(), config_.timing, outbox),
+      keeper_(etcd, config_.timing,
+              {.changed = [this](Instant now, const PoolRecord& previous) { RecordChanged(now, previous); },
+               .answered =
+                   [this](Instant) {
+                     if (copies_) copies_->EtcdAnswered();
+                   }}),
+      roster_(config_, peers_, random),
+      petitions_(keeper_.record(), peers_, random, outbox) {}
+
+void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
+  peers_.AdvanceClock(now);
+  peers_.Track(record());
+  roster_.Follow(previous, record());
+  review_due_ = true;
+  if (!roster_.enrolled()) return;
+  if (!copies_) {
+    KVTARN_LOG(kInfo, "joined the pool", {"shards", record().shards.size()}, {"replicas", record().default_replicas},
+               {"servers", record().servers.size()});
+    if (record().shards.size() != config_.shards || record().default_replicas != config_.replicas) {
+      KVTARN_LOG(kWarn, "the pool was created with other --shards or --replicas, and keeps them");
+    }
+    copies_.emplace(record(), peers_, config_.timing);
+    copies_->Drive(make_index_(record(), *copies_));
+  }
+  copies_->FollowRecord(now);
+  LogChanges(previous);
+}
+
+void Replicator::LogChanges(const PoolRecord& previous) {
+  for (size_t i = 0; i < previous.shards.size(); ++i) {
+    const ShardRecord& shard = record().shards[i];
+    if (shard.leader != peers_.self() || shard.epoch == previous.shards[i].epoch) continue;
+    const Incarnation predecessor = previous.shards[i].leader;
+    failovers_ += predecessor != Incarnation{} && !shard.Has(predecessor) && !peers_.Stopping(predecessor);
+    if (shard.emptied_in == shard.epoch && shard.epoch != Epoch{1}) {
+      KVTARN_LOG(kWarn, "every copy of a shard was lost; rebuilding it from the nodes", {"shard", i});
+    }
+  }
+  const int64_t leads = CountLed(record(), peers_.self());
+  const int64_t held = CountHeld(record(), peers_.self());
+  if (leads != CountLed(previous, peers_.self()) || held != CountHeld(previous, peers_.self())) {
+    KVTARN_LOG(kInfo, "this server's shards have changed", {"leads", leads}, {"in_sync", held});
+  }
+}
+
+void Replicator::Receive(Instant now, const wire::Replication& frame) {
+  if (!copies_ || PoolId{frame.pool()} != record().id) return;
+  peers_.AdvanceClock(now);
+  if (frame.record_version() > record().version && !frame.record().empty()) keeper_.Overhear(now, frame.record());
+  const bool was_stopping = peers_.Stopping(Incarnation{frame.from()});
+  if (!peers_.Hear(frame)) return;
+  review_due_ |= frame.stopping() && !was_stopping;
+  copies_->Receive(now, frame);
+}
+
+void Replicator::Disconnected(Instant now, const Address& peer) {
+  peers_.AdvanceClock(now);
+  review_due_ |= peers_.Disconnected(peer);
+}
+
+void Replicator::Advance(Instant now) {
+  peers_.AdvanceClock(now);
+  if (copies_) review_due_ |= copies_->Advance(now);
+  for (Address& asker : petitions_.Answer()) retire_askers_.push_back(std::move(asker));
+}
+
+Instant Replicator::Flush(Instant now) {
+  const bool heartbeat = peers_.Beat(now);
+  review_due_ |= heartbeat;
+  if (!keeper_.reachable()) roster_.EtcdFailed();
+  bool more = copies_ && copies_->Flush(now, heartbeat);
+  if (!keeper_.busy()) more |= TalkToEtcd(now);
+  if (copies_) peers_.Send({record(), keeper_.bytes(), !keeper_.reachable(), stop_by_ != kNever});
+  if (stop_by_ != kNever) stopped_ = now >= stop_by_ || HasHandedOver();
+  return more ? now : peers_.next_beat();
+}
+
+// A plan may resign a backup or stop a leader, so none is made while etcd seems to be down: the shards then go
+// on as they are. Returns whether a plan was made, which may have begun work for the next turn.
+bool Replicator::TalkToEtcd(Instant now) {
+  const bool planned = review_due_ && keeper_.reachable();
+  if (planned) {
+    review_due_ = false;
+    PoolRecord next = record();
+    if (copies_) Steward(next, *copies_, peers_, roster_, stop_by_ != kNever).Plan();
+    petitions_.Plan(next);
+    roster_.Plan(next);
+    keeper_.Propose(std::move(next));
+  }
+  if (!keeper_.busy() && keeper_.ReadDue(now, copies_ && copies_->WantsEtcdRead())) keeper_.Read();
+  if (keeper_.busy() && copies_) copies_->EtcdAsked();
+  return planned;
+}
+
+void Replicator::Stop(Instant now) {
+  stop_by_ = std::min(stop_by_, now + kHandoverLimit);
+  review_due_ = true;
+  peers_.BeatNow();
+}
+
+bool Replicator::HasHandedOver() const {
+  if (!copies_ || !keeper_.reachable()) return true;
+  const auto could_take_it = [&](Incarnation id) {
+    return id != peers_.self() && peers_.Responsive(id) && !peers_.Stopping(id);
+  };
+  return std::ranges::none_of(record().shards, [&](const ShardRecord& shard) {
+    return shard.Has(peers_.self()) && (could_take_it(shard.leader) || std::ranges::any_of(shard.backups, could_take_it));
+  });
+}
+
+std::optional<absl::Status> Replicator::outcome() const {
+  if (!keeper_.verdict().ok()) return keeper_.verdict();
+  if (roster_.dismissal()) return roster_.dismissal();
+  if (stopped_) return absl::OkStatus();
+  return std::nullopt;
+}
+
+void Replicator::FillStatus(wire::MetaStatus& status) const {
+  status.set_name(config_.name);
+  status.set_etcd_reachable(keeper_.reachable());
+  if (!copies_) return;
+  *status.mutable_map() = MapOf(record());
+  status.set_in_sync(CountHeld(record(), peers_.self()));
+  (*status.mutable_counters())["failovers"] = failovers_;
+  (*status.mutable_counters())["etcd_failed_calls"] = keeper_.failed_calls();
+
+  size_t staying = 0;
+  for (const ServerRecord& server : record().servers) {
+    if (server.retiring) status.add_retiring(server.name);
+    staying += !server.retiring;
+  }
+  for (uint32_t i = 0; i < record().shards.size(); ++i) {
+    if (!copies_->Serving(ShardId{i})) continue;
+    wire::MetaStatus::Shard& out = *status.add_leads();
+    out.set_id(i);
+    out.set_epoch(Raw(record().shards[i].epoch));
+    out.set_wanted_copies(std::min(staying, kCopies));
+    for (const ServerRecord& server : record().servers) {
+      if (record().shards[i].Has(server.id) && !peers_.Silent(server.id)) out.add_in_sync(server.name);
+    }
+  }
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,62 @@
+// All of a metadata server but its index: the record in etcd, the other servers, and each shard's log.
+#pragma once
+
+#include <optional>
+
+#include "meta/control/keeper.h"
+#include "meta/control/petitions.h"
+#include "meta/control/roster.h"
+#include "meta/replication/copies.h"
+
+namespace kvtarn::meta {
+
+class Replicator {
+ public:
+  // Called once, when the pool's settings are known. What it returns must live as long as this object.
+  using MakeIndex = std::function<Replicated&(const PoolRecord& record, ShardLog& log)>;
+
+  Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& outbox, MakeIndex make_index);
+
+  void Receive(Instant now, const wire::Replication& frame);
+  void Disconnected(Instant now, const Address& peer);
+  Petitions& petitions() {
+    review_due_ = true;
+    return petitions_;
+  }
+
+  // A turn ends with Advance, then the index's own work, then Flush, which returns when to end another.
+  void Advance(Instant now);
+  Instant Flush(Instant now);
+  // Those who asked for a retirement that is now recorded.
+  std::vector<Address> TakeRetireAskers() { return std::exchange(retire_askers_, {}); }
+
+  // Begins to hand this server's shards to the others. It has an outcome within two seconds.
+  void Stop(Instant now);
+  // Once there is one, the process should exit, and nothing more may be called.
+  std::optional<absl::Status> outcome() const;
+
+  bool enrolled() const { return roster_.enrolled(); }
+  const PoolRecord& record() const { return keeper_.record(); }
+  void FillStatus(wire::MetaStatus& status) const;
+
+ private:
+  void RecordChanged(Instant now, const PoolRecord& previous);
+  void LogChanges(const PoolRecord& previous);
+  bool TalkToEtcd(Instant now);
+  bool HasHandedOver() const;
+
+  const MetaConfig config_;
+  MakeIndex make_index_;
+  Peers peers_;
+  Keeper keeper_;
+  Roster roster_;
+  Petitions petitions_;
+  std::optional<Copies> copies_;  // From enrolment on.
+  std::vector<Address> retire_askers_;
+  bool review_due_ = true;
+  Instant stop_by_ = kNever;
+  bool stopped_ = false;
+  uint64_t failovers_ = 0;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,61 @@
+#include "meta/run.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <future>
+#include <thread>
+
+#include "base/log.h"
+#include "meta/control/gateway_etcd.h"
+#include "meta/meta_server.h"
+#include "net/actor_loop.h"
+#include "net/clock.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// etcd may be starting at the same time as this server.
+constexpr Duration kEtcdPatience = 15s;
+
+// Returns Cancelled if told to stop meanwhile.
+absl::Status AwaitEtcd(const std::vector<std::string>& urls, const std::function<bool(Duration)>& await_stop) {
+  Gateway gateway(urls);
+  const Instant began = Now();
+  for (bool warned = false;;) {
+    const absl::Status status = gateway.Read(1s).status();
+    if (status.ok()) return status;
+    if (Now() - began > kEtcdPatience) {
+      return absl::UnavailableError(
+          absl::StrCat("cannot reach etcd (", status.message(), "); start it, or correct --etcd"));
+    }
+    if (Now() - began > 1s && !std::exchange(warned, true)) {
+      KVTARN_LOG(kWarn, "waiting for etcd", {"error", std::string(status.message())});
+    }
+    if (await_stop(50ms)) return absl::CancelledError();
+  }
+}
+
+}  // namespace
+
+absl::Status RunMeta(const MetaOptions& options, net::Fd listener, std::function<bool(Duration)> await_stop) {
+  if (const absl::Status status = AwaitEtcd(options.etcd_urls, await_stop); !status.ok()) {
+    return absl::IsCancelled(status) ? absl::OkStatus() : status;
+  }
+  net::ActorLoop loop(options.identity);
+  GatewayEtcd etcd(options.etcd_urls, loop);
+  Random random(FreshSeed());
+  MetaServer server(options.config, random, etcd);
+  loop.Serve(std::move(listener));
+
+  auto running = std::async(std::launch::async, [&] { loop.Run(server); });
+  while (running.wait_for(0s) != std::future_status::ready) {
+    const bool stop = await_stop(50ms);
+    loop.Post([&, stop](Instant now) {
+      if (server.outcome()) return loop.Stop();
+      if (stop) server.Stop(now);
+    });
+  }
+  return *server.outcome();
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,25 @@
+// The shell of a metadata server: its sockets, and its calls to etcd.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <functional>
+#include <vector>
+
+#include "meta/meta_config.h"
+#include "net/identity.h"
+#include "net/socket.h"
+
+namespace kvtarn::meta {
+
+struct MetaOptions {
+  MetaConfig config;
+  std::vector<std::string> etcd_urls;
+  net::Identity identity;
+};
+
+// Serves until `await_stop`, which waits for at most the time that it is given, returns true; then hands over
+// its shards. Also returns if the server is retired, or with an error if it cannot go on.
+absl::Status RunMeta(const MetaOptions& options, net::Fd listener, std::function<bool(Duration)> await_stop);
+
+}  // namespace kvtarn::meta
