@@ -9,7 +9,7 @@ int main(int argc, char** argv) {
 
   // AddLaunchCommands(kvtarn);
 
-  AddMetaCommand(kvtarn);
+  // AddMetaCommand(kvtarn);
 
   AddNodeCommand(kvtarn);
 

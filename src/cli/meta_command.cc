@@ -35,8 +35,10 @@ void AddMetaCommand(Command& kvtarn) {
   };
   command.AddCustom({"--etcd", "The client URL of each etcd member", "URL[,...]", "", set_urls}).Required();
   meta::MetaConfig& config = flags.options.config;
-  command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1, meta::kMaxShards);
-  command.Add("--replicas", config.replicas, "For a new pool: how many replicas a Put makes by default", 1, 3);
+  command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1,
+              meta::kMaxShards);
+  command.Add("--replicas", config.replicas, "For a new pool: how many replicas a Put makes by default", 1,
+              3);
   command.Footer("SIGTERM hands this server's shards to the others before it exits.");
   command.Run([&flags] { return Serve(flags); });
 }

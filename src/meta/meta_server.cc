@@ -3,10 +3,12 @@
 namespace kvtarn::meta {
 
 MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd)
-    : replicator_(config, random, etcd, outbox(),
-                  [this, &random, timing = config.timing](const PoolRecord& record, ShardLog& log) -> Replicated& {
-                    return shards_.emplace(record.shards.size(), record.default_replicas, timing, random, log, outbox());
-                  }) {}
+    : replicator_(
+          config, random, etcd, outbox(),
+          [this, &random, timing = config.timing](const PoolRecord& record, ShardLog& log) -> Replicated& {
+            return shards_.emplace(record.shards.size(), record.default_replicas, timing, random, log,
+                                   outbox());
+          }) {}
 
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (outcome()) return;
@@ -15,7 +17,8 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (!shards_) return;
 
   shards_->Receive(now, from, message);
-  if (message.has_map_request() || (message.has_heartbeat() && message.heartbeat().map_version() != record().version)) {
+  if (message.has_map_request() ||
+      (message.has_heartbeat() && message.heartbeat().map_version() != record().version)) {
     *outbox().To(from).mutable_map() = map();
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.petitions().Clear(from, clear);
@@ -34,7 +37,8 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
 Instant MetaServer::Poll(Instant now) {
   if (outcome()) return kNever;
   replicator_.Advance(now);
-  for (const Address& asker : replicator_.TakeRetireAskers()) *outbox().To(asker).mutable_meta_status() = Status(now);
+  for (const Address& asker : replicator_.TakeRetireAskers())
+    *outbox().To(asker).mutable_meta_status() = Status(now);
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
   return std::min(index_wakes, replicator_.Flush(now));
 }

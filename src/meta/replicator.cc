@@ -38,8 +38,8 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   review_due_ = true;
   if (!roster_.enrolled()) return;
   if (!copies_) {
-    KVTARN_LOG(kInfo, "joined the pool", {"shards", record().shards.size()}, {"replicas", record().default_replicas},
-               {"servers", record().servers.size()});
+    KVTARN_LOG(kInfo, "joined the pool", {"shards", record().shards.size()},
+               {"replicas", record().default_replicas}, {"servers", record().servers.size()});
     if (record().shards.size() != config_.shards || record().default_replicas != config_.replicas) {
       KVTARN_LOG(kWarn, "the pool was created with other --shards or --replicas, and keeps them");
     }
@@ -70,7 +70,8 @@ void Replicator::LogChanges(const PoolRecord& previous) {
 void Replicator::Receive(Instant now, const wire::Replication& frame) {
   if (!copies_ || PoolId{frame.pool()} != record().id) return;
   peers_.AdvanceClock(now);
-  if (frame.record_version() > record().version && !frame.record().empty()) keeper_.Overhear(now, frame.record());
+  if (frame.record_version() > record().version && !frame.record().empty())
+    keeper_.Overhear(now, frame.record());
   const bool was_stopping = peers_.Stopping(Incarnation{frame.from()});
   if (!peers_.Hear(frame)) return;
   review_due_ |= frame.stopping() && !was_stopping;
@@ -99,8 +100,8 @@ Instant Replicator::Flush(Instant now) {
   return more ? now : peers_.next_beat();
 }
 
-// A plan may resign a backup or stop a leader, so none is made while etcd seems to be down: the shards then go
-// on as they are. Returns whether a plan was made, which may have begun work for the next turn.
+// A plan may resign a backup or stop a leader, so none is made while etcd seems to be down: the shards then
+// go on as they are. Returns whether a plan was made, which may have begun work for the next turn.
 bool Replicator::TalkToEtcd(Instant now) {
   const bool planned = review_due_ && keeper_.reachable();
   if (planned) {
@@ -128,7 +129,8 @@ bool Replicator::HasHandedOver() const {
     return id != peers_.self() && peers_.Responsive(id) && !peers_.Stopping(id);
   };
   return std::ranges::none_of(record().shards, [&](const ShardRecord& shard) {
-    return shard.Has(peers_.self()) && (could_take_it(shard.leader) || std::ranges::any_of(shard.backups, could_take_it));
+    return shard.Has(peers_.self()) &&
+           (could_take_it(shard.leader) || std::ranges::any_of(shard.backups, could_take_it));
   });
 }
 

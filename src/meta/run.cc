@@ -18,7 +18,8 @@ namespace {
 constexpr Duration kEtcdPatience = 15s;
 
 // Returns Cancelled if told to stop meanwhile.
-absl::Status AwaitEtcd(const std::vector<std::string>& urls, const std::function<bool(Duration)>& await_stop) {
+absl::Status AwaitEtcd(const std::vector<std::string>& urls,
+                       const std::function<bool(Duration)>& await_stop) {
   Gateway gateway(urls);
   const Instant began = Now();
   for (bool warned = false;;) {

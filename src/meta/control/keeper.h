@@ -21,7 +21,8 @@ class Keeper {
     std::function<void(Instant now)> answered;
   };
 
-  Keeper(Etcd& etcd, const Timing& timing, Events events) : etcd_(etcd), timing_(timing), events_(std::move(events)) {}
+  Keeper(Etcd& etcd, const Timing& timing, Events events)
+      : etcd_(etcd), timing_(timing), events_(std::move(events)) {}
 
   const PoolRecord& record() const { return record_; }
   const std::string& bytes() const { return bytes_; }

@@ -29,7 +29,8 @@ void Petitions::Clear(const Address& from, const wire::ClearNamespace& request) 
     KVTARN_LOG(kError, "too many different namespaces have been cleared", {"limit", kMaxClearedNamespaces});
   } else if (clearings_.size() < kMaxHeld) {
     // A token is never zero, which marks a free place in the record.
-    clearings_.push_back({from, request.tag(), name_space, std::max<uint64_t>(request.generation(), 1), peers_.awake() + kHeldFor});
+    clearings_.push_back({from, request.tag(), name_space, std::max<uint64_t>(request.generation(), 1),
+                          peers_.awake() + kHeldFor});
     return;
   }
   wire::Deferral& deferral = *outbox_.To(from).add_deferrals();
@@ -62,7 +63,8 @@ void Petitions::Plan(PoolRecord& next) {
   }
   for (const Retiring& retiring : retirings_) {
     if (ServerRecord* server = next.Server(retiring.server)) server->retiring = true;
-    if (retiring.dead) std::erase_if(next.servers, [&](const auto& server) { return server.id == retiring.server; });
+    if (retiring.dead)
+      std::erase_if(next.servers, [&](const auto& server) { return server.id == retiring.server; });
   }
 }
 
@@ -91,7 +93,8 @@ std::vector<Address> Petitions::Answer() {
 // Earlier leaders are fenced, and later ones will learn that they lead from a later record.
 bool Petitions::LeadersHave(uint64_t version) const {
   return std::ranges::all_of(record_.shards, [&](const ShardRecord& shard) {
-    return shard.leader == peers_.self() || peers_.Gone(shard.leader) || peers_.RecordVersion(shard.leader) >= version;
+    return shard.leader == peers_.self() || peers_.Gone(shard.leader) ||
+           peers_.RecordVersion(shard.leader) >= version;
   });
 }
 

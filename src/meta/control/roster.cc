@@ -21,7 +21,8 @@ void Roster::Follow(const PoolRecord& previous, const PoolRecord& record) {
   if (record.Server(peers_.self()) != nullptr) {
     enrolled_ = true;
   } else if (enrolled_ && std::ranges::count(record.servers, config_.name, &ServerRecord::name) > 0) {
-    dismissal_ = absl::FailedPreconditionError(absl::StrCat("another metadata server has taken the name ", config_.name));
+    dismissal_ = absl::FailedPreconditionError(
+        absl::StrCat("another metadata server has taken the name ", config_.name));
   } else if (enrolled_) {
     KVTARN_LOG(kInfo, "this server has been retired from the pool");
     dismissal_ = absl::OkStatus();
@@ -36,7 +37,8 @@ void Roster::Plan(PoolRecord& next) {
   if (!enrolled_) return Enrol(next);
   next.Server(peers_.self())->challenged_in = 0;
   std::erase_if(next.servers, [&](const ServerRecord& server) {
-    return server.retiring && std::ranges::none_of(next.shards, [&](const auto& shard) { return shard.Has(server.id); });
+    return server.retiring &&
+           std::ranges::none_of(next.shards, [&](const auto& shard) { return shard.Has(server.id); });
   });
 }
 
@@ -51,8 +53,9 @@ void Roster::Enrol(PoolRecord& next) {
   for (const ServerRecord& server : next.servers) {
     if (server.name != config_.name || server.address == config_.address) continue;
     if (server.challenged_in == 0 && challenged_.contains(server.id)) {
-      dismissal_ = absl::InvalidArgumentError(absl::StrCat("the metadata server at ", server.address, " is already called ",
-                                                           config_.name, "; give this one another --name"));
+      dismissal_ = absl::InvalidArgumentError(absl::StrCat("the metadata server at ", server.address,
+                                                           " is already called ", config_.name,
+                                                           "; give this one another --name"));
       return;
     }
     if (!Challenge(server.id, next)) return;
@@ -67,7 +70,8 @@ void Roster::Enrol(PoolRecord& next) {
 bool Roster::Challenge(Incarnation id, PoolRecord& next) {
   ServerRecord& server = *next.Server(id);
   const auto seen = challenged_.find(id);
-  const bool long_ago = seen != challenged_.end() && peers_.awake() - seen->second.since >= 10 * config_.timing.copy_silence;
+  const bool long_ago =
+      seen != challenged_.end() && peers_.awake() - seen->second.since >= 10 * config_.timing.copy_silence;
   if (server.challenged_in != 0) return long_ago && seen->second.in_version == server.challenged_in;
   // One that keeps answering is asked again only now and then.
   if (seen == challenged_.end() || long_ago) {

@@ -14,7 +14,8 @@ namespace kvtarn::meta {
 
 class Roster {
  public:
-  Roster(const MetaConfig& config, const Peers& peers, Random& random) : config_(config), peers_(peers), random_(random) {}
+  Roster(const MetaConfig& config, const Peers& peers, Random& random)
+      : config_(config), peers_(peers), random_(random) {}
 
   void Follow(const PoolRecord& previous, const PoolRecord& record);
   // Time without etcd does not count against a challenged server, which could not have answered.

@@ -16,7 +16,8 @@ Steward::Steward(PoolRecord& next, Copies& copies, Peers& peers, Roster& roster,
     : next_(next), copies_(copies), peers_(peers), roster_(roster), self_(peers.self()), stopping_(stopping) {
   for (const ServerRecord& server : next_.servers) {
     load_[server.id] = {};
-    if (!Leaving(server.id) && peers_.Responsive(server.id) && !peers_.Shunned(server.id)) usable_.push_back(server.id);
+    if (!Leaving(server.id) && peers_.Responsive(server.id) && !peers_.Shunned(server.id))
+      usable_.push_back(server.id);
   }
   for (uint32_t i = 0; i < next_.shards.size(); ++i) Count(ShardId{i}, +1);
 }
@@ -99,7 +100,8 @@ void Steward::Recruit(const ShardRecord& record, LeaderLog& log) {
   if (snapshots_ >= kMaxSnapshots || stopping_) return;
   const Incarnation recruit = EmptiestOutsider(record);
   if (recruit == kNobody) return;
-  const bool relieves = std::ranges::any_of(record.backups, [&](auto id) { return load_[id].copies > load_[recruit].copies; });
+  const bool relieves =
+      std::ranges::any_of(record.backups, [&](auto id) { return load_[id].copies > load_[recruit].copies; });
   if (Staying(record) < kCopies || relieves) log.Invite(recruit);
 }
 
@@ -129,7 +131,8 @@ void Steward::Rescue(ShardRecord& record) {
   if (!std::ranges::all_of(members, [&](auto id) { return peers_.Silent(id); })) return;
   // A leader with backups needs no etcd, so a swap alone would not stop it. It is fenced only when one of the
   // set is gone. One without backups reads etcd in every round.
-  const bool fenced = record.backups.empty() || std::ranges::any_of(members, [&](auto id) { return peers_.Gone(id); });
+  const bool fenced =
+      record.backups.empty() || std::ranges::any_of(members, [&](auto id) { return peers_.Gone(id); });
   if (!fenced && !KVTARN_MUTANT("no_fence")) return KVTARN_REACHED("shard_awaits_fence");
 
   bool all_lost = true;
@@ -163,7 +166,8 @@ bool Steward::Leaving(Incarnation id) const {
 }
 
 size_t Steward::Staying(const ShardRecord& record) const {
-  return !Leaving(record.leader) + std::ranges::count_if(record.backups, [&](auto id) { return !Leaving(id); });
+  return !Leaving(record.leader) +
+         std::ranges::count_if(record.backups, [&](auto id) { return !Leaving(id); });
 }
 
 bool Steward::Usable(Incarnation id) const { return std::ranges::count(usable_, id) > 0; }

@@ -16,12 +16,14 @@ bool BackupLog::Accept(Instant now, const wire::LogBatch& batch, Replicated& ind
     // An unconfirmed batch goes only when the leader contradicts it. It may be committed without either of us
     // knowing, and this copy may be the next to lead.
     const Epoch made_in{batch.made_in()};
-    if (tail_.last() > matched_ && tail_[matched_ + 1].made_in != made_in && !KVTARN_MUTANT("stale_tail_kept")) {
+    if (tail_.last() > matched_ && tail_[matched_ + 1].made_in != made_in &&
+        !KVTARN_MUTANT("stale_tail_kept")) {
       KVTARN_REACHED("backup_tail_replaced");
       tail_.TruncateAfter(matched_);
     }
     if (tail_.last() == matched_) {
-      tail_.Push({.made_in = made_in, .is_part = batch.is_part(), .entries = batch.entries(), .learned_at = now});
+      tail_.Push(
+          {.made_in = made_in, .is_part = batch.is_part(), .entries = batch.entries(), .learned_at = now});
     }
     ++matched_;
   }

@@ -22,8 +22,8 @@ class BackupLog {
   bool ack_due() const { return ack_due_; }
   void Acknowledge(wire::LogAck& ack);
 
-  // From before this server proposes to replace the leader until that swap is decided, it takes no batch. That
-  // is what fences the leader (R9).
+  // From before this server proposes to replace the leader until that swap is decided, it takes no batch.
+  // That is what fences the leader (R9).
   void set_resigned(bool resigned) { resigned_ = resigned; }
 
   // For the next epoch.

@@ -94,7 +94,9 @@ void Copies::Receive(Instant now, const wire::Replication& frame) {
   }
   for (const wire::LogAck& dismissal : frame.dismissals()) {
     const Copy* copy = Find(dismissal.shard(), dismissal.epoch());
-    if (copy == nullptr || !copy->backup || copy->listed || copy->backup->joined_at() != dismissal.joined_at()) continue;
+    if (copy == nullptr || !copy->backup || copy->listed ||
+        copy->backup->joined_at() != dismissal.joined_at())
+      continue;
     KVTARN_REACHED("joiner_dismissed");
     if (!KVTARN_MUTANT("stale_backup_promoted")) DropBackup(ShardId{dismissal.shard()});
   }
@@ -109,7 +111,8 @@ void Copies::Accept(Instant now, const wire::Replication& frame, const wire::Log
   if (batch.joined_at() > copy->newest_join && !copy->listed && frame.record_version() <= record_.version) {
     if (copy->backup) DropBackup(shard);
     copy->newest_join = batch.joined_at();
-    copy->backup = std::make_unique<BackupLog>(shard, copy->epoch, batch.joined_at(), LogTail(batch.joined_at() - 1));
+    copy->backup =
+        std::make_unique<BackupLog>(shard, copy->epoch, batch.joined_at(), LogTail(batch.joined_at() - 1));
   }
   if (!copy->backup || copy->backup->joined_at() != batch.joined_at()) return;
   if (!copy->backup->Accept(now, batch, *index_)) {
@@ -128,7 +131,8 @@ bool Copies::Advance(Instant now) {
     ready_for_change |= log.AdvanceJoiner();
 
     if (copy.heir == Incarnation{} || copy.yielded) continue;
-    if (log.Drained() || peers_.awake() - copy.handover_began > timing_.copy_heartbeat) StopServing(now, ShardId{i});
+    if (log.Drained() || peers_.awake() - copy.handover_began > timing_.copy_heartbeat)
+      StopServing(now, ShardId{i});
     copy.yielded = log.Drained();
     ready_for_change |= copy.yielded;
   }
@@ -161,7 +165,8 @@ bool Copies::Flush(Instant now, bool heartbeat) {
 }
 
 bool Copies::WantsEtcdRead() const {
-  return std::ranges::any_of(copies_, [](const Copy& copy) { return copy.leader && copy.leader->WantsEtcdRead(); });
+  return std::ranges::any_of(copies_,
+                             [](const Copy& copy) { return copy.leader && copy.leader->WantsEtcdRead(); });
 }
 
 void Copies::EtcdAsked() {

@@ -14,7 +14,8 @@ constexpr uint64_t kMaxJoinerBacklogBytes = 16 << 20;
 
 }  // namespace
 
-LeaderLog::LeaderLog(ShardId shard, const ShardRecord& record, LogTail tail, Peers& peers, const Timing& timing)
+LeaderLog::LeaderLog(ShardId shard, const ShardRecord& record, LogTail tail, Peers& peers,
+                     const Timing& timing)
     : shard_(shard),
       epoch_(record.epoch),
       peers_(peers),
@@ -22,8 +23,10 @@ LeaderLog::LeaderLog(ShardId shard, const ShardRecord& record, LogTail tail, Pee
       tail_(std::move(tail)),
       committed_(tail_.base()),
       may_be_alone_(record.backups.empty()) {
-  for (uint64_t sequence = committed_ + 1; sequence <= last(); ++sequence) tail_[sequence].sealed_at = peers_.awake();
-  for (const Incarnation id : record.backups) followers_.push_back({.id = id, .acked = committed_, .sent = committed_});
+  for (uint64_t sequence = committed_ + 1; sequence <= last(); ++sequence)
+    tail_[sequence].sealed_at = peers_.awake();
+  for (const Incarnation id : record.backups)
+    followers_.push_back({.id = id, .acked = committed_, .sent = committed_});
 }
 
 Duration LeaderLog::Lag(uint64_t sequence) const {
@@ -31,7 +34,8 @@ Duration LeaderLog::Lag(uint64_t sequence) const {
 }
 
 bool LeaderLog::Congested() const {
-  return pending_.size() + tail_.Bytes(committed_, last()) > kCongestedBytes || Lag(committed_) > 4 * timing_.copy_silence;
+  return pending_.size() + tail_.Bytes(committed_, last()) > kCongestedBytes ||
+         Lag(committed_) > 4 * timing_.copy_silence;
 }
 
 bool LeaderLog::Seal() {
@@ -44,7 +48,8 @@ bool LeaderLog::Seal() {
 bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
   const auto has_room = [this] {
     const Follower* follower = joiner();
-    return follower != nullptr && follower->snapshot_end == 0 && tail_.Bytes(tail_.base(), last()) < kSnapshotWindowBytes;
+    return follower != nullptr && follower->snapshot_end == 0 &&
+           tail_.Bytes(tail_.base(), last()) < kSnapshotWindowBytes;
   };
   if (!has_room()) return false;
   Follower& follower = followers_.back();
@@ -86,8 +91,9 @@ void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
 void LeaderLog::Nudge() {
   if (const Follower* follower = joiner(); follower != nullptr && follower->standing != Standing::kProposed) {
     const Duration patience = (follower->standing == Standing::kCopying ? 4 : 1) * timing_.copy_silence;
-    const bool stuck = follower->joined_at != 0 && (Lag(follower->acked) > patience ||
-                                                    tail_.Bytes(follower->acked, last()) > kMaxJoinerBacklogBytes);
+    const bool stuck =
+        follower->joined_at != 0 &&
+        (Lag(follower->acked) > patience || tail_.Bytes(follower->acked, last()) > kMaxJoinerBacklogBytes);
     if (stuck || peers_.Silent(follower->id) || peers_.Stopping(follower->id)) {
       KVTARN_REACHED("joiner_given_up");
       peers_.Shun(follower->id);
@@ -128,7 +134,8 @@ bool LeaderLog::Commit() {
   uint64_t everywhere = last();
   for (const Follower& follower : followers_) {
     if (follower.standing != Standing::kCopying) done = std::min(done, follower.acked);
-    if (follower.standing != Standing::kCopying || follower.joined_at != 0) everywhere = std::min(everywhere, follower.acked);
+    if (follower.standing != Standing::kCopying || follower.joined_at != 0)
+      everywhere = std::min(everywhere, follower.acked);
   }
   const bool advanced = done > committed_;
   if (advanced) committed_ = done;
@@ -143,7 +150,9 @@ bool LeaderLog::AdvanceJoiner() {
   if (follower.standing == Standing::kCopying && Lag(follower.acked) < timing_.copy_silence / 2) {
     follower.standing = Standing::kCounted;
   }
-  if (follower.standing != Standing::kCounted || follower.acked < committed_ || committed_ < follower.snapshot_end) return false;
+  if (follower.standing != Standing::kCounted || follower.acked < committed_ ||
+      committed_ < follower.snapshot_end)
+    return false;
   follower.standing = Standing::kReady;
   return true;
 }

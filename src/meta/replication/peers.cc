@@ -5,8 +5,8 @@
 namespace kvtarn::meta {
 namespace {
 
-// One broken connection may be an accident. When two more fail at once, nobody is listening.
-constexpr int kFailuresOfTheDead = 3;
+// One broken connection may be an accident. When the next attempt fails too, nobody is listening.
+constexpr int kFailuresOfTheDead = 2;
 
 }  // namespace
 
@@ -19,8 +19,10 @@ void Peers::Track(const PoolRecord& record) {
   absl::erase_if(peers_, [&](const auto& entry) { return record.Server(entry.first) == nullptr; });
   for (const ServerRecord& server : record.servers) {
     if (server.id == self_) continue;
-    Peer& peer = peers_.try_emplace(server.id, Peer{.address = server.address, .echoed_at = awake_}).first->second;
-    peer.holds_copies = std::ranges::any_of(record.shards, [&](const auto& shard) { return shard.Has(server.id); });
+    Peer& peer =
+        peers_.try_emplace(server.id, Peer{.address = server.address, .echoed_at = awake_}).first->second;
+    peer.holds_copies =
+        std::ranges::any_of(record.shards, [&](const auto& shard) { return shard.Has(server.id); });
   }
 }
 
@@ -96,7 +98,8 @@ bool Peers::Responsive(Incarnation id) const { return id == self_ || (Of(id).ech
 bool Peers::Silent(Incarnation id) const {
   if (id == self_) return false;
   const Peer& peer = Of(id);
-  return Gone(id) || peer.failed_connections == kFailuresOfTheDead || awake_ - peer.echoed_at > timing_.copy_silence;
+  return Gone(id) || peer.failed_connections == kFailuresOfTheDead ||
+         awake_ - peer.echoed_at > timing_.copy_silence;
 }
 
 bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()); }

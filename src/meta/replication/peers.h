@@ -20,7 +20,8 @@ class Peers {
     bool stopping;
   };
 
-  Peers(Incarnation self, const Timing& timing, Outbox& outbox) : self_(self), timing_(timing), outbox_(outbox) {}
+  Peers(Incarnation self, const Timing& timing, Outbox& outbox)
+      : self_(self), timing_(timing), outbox_(outbox) {}
 
   Incarnation self() const { return self_; }
 
