@@ -40,9 +40,23 @@ class Shards : public Replicated {
   void RoundDone(Instant now, ShardId shard, Round round) override;
 
  private:
+  void ReceiveFromClient(const Address& from, const wire::Message& message);
+  void ReceiveFromNode(const wire::Message& message);
+  void Hear(const Address& from, const wire::Heartbeat& heartbeat);
+  void Prefetch(const wire::Message& message) const;
+  // The leader of the shard, about to be used; or null.
+  Leader* Wake(ShardId shard);
+  Instant DoChores(Instant now);
+
   std::unique_ptr<Commons> commons_;
   std::vector<std::unique_ptr<Index>> indexes_;
   std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
+  std::vector<Instant> polls_due_;                // By shard.
+  std::vector<Instant> chores_due_;               // By shard.
+  std::vector<std::unique_ptr<Index>> discarded_;
+  uint64_t generations_version_ = 0;
+  uint32_t last_chores_ = 0;  // The shard whose turn it last was.
+  Instant next_chores_{};
 };
 
 }  // namespace kvtarn::meta

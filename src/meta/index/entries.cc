@@ -1,0 +1,173 @@
+#include "meta/index/entries.h"
+
+#include <cstring>
+#include <limits>
+
+namespace kvtarn::meta {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr uint32_t kNoTime = std::numeric_limits<uint32_t>::max();
+
+// Fields are copied as they lie in memory: little-endian, as base/key.cc insists.
+class Writer {
+ public:
+  Writer(Instant now, std::string& bytes) : now_(now), bytes_(bytes) {}
+
+  template <typename... Values>
+  void Fields(const Values&... values) {
+    char fields[(sizeof values + ...)];
+    char* next = fields;
+    ((std::memcpy(next, &values, sizeof values), next += sizeof values), ...);
+    bytes_.append(fields, sizeof fields);
+  }
+  void Flag(bool flag) { Fields(uint8_t{flag}); }
+  void Deadline(Instant deadline) { Fields(Millis(deadline - now_)); }
+  void Past(Instant past) { Fields(Millis(now_ - past)); }
+  template <typename Sequence>
+  void Length(const Sequence& sequence) {
+    Fields(static_cast<uint16_t>(sequence.size()));
+  }
+  void Text(const std::string& text) {
+    Length(text);
+    bytes_.append(text);
+  }
+
+ private:
+  static uint32_t Millis(Duration duration) {
+    return static_cast<uint32_t>(
+        std::clamp<int64_t>(std::chrono::ceil<milliseconds>(duration).count(), 0, kNoTime));
+  }
+
+  Instant now_;
+  std::string& bytes_;
+};
+
+class Reader {
+ public:
+  Reader(Instant now, std::string_view& bytes) : now_(now), bytes_(bytes) {}
+
+  bool ok() const { return ok_; }
+
+  template <typename... Values>
+  void Fields(Values&... values) {
+    const char* next = Take((sizeof values + ...));
+    if (next != nullptr) ((std::memcpy(&values, next, sizeof values), next += sizeof values), ...);
+  }
+  void Flag(bool& flag) { flag = Next<uint8_t>() != 0; }
+  void Deadline(Instant& deadline) {
+    const auto millis = Next<uint32_t>();
+    deadline = millis == 0 ? kLongAgo : now_ + milliseconds(millis);
+  }
+  void Past(Instant& past) {
+    const auto millis = Next<uint32_t>();
+    past = millis == kNoTime ? kLongAgo : now_ - milliseconds(millis);
+  }
+  void Length(Replicas& replicas) {
+    const auto length = Next<uint16_t>();
+    ok_ &= length <= kMaxReplicas;
+    if (ok_) replicas.resize(length);
+  }
+  void Text(std::string& text) {
+    const auto length = Next<uint16_t>();
+    if (const char* begin = Take(length)) text.assign(begin, length);
+  }
+
+ private:
+  template <typename Value>
+  Value Next() {
+    Value value{};
+    Fields(value);
+    return value;
+  }
+
+  const char* Take(size_t size) {
+    ok_ &= size <= bytes_.size();
+    if (!ok_) return nullptr;
+    const char* begin = bytes_.data();
+    bytes_.remove_prefix(size);
+    return begin;
+  }
+
+  Instant now_;
+  std::string_view& bytes_;
+  bool ok_ = true;
+};
+
+// The layout of each entry, stated once for both directions. `io` is a Writer or a Reader.
+template <typename Io, typename Kind>
+void Layout(Io& io, Kind& entry) {
+  using Bare = std::remove_const_t<Kind>;
+  if constexpr (std::is_same_v<Bare, Lease>) {
+    io.Fields(entry.key);
+    io.Deadline(entry.until);
+  } else if constexpr (std::is_same_v<Bare, SetRecord>) {
+    static_assert(std::has_unique_object_representations_v<Object>, "padding must not reach the log");
+    io.Fields(entry.record.object);
+    io.Past(entry.record.used_at);
+    io.Deadline(entry.record.leased_until);
+    io.Length(entry.record.replicas);
+    for (auto& replica : entry.record.replicas) io.Fields(replica.id, replica.slot, replica.tier);
+  } else if constexpr (std::is_same_v<Bare, EraseRecord>) {
+    io.Fields(entry.key);
+  } else if constexpr (std::is_same_v<Bare, SetAttachment>) {
+    io.Fields(entry.slot, entry.attachment.state, entry.attachment.id, entry.attachment.incarnation);
+    io.Text(entry.attachment.node);
+  } else if constexpr (std::is_same_v<Bare, SetGhost>) {
+    io.Fields(entry.replica, entry.ghost.key);
+    io.Deadline(entry.ghost.leased_until);
+    io.Flag(entry.ghost.condemned);
+    io.Text(entry.ghost.node);
+  } else if constexpr (std::is_same_v<Bare, EraseGhost>) {
+    io.Fields(entry.replica);
+  } else {
+    static_assert(std::is_same_v<Bare, SetGrace>);
+    io.Deadline(entry.until);
+  }
+}
+
+bool IsValid(const SetRecord& entry) {
+  const Record& record = entry.record;
+  return record.object.IsValid() && !record.replicas.empty() &&
+         std::ranges::all_of(record.replicas, [](const Replica& replica) {
+           return Raw(replica.slot) < kMaxSlots && replica.tier <= Tier::kSsd;
+         });
+}
+
+bool IsValid(const SetAttachment& entry) {
+  return Raw(entry.slot) < kMaxSlots && entry.attachment.state <= Attachment::State::kSuperseded;
+}
+
+bool IsValid(const auto&) { return true; }
+
+// An entry begins with its position in the variant.
+template <size_t kKind = 0>
+std::optional<Entry> DecodeKind(uint8_t kind, Reader& reader) {
+  if constexpr (kKind == std::variant_size_v<Entry>) {
+    return std::nullopt;
+  } else {
+    if (kind != kKind) return DecodeKind<kKind + 1>(kind, reader);
+    std::optional<Entry> entry(std::in_place, std::in_place_index<kKind>);
+    Layout(reader, std::get<kKind>(*entry));
+    if (!reader.ok() || !IsValid(std::get<kKind>(*entry))) entry.reset();
+    return entry;
+  }
+}
+
+}  // namespace
+
+void Encode(Instant now, const Entry& entry, std::string& bytes) {
+  Writer writer(now, bytes);
+  writer.Fields(static_cast<uint8_t>(entry.index()));
+  std::visit([&](const auto& kind) { Layout(writer, kind); }, entry);
+}
+
+std::optional<Entry> Decode(Instant now, std::string_view& bytes) {
+  Reader reader(now, bytes);
+  uint8_t kind = 0;
+  reader.Fields(kind);
+  return DecodeKind(kind, reader);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,60 @@
+// The entries of a shard's log, and their encoding.
+//
+// An entry says what a thing now is, never how it changed. So applying one twice does no harm, and a snapshot
+// is only more entries, which may be interleaved with the log.
+//
+// Instants are encoded as distances from the encoder's clock, and decoded against the decoder's (R5).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "meta/index/record.h"
+
+namespace kvtarn::meta {
+
+// A lookup: marks the record as used, and extends its lease to `until`.
+struct Lease {
+  Key key;
+  Instant until;
+};
+
+// Creates or replaces a record. The lease of one that is replaced never shrinks.
+struct SetRecord {
+  Record record;
+};
+
+struct EraseRecord {
+  Key key;
+};
+
+struct SetAttachment {
+  Slot slot;
+  Attachment attachment;
+};
+
+struct SetGhost {
+  ReplicaId replica;
+  Ghost ghost;
+};
+
+struct EraseGhost {
+  ReplicaId replica;
+};
+
+// A shard's first entry: when the grace period of its rebuild ends (R10), or the past if it needs none.
+struct SetGrace {
+  Instant until;
+};
+
+using Entry = std::variant<Lease, SetRecord, EraseRecord, SetAttachment, SetGhost, EraseGhost, SetGrace>;
+
+// Appends the entry to `bytes`.
+void Encode(Instant now, const Entry& entry, std::string& bytes);
+
+// Takes one entry from the front of `bytes`. Returns nothing if they do not begin with a valid one.
+std::optional<Entry> Decode(Instant now, std::string_view& bytes);
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,74 @@
+// One copy of one shard. It changes only by applying log entries, on the leader as on a backup, and keeps its
+// times on this server's clock.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "meta/index/entries.h"
+#include "meta/index/lease_census.h"
+#include "meta/index/record_table.h"
+
+namespace kvtarn::meta {
+
+class Index {
+ public:
+  void Apply(Instant now, const Entry& entry);
+  // Returns false, having applied a part, if the bytes are not a sequence of entries.
+  bool Apply(Instant now, std::string_view entries);
+
+  // As Replicated::Snapshot.
+  bool Snapshot(Instant now, uint64_t& cursor, std::string& entries) const;
+
+  std::optional<Record> Find(const Key& key) const {
+    const auto position = records_.Locate(key);
+    return position ? std::optional(records_.At(*position)) : std::nullopt;
+  }
+  const RecordTable& records() const { return records_; }
+  // Records that list fewer holders than they want, whatever the state of those that they list.
+  uint64_t short_records() const { return short_records_; }
+  uint64_t LiveLeases(Instant now) const { return census_.LiveAt(now); }
+
+  uint32_t slot_count() const { return static_cast<uint32_t>(attachments_.size()); }
+  const Attachment& attachment(Slot slot) const { return attachments_[Raw(slot)]; }
+  // How many records list the attachment.
+  uint32_t RecordsAt(Slot slot) const { return records_at_[Raw(slot)]; }
+
+  const absl::btree_map<ReplicaId, Ghost>& ghosts() const { return ghosts_; }
+
+  // Nothing until a leader has logged it.
+  std::optional<Instant> grace_until() const { return grace_until_; }
+
+  // Frees a little of an index that will not be used again. Returns false once little is left.
+  bool Crumble();
+
+ private:
+  void Do(Instant now, const Lease& entry);
+  void Do(Instant now, const SetRecord& entry);
+  void Do(Instant now, const EraseRecord& entry);
+  void Do(Instant now, const SetAttachment& entry);
+  void Do(Instant now, const SetGhost& entry);
+  void Do(Instant now, const EraseGhost& entry);
+  void Do(Instant now, const SetGrace& entry);
+
+  void Count(const Replicas& replicas, uint32_t wanted_replicas, int change);
+  Instant Uncount(RecordTable::Position position);
+  void MakeSlot(Slot slot);
+  void ExpireGhosts(Instant now);
+
+  RecordTable records_;
+  uint64_t short_records_ = 0;
+  LeaseCensus census_;
+  std::vector<Attachment> attachments_;
+  std::vector<uint32_t> records_at_;
+  absl::btree_map<ReplicaId, Ghost> ghosts_;
+  absl::btree_set<std::pair<Instant, ReplicaId>> fading_;  // The ghosts that are not condemned.
+  std::optional<Instant> grace_until_;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,108 @@
+// What a shard holds: a record for each published object, the attachments that their replicas belong to, and
+// the ghosts of replicas that have left.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <string>
+
+#include "base/key.h"
+#include "base/time.h"
+
+namespace kvtarn::meta {
+
+inline constexpr uint32_t kMaxObjectBytes = 256 << 20;
+inline constexpr uint32_t kMaxWantedReplicas = 16;
+inline constexpr size_t kMaxReplicas = 1024;
+
+// An attachment's place in its shard's table. It is reused once nothing refers to it.
+enum class Slot : uint32_t {};
+inline constexpr uint32_t kMaxSlots = 1 << 20;
+
+enum class Tier : uint8_t { kMemory, kSsd };
+
+struct Object {
+  Key key;
+  Generation generation{};
+  ObjectId id{};
+  uint32_t size_bytes = 0;
+  uint32_t wanted_replicas = 0;
+  Checksum checksum;
+
+  bool operator==(const Object&) const = default;
+  bool IsValid() const {
+    return size_bytes >= 1 && size_bytes <= kMaxObjectBytes && wanted_replicas >= 1 &&
+           wanted_replicas <= kMaxWantedReplicas;
+  }
+};
+
+struct Replica {
+  ReplicaId id{};
+  Slot slot{};
+  Tier tier = Tier::kMemory;
+
+  bool operator==(const Replica&) const = default;
+};
+
+using Replicas = absl::InlinedVector<Replica, 4>;
+
+// Stands for "never" among a record's times.
+inline constexpr Instant kLongAgo = Instant{} - 24h * 365 * 20;
+
+struct Record {
+  Object object;
+  Replicas replicas;                // Never empty in the index.
+  Instant used_at = kLongAgo;       // The latest lookup.
+  Instant leased_until = kLongAgo;  // Covers all the replicas.
+
+  bool operator==(const Record&) const = default;
+
+  const Replica* Find(ReplicaId id) const {
+    const auto found = std::ranges::find(replicas, id, &Replica::id);
+    return found == replicas.end() ? nullptr : &*found;
+  }
+};
+
+// How many attachments hold those of the replicas that `counts` accepts. A node's two tiers count once.
+template <typename Predicate>
+uint32_t CountHolders(const Replicas& replicas, Predicate counts) {
+  uint32_t holders = 0;
+  for (auto replica = replicas.begin(); replica != replicas.end(); ++replica) {
+    const auto counted = [&](const Replica& other) { return other.slot == replica->slot && counts(other); };
+    holders += counts(*replica) && std::none_of(replicas.begin(), replica, counted);
+  }
+  return holders;
+}
+
+// One node's attachment to the shard (R11). A change of state speaks for all its replicas at once, so a node
+// comes and goes without the index being walked.
+struct Attachment {
+  enum class State : uint8_t {
+    kEnded,       // Its replicas are lost, and wait to be swept.
+    kOpening,     // Its inventory is being taken.
+    kOpen,        // The only state in which replicas are handed out.
+    kSuperseded,  // A later one is opening, and takes over the replicas that the node still has.
+  };
+
+  State state = State::kEnded;
+  AttachmentId id{};
+  Incarnation incarnation{};
+  std::string node;
+
+  bool operator==(const Attachment&) const = default;
+};
+
+// A replica that has left the index, and so gets no new lease, but may still be under an old one (R8).
+struct Ghost {
+  Key key;
+  Instant leased_until = kLongAgo;
+  // Its node is to free it. The ghost stays until the node has, and bars the replica from being adopted. Any
+  // other ghost goes when its lease ends.
+  bool condemned = false;
+  std::string node;
+
+  bool operator==(const Ghost&) const = default;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,164 @@
+#include "meta/index/record_table.h"
+
+#include <absl/hash/hash.h>
+
+#include <bit>
+
+namespace kvtarn::meta {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int64_t kMaxLeaseMs = (1 << 18) - 1;
+constexpr int64_t kMaxClockMs = (int64_t{1} << 40) - 1;
+
+uint32_t PlaceOf(const Replica& replica) { return Raw(replica.slot) << 1 | Raw(replica.tier); }
+
+Replica ReplicaAt(ReplicaId id, uint32_t place) {
+  return {id, Slot{place >> 1}, static_cast<Tier>(place & 1)};
+}
+
+// Takes an item off a list of vacant ones that is threaded through `next`, or makes a new one.
+template <typename Item>
+uint32_t Allocate(PagedArray<Item>& items, uint32_t& vacant, uint32_t none) {
+  if (vacant == none) return items.Append({});
+  return std::exchange(vacant, items[vacant].next);
+}
+
+}  // namespace
+
+// The hash differs from process to process, which keeps a client from aiming at one bucket. Nothing visits
+// the records in the buckets' order.
+uint32_t RecordTable::BucketOf(uint64_t high, uint64_t low) const {
+  const auto hash = static_cast<uint32_t>(absl::Hash<std::pair<uint64_t, uint64_t>>()({high, low}));
+  const uint32_t mask = std::bit_ceil(buckets_.size()) - 1;
+  const uint32_t bucket = hash & mask;
+  return bucket < buckets_.size() ? bucket : bucket & (mask >> 1);
+}
+
+void RecordTable::SplitBucket() {
+  const uint32_t added = buckets_.Append(kNone);
+  if (added == 0) return;
+  Position position = std::exchange(buckets_[added - std::bit_floor(added)], kNone);
+  while (position != kNone) {
+    Row& row = rows_[position];
+    position = std::exchange(row.next, std::exchange(buckets_[BucketOf(row.high, row.low)], position));
+  }
+}
+
+std::optional<RecordTable::Position> RecordTable::Locate(const Key& key) const {
+  if (size_ == 0) return std::nullopt;
+  for (Position position = buckets_[BucketOf(key.high, key.low)]; position != kNone;) {
+    const Row& row = rows_[position];
+    if (row.high == key.high && row.low == key.low && spaces_.NameOf(row.space).first == key.name_space) {
+      return position;
+    }
+    position = row.next;
+  }
+  return std::nullopt;
+}
+
+void RecordTable::PrefetchBucket(const Key& key) const {
+  if (size_ > 0) __builtin_prefetch(&buckets_[BucketOf(key.high, key.low)]);
+}
+
+void RecordTable::PrefetchRow(const Key& key) const {
+  const Position position = size_ > 0 ? buckets_[BucketOf(key.high, key.low)] : kNone;
+  if (position == kNone) return;
+  __builtin_prefetch(&rows_[position]);
+  __builtin_prefetch(&rows_[position].replicas);
+  __builtin_prefetch(&rows_[position].first_extra);
+}
+
+Record RecordTable::At(Position position) const {
+  const Row& row = rows_[position];
+  const auto& [name_space, generation] = spaces_.NameOf(row.space);
+  Record record{.object = {.key = {name_space, row.high, row.low},
+                           .generation = generation,
+                           .id = row.id,
+                           .size_bytes = row.size_bytes,
+                           .wanted_replicas = static_cast<uint32_t>(row.wanted_replicas),
+                           .checksum = row.checksum},
+                .used_at = Instant(milliseconds(row.used_ms)),
+                .leased_until = LeasedUntil(position)};
+  for (size_t i = 0; i < kInlineReplicas && row.places[i] != kNone; ++i) {
+    record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i]));
+  }
+  for (uint32_t extra = row.first_extra; extra != kNone; extra = extras_[extra].next) {
+    record.replicas.push_back(ReplicaAt(extras_[extra].replica, extras_[extra].place));
+  }
+  return record;
+}
+
+Instant RecordTable::LeasedUntil(Position position) const {
+  const Row& row = rows_[position];
+  return Instant(milliseconds(int64_t{row.used_ms} + static_cast<int64_t>(row.lease_ms)));
+}
+
+void RecordTable::SetTimes(Position position, Instant used_at, Instant leased_until) {
+  const int64_t until_ms = std::chrono::ceil<milliseconds>(leased_until.time_since_epoch()).count();
+  const int64_t used_ms = std::min(
+      std::max(std::chrono::floor<milliseconds>(used_at.time_since_epoch()).count(), until_ms - kMaxLeaseMs),
+      kMaxClockMs);
+  Row& row = rows_[position];
+  row.used_ms = used_ms;
+  row.lease_ms = static_cast<uint64_t>(std::clamp<int64_t>(until_ms - used_ms, 0, kMaxLeaseMs));
+}
+
+RecordTable::Position RecordTable::Insert(const Record& record) {
+  ++size_;
+  while (buckets_.size() < 2 * size_) SplitBucket();
+  const Position position = Allocate(rows_, vacant_row_, kNone);
+  Row& row = rows_[position];
+  row.high = record.object.key.high;
+  row.low = record.object.key.low;
+  row.next = std::exchange(buckets_[BucketOf(row.high, row.low)], position);
+  Fill(position, record);
+  return position;
+}
+
+void RecordTable::Replace(Position position, const Record& record) {
+  Vacate(rows_[position]);
+  Fill(position, record);
+}
+
+void RecordTable::Erase(Position position) {
+  Row& row = rows_[position];
+  Position* link = &buckets_[BucketOf(row.high, row.low)];
+  while (*link != position) link = &rows_[*link].next;
+  *link = std::exchange(row.next, std::exchange(vacant_row_, position));
+  Vacate(row);
+  --size_;
+}
+
+void RecordTable::Fill(Position position, const Record& record) {
+  Row& row = rows_[position];
+  const Object& object = record.object;
+  row.space = spaces_.Join({object.key.name_space, object.generation});
+  row.wanted_replicas = object.wanted_replicas;
+  row.id = object.id;
+  row.checksum = object.checksum;
+  row.size_bytes = object.size_bytes;
+  SetTimes(position, record.used_at, record.leased_until);
+
+  const Replicas& replicas = record.replicas;
+  for (size_t i = 0; i < kInlineReplicas; ++i) {
+    row.replicas[i] = i < replicas.size() ? replicas[i].id : ReplicaId{};
+    row.places[i] = i < replicas.size() ? PlaceOf(replicas[i]) : kNone;
+  }
+  row.first_extra = kNone;
+  for (size_t i = replicas.size(); i > kInlineReplicas; --i) {
+    const uint32_t extra = Allocate(extras_, vacant_extra_, kNone);
+    extras_[extra] = {replicas[i - 1].id, PlaceOf(replicas[i - 1]), std::exchange(row.first_extra, extra)};
+  }
+}
+
+void RecordTable::Vacate(Row& row) {
+  for (uint32_t extra = row.first_extra; extra != kNone;) {
+    extra = std::exchange(extras_[extra].next, std::exchange(vacant_extra_, extra));
+  }
+  spaces_.Leave(row.space);
+  row.wanted_replicas = 0;
+}
+
+}  // namespace kvtarn::meta

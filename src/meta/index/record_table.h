@@ -1,0 +1,87 @@
+// The records of one shard, packed: 88 bytes each with two replicas, and 8 bytes of hash buckets.
+//
+// A record never moves, so a position is a cursor that survives any change. The buckets grow by linear hashing,
+// two for each record added, so no insertion is slower than another.
+#pragma once
+
+#include <optional>
+
+#include "meta/index/paged_array.h"
+#include "meta/index/record.h"
+#include "meta/index/spaces.h"
+
+namespace kvtarn::meta {
+
+// Keeps times to the millisecond: a use is rounded down and a lease up.
+class RecordTable {
+ public:
+  using Position = uint32_t;
+
+  uint64_t size() const { return size_; }
+  const Spaces& spaces() const { return spaces_; }
+
+  std::optional<Position> Locate(const Key& key) const;
+  // Positions below this may hold a record.
+  Position end() const { return rows_.size(); }
+  bool Holds(Position position) const { return rows_[position].wanted_replicas != 0; }
+  Record At(Position position) const;
+  Instant LeasedUntil(Position position) const;
+
+  // The key must not be in the table.
+  Position Insert(const Record& record);
+  // The keys must be the same.
+  void Replace(Position position, const Record& record);
+  void SetTimes(Position position, Instant used_at, Instant leased_until);
+  void Erase(Position position);
+
+  // Hints for a Locate that is to come: first the one, then, a memory access later, the other.
+  void PrefetchBucket(const Key& key) const;
+  void PrefetchRow(const Key& key) const;
+
+  // Frees a little of a table that will not be used again. Returns false once it is all gone.
+  bool Crumble() { return rows_.DropPage() || extras_.DropPage() || buckets_.DropPage(); }
+
+ private:
+  static constexpr uint32_t kNone = ~uint32_t{0};
+  static constexpr size_t kInlineReplicas = 2;
+
+  // What Locate reads comes first, so that passing over a row seldom costs a second cache line.
+  struct Row {
+    uint64_t high;
+    Position next;  // In its bucket, or among the vacant rows.
+    uint32_t space;
+    uint64_t low;
+    int64_t used_ms : 41;
+    uint64_t lease_ms : 18;        // Counted from used_ms.
+    uint64_t wanted_replicas : 5;  // Zero in a vacant row.
+    ObjectId id;
+    Checksum checksum;
+    ReplicaId replicas[kInlineReplicas];
+    uint32_t places[kInlineReplicas];  // Slot and tier, or kNone.
+    uint32_t size_bytes;
+    uint32_t first_extra;
+  };
+  static_assert(sizeof(Row) == 88);
+
+  // A replica beyond the second.
+  struct Extra {
+    ReplicaId replica;
+    uint32_t place;
+    uint32_t next;
+  };
+
+  uint32_t BucketOf(uint64_t high, uint64_t low) const;
+  void SplitBucket();
+  void Fill(Position position, const Record& record);
+  void Vacate(Row& row);
+
+  PagedArray<Row> rows_;
+  PagedArray<Extra> extras_;
+  PagedArray<Position> buckets_;
+  Position vacant_row_ = kNone;
+  uint32_t vacant_extra_ = kNone;
+  Spaces spaces_;
+  uint64_t size_ = 0;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,62 @@
+// Small numbers for the pairs of namespace and generation in use, so that a record need not spell them out.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace kvtarn::meta {
+
+class Spaces {
+ public:
+  using Name = std::pair<NamespaceId, Generation>;
+
+  const Name& NameOf(uint32_t number) const { return spaces_[number].name; }
+
+  // Counts one more record in the space, and returns its number.
+  uint32_t Join(const Name& name) {
+    const auto [found, added] = numbers_.try_emplace(name);
+    if (added) {
+      if (unused_.empty()) {
+        unused_.push_back(static_cast<uint32_t>(spaces_.size()));
+        spaces_.emplace_back();
+      }
+      found->second = unused_.back();
+      unused_.pop_back();
+      spaces_[found->second].name = name;
+    }
+    ++spaces_[found->second].records;
+    return found->second;
+  }
+
+  void Leave(uint32_t number) {
+    if (--spaces_[number].records > 0) return;
+    numbers_.erase(spaces_[number].name);
+    unused_.push_back(number);
+  }
+
+  // How many records are in the spaces that `counts` accepts.
+  template <typename Predicate>
+  uint64_t CountRecords(Predicate counts) const {
+    uint64_t records = 0;
+    for (const auto& [name, number] : numbers_) {
+      if (counts(name.first, name.second)) records += spaces_[number].records;
+    }
+    return records;
+  }
+
+ private:
+  struct Space {
+    Name name;
+    uint32_t records = 0;
+  };
+
+  std::vector<Space> spaces_;
+  std::vector<uint32_t> unused_;
+  absl::btree_map<Name, uint32_t> numbers_;
+};
+
+}  // namespace kvtarn::meta

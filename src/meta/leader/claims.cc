@@ -1,0 +1,181 @@
+#include "meta/leader/claims.h"
+
+#include "base/probe.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxClaims = 32'768;
+constexpr size_t kMaxWaiters = 4'096;  // Any more are told to wait, and learn the outcome when they ask again.
+constexpr int kMaxAvoidedNodes = 32;
+constexpr size_t kDeadTicketsRemembered = 256;
+
+}  // namespace
+
+void Claims::Claim(const Address& from, const wire::Claim& request) {
+  const Key key = FromWire(request.key());
+  Caller caller{from, request.tag()};
+  const auto live = claims_.find(key);
+  if (live != claims_.end() && live->second.attempt == request.attempt()) return Grant(live->second, caller);
+  if (request.renewal()) {
+    KVTARN_REACHED("renewal_of_lapsed_claim");
+    Answer(caller, wire::ClaimAnswer::LAPSED);
+    return;
+  }
+  const auto& avoid = request.avoid_nodes();
+  Decide(key, {.caller = std::move(caller),
+               .attempt = request.attempt(),
+               .size_bytes = request.size_bytes(),
+               .replicas = request.replicas() == 0 ? tenure_.commons().default_replicas : request.replicas(),
+               .avoid_nodes = {avoid.end() - std::min(avoid.size(), kMaxAvoidedNodes), avoid.end()},
+               .heard_at = tenure_.now()});
+}
+
+void Claims::Decide(const Key& key, Writer writer) {
+  Counters& counters = tenure_.counters();
+  const auto refuse = [&](uint64_t& counter) {
+    ++counter;
+    Answer(writer.caller, wire::ClaimAnswer::REFUSED);
+  };
+  if (!Object{.size_bytes = writer.size_bytes, .wanted_replicas = writer.replicas}.IsValid()) {
+    return refuse(counters.claims_refused_invalid);
+  }
+  if (const auto record = removals_.Find(key); record && !KVTARN_MUTANT("two_winners")) {
+    return AnswerFromRecord(*record, writer.caller);
+  }
+  if (tenure_.rebuilding()) {
+    KVTARN_REACHED("claim_refused_while_rebuilding");
+    return refuse(counters.claims_refused_rebuilding);
+  }
+  if (const auto live = claims_.find(key); live != claims_.end()) return Wait(live->second, std::move(writer));
+
+  std::optional<Ticket> ticket = claims_.size() < kMaxClaims ? Issue(key, writer) : std::nullopt;
+  if (!ticket) return refuse(counters.claims_refused_placement);
+  ++counters.claims_granted;
+  Grant(claims_[key] = {.ticket = std::move(*ticket), .attempt = writer.attempt}, writer.caller);
+}
+
+// R3.
+void Claims::AnswerFromRecord(const Record& record, const Caller& caller) {
+  const auto reachable = [&](const Replica& replica) { return attachments_.IsReachable(replica.slot); };
+  if (std::ranges::none_of(record.replicas, reachable)) {
+    KVTARN_REACHED("claim_refused_while_holders_absent");
+    ++tenure_.counters().claims_refused_absent;
+    Answer(caller, wire::ClaimAnswer::REFUSED);
+    return;
+  }
+  ++tenure_.counters().claims_exists;
+  // Somebody needed this chunk, which counts as a use: a lease of no length.
+  tenure_.Commit(Lease{record.object.key, kLongAgo});
+  ToWire(record.object, Answer(caller, wire::ClaimAnswer::EXISTS).mutable_object());
+}
+
+void Claims::Wait(LiveClaim& claim, Writer writer) {
+  Answer(writer.caller, wire::ClaimAnswer::WAIT);
+  const uint64_t attempt = writer.attempt;
+  const bool known = claim.waiters.contains(attempt);
+  tenure_.counters().claims_waited += !known;
+  if (known || claim.waiters.size() < kMaxWaiters) claim.waiters.insert_or_assign(attempt, std::move(writer));
+}
+
+std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
+  Commons& commons = tenure_.commons();
+  Ticket ticket{.object = {.key = key,
+                           .generation = tenure_.GenerationOf(key.name_space),
+                           .id = commons.random.NewId<ObjectId>(),
+                           .size_bytes = writer.size_bytes,
+                           .wanted_replicas = writer.replicas}};
+  const auto suits = [&](NodeId node) {
+    return attachments_.OpenOf(node) &&
+           std::ranges::find(writer.avoid_nodes, commons.fleet[node].address) == writer.avoid_nodes.end();
+  };
+  absl::InlinedVector<NodeId, 4> chosen;
+  while (chosen.size() < writer.replicas) {
+    const std::optional<NodeId> node = commons.placement.Choose(writer.size_bytes, chosen, suits);
+    if (!node) return std::nullopt;
+    chosen.push_back(*node);
+    ticket.targets.push_back({*node, commons.random.NewId<ReplicaId>()});
+  }
+  return ticket;
+}
+
+void Claims::Grant(LiveClaim& claim, const Caller& caller) {
+  claim.lapses_at = tenure_.now() + tenure_.timing().claim_term;
+  lapses_.Set(claim.lapses_at, claim.ticket.object.key);
+  wire::ClaimAnswer& answer = Answer(caller, wire::ClaimAnswer::GRANTED);
+  ToWire(claim.ticket.object, answer.mutable_object());
+  for (const Ticket::Target& target : claim.ticket.targets) {
+    wire::Target& out = *answer.add_targets();
+    out.set_node(tenure_.fleet()[target.node].address);
+    out.set_replica(Raw(target.replica));
+  }
+}
+
+wire::ClaimAnswer& Claims::Answer(const Caller& caller, wire::ClaimAnswer::Outcome outcome) {
+  auto& answer = tenure_.Answer<wire::ClaimAnswer>(caller);
+  answer.set_outcome(outcome);
+  return answer;
+}
+
+void Claims::Abandon(const wire::Abandon& request) {
+  const Key key = FromWire(request.key());
+  const auto live = claims_.find(key);
+  if (live == claims_.end()) return;
+  if (live->second.attempt == request.attempt()) return EndUnpublished(key);
+  live->second.waiters.erase(request.attempt());
+}
+
+const Ticket* Claims::Live(const Key& key) const {
+  const auto live = claims_.find(key);
+  return live == claims_.end() ? nullptr : &live->second.ticket;
+}
+
+const Ticket* Claims::Dead(ObjectId id) const {
+  const auto found = std::ranges::find(dead_, id, [](const Ticket& ticket) { return ticket.object.id; });
+  return found == dead_.end() ? nullptr : &*found;
+}
+
+void Claims::EndUnpublished(const Key& key) {
+  const Ticket* ticket = Live(key);
+  if (ticket == nullptr) return;
+  if (dead_.size() == kDeadTicketsRemembered) dead_.pop_back();
+  dead_.push_front(*ticket);
+  End(key);
+}
+
+void Claims::End(const Key& key) {
+  const auto ended = claims_.extract(key);
+  if (!ended || ended.mapped().waiters.empty()) return;
+  std::vector<Writer> waiters;
+  for (auto& [attempt, writer] : ended.mapped().waiters) {
+    if (writer.heard_at + tenure_.timing().claim_term > tenure_.now()) waiters.push_back(std::move(writer));
+  }
+  // The waiter heard last is the likeliest to be alive, so it inherits.
+  std::ranges::stable_sort(waiters, std::greater(), &Writer::heard_at);
+  for (Writer& writer : waiters) {
+    if (const auto heir = claims_.find(key); heir != claims_.end()) {
+      const uint64_t attempt = writer.attempt;
+      heir->second.waiters.emplace(attempt, std::move(writer));
+    } else {
+      Decide(key, std::move(writer));
+    }
+  }
+  if (claims_.contains(key)) {
+    KVTARN_REACHED("claim_inherited");
+    ++tenure_.counters().claims_inherited;
+  }
+}
+
+Instant Claims::Poll() {
+  while (const std::optional<Key> key = lapses_.TakeDue(tenure_.now())) {
+    const auto live = claims_.find(*key);
+    if (live == claims_.end() || live->second.lapses_at > tenure_.now()) continue;
+    KVTARN_REACHED("claim_lapsed");
+    ++tenure_.counters().claims_lapsed;
+    EndUnpublished(*key);
+  }
+  return lapses_.next();
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,29 @@
+// What all the leaders on one server share.
+#pragma once
+
+#include "base/random.h"
+#include "base/timing.h"
+#include "meta/leader/counters.h"
+#include "meta/leader/fleet.h"
+#include "meta/leader/placement.h"
+#include "meta/replicated.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+struct Commons {
+  const uint32_t shard_count;
+  const uint32_t default_replicas;
+  const Timing timing;
+  Random& random;
+  ShardLog& log;
+  Outbox& outbox;
+
+  Fleet fleet{timing};
+  Placement placement{fleet, random};
+  Counters counters{};
+  uint32_t repairs = 0;  // In progress.
+  Instant now{};         // Of the event being handled.
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,64 @@
+// Bad replicas (R4): a reader complains, the node rechecks, and the leader drops what the node cannot vouch for.
+#include "base/log.h"
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxRechecks = 256;
+
+// A recheck reads the whole replica, and 900 readers may complain of the same one.
+bool MayRecheck(Leader& leader, ReplicaId replica) {
+  const Instant now = leader.tenure.now();
+  absl::erase_if(leader.rechecks, [&](const auto& recheck) { return recheck.second <= now; });
+  return leader.rechecks.size() < kMaxRechecks &&
+         leader.rechecks.emplace(replica, now + leader.tenure.timing().verdict_wait).second;
+}
+
+}  // namespace
+
+void Complain(Leader& leader, const wire::Complaint& complaint) {
+  Counters& counters = leader.tenure.counters();
+  const Key key = FromWire(complaint.key());
+  ++counters.complaints;
+  std::optional<Record> record = leader.removals.Find(key);
+  const Replica* replica = record ? record->Find(ReplicaId{complaint.replica()}) : nullptr;
+  if (replica == nullptr) return;
+  counters.complaints_under_lease += record->leased_until > leader.tenure.now();
+
+  if (complaint.wrong_object()) {
+    KVTARN_REACHED("replica_of_wrong_object");
+    KVTARN_LOG(kWarn, "dropping a replica that does not match its object's checksum", {"key", ToString(key)},
+               {"node", leader.attachments.NodeOf(replica->slot).name});
+    return leader.removals.DropOne(*record, Cause::kDamaged, replica->id);
+  }
+  // While a publish awaits its nodes, they are being asked anyway.
+  if (leader.attachments.IsOpen(replica->slot) && !leader.confirmations.IsAwaiting(key) &&
+      MayRecheck(leader, replica->id)) {
+    KVTARN_REACHED("replica_rechecked");
+    leader.attachments.TellVerdict(replica->slot, key, replica->id, wire::Verdict::RECHECK);
+  }
+}
+
+void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
+  const Key key = FromWire(report.key());
+  const ReplicaId id{report.replica()};
+  if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
+  leader.confirmations.NotHeld(key, id);
+
+  const bool damaged = report.state() == wire::ReplicaReport::DAMAGED;
+  const std::string& node = leader.attachments.NodeOf(from).name;
+  std::optional<Record> record = leader.removals.Find(key);
+  const Replica* replica = record ? record->Find(id) : nullptr;
+  if (replica == nullptr) return damaged ? GiveVerdict(leader, from, key, id) : leader.removals.Freed(id, node);
+  if (replica->slot != from) return;
+
+  KVTARN_REACHED("replica_reported_bad");
+  KVTARN_LOG(kWarn, "a node has lost a replica", {"key", ToString(key)}, {"node", node},
+             {"state", damaged ? "damaged" : "missing"});
+  leader.removals.DropOne(*record, damaged ? Cause::kDamaged : Cause::kLost, id);
+}
+
+}  // namespace kvtarn::meta

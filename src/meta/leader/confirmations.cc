@@ -1,0 +1,86 @@
+#include "meta/leader/confirmations.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+
+void Confirmations::Await(const Object& object, const Replicas& replicas, std::optional<Caller> writer) {
+  const Key& key = object.key;
+  if (const auto earlier = awaited_.find(key); earlier != awaited_.end()) {
+    Awaited& awaited = earlier->second;
+    if (awaited.object != object.id) {
+      GiveUp(key);
+    } else if (writer && awaited.writer) {
+      KVTARN_REACHED("publish_repeated_while_confirming");
+      awaited.writer = std::move(writer);
+      return;
+    }
+  }
+  const auto [found, added] = awaited_.try_emplace(key);
+  Awaited& awaited = found->second;
+  awaited.object = object.id;
+  awaited.give_up_at = tenure_.now() + tenure_.timing().claim_term;
+  if (writer) awaited.writer = std::move(writer);
+  for (const Replica& replica : replicas) {
+    if (std::ranges::find(awaited.replicas, replica.id, &Unconfirmed::replica) != awaited.replicas.end()) continue;
+    awaited.replicas.push_back({replica.id, replica.slot, attachments_.IdOf(replica.slot)});
+  }
+  Tell(key, awaited);
+}
+
+void Confirmations::Held(const Key& key, ReplicaId replica) {
+  const auto found = awaited_.find(key);
+  if (found == awaited_.end()) return;
+  auto& replicas = found->second.replicas;
+  const auto confirmed = std::ranges::find(replicas, replica, &Unconfirmed::replica);
+  if (confirmed != replicas.end()) replicas.erase(confirmed);
+  if (!replicas.empty()) return;
+
+  // This answer needs no round of its own: a node hears of a publish only after one, so the entry is on every
+  // in-sync copy, and that stays true whoever leads.
+  if (const std::optional<Caller>& writer = found->second.writer) {
+    wire::PublishAnswer& answer = *tenure_.commons().outbox.To(writer->peer).add_publish_answers();
+    answer.set_tag(writer->tag);
+    answer.set_outcome(wire::PublishAnswer::STORED);
+  }
+  awaited_.erase(found);
+}
+
+void Confirmations::NotHeld(const Key& key, ReplicaId replica) {
+  const auto found = awaited_.find(key);
+  if (found == awaited_.end()) return;
+  const auto& replicas = found->second.replicas;
+  if (std::ranges::find(replicas, replica, &Unconfirmed::replica) != replicas.end()) GiveUp(key);
+}
+
+Instant Confirmations::Poll() {
+  while (const std::optional<Key> key = repeats_.TakeDue(tenure_.now())) {
+    const auto found = awaited_.find(*key);
+    if (found == awaited_.end() || found->second.repeat_at > tenure_.now()) continue;
+    if (tenure_.now() < found->second.give_up_at) {
+      Tell(*key, found->second);
+    } else {
+      GiveUp(*key);
+    }
+  }
+  return repeats_.next();
+}
+
+void Confirmations::Tell(const Key& key, Awaited& awaited) {
+  for (const auto& [replica, slot, attachment] : awaited.replicas) {
+    if (!attachments_.IsOpen(slot) || attachments_.IdOf(slot) != attachment) return GiveUp(key);
+    attachments_.TellVerdict(slot, key, replica, wire::Verdict::PUBLISHED);
+  }
+  awaited.repeat_at = tenure_.now() + tenure_.timing().resend;
+  repeats_.Set(awaited.repeat_at, key);
+}
+
+void Confirmations::GiveUp(const Key& key) {
+  const auto awaited = awaited_.extract(key);
+  if (!awaited.mapped().writer) return;
+  KVTARN_REACHED("publish_unconfirmed");
+  ++tenure_.counters().publishes_unconfirmed;
+  tenure_.Answer<wire::PublishAnswer>(*awaited.mapped().writer).set_outcome(wire::PublishAnswer::UNCONFIRMED);
+}
+
+}  // namespace kvtarn::meta

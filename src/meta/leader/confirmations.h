@@ -1,0 +1,50 @@
+// Tells nodes that their replicas are published, until they confirm it. Only then is a Put stored (R1): a node
+// that has not heard would drop the replica at its next inventory.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "meta/leader/attachments.h"
+#include "meta/leader/timers.h"
+
+namespace kvtarn::meta {
+
+class Confirmations {
+ public:
+  Confirmations(Tenure& tenure, Attachments& attachments) : tenure_(tenure), attachments_(attachments) {}
+
+  // The replicas are in the object's record, and their attachments are open. `writer` gets a PublishAnswer.
+  void Await(const Object& object, const Replicas& replicas, std::optional<Caller> writer);
+
+  void Held(const Key& key, ReplicaId replica);
+  void NotHeld(const Key& key, ReplicaId replica);
+
+  bool IsAwaiting(const Key& key) const { return awaited_.contains(key); }
+
+  Instant Poll();
+
+ private:
+  struct Unconfirmed {
+    ReplicaId replica;
+    Slot slot;
+    AttachmentId attachment;
+  };
+
+  struct Awaited {
+    ObjectId object;
+    absl::InlinedVector<Unconfirmed, 2> replicas;
+    std::optional<Caller> writer;
+    Instant repeat_at;
+    Instant give_up_at;
+  };
+
+  void Tell(const Key& key, Awaited& awaited);
+  void GiveUp(const Key& key);
+
+  Tenure& tenure_;
+  Attachments& attachments_;
+  absl::flat_hash_map<Key, Awaited> awaited_;
+  Timers<Key> repeats_;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,158 @@
+#include "meta/leader/copies.h"
+
+#include "base/probe.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxTickets = 32'768;
+
+}  // namespace
+
+Copies::~Copies() {
+  for (const auto& [name, ticket] : tickets_) CountRepair(ticket, -1);
+}
+
+void Copies::Order(const Object& object, const Replica& source, Slot target, Tier tier, Purpose purpose) {
+  const auto replica = tenure_.commons().random.NewId<ReplicaId>();
+  const CopyTicket ticket{.object = object.id,
+                          .source = source,
+                          .source_node = attachments_.NodeIdOf(source.slot),
+                          .target_node = attachments_.NodeIdOf(target),
+                          .target_attachment = attachments_.IdOf(target),
+                          .tier = tier,
+                          .purpose = purpose};
+  Renew(tickets_.emplace(Name{object.key, replica}, ticket).first);
+  CountRepair(ticket, +1);
+  Send(object, target, replica, ticket);
+}
+
+void Copies::Request(Slot from, const wire::CopyRequest& request) {
+  const Key key = FromWire(request.key());
+  const Tier tier = FromWire(request.tier());
+  const std::optional<Record> record = removals_.Find(key);
+  const Replica* source = record ? record->Find(ReplicaId{request.source()}) : nullptr;
+  if (source == nullptr || source->slot != from || source->tier == tier) return;
+
+  for (const Replica& replica : record->replicas) {
+    if (replica.slot != from || replica.tier != tier) continue;
+    // Either the request is old, or the node has missed this replica's verdict or lost it. Its answer tells.
+    KVTARN_REACHED("copy_requested_of_tier_already_held");
+    attachments_.TellVerdict(from, key, replica.id, wire::Verdict::PUBLISHED);
+    return;
+  }
+  const auto earlier = FindTicket(key, [&](const CopyTicket& ticket) {
+    return ticket.source.id == source->id && ticket.target_attachment == attachments_.IdOf(from);
+  });
+  if (earlier != tickets_.end()) return Send(record->object, from, earlier->first.second, earlier->second);
+  if (tickets_.size() < kMaxTickets) Order(record->object, *source, from, tier, wire::CopyOrder::CHANGE_TIER);
+}
+
+bool Copies::Progress(Slot from, const wire::CopyProgress& progress) {
+  const Name name{FromWire(progress.key()), ReplicaId{progress.replica()}};
+  const auto ticket = tickets_.find(name);
+  if (ticket == tickets_.end()) return progress.state() == wire::CopyProgress::FAILED;
+  if (ticket->second.target_attachment != attachments_.IdOf(from)) return false;
+  switch (progress.state()) {
+    case wire::CopyProgress::ADVANCING:
+      Renew(ticket);
+      return true;
+    case wire::CopyProgress::SEALED:
+      return Publish(name, End(ticket), from);
+    default:
+      Fail(name, End(ticket));
+      return true;
+  }
+}
+
+bool Copies::IsSource(const Key& key, ReplicaId replica) const {
+  return FindTicket(key, [&](const CopyTicket& ticket) { return ticket.source.id == replica; }) != tickets_.end();
+}
+
+bool Copies::IsRepairing(const Key& key) const {
+  const auto repairs = [](const CopyTicket& ticket) { return ticket.purpose == wire::CopyOrder::REPAIR; };
+  return FindTicket(key, repairs) != tickets_.end();
+}
+
+Instant Copies::Poll() {
+  while (const std::optional<Name> name = lapses_.TakeDue(tenure_.now())) {
+    const auto ticket = tickets_.find(*name);
+    if (ticket == tickets_.end() || ticket->second.lapses_at > tenure_.now()) continue;
+    KVTARN_REACHED("copy_ticket_lapsed");
+    ++tenure_.counters().copies_failed;
+    End(ticket);
+  }
+  return lapses_.next();
+}
+
+Copies::Tickets::const_iterator Copies::FindTicket(const Key& key,
+                                                   absl::FunctionRef<bool(const CopyTicket&)> matches) const {
+  for (auto ticket = tickets_.lower_bound({key, ReplicaId{}}); ticket != tickets_.end(); ++ticket) {
+    if (ticket->first.first != key) break;
+    if (matches(ticket->second)) return ticket;
+  }
+  return tickets_.end();
+}
+
+void Copies::Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket) {
+  auto& order = attachments_.Tell<wire::CopyOrder>(target);
+  ToWire(object, order.mutable_object());
+  ToWire(ticket.source, tenure_.fleet()[ticket.source_node].address, order.mutable_source());
+  order.set_replica(Raw(replica));
+  order.set_tier(ToWire(ticket.tier));
+  order.set_purpose(ticket.purpose);
+}
+
+void Copies::Renew(Tickets::iterator ticket) {
+  ticket->second.lapses_at = tenure_.now() + tenure_.timing().claim_term;
+  lapses_.Set(ticket->second.lapses_at, ticket->first);
+}
+
+bool Copies::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
+  std::optional<Record> record = removals_.Find(name.first);
+  if (!record || record->object.id != ticket.object || record->replicas.size() >= kMaxReplicas) {
+    KVTARN_REACHED("copy_of_unpublished_object");
+    return false;
+  }
+  const Replica replica{name.second, target, ticket.tier};
+  record->replicas.push_back(replica);
+  tenure_.Commit(SetRecord{*record});
+  if (ticket.purpose == wire::CopyOrder::REPAIR) {
+    // A drain lets the source go next, which must wait until this node knows that it holds the object.
+    ++tenure_.counters().repairs;
+    confirmations_.Await(record->object, {replica}, std::nullopt);
+  } else {
+    tenure_.counters().tier_changes += ticket.purpose == wire::CopyOrder::CHANGE_TIER;
+    attachments_.TellVerdict(target, name.first, replica.id, wire::Verdict::PUBLISHED);
+  }
+  return true;
+}
+
+// A repair from a bad source would fail for ever, so the source is rechecked.
+void Copies::Fail(const Name& name, const CopyTicket& ticket) {
+  KVTARN_REACHED("copy_failed");
+  ++tenure_.counters().copies_failed;
+  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+  const std::optional<Record> record = removals_.Find(name.first);
+  const Replica* source = record ? record->Find(ticket.source.id) : nullptr;
+  if (source != nullptr && attachments_.IsReachable(source->slot) && !confirmations_.IsAwaiting(name.first)) {
+    attachments_.TellVerdict(source->slot, name.first, source->id, wire::Verdict::RECHECK);
+  }
+}
+
+Copies::CopyTicket Copies::End(Tickets::iterator ticket) {
+  const CopyTicket ended = ticket->second;
+  tickets_.erase(ticket);
+  CountRepair(ended, -1);
+  return ended;
+}
+
+void Copies::CountRepair(const CopyTicket& ticket, int change) {
+  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+  tenure_.commons().repairs += change;
+  tenure_.fleet()[ticket.source_node].repairs += change;
+  tenure_.fleet()[ticket.target_node].repairs += change;
+}
+
+}  // namespace kvtarn::meta

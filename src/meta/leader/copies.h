@@ -1,0 +1,68 @@
+// The one way to make a copy: a ticket for a node to copy an object from a replica, verify it, and publish it.
+//
+// Like a claim, a ticket lives only in its leader (R2). While it does, its source is not evicted.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "meta/leader/confirmations.h"
+#include "meta/leader/removals.h"
+#include "meta/leader/timers.h"
+
+namespace kvtarn::meta {
+
+class Copies {
+ public:
+  using Purpose = wire::CopyOrder::Purpose;
+
+  Copies(Tenure& tenure, Attachments& attachments, Removals& removals, Confirmations& confirmations)
+      : tenure_(tenure), attachments_(attachments), removals_(removals), confirmations_(confirmations) {}
+  ~Copies();
+
+  // Both attachments must be open.
+  void Order(const Object& object, const Replica& source, Slot target, Tier tier, Purpose purpose);
+
+  // A node asks to copy a replica to its other tier.
+  void Request(Slot from, const wire::CopyRequest& request);
+
+  // Returns false if the replica is left with neither a ticket nor a verdict.
+  bool Progress(Slot from, const wire::CopyProgress& progress);
+
+  bool HasTicket(const Key& key, ReplicaId replica) const { return tickets_.contains({key, replica}); }
+  bool IsSource(const Key& key, ReplicaId replica) const;
+  bool IsRepairing(const Key& key) const;
+  size_t size() const { return tickets_.size(); }
+
+  Instant Poll();
+
+ private:
+  struct CopyTicket {
+    ObjectId object;
+    Replica source;
+    NodeId source_node;
+    NodeId target_node;
+    AttachmentId target_attachment;
+    Tier tier;
+    Purpose purpose;
+    Instant lapses_at;
+  };
+  using Name = std::pair<Key, ReplicaId>;  // The replica is the one to be.
+  using Tickets = absl::btree_map<Name, CopyTicket>;
+
+  Tickets::const_iterator FindTicket(const Key& key, absl::FunctionRef<bool(const CopyTicket&)> matches) const;
+  void Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket);
+  void Renew(Tickets::iterator ticket);
+  bool Publish(const Name& name, const CopyTicket& ticket, Slot target);
+  void Fail(const Name& name, const CopyTicket& ticket);
+  CopyTicket End(Tickets::iterator ticket);
+  void CountRepair(const CopyTicket& ticket, int change);
+
+  Tenure& tenure_;
+  Attachments& attachments_;
+  Removals& removals_;
+  Confirmations& confirmations_;
+  Tickets tickets_;
+  Timers<Name> lapses_;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,102 @@
+// Deciding whether a replica may go: on its node's proposal, or at a client's request.
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// One proposal, with the means to decline it.
+struct Proposal {
+  Leader& leader;
+  Slot from;
+  Key key;
+  ReplicaId replica;
+  Duration idle;  // As the node sees it.
+
+  void Keep(Instant used_at, Instant until) const {
+    const Instant now = leader.tenure.now();
+    wire::Verdict& verdict = leader.attachments.TellVerdict(from, key, replica, wire::Verdict::KEEP);
+    verdict.set_idle_us(ToMicros(std::min<Duration>(now - used_at, idle)));
+    verdict.set_retry_after_us(ToMicros(until - now));
+  }
+  void KeepBriefly() const { Keep(kLongAgo, leader.tenure.now() + leader.tenure.timing().resend); }
+};
+
+// The two clocks may differ a little in rate, and a read reaches the node after its lookup.
+bool UsedSinceNodeSaw(const Record& record, Instant now, Duration node_idle) {
+  const Duration idle = now - record.used_at;
+  return idle + idle / 16 + 2ms < node_idle;
+}
+
+// The object must outlive the replica, so the replica first gets a successor. Once it has left the index it
+// gets no new lease, however hot the object is.
+void Drain(const Proposal& proposal, Record& record) {
+  Leader& leader = proposal.leader;
+  if (!leader.repairs.CanSpare(record, proposal.from)) {
+    leader.repairs.MakeWayFor(proposal.key, proposal.replica);
+    return proposal.KeepBriefly();
+  }
+  if (leader.confirmations.IsAwaiting(proposal.key)) return proposal.KeepBriefly();
+  KVTARN_REACHED("replica_drained");
+  leader.removals.DropOne(record, Cause::kDrained, proposal.replica);
+  const Instant free_at = leader.removals.FreeAt(proposal.replica);
+  if (free_at > leader.tenure.now()) proposal.Keep(kLongAgo, free_at);
+}
+
+void EvictCold(const Proposal& proposal, Record& record, bool spare) {
+  Leader& leader = proposal.leader;
+  Counters& counters = leader.tenure.counters();
+  const Instant now = leader.tenure.now();
+  if (record.leased_until > now && !KVTARN_MUTANT("early_free")) {
+    KVTARN_REACHED("eviction_declined_under_lease");
+    ++counters.evictions_declined_leased;
+    return proposal.Keep(record.used_at, record.leased_until);
+  }
+  if (UsedSinceNodeSaw(record, now, proposal.idle) && !KVTARN_MUTANT("early_free")) {
+    ++counters.evictions_declined_used;
+    return proposal.Keep(record.used_at, now);
+  }
+
+  const auto other = [&](const Replica& replica) { return replica.id != proposal.replica; };
+  const bool has_twin = std::ranges::any_of(
+      record.replicas, [&](const Replica& replica) { return other(replica) && replica.slot == proposal.from; });
+  const bool alone = has_twin || CountHolders(record.replicas, other) >= record.object.wanted_replicas;
+  const auto goes = [&](const Replica& replica) { return !alone || !other(replica); };
+  const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
+    return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);
+  });
+  if ((spare && !has_twin) || needed || leader.confirmations.IsAwaiting(proposal.key)) {
+    KVTARN_REACHED("eviction_declined_while_busy");
+    ++counters.evictions_declined_busy;
+    return proposal.KeepBriefly();
+  }
+  counters.evictions += !alone;
+  leader.removals.Drop(record, Cause::kEvicted, goes);
+}
+
+}  // namespace
+
+void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
+  const Proposal proposal{leader, from, FromWire(request.key()), ReplicaId{request.replica()},
+                          FromMicros(request.idle_us())};
+  std::optional<Record> record = leader.removals.Find(proposal.key);
+  const Replica* listed = record ? record->Find(proposal.replica) : nullptr;
+  if (listed == nullptr || leader.tenure.rebuilding()) {
+    const Instant free_at = leader.removals.FreeAt(proposal.replica);
+    if (free_at > leader.tenure.now()) return proposal.Keep(kLongAgo, free_at);
+    return GiveVerdict(leader, from, proposal.key, proposal.replica);
+  }
+  if (listed->slot != from) return;
+  if (request.leaving()) return Drain(proposal, *record);
+  EvictCold(proposal, *record, request.spare());
+}
+
+void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
+  if (std::optional<Record> record = leader.removals.Find(FromWire(request.key()))) {
+    leader.removals.DropAll(*record, Cause::kRemoved);
+  }
+  leader.tenure.Answer<wire::Done>({from, request.tag()});
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,64 @@
+// What a leader tells an operator, about one key or the whole shard.
+#include <absl/strings/str_format.h>
+
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+std::string SummariseRecord(const Leader& leader, const Record& record) {
+  const uint32_t holders = CountHolders(
+      record.replicas, [&](const Replica& replica) { return leader.attachments.IsVisible(replica.slot); });
+  if (holders == 0) return "It is published, but every node that holds it is absent.";
+  return absl::StrFormat("It is published, and readable on %d node%s; it wants %d.", holders,
+                         holders == 1 ? "" : "s", record.object.wanted_replicas);
+}
+
+std::string SummariseMiss(const Leader& leader, const Key& key) {
+  if (leader.claims.Live(key) != nullptr) return "A writer has claimed it, but has not yet published it.";
+  if (const auto departure = leader.removals.Recall(key)) {
+    return absl::StrFormat("It was %s %.1f s ago.", NameOf(departure->cause),
+                           ToSeconds(leader.tenure.now() - departure->at));
+  }
+  if (leader.tenure.rebuilding()) return "Its shard is being rebuilt, and no node has offered it so far.";
+  return "It was never published, or it went longer ago than its leader remembers.";
+}
+
+}  // namespace
+
+void Explain(Leader& leader, const Address& from, const wire::Explain& request) {
+  const Key key = FromWire(request.key());
+  const std::optional<Record> record = leader.removals.Find(key);
+  auto& explanation = leader.tenure.Say<wire::Explanation>(from);
+  if (!record) return explanation.set_summary(SummariseMiss(leader, key));
+
+  const Instant now = leader.tenure.now();
+  explanation.set_summary(SummariseRecord(leader, *record));
+  ToWire(record->object, explanation.mutable_object());
+  explanation.set_leased_for_us(ToMicros(record->leased_until - now));
+  if (record->used_at > kLongAgo) explanation.set_idle_us(ToMicros(now - record->used_at));
+  for (const Replica& replica : record->replicas) {
+    const Node& node = leader.attachments.NodeOf(replica.slot);
+    wire::Explanation::Replica& out = *explanation.add_replicas();
+    out.set_node_name(node.name);
+    out.set_node_up(leader.attachments.IsReachable(replica.slot));
+    ToWire(replica, node.address, out.mutable_location());
+  }
+}
+
+// The counts come from running totals, not from the records. So an object that misses two holders may count
+// twice, until the sweeper has seen it; but the count is never zero while any object is short.
+void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
+  const Index& index = leader.tenure.index();
+  uint64_t short_records = index.short_records();
+  for (uint32_t i = 0; i < index.slot_count(); ++i) {
+    if (!leader.attachments.IsReachable(Slot{i})) short_records += index.RecordsAt(Slot{i});
+  }
+  const uint64_t objects = index.records().size() - leader.sweeper.ClearedRecords();
+  status.set_objects(objects);
+  status.set_under_replicated(std::min(short_records, objects));
+  status.set_takes_puts(!leader.tenure.rebuilding() && leader.inventories.settled());
+}
+
+}  // namespace kvtarn::meta

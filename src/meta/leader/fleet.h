@@ -1,0 +1,87 @@
+// The storage nodes, as this server hears them. It is no part of any shard: every server gets every heartbeat.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/timing.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+// A node's place in the fleet's table. It means nothing to another server.
+enum class NodeId : uint32_t {};
+
+struct Node {
+  enum class Presence : uint8_t {
+    kPresent,
+    kAbsent,  // Silent: its replicas are hidden.
+    kGone,    // Silent for a grace period more: its replicas are lost.
+  };
+
+  bool present() const { return presence == Presence::kPresent; }
+  bool reachable() const { return present() && connected; }
+  bool takes_replicas() const { return reachable() && !draining; }
+
+  Presence presence = Presence::kAbsent;
+  bool connected = false;
+  bool draining = false;
+  uint32_t repairs = 0;  // Those in progress that it sends or receives.
+  std::string address;   // Where it serves bytes.
+  Address connection;    // Where it hears this server.
+  std::string name;
+  std::string rack;
+  Incarnation incarnation{};
+  Incarnation former_incarnation{};
+  Duration silence{};
+  uint32_t unattached_shards = 0;
+  wire::NodeStats stats;
+};
+
+class Fleet {
+ public:
+  explicit Fleet(const Timing& timing) : timing_(timing) {}
+
+  uint32_t size() const { return static_cast<uint32_t>(nodes_.size()); }
+  Node& operator[](NodeId id) { return nodes_[Raw(id)]; }
+  const Node& operator[](NodeId id) const { return nodes_[Raw(id)]; }
+  std::optional<NodeId> Find(const std::string& name) const;
+  // Finds a node that an attachment names. One that this server has not heard is absent from now.
+  NodeId Expect(const std::string& name);
+
+  struct Heard {
+    NodeId node;
+    bool arrived;  // It is new, has restarted, or was absent.
+  };
+  // Returns nothing for a heartbeat that is invalid or out of date.
+  std::optional<Heard> Hear(const Address& from, const wire::Heartbeat& heartbeat);
+  void Disconnected(const Address& connection);
+
+  // Lets time pass for the silent. Returns the nodes that have just gone.
+  std::vector<NodeId> Tick(Instant now);
+  Instant next_tick() const { return last_tick_ + timing_.node_heartbeat / 2; }
+
+  // Grows with every tick, and whenever a node arrives.
+  uint64_t version() const { return version_; }
+
+  void Report(wire::MetaStatus& status) const;
+
+ private:
+  NodeId Add(const std::string& name);
+  void Connect(NodeId id, const Address& connection);
+  void Forget(NodeId id);
+
+  Timing timing_;
+  std::vector<Node> nodes_;  // A vacant place is gone, and has no name.
+  std::vector<NodeId> vacant_;
+  absl::flat_hash_map<std::string, NodeId> by_name_;
+  absl::flat_hash_map<Address, NodeId> by_connection_;
+  Instant last_tick_{};
+  uint64_t version_ = 0;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,42 @@
+// What a leader has decided to say, kept back until a round shows that it still led when it decided, and that
+// every in-sync copy has the entries behind the decision (R9).
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <variant>
+
+#include "meta/replicated.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+class HeldAnswers {
+ public:
+  // An empty item, to be filled in, that goes to `peer` once `round` is done.
+  template <typename Item>
+  Item& Hold(Round round, const Address& peer) {
+    held_.push_back({round, peer, std::make_unique<Item>()});
+    return *std::get<std::unique_ptr<Item>>(held_.back().item);
+  }
+
+  void Release(Round done, Outbox& outbox);
+
+  size_t size() const { return held_.size(); }
+
+ private:
+  template <typename... Items>
+  using OneOf = std::variant<std::unique_ptr<Items>...>;
+
+  struct Held {
+    Round round;
+    Address peer;
+    OneOf<wire::LookupAnswer, wire::ClaimAnswer, wire::PublishAnswer, wire::Done, wire::Verdict,
+          wire::InventoryRequest, wire::Attached, wire::CopyOrder, wire::Explanation>
+        item;
+  };
+
+  std::deque<Held> held_;
+};
+
+}  // namespace kvtarn::meta

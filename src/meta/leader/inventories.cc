@@ -1,0 +1,148 @@
+#include "meta/leader/inventories.h"
+
+#include "base/probe.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// A page is half a millisecond's work, and all of a server's shards may be asking at once.
+constexpr size_t kPagesAwaited = 2;
+constexpr int kMaxReplicasPerPage = 1'024;
+
+}  // namespace
+
+Inventories::Inventories(Tenure& tenure, Attachments& attachments, Removals& removals, Claims& claims)
+    : tenure_(tenure), attachments_(attachments), removals_(removals), claims_(claims) {
+  for (uint32_t i = 0; i < tenure.fleet().size(); ++i) {
+    if (tenure.fleet()[NodeId{i}].presence == Node::Presence::kGone) attachments.Drop(NodeId{i});
+    Review(NodeId{i});
+  }
+}
+
+bool Inventories::IsAttached(NodeId node) const {
+  const std::optional<Slot> slot = attachments_.OpenOf(node);
+  return slot && tenure_.index().attachment(*slot).incarnation == tenure_.fleet()[node].incarnation;
+}
+
+void Inventories::Review(NodeId node) {
+  if (!tenure_.fleet()[node].present() || IsAttached(node)) return;
+  // A restarted node may have lost everything, so its replicas are hidden now, not when its turn comes.
+  if (attachments_.OpenOf(node)) attachments_.Begin(node);
+  if (enlisted_.insert(node).second) waiting_.push_back(node);
+}
+
+void Inventories::Unattached(NodeId node) {
+  if (!IsAttached(node)) return Review(node);
+  if (tenure_.Admits(Tenure::Priority::kWorkUnderWay)) attachments_.Tell<wire::Attached>(*attachments_.OpenOf(node));
+}
+
+void Inventories::Receive(Slot from, const wire::Inventory& page) {
+  const auto taking = std::ranges::find(taking_, attachments_.IdOf(from), &Taking::attachment);
+  if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage) return;
+
+  const RecordTable& records = tenure_.index().records();
+  for (const auto& offered : page.replicas()) records.PrefetchBucket(FromWire(offered.object().key()));
+  for (const auto& offered : page.replicas()) records.PrefetchRow(FromWire(offered.object().key()));
+  for (const auto& offered : page.replicas()) Adopt(from, offered);
+
+  if (!page.last()) {
+    KVTARN_REACHED("inventory_of_several_pages");
+    ++taking->page;
+    taking->asks = 0;
+    return Ask(from, *taking);
+  }
+  const NodeId node = taking->node;
+  enlisted_.erase(node);
+  taking_.erase(taking);
+  attachments_.Open(from);
+  attachments_.Tell<wire::Attached>(from);
+  Review(node);  // It may have restarted again.
+}
+
+void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
+  const Object object = FromWire(offered.object());
+  const Replica replica{ReplicaId{offered.id()}, slot, FromWire(offered.tier())};
+  if (ShardOf(object.key, tenure_.commons().shard_count) != tenure_.shard()) return;
+  std::optional<Record> record = removals_.Find(object.key);
+
+  if (const Replica* listed = record ? record->Find(replica.id) : nullptr) {
+    KVTARN_REACHED("replica_moved_to_new_attachment");
+    record->replicas[listed - record->replicas.data()] = replica;
+    return tenure_.Commit(SetRecord{*record});
+  }
+
+  const auto& ghosts = tenure_.index().ghosts();
+  const auto ghost = ghosts.find(replica.id);
+  const bool condemned = ghost != ghosts.end() && ghost->second.condemned;
+  const bool displaced = record && (record->object != object || record->replicas.size() >= kMaxReplicas);
+  if (condemned || displaced || !object.IsValid() || tenure_.IsCleared(object)) {
+    if (displaced) KVTARN_REACHED("offered_replica_displaced");
+    ++tenure_.counters().replicas_not_adopted;
+    return removals_.Condemn(object.key, replica.id, attachments_.NodeOf(slot).name, kLongAgo);
+  }
+
+  KVTARN_REACHED("replica_adopted");
+  ++tenure_.counters().replicas_adopted;
+  if (!record) record = Record{.object = object};
+  record->replicas.push_back(replica);
+  if (ghost != ghosts.end()) record->leased_until = std::max(record->leased_until, ghost->second.leased_until);
+  tenure_.Commit(SetRecord{*record});
+  if (claims_.Live(object.key) != nullptr) {
+    KVTARN_REACHED("adoption_ends_claim");
+    claims_.EndUnpublished(object.key);
+  }
+}
+
+Instant Inventories::Poll() {
+  const Instant now = tenure_.now();
+  if (settled()) return kNever;
+  if (!tenure_.Admits(Tenure::Priority::kBackground)) return now + tenure_.timing().copy_heartbeat;
+
+  std::vector<NodeId> interrupted;
+  std::erase_if(taking_, [&](Taking& taking) {
+    const std::optional<Slot> slot = SlotOf(taking);
+    if (slot && taking.ask_at <= now) Ask(*slot, taking);
+    if (!slot) interrupted.push_back(taking.node);
+    return !slot;
+  });
+  for (const NodeId node : interrupted) {
+    KVTARN_REACHED("inventory_interrupted");
+    enlisted_.erase(node);
+    Review(node);
+  }
+
+  // A node that is slow to answer keeps its attachment, but not its turn.
+  auto awaited = static_cast<size_t>(std::ranges::count(taking_, 1, &Taking::asks));
+  for (; awaited < kPagesAwaited && !waiting_.empty(); waiting_.pop_front()) {
+    const NodeId node = waiting_.front();
+    if (!tenure_.fleet()[node].present()) {
+      enlisted_.erase(node);
+      continue;
+    }
+    // Always a new attachment, even if one is opening: whoever began that may have taken part of its inventory.
+    const Slot slot = attachments_.Begin(node);
+    Ask(slot, taking_.emplace_back(Taking{.node = node, .attachment = attachments_.IdOf(slot)}));
+    ++awaited;
+  }
+  return taking_.empty() ? kNever : std::ranges::min(taking_, {}, &Taking::ask_at).ask_at;
+}
+
+// Nothing if the inventory can no longer be finished.
+std::optional<Slot> Inventories::SlotOf(const Taking& taking) const {
+  const Node& node = tenure_.fleet()[taking.node];
+  const std::optional<Slot> slot = attachments_.CurrentOf(taking.node);
+  const bool intact = slot && node.present() && attachments_.IdOf(*slot) == taking.attachment &&
+                      tenure_.index().attachment(*slot).incarnation == node.incarnation;
+  return intact ? slot : std::nullopt;
+}
+
+void Inventories::Ask(Slot slot, Taking& taking) {
+  auto& request = attachments_.Tell<wire::InventoryRequest>(slot);
+  request.set_incarnation(Raw(tenure_.index().attachment(slot).incarnation));
+  request.set_page(taking.page);
+  taking.ask_at = tenure_.now() + 3 * tenure_.timing().resend;
+  ++taking.asks;
+}
+
+}  // namespace kvtarn::meta

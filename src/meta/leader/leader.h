@@ -1,0 +1,64 @@
+// The leader of one shard. Its parts are listed from the bottom up: each uses only those before it. The
+// decisions that need no state of their own are functions, in the files named beside them.
+#pragma once
+
+#include "meta/leader/claims.h"
+#include "meta/leader/confirmations.h"
+#include "meta/leader/copies.h"
+#include "meta/leader/inventories.h"
+#include "meta/leader/repairs.h"
+#include "meta/leader/sweeper.h"
+
+namespace kvtarn::meta {
+
+struct Leader {
+  Leader(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession)
+      : tenure(commons, index, shard, epoch, succession) {}
+  Leader(const Leader&) = delete;
+
+  // Acts on the timers that are due, and returns when the next one is.
+  Instant Poll() {
+    return std::min({claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll()});
+  }
+
+  // Chores walk the index, so the server lets only one leader at a time take a step of them.
+  Instant ChoresDue() { return sweeper.HasWork() ? tenure.now() : repairs.due(); }
+  void DoChores() {
+    if (!tenure.Admits(Tenure::Priority::kBackground)) return;
+    if (sweeper.HasWork()) sweeper.Step();
+    repairs.Step();
+  }
+
+  Tenure tenure;
+  Attachments attachments{tenure};
+  Removals removals{tenure, attachments};
+  Claims claims{tenure, attachments, removals};
+  Confirmations confirmations{tenure, attachments};
+  Copies copies{tenure, attachments, removals, confirmations};
+  Repairs repairs{tenure, attachments, removals, copies};
+  Inventories inventories{tenure, attachments, removals, claims};
+  Sweeper sweeper{tenure, attachments, removals};
+  absl::btree_map<ReplicaId, Instant> rechecks;  // Until when further complaints are ignored.
+};
+
+// lookups.cc
+void Lookup(Leader& leader, const Address& from, const wire::Lookup& request);
+
+// publish.cc
+void Publish(Leader& leader, const Address& from, const wire::Publish& request);
+// Tells a node whether a replica is published, pending or dead (R2).
+void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica);
+
+// evictions.cc
+void Evict(Leader& leader, Slot from, const wire::Eviction& proposal);
+void Remove(Leader& leader, const Address& from, const wire::Remove& request);
+
+// complaints.cc
+void Complain(Leader& leader, const wire::Complaint& complaint);
+void Report(Leader& leader, Slot from, const wire::ReplicaReport& report);
+
+// explain.cc
+void Explain(Leader& leader, const Address& from, const wire::Explain& request);
+void Describe(const Leader& leader, wire::MetaStatus::Shard& status);
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,75 @@
+// Finding a key's replicas for a reader, and leasing them.
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxLocations = 3;
+
+struct Candidate {
+  uint64_t rank;  // The lowest is the best.
+  const Replica* replica;
+  const Node* node;
+};
+
+using Candidates = absl::InlinedVector<Candidate, 4>;
+
+// Reachable before doubtful, memory before SSD, the reader's own node before others; then by chance, which
+// spreads the readers.
+Candidates Rank(const Leader& leader, const Record& record, const std::string& local_node) {
+  Candidates candidates;
+  for (const Replica& replica : record.replicas) {
+    if (!leader.attachments.IsVisible(replica.slot)) continue;
+    const Node& node = leader.attachments.NodeOf(replica.slot);
+    const bool local = !local_node.empty() && node.name == local_node;
+    const uint64_t rank = uint64_t{!node.connected} << 63 | uint64_t{replica.tier == Tier::kSsd} << 62 |
+                          uint64_t{!local} << 61 | leader.tenure.commons().random.Next() >> 3;
+    candidates.push_back({rank, &replica, &node});
+  }
+  std::ranges::sort(candidates, {}, &Candidate::rank);
+  return candidates;
+}
+
+// One replica from each node: a reader that turns away from a node gains nothing from its other tier.
+void AddLocations(const Candidates& candidates, wire::LookupAnswer& answer) {
+  absl::InlinedVector<const Node*, kMaxLocations> named;
+  for (const auto& [rank, replica, node] : candidates) {
+    if (std::ranges::find(named, node) != named.end()) continue;
+    ToWire(*replica, node->address, answer.add_locations());
+    named.push_back(node);
+    if (named.size() == kMaxLocations) return;
+  }
+}
+
+}  // namespace
+
+void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
+  Tenure& tenure = leader.tenure;
+  Counters& counters = tenure.counters();
+  const Key key = FromWire(request.key());
+  const std::optional<Record> record = leader.removals.Find(key);
+  auto& answer = tenure.Say<wire::LookupAnswer>(from);
+  answer.set_tag(request.tag());
+
+  if (!record && !tenure.rebuilding()) {
+    ++(leader.claims.Live(key) != nullptr ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
+    return answer.set_outcome(wire::LookupAnswer::MISS);
+  }
+  const Candidates candidates = record ? Rank(leader, *record, request.local_node()) : Candidates();
+  if (candidates.empty()) {
+    KVTARN_REACHED("lookup_unavailable");
+    ++(tenure.rebuilding() ? counters.lookup_misses_rebuilding : counters.lookup_misses_absent);
+    return answer.set_outcome(wire::LookupAnswer::UNAVAILABLE);
+  }
+
+  ++counters.lookup_hits;
+  const Duration term = std::min(FromMicros(request.term_us()), tenure.timing().max_lease);
+  tenure.Commit(Lease{key, tenure.now() + Guarded(term)});
+  answer.set_outcome(wire::LookupAnswer::HIT);
+  ToWire(record->object, answer.mutable_object());
+  AddLocations(candidates, answer);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,39 @@
+// Choosing nodes for new replicas.
+//
+// A node is drawn in proportion to its capacity, corrected by how long its replicas last beside the others'.
+// The correction is bounded, so an empty node fills at a few times its share and is not flooded, and all the
+// leaders, which act on the same stale figures, do not herd.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/random.h"
+#include "meta/leader/fleet.h"
+
+namespace kvtarn::meta {
+
+class Placement {
+ public:
+  Placement(const Fleet& fleet, Random& random) : fleet_(fleet), random_(random) {}
+
+  // A node that can take the object and that `suits` accepts, other than its `holders` and, if there is one,
+  // in a rack that none of them is in.
+  std::optional<NodeId> Choose(uint32_t size_bytes, std::span<const NodeId> holders,
+                               absl::FunctionRef<bool(NodeId)> suits);
+
+ private:
+  void Reweigh();
+  std::optional<NodeId> Draw(absl::FunctionRef<bool(NodeId)> accepts);
+
+  const Fleet& fleet_;
+  Random& random_;
+  uint64_t weighed_version_ = 0;
+  std::vector<double> weight_up_to_;  // For each node: its weight plus those of all before it.
+  bool several_racks_ = false;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,168 @@
+#include "meta/leader/removals.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kDeparturesRemembered = 1024;
+constexpr int kRemindersPerTurn = 64;
+
+uint64_t& CounterOf(Counters& counters, Cause cause) {
+  switch (cause) {
+    case Cause::kEvicted:
+      return counters.replicas_evicted;
+    case Cause::kRemoved:
+      return counters.replicas_removed;
+    case Cause::kCleared:
+      return counters.replicas_cleared;
+    case Cause::kLost:
+      return counters.replicas_lost;
+    case Cause::kDamaged:
+      return counters.replicas_damaged;
+    case Cause::kDrained:
+      return counters.replicas_drained;
+  }
+  KVTARN_UNREACHABLE();
+}
+
+}  // namespace
+
+std::string_view NameOf(Cause cause) {
+  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared", "lost", "damaged", "drained"};
+  return kNames[Raw(cause)];
+}
+
+Removals::Removals(Tenure& tenure, Attachments& attachments) : tenure_(tenure), attachments_(attachments) {
+  for (const auto& [replica, ghost] : tenure.index().ghosts()) {
+    if (ghost.condemned) reminders_.emplace(FreeAt(replica), replica);
+  }
+}
+
+std::optional<Record> Removals::Find(const Key& key) {
+  std::optional<Record> record = tenure_.index().Find(key);
+  if (record && !Tidy(*record)) record.reset();
+  return record;
+}
+
+bool Removals::IsTidy(const Record& record) const {
+  const auto lost = [&](const Replica& replica) { return attachments_.IsEnded(replica.slot); };
+  return std::ranges::none_of(record.replicas, lost) && !tenure_.IsCleared(record.object);
+}
+
+bool Removals::Tidy(Record& record) {
+  if (IsTidy(record)) return true;
+  Drop(record, Cause::kLost, [&](const Replica& replica) { return attachments_.IsEnded(replica.slot); });
+  if (tenure_.IsCleared(record.object)) DropAll(record, Cause::kCleared);
+  return !record.replicas.empty();
+}
+
+void Removals::DropOne(Record& record, Cause cause, ReplicaId replica) {
+  Drop(record, cause, [&](const Replica& listed) { return listed.id == replica; });
+}
+
+void Removals::DropAll(Record& record, Cause cause) {
+  Drop(record, cause, [](const Replica&) { return true; });
+}
+
+void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes) {
+  Replicas staying;
+  for (const Replica& replica : record.replicas) {
+    if (goes(replica)) {
+      Dispose(record, replica, cause);
+    } else {
+      staying.push_back(replica);
+    }
+  }
+  if (staying.size() == record.replicas.size()) return;
+  record.replicas = std::move(staying);
+  if (!record.replicas.empty()) return tenure_.Commit(SetRecord{record});
+
+  const Object& object = record.object;
+  tenure_.Commit(EraseRecord{object.key});
+  KVTARN_LOG(kDebug, "object dropped", {"key", ToString(object.key)}, {"object", object.id},
+             {"reason", NameOf(cause)});
+  if (departures_.size() == kDeparturesRemembered) departures_.pop_back();
+  departures_.push_front({object.key, cause, tenure_.now()});
+}
+
+void Removals::Dispose(const Record& record, const Replica& replica, Cause cause) {
+  const Key& key = record.object.key;
+  const std::string& node = tenure_.index().attachment(replica.slot).node;
+  ++CounterOf(tenure_.counters(), cause);
+  KVTARN_LOG(kDebug, "replica dropped", {"key", ToString(key)}, {"object", record.object.id},
+             {"replica", replica.id}, {"node", node}, {"reason", NameOf(cause)});
+
+  const bool leased = record.leased_until > tenure_.now() && !KVTARN_MUTANT("early_free");
+  if (cause == Cause::kLost) {
+    // Its node may yet come back with it, and find the lease still running.
+    if (leased) {
+      KVTARN_REACHED("replica_lost_under_lease");
+      tenure_.Commit(SetGhost{replica.id, {.key = key, .leased_until = record.leased_until}});
+    }
+    return;
+  }
+  // If a plain FREE is lost, the node keeps the replica until it proposes it or an inventory offers it again.
+  // That does no harm unless the key was removed.
+  if (leased || tenure_.rebuilding() || cause == Cause::kRemoved || !attachments_.IsOpen(replica.slot)) {
+    return Condemn(key, replica.id, node, leased ? record.leased_until : kLongAgo);
+  }
+  attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE);
+}
+
+void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Instant leased_until) {
+  tenure_.Commit(SetGhost{replica, {.key = key, .leased_until = leased_until, .condemned = true, .node = node}});
+  reminders_.emplace(FreeAt(replica), replica);
+}
+
+void Removals::Freed(ReplicaId replica, const std::string& node) {
+  const auto ghost = tenure_.index().ghosts().find(replica);
+  if (ghost == tenure_.index().ghosts().end() || ghost->second.node != node) return;
+  if (FreeAt(replica) <= tenure_.now()) tenure_.Commit(EraseGhost{replica});
+}
+
+Instant Removals::FreeAt(ReplicaId replica) const {
+  const Index& index = tenure_.index();
+  const auto ghost = index.ghosts().find(replica);
+  return std::max(*index.grace_until(), ghost == index.ghosts().end() ? kLongAgo : ghost->second.leased_until);
+}
+
+std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
+  const auto found = std::ranges::find(departures_, key, &Departure::key);
+  return found == departures_.end() ? std::nullopt : std::optional(*found);
+}
+
+Instant Removals::Poll() {
+  const Instant now = tenure_.now();
+  for (int i = 0; i < kRemindersPerTurn && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
+    if (!tenure_.Admits(Tenure::Priority::kBackground)) return now + tenure_.timing().copy_heartbeat;
+    const ReplicaId replica = reminders_.begin()->second;
+    reminders_.erase(reminders_.begin());
+    Remind(replica);
+  }
+  return reminders_.empty() ? kNever : std::max(reminders_.begin()->first, now + 1ms);
+}
+
+void Removals::Remind(ReplicaId replica) {
+  const auto found = tenure_.index().ghosts().find(replica);
+  if (found == tenure_.index().ghosts().end() || !found->second.condemned) return;
+  if (FreeAt(replica) > tenure_.now()) return void(reminders_.emplace(FreeAt(replica), replica));
+
+  const Ghost& ghost = found->second;
+  const std::optional<NodeId> node = tenure_.fleet().Find(ghost.node);
+  const std::optional<Slot> slot = node ? attachments_.CurrentOf(*node) : std::nullopt;
+  if (!slot) {
+    KVTARN_REACHED("condemned_replica_outlives_its_node");
+    return tenure_.Commit(EraseGhost{replica});
+  }
+  if (attachments_.IsReachable(*slot)) {
+    attachments_.TellVerdict(*slot, ghost.key, replica, wire::Verdict::FREE);
+    // FREE has no answer. This has: MISSING.
+    attachments_.TellVerdict(*slot, ghost.key, replica, wire::Verdict::RECHECK);
+  }
+  reminders_.emplace(tenure_.now() + tenure_.timing().verdict_wait, replica);
+}
+
+}  // namespace kvtarn::meta

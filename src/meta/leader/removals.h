@@ -1,0 +1,64 @@
+// The one way in which a replica leaves the index, and the one place that lets a node free it (R7, R8).
+//
+// A replica that leaves under a lease becomes a ghost, which keeps the lease's deadline. If it is to be freed
+// the ghost is condemned: once the lease is over, its node is told until it confirms.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+
+#include "meta/leader/attachments.h"
+
+namespace kvtarn::meta {
+
+enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained };
+
+std::string_view NameOf(Cause cause);
+
+class Removals {
+ public:
+  Removals(Tenure& tenure, Attachments& attachments);
+
+  // The key's record, once what is dead in it has been dropped: replicas of ended attachments, or all of an
+  // object whose namespace has been cleared. Every decision starts here.
+  std::optional<Record> Find(const Key& key);
+  // The same for a record in hand. Returns whether any of it is left.
+  bool Tidy(Record& record);
+  bool IsTidy(const Record& record) const;
+
+  // Takes the replicas that `goes` accepts out of the index, and out of `record`.
+  void Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes);
+  void DropOne(Record& record, Cause cause, ReplicaId replica);
+  void DropAll(Record& record, Cause cause);
+
+  // Has a replica that is not in the index freed, as soon as that is safe.
+  void Condemn(const Key& key, ReplicaId replica, const std::string& node, Instant leased_until);
+  // Its node says that it does not have the replica.
+  void Freed(ReplicaId replica, const std::string& node);
+
+  // From when a replica that is not in the index is clear of every lease.
+  Instant FreeAt(ReplicaId replica) const;
+
+  struct Departure {
+    Key key;
+    Cause cause;
+    Instant at;
+  };
+  // How the key's object went, if that was recent.
+  std::optional<Departure> Recall(const Key& key) const;
+
+  Instant Poll();
+
+ private:
+  void Dispose(const Record& record, const Replica& replica, Cause cause);
+  void Remind(ReplicaId replica);
+
+  Tenure& tenure_;
+  Attachments& attachments_;
+  absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
+  std::deque<Departure> departures_;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,45 @@
+#include "meta/leader/sweeper.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr uint32_t kRowsPerStep = 4'096;
+constexpr uint32_t kChangesPerStep = 64;
+
+}  // namespace
+
+bool Sweeper::HasWork() {
+  const uint64_t generations = tenure_.commons().log.generations_version();
+  const bool cleared = std::exchange(generations_seen_, generations) != generations && ClearedRecords() > 0;
+  const bool lost = std::exchange(losses_seen_, attachments_.losses()) != attachments_.losses();
+  pass_wanted_ |= cleared || lost;
+  return pass_wanted_ || cursor_ > 0;
+}
+
+void Sweeper::Step() {
+  const RecordTable& records = tenure_.index().records();
+  if (cursor_ == 0) pass_wanted_ = false;
+  uint32_t changes = 0;
+  for (uint32_t rows = 0; rows < kRowsPerStep && changes < kChangesPerStep; ++rows, ++cursor_) {
+    if (cursor_ >= records.end()) {
+      cursor_ = 0;
+      return;
+    }
+    if (!records.Holds(cursor_)) continue;
+    Record record = records.At(cursor_);
+    if (removals_.IsTidy(record)) continue;
+    KVTARN_REACHED("record_swept");
+    removals_.Tidy(record);
+    ++changes;
+  }
+}
+
+uint64_t Sweeper::ClearedRecords() const {
+  return tenure_.index().records().spaces().CountRecords([&](NamespaceId name_space, Generation generation) {
+    return generation != tenure_.GenerationOf(name_space);
+  });
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,30 @@
+// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. Nothing depends on
+// its speed, since Removals::Find drops the same when it comes across it.
+#pragma once
+
+#include "meta/leader/removals.h"
+
+namespace kvtarn::meta {
+
+class Sweeper {
+ public:
+  Sweeper(Tenure& tenure, Attachments& attachments, Removals& removals)
+      : tenure_(tenure), attachments_(attachments), removals_(removals) {}
+
+  bool HasWork();
+  void Step();
+
+  // Records of cleared namespaces that are still in the index.
+  uint64_t ClearedRecords() const;
+
+ private:
+  Tenure& tenure_;
+  Attachments& attachments_;
+  Removals& removals_;
+  uint64_t losses_seen_ = 0;
+  std::optional<uint64_t> generations_seen_;
+  RecordTable::Position cursor_ = 0;
+  bool pass_wanted_ = false;  // A whole one, after any that is under way.
+};
+
+}  // namespace kvtarn::meta

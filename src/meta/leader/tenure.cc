@@ -1,0 +1,39 @@
+#include "meta/leader/tenure.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+
+Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession)
+    : commons_(commons), index_(index), shard_(shard), epoch_(epoch) {
+  // A copy with no SetGrace entry was inherited from a leader that died before its first round. That leader
+  // may have been rebuilding, so this one must.
+  if (succession == Succession::kInherited && index.grace_until()) return;
+  if (succession == Succession::kInherited) KVTARN_REACHED("inherited_before_first_round");
+  const bool needs_grace = succession != Succession::kFirst && !KVTARN_MUTANT("no_rebuild_grace");
+  Commit(SetGrace{needs_grace ? now() + timing().grace : kLongAgo});
+}
+
+void Tenure::Commit(const Entry& entry) {
+  encoded_.clear();
+  Encode(now(), entry, encoded_);
+  index_.Apply(now(), entry);
+  commons_.log.Append(shard_, encoded_);
+}
+
+bool Tenure::Admits(Priority priority) const {
+  switch (priority) {
+    case Priority::kBackground:
+      return answers_.size() < 4'096 && !commons_.log.Congested(shard_);
+    case Priority::kNewPut:
+      return answers_.size() < 16'384 && !commons_.log.Congested(shard_);
+    case Priority::kLookup:
+      return answers_.size() < 32'768 && !commons_.log.Congested(shard_);
+    case Priority::kWorkUnderWay:
+      return answers_.size() < 65'536;
+  }
+  KVTARN_UNREACHABLE();
+}
+
+}  // namespace kvtarn::meta

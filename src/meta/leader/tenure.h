@@ -1,0 +1,68 @@
+// One server's time as leader of one shard: the only ways in which its parts change the index or speak.
+#pragma once
+
+#include <string>
+
+#include "meta/index/index.h"
+#include "meta/leader/commons.h"
+#include "meta/leader/held_answers.h"
+
+namespace kvtarn::meta {
+
+// Whom to answer.
+struct Caller {
+  Address peer;
+  uint64_t tag = 0;
+
+  bool operator==(const Caller&) const = default;
+};
+
+class Tenure {
+ public:
+  Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession);
+
+  ShardId shard() const { return shard_; }
+  Epoch epoch() const { return epoch_; }
+  const Index& index() const { return index_; }
+  Commons& commons() const { return commons_; }
+  Instant now() const { return commons_.now; }
+  const Timing& timing() const { return commons_.timing; }
+  Fleet& fleet() const { return commons_.fleet; }
+  Counters& counters() const { return commons_.counters; }
+
+  // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
+  bool rebuilding() const { return now() < *index_.grace_until(); }
+
+  Generation GenerationOf(NamespaceId name_space) const { return commons_.log.CurrentGeneration(name_space); }
+  bool IsCleared(const Object& object) const { return object.generation != GenerationOf(object.key.name_space); }
+
+  // Applies the entry to this copy and logs it for the others.
+  void Commit(const Entry& entry);
+
+  // An item to fill in. It is sent after the next round, or never.
+  template <typename Item>
+  Item& Say(const Address& peer) {
+    return answers_.Hold<Item>(commons_.log.NextRound(shard_), peer);
+  }
+  template <typename Item>
+  Item& Answer(const Caller& caller) {
+    Item& item = Say<Item>(caller.peer);
+    item.set_tag(caller.tag);
+    return item;
+  }
+  void RoundDone(Round round) { answers_.Release(round, commons_.outbox); }
+
+  // Work is shed in this order when rounds fall behind.
+  enum class Priority { kBackground, kNewPut, kLookup, kWorkUnderWay };
+  bool Admits(Priority priority) const;
+
+ private:
+  Commons& commons_;
+  Index& index_;
+  ShardId shard_;
+  Epoch epoch_;
+  HeldAnswers answers_;
+  std::string encoded_;  // Kept for its capacity.
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,236 @@
+#include "meta/shards.h"
+
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "wire/convert.h"
+
+namespace kvtarn::meta {
+namespace {
+
+using Priority = Tenure::Priority;
+
+// Work that grows with the index is done in steps of a small part of this, this far apart.
+constexpr Duration kChoreInterval = 1ms;
+constexpr int kCrumbsPerStep = 16;
+
+}  // namespace
+
+Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random,
+               ShardLog& log, Outbox& outbox)
+    : commons_(new Commons{shard_count, default_replicas, timing, random, log, outbox}),
+      indexes_(shard_count),
+      leaders_(shard_count),
+      polls_due_(shard_count, kNever),
+      chores_due_(shard_count, kNever) {
+  for (auto& index : indexes_) index = std::make_unique<Index>();
+}
+
+Shards::~Shards() = default;
+
+void Shards::Receive(Instant now, const Address& from, const wire::Message& message) {
+  commons_->now = now;
+  Prefetch(message);
+  if (message.has_heartbeat()) Hear(from, message.heartbeat());
+  if (!message.node().empty()) ReceiveFromNode(message);
+  ReceiveFromClient(from, message);
+}
+
+// Each key costs two cache misses, one after the other. A batch can have them all at once.
+void Shards::Prefetch(const wire::Message& message) const {
+  for (const auto stage : {&RecordTable::PrefetchBucket, &RecordTable::PrefetchRow}) {
+    const auto prefetch = [&](const auto& items) {
+      for (const auto& item : items) {
+        const Key key = FromWire(item.key());
+        (indexes_[Raw(ShardOf(key, commons_->shard_count))]->records().*stage)(key);
+      }
+    };
+    prefetch(message.lookups());
+    prefetch(message.claims());
+    prefetch(message.evictions());
+  }
+}
+
+void Shards::ReceiveFromClient(const Address& from, const wire::Message& message) {
+  // The key's leader, if it is here and has room for the request. If not, a request with a tag is deferred.
+  const auto admit = [&](const wire::Key& key, Priority priority, std::optional<uint64_t> tag) -> Leader* {
+    Leader* leader = Wake(ShardOf(FromWire(key), commons_->shard_count));
+    if (leader != nullptr && leader->tenure.Admits(priority)) return leader;
+    if (leader != nullptr) KVTARN_REACHED("request_shed");
+    ++(leader != nullptr ? commons_->counters.requests_shed : commons_->counters.requests_misdirected);
+    if (tag) {
+      wire::Deferral& deferral = *commons_->outbox.To(from).add_deferrals();
+      deferral.set_tag(*tag);
+      deferral.set_reason(leader != nullptr ? wire::Deferral::OVERLOADED : wire::Deferral::NOT_LEADER);
+    }
+    return nullptr;
+  };
+
+  for (const auto& item : message.lookups()) {
+    if (Leader* leader = admit(item.key(), Priority::kLookup, item.tag())) Lookup(*leader, from, item);
+  }
+  for (const auto& item : message.publishes()) {
+    Leader* leader = admit(item.object().key(), Priority::kWorkUnderWay, item.tag());
+    if (leader != nullptr) Publish(*leader, from, item);
+  }
+  // A writer that starts again sends its Abandon and its new Claim together.
+  for (const auto& item : message.abandons()) {
+    if (Leader* leader = admit(item.key(), Priority::kWorkUnderWay, {})) leader->claims.Abandon(item);
+  }
+  for (const auto& item : message.claims()) {
+    const Priority priority = item.renewal() ? Priority::kWorkUnderWay : Priority::kNewPut;
+    if (Leader* leader = admit(item.key(), priority, item.tag())) leader->claims.Claim(from, item);
+  }
+  for (const auto& item : message.removes()) {
+    if (Leader* leader = admit(item.key(), Priority::kNewPut, item.tag())) Remove(*leader, from, item);
+  }
+  for (const auto& item : message.complaints()) {
+    if (Leader* leader = admit(item.key(), Priority::kLookup, {})) Complain(*leader, item);
+  }
+  if (message.has_explain()) {
+    Leader* leader = admit(message.explain().key(), Priority::kLookup, 0);
+    if (leader != nullptr) Explain(*leader, from, message.explain());
+  }
+}
+
+void Shards::ReceiveFromNode(const wire::Message& message) {
+  const std::optional<NodeId> node = commons_->fleet.Find(message.node());
+  if (!node) return;
+
+  // Calls `act` for each item that is addressed to a leader here, under the node's current attachment.
+  const auto each_in_scope = [&](const auto& items, const auto& act) {
+    for (const auto& item : items) {
+      Leader* leader = Wake(ShardId{item.scope().shard()});
+      if (leader == nullptr || !leader->tenure.Admits(Priority::kWorkUnderWay)) continue;
+      const std::optional<Slot> slot = leader->attachments.CurrentOf(*node);
+      if (slot && Raw(leader->attachments.IdOf(*slot)) == item.scope().attachment()) act(*leader, *slot, item);
+    }
+  };
+  // The same for items about one replica, which also need that attachment to be open.
+  const auto each = [&](const auto& items, const auto& act) {
+    each_in_scope(items, [&](Leader& leader, Slot slot, const auto& item) {
+      const bool in_shard = ShardOf(FromWire(item.key()), commons_->shard_count) == leader.tenure.shard();
+      if (in_shard && leader.attachments.IsOpen(slot)) act(leader, slot, item);
+    });
+  };
+  const auto give_verdict = [](Leader& leader, Slot slot, const auto& item) {
+    GiveVerdict(leader, slot, FromWire(item.key()), ReplicaId{item.replica()});
+  };
+
+  each_in_scope(message.inventories(), [](Leader& leader, Slot slot, const wire::Inventory& item) {
+    leader.inventories.Receive(slot, item);
+  });
+  each(message.replica_reports(), Report);
+  each(message.copy_progress(), [&](Leader& leader, Slot slot, const wire::CopyProgress& item) {
+    if (!leader.copies.Progress(slot, item)) give_verdict(leader, slot, item);
+  });
+  each(message.verdict_requests(), give_verdict);
+  each(message.copy_requests(),
+       [](Leader& leader, Slot slot, const wire::CopyRequest& item) { leader.copies.Request(slot, item); });
+  each(message.evictions(), Evict);
+}
+
+void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {
+  const std::optional<Fleet::Heard> heard = commons_->fleet.Hear(from, heartbeat);
+  if (!heard) return;
+  for (uint32_t shard = 0; heard->arrived && shard < commons_->shard_count; ++shard) {
+    if (Leader* leader = Wake(ShardId{shard})) leader->inventories.Review(heard->node);
+  }
+  for (const uint32_t shard : heartbeat.unattached_shards()) {
+    if (Leader* leader = Wake(ShardId{shard})) leader->inventories.Unattached(heard->node);
+  }
+}
+
+void Shards::Disconnected(Instant, const Address& peer) { commons_->fleet.Disconnected(peer); }
+
+Leader* Shards::Wake(ShardId shard) {
+  if (Raw(shard) >= leaders_.size() || !leaders_[Raw(shard)]) return nullptr;
+  polls_due_[Raw(shard)] = Instant::min();
+  return leaders_[Raw(shard)].get();
+}
+
+Instant Shards::Poll(Instant now) {
+  commons_->now = now;
+  const bool tick = now >= commons_->fleet.next_tick();
+  const std::vector<NodeId> gone = commons_->fleet.Tick(now);
+  const uint64_t generations = commons_->log.generations_version();
+  const bool wake_all = std::exchange(generations_version_, generations) != generations || tick;
+
+  Instant next = commons_->fleet.next_tick();
+  for (uint32_t shard = 0; shard < commons_->shard_count; ++shard) {
+    if (leaders_[shard] && (wake_all || polls_due_[shard] <= now)) {
+      Leader& leader = *leaders_[shard];
+      for (const NodeId node : gone) leader.attachments.Drop(node);
+      polls_due_[shard] = leader.Poll();
+      chores_due_[shard] = leader.ChoresDue();
+    }
+    next = std::min(next, polls_due_[shard]);
+  }
+  return std::min(next, DoChores(now));
+}
+
+Instant Shards::DoChores(Instant now) {
+  const Instant due = discarded_.empty() ? std::ranges::min(chores_due_) : now;
+  if (std::max(due, next_chores_) > now) return std::max(due, next_chores_);
+  next_chores_ = now + kChoreInterval;
+
+  for (int i = 0; i < kCrumbsPerStep && !discarded_.empty(); ++i) {
+    if (!discarded_.back()->Crumble()) discarded_.pop_back();
+  }
+  for (uint32_t i = 1; i <= commons_->shard_count; ++i) {
+    const uint32_t shard = (last_chores_ + i) % commons_->shard_count;
+    if (chores_due_[shard] > now) continue;
+    last_chores_ = shard;
+    Wake(ShardId{shard})->DoChores();
+    break;
+  }
+  return next_chores_;
+}
+
+void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
+  commons_->now = now;
+  commons_->fleet.Report(status);
+  commons_->counters.Report(status);
+  for (wire::MetaStatus::Shard& shard : *status.mutable_leads()) {
+    if (shard.id() < leaders_.size() && leaders_[shard.id()]) Describe(*leaders_[shard.id()], shard);
+  }
+
+  // Gauges: of all the copies here, then of the shards that this server leads.
+  auto& gauges = *status.mutable_counters();
+  for (uint32_t shard = 0; shard < commons_->shard_count; ++shard) {
+    const Leader* leader = leaders_[shard].get();
+    gauges["records_held"] += indexes_[shard]->records().size();
+    gauges["live_leases"] += leader ? indexes_[shard]->LiveLeases(now) : 0;
+    gauges["live_claims"] += leader ? leader->claims.size() : 0;
+    gauges["live_copies"] += leader ? leader->copies.size() : 0;
+  }
+}
+
+bool Shards::Apply(Instant learned_at, ShardId shard, std::string_view entries) {
+  return indexes_[Raw(shard)]->Apply(learned_at, entries);
+}
+
+void Shards::Discard(ShardId shard) {
+  StopLeading(commons_->now, shard);
+  discarded_.push_back(std::exchange(indexes_[Raw(shard)], std::make_unique<Index>()));
+}
+
+bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) {
+  return indexes_[Raw(shard)]->Snapshot(now, cursor, entries);
+}
+
+void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) {
+  commons_->now = now;
+  leaders_[Raw(shard)] = std::make_unique<Leader>(*commons_, *indexes_[Raw(shard)], shard, epoch, succession);
+  Wake(shard);
+}
+
+void Shards::StopLeading(Instant, ShardId shard) {
+  leaders_[Raw(shard)].reset();
+  polls_due_[Raw(shard)] = chores_due_[Raw(shard)] = kNever;
+}
+
+void Shards::RoundDone(Instant, ShardId shard, Round round) {
+  if (leaders_[Raw(shard)]) leaders_[Raw(shard)]->tenure.RoundDone(round);
+}
+
+}  // namespace kvtarn::meta
