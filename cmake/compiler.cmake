@@ -5,9 +5,10 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
-# GCC 12 reports -Wrestrict for ordinary std::string appends (its bug 105329).
+# GCC 12 reports -Wrestrict for ordinary std::string appends (its bug 105329), and
+# -Wmaybe-uninitialized for every move of an absl::InlinedVector.
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers
-                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict> $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>
                     -fno-omit-frame-pointer)
 add_compile_definitions(KVTARN_VERSION="${PROJECT_VERSION}" $<$<BOOL:${KVTARN_PROBES}>:KVTARN_PROBES>)
 

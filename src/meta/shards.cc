@@ -57,11 +57,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
     if (leader != nullptr && leader->tenure.Admits(priority)) return leader;
     if (leader != nullptr) KVTARN_REACHED("request_shed");
     ++(leader != nullptr ? commons_->counters.requests_shed : commons_->counters.requests_misdirected);
-    if (tag) {
-      wire::Deferral& deferral = *commons_->outbox.To(from).add_deferrals();
-      deferral.set_tag(*tag);
-      deferral.set_reason(leader != nullptr ? wire::Deferral::OVERLOADED : wire::Deferral::NOT_LEADER);
-    }
+    const auto reason = leader != nullptr ? wire::Deferral::OVERLOADED : wire::Deferral::NOT_LEADER;
+    if (tag) Defer(commons_->outbox, from, *tag, reason);
     return nullptr;
   };
 
@@ -102,7 +99,8 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
       Leader* leader = Wake(ShardId{item.scope().shard()});
       if (leader == nullptr || !leader->tenure.Admits(Priority::kWorkUnderWay)) continue;
       const std::optional<Slot> slot = leader->attachments.CurrentOf(*node);
-      if (slot && Raw(leader->attachments.IdOf(*slot)) == item.scope().attachment()) act(*leader, *slot, item);
+      if (slot && Raw(leader->attachments.IdOf(*slot)) == item.scope().attachment())
+        act(*leader, *slot, item);
     }
   };
   // The same for items about one replica, which also need that attachment to be open.
@@ -225,7 +223,7 @@ void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession su
 }
 
 void Shards::StopLeading(Instant, ShardId shard) {
-  leaders_[Raw(shard)].reset();
+  if (const auto leader = std::move(leaders_[Raw(shard)])) leader->tenure.End();
   polls_due_[Raw(shard)] = chores_due_[Raw(shard)] = kNever;
 }
 

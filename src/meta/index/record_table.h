@@ -1,7 +1,7 @@
 // The records of one shard, packed: 88 bytes each with two replicas, and 8 bytes of hash buckets.
 //
-// A record never moves, so a position is a cursor that survives any change. The buckets grow by linear hashing,
-// two for each record added, so no insertion is slower than another.
+// A record never moves, so a position is a cursor that survives any change. The buckets grow by linear
+// hashing, two for each record added, so no insertion is slower than another.
 #pragma once
 
 #include <optional>

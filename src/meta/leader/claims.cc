@@ -7,7 +7,8 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kMaxClaims = 32'768;
-constexpr size_t kMaxWaiters = 4'096;  // Any more are told to wait, and learn the outcome when they ask again.
+constexpr size_t kMaxWaiters =
+    4'096;  // Any more are told to wait, and learn the outcome when they ask again.
 constexpr int kMaxAvoidedNodes = 32;
 constexpr size_t kDeadTicketsRemembered = 256;
 
@@ -48,7 +49,8 @@ void Claims::Decide(const Key& key, Writer writer) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }
-  if (const auto live = claims_.find(key); live != claims_.end()) return Wait(live->second, std::move(writer));
+  if (const auto live = claims_.find(key); live != claims_.end())
+    return Wait(live->second, std::move(writer));
 
   std::optional<Ticket> ticket = claims_.size() < kMaxClaims ? Issue(key, writer) : std::nullopt;
   if (!ticket) return refuse(counters.claims_refused_placement);

@@ -1,6 +1,7 @@
 // The right to write a key: one live claim on each, and the writers that wait behind it.
 //
-// Claims are not in the log. They die with the leader, which is why only the issuer can publish a ticket (R2).
+// Claims are not in the log. They die with the leader, which is why only the issuer can publish a ticket
+// (R2).
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,4 +1,5 @@
-// Bad replicas (R4): a reader complains, the node rechecks, and the leader drops what the node cannot vouch for.
+// Bad replicas (R4): a reader complains, the node rechecks, and the leader drops what the node cannot vouch
+// for.
 #include "base/log.h"
 #include "base/probe.h"
 #include "meta/leader/leader.h"
@@ -52,7 +53,8 @@ void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   const std::string& node = leader.attachments.NodeOf(from).name;
   std::optional<Record> record = leader.removals.Find(key);
   const Replica* replica = record ? record->Find(id) : nullptr;
-  if (replica == nullptr) return damaged ? GiveVerdict(leader, from, key, id) : leader.removals.Freed(id, node);
+  if (replica == nullptr)
+    return damaged ? GiveVerdict(leader, from, key, id) : leader.removals.Freed(id, node);
   if (replica->slot != from) return;
 
   KVTARN_REACHED("replica_reported_bad");

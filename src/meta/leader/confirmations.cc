@@ -22,7 +22,8 @@ void Confirmations::Await(const Object& object, const Replicas& replicas, std::o
   awaited.give_up_at = tenure_.now() + tenure_.timing().claim_term;
   if (writer) awaited.writer = std::move(writer);
   for (const Replica& replica : replicas) {
-    if (std::ranges::find(awaited.replicas, replica.id, &Unconfirmed::replica) != awaited.replicas.end()) continue;
+    if (std::ranges::find(awaited.replicas, replica.id, &Unconfirmed::replica) != awaited.replicas.end())
+      continue;
     awaited.replicas.push_back({replica.id, replica.slot, attachments_.IdOf(replica.slot)});
   }
   Tell(key, awaited);

@@ -67,7 +67,8 @@ bool Copies::Progress(Slot from, const wire::CopyProgress& progress) {
 }
 
 bool Copies::IsSource(const Key& key, ReplicaId replica) const {
-  return FindTicket(key, [&](const CopyTicket& ticket) { return ticket.source.id == replica; }) != tickets_.end();
+  return FindTicket(key, [&](const CopyTicket& ticket) { return ticket.source.id == replica; }) !=
+         tickets_.end();
 }
 
 bool Copies::IsRepairing(const Key& key) const {

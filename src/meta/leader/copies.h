@@ -1,4 +1,5 @@
-// The one way to make a copy: a ticket for a node to copy an object from a replica, verify it, and publish it.
+// The one way to make a copy: a ticket for a node to copy an object from a replica, verify it, and publish
+// it.
 //
 // Like a claim, a ticket lives only in its leader (R2). While it does, its source is not evicted.
 #pragma once
@@ -49,7 +50,8 @@ class Copies {
   using Name = std::pair<Key, ReplicaId>;  // The replica is the one to be.
   using Tickets = absl::btree_map<Name, CopyTicket>;
 
-  Tickets::const_iterator FindTicket(const Key& key, absl::FunctionRef<bool(const CopyTicket&)> matches) const;
+  Tickets::const_iterator FindTicket(const Key& key,
+                                     absl::FunctionRef<bool(const CopyTicket&)> matches) const;
   void Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket);
   void Renew(Tickets::iterator ticket);
   bool Publish(const Name& name, const CopyTicket& ticket, Slot target);

@@ -8,44 +8,44 @@
 namespace kvtarn::meta {
 
 // Each is reported under its own name.
-#define KVTARN_LEADER_COUNTERS(X)                                                              \
-  X(lookup_hits)                                                                               \
-  X(lookup_misses_unknown)    /* No such key. */                                               \
-  X(lookup_misses_writing)    /* Claimed, but not yet published. */                            \
-  X(lookup_misses_absent)     /* Every replica is on an absent node. */                        \
-  X(lookup_misses_rebuilding) /* Not yet adopted. */                                           \
-  X(claims_granted)                                                                            \
-  X(claims_exists)                                                                             \
-  X(claims_waited)                                                                             \
-  X(claims_lapsed)                                                                             \
-  X(claims_inherited)                                                                          \
-  X(claims_refused_absent)                                                                     \
-  X(claims_refused_rebuilding)                                                                 \
-  X(claims_refused_placement)                                                                  \
-  X(claims_refused_invalid)                                                                    \
-  X(publishes)                                                                                 \
-  X(publishes_rejected)                                                                        \
-  X(publishes_unconfirmed)                                                                     \
-  X(evictions) /* Objects. */                                                                  \
-  X(evictions_declined_leased)                                                                 \
-  X(evictions_declined_used)                                                                   \
-  X(evictions_declined_busy)                                                                   \
-  X(replicas_evicted)                                                                          \
-  X(replicas_removed)                                                                          \
-  X(replicas_cleared)                                                                          \
-  X(replicas_lost)                                                                             \
-  X(replicas_damaged)                                                                          \
-  X(replicas_drained)                                                                          \
-  X(replicas_adopted)                                                                          \
-  X(replicas_not_adopted)                                                                      \
-  X(complaints)                                                                                \
+#define KVTARN_LEADER_COUNTERS(X)                                                                 \
+  X(lookup_hits)                                                                                  \
+  X(lookup_misses_unknown)    /* No such key. */                                                  \
+  X(lookup_misses_writing)    /* Claimed, but not yet published. */                               \
+  X(lookup_misses_absent)     /* Every replica is on an absent node. */                           \
+  X(lookup_misses_rebuilding) /* Not yet adopted. */                                              \
+  X(claims_granted)                                                                               \
+  X(claims_exists)                                                                                \
+  X(claims_waited)                                                                                \
+  X(claims_lapsed)                                                                                \
+  X(claims_inherited)                                                                             \
+  X(claims_refused_absent)                                                                        \
+  X(claims_refused_rebuilding)                                                                    \
+  X(claims_refused_placement)                                                                     \
+  X(claims_refused_invalid)                                                                       \
+  X(publishes)                                                                                    \
+  X(publishes_rejected)                                                                           \
+  X(publishes_unconfirmed)                                                                        \
+  X(evictions) /* Objects. */                                                                     \
+  X(evictions_declined_leased)                                                                    \
+  X(evictions_declined_used)                                                                      \
+  X(evictions_declined_busy)                                                                      \
+  X(replicas_evicted)                                                                             \
+  X(replicas_removed)                                                                             \
+  X(replicas_cleared)                                                                             \
+  X(replicas_lost)                                                                                \
+  X(replicas_damaged)                                                                             \
+  X(replicas_drained)                                                                             \
+  X(replicas_adopted)                                                                             \
+  X(replicas_not_adopted)                                                                         \
+  X(complaints)                                                                                   \
   X(complaints_under_lease) /* A guard fired (R4): the reader's replica was listed and leased. */ \
-  X(repairs)                                                                                   \
-  X(tier_changes)                                                                              \
-  X(copies_failed)                                                                             \
-  X(attachments_opened)                                                                        \
-  X(attachments_dropped)                                                                       \
-  X(requests_shed)                                                                             \
+  X(repairs)                                                                                      \
+  X(tier_changes)                                                                                 \
+  X(copies_failed)                                                                                \
+  X(attachments_opened)                                                                           \
+  X(attachments_dropped)                                                                          \
+  X(requests_shed)                                                                                \
   X(requests_misdirected)
 
 struct Counters {

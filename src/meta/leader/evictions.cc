@@ -59,8 +59,9 @@ void EvictCold(const Proposal& proposal, Record& record, bool spare) {
   }
 
   const auto other = [&](const Replica& replica) { return replica.id != proposal.replica; };
-  const bool has_twin = std::ranges::any_of(
-      record.replicas, [&](const Replica& replica) { return other(replica) && replica.slot == proposal.from; });
+  const bool has_twin = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
+    return other(replica) && replica.slot == proposal.from;
+  });
   const bool alone = has_twin || CountHolders(record.replicas, other) >= record.object.wanted_replicas;
   const auto goes = [&](const Replica& replica) { return !alone || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
@@ -93,6 +94,11 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
 }
 
 void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
+  if (leader.tenure.rebuilding()) {
+    // An inventory that is still to come would bring the key back.
+    KVTARN_REACHED("remove_deferred_while_rebuilding");
+    return Defer(leader.tenure.commons().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
+  }
   if (std::optional<Record> record = leader.removals.Find(FromWire(request.key()))) {
     leader.removals.DropAll(*record, Cause::kRemoved);
   }

@@ -53,7 +53,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   const Incarnation incarnation{heartbeat.incarnation()};
   if (incarnation == node.former_incarnation && node.present()) {
     KVTARN_REACHED("heartbeat_of_former_incarnation");
-    KVTARN_LOG(kWarn, "ignoring a heartbeat from a node's former self; if this goes on, two nodes share a name",
+    KVTARN_LOG(kWarn,
+               "ignoring a heartbeat from a node's former self; if this goes on, two nodes share a name",
                {"node", node.name}, {"address", heartbeat.address()});
     return std::nullopt;
   }
@@ -112,7 +113,8 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
     if (node.present() && node.silence >= timing_.node_absent) {
       node.presence = Node::Presence::kAbsent;
       KVTARN_LOG(kWarn, "node is absent", {"node", node.name});
-    } else if (node.presence == Node::Presence::kAbsent && node.silence >= timing_.node_absent + timing_.grace) {
+    } else if (node.presence == Node::Presence::kAbsent &&
+               node.silence >= timing_.node_absent + timing_.grace) {
       if (doubtful) KVTARN_REACHED("node_gone_while_most_are_unheard");
       node.presence = Node::Presence::kGone;
       gone.push_back(NodeId{i});

@@ -1,4 +1,5 @@
-// The storage nodes, as this server hears them. It is no part of any shard: every server gets every heartbeat.
+// The storage nodes, as this server hears them. It is no part of any shard: every server gets every
+// heartbeat.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -9,12 +9,31 @@ void Add(wire::Message& to, wire::ClaimAnswer* item) { to.mutable_claim_answers(
 void Add(wire::Message& to, wire::PublishAnswer* item) { to.mutable_publish_answers()->AddAllocated(item); }
 void Add(wire::Message& to, wire::Done* item) { to.mutable_dones()->AddAllocated(item); }
 void Add(wire::Message& to, wire::Verdict* item) { to.mutable_verdicts()->AddAllocated(item); }
-void Add(wire::Message& to, wire::InventoryRequest* item) { to.mutable_inventory_requests()->AddAllocated(item); }
+void Add(wire::Message& to, wire::InventoryRequest* item) {
+  to.mutable_inventory_requests()->AddAllocated(item);
+}
 void Add(wire::Message& to, wire::Attached* item) { to.mutable_attacheds()->AddAllocated(item); }
 void Add(wire::Message& to, wire::CopyOrder* item) { to.mutable_copy_orders()->AddAllocated(item); }
 void Add(wire::Message& to, wire::Explanation* item) { to.set_allocated_explanation(item); }
 
 }  // namespace
+
+void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Reason reason) {
+  wire::Deferral& deferral = *outbox.To(peer).add_deferrals();
+  deferral.set_tag(tag);
+  deferral.set_reason(reason);
+}
+
+// A client takes a deferred publish never to have happened, so it gets no word.
+void HeldAnswers::Redirect(Outbox& outbox) {
+  for (const Held& held : std::exchange(held_, {})) {
+    if (const auto* lookup = std::get_if<std::unique_ptr<wire::LookupAnswer>>(&held.item)) {
+      Defer(outbox, held.peer, (*lookup)->tag(), wire::Deferral::NOT_LEADER);
+    } else if (const auto* claim = std::get_if<std::unique_ptr<wire::ClaimAnswer>>(&held.item)) {
+      Defer(outbox, held.peer, (*claim)->tag(), wire::Deferral::NOT_LEADER);
+    }
+  }
+}
 
 void HeldAnswers::Release(Round done, Outbox& outbox) {
   for (; !held_.empty() && held_.front().round <= done; held_.pop_front()) {

@@ -11,6 +11,9 @@
 
 namespace kvtarn::meta {
 
+// Needs no round, since it says only that nothing is promised.
+void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Reason reason);
+
 class HeldAnswers {
  public:
   // An empty item, to be filled in, that goes to `peer` once `round` is done.
@@ -21,6 +24,9 @@ class HeldAnswers {
   }
 
   void Release(Round done, Outbox& outbox);
+
+  // The rounds will never be done. Sends clients to the next leader, where that says nothing of an outcome.
+  void Redirect(Outbox& outbox);
 
   size_t size() const { return held_.size(); }
 

@@ -34,12 +34,14 @@ void Inventories::Review(NodeId node) {
 
 void Inventories::Unattached(NodeId node) {
   if (!IsAttached(node)) return Review(node);
-  if (tenure_.Admits(Tenure::Priority::kWorkUnderWay)) attachments_.Tell<wire::Attached>(*attachments_.OpenOf(node));
+  if (tenure_.Admits(Tenure::Priority::kWorkUnderWay))
+    attachments_.Tell<wire::Attached>(*attachments_.OpenOf(node));
 }
 
 void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto taking = std::ranges::find(taking_, attachments_.IdOf(from), &Taking::attachment);
-  if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage) return;
+  if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
+    return;
 
   const RecordTable& records = tenure_.index().records();
   for (const auto& offered : page.replicas()) records.PrefetchBucket(FromWire(offered.object().key()));
@@ -86,7 +88,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   ++tenure_.counters().replicas_adopted;
   if (!record) record = Record{.object = object};
   record->replicas.push_back(replica);
-  if (ghost != ghosts.end()) record->leased_until = std::max(record->leased_until, ghost->second.leased_until);
+  if (ghost != ghosts.end())
+    record->leased_until = std::max(record->leased_until, ghost->second.leased_until);
   tenure_.Commit(SetRecord{*record});
   if (claims_.Live(object.key) != nullptr) {
     KVTARN_REACHED("adoption_ends_claim");
@@ -120,7 +123,8 @@ Instant Inventories::Poll() {
       enlisted_.erase(node);
       continue;
     }
-    // Always a new attachment, even if one is opening: whoever began that may have taken part of its inventory.
+    // Always a new attachment, even if one is opening: whoever began that may have taken part of its
+    // inventory.
     const Slot slot = attachments_.Begin(node);
     Ask(slot, taking_.emplace_back(Taking{.node = node, .attachment = attachments_.IdOf(slot)}));
     ++awaited;

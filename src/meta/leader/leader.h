@@ -18,7 +18,8 @@ struct Leader {
 
   // Acts on the timers that are due, and returns when the next one is.
   Instant Poll() {
-    return std::min({claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll()});
+    return std::min(
+        {claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll()});
   }
 
   // Chores walk the index, so the server lets only one leader at a time take a step of them.

@@ -7,7 +7,8 @@ namespace kvtarn::meta {
 namespace {
 
 // The ticket's replicas, if each was sealed under an attachment that is still open (R11).
-std::optional<Replicas> SealedReplicas(const Leader& leader, const Ticket& ticket, const wire::Publish& request) {
+std::optional<Replicas> SealedReplicas(const Leader& leader, const Ticket& ticket,
+                                       const wire::Publish& request) {
   Replicas replicas;
   for (const Ticket::Target& target : ticket.targets) {
     const auto seal = std::ranges::find(request.seals(), Raw(target.replica), &wire::Publish::Seal::replica);
@@ -84,7 +85,8 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
   const Ticket* ticket = leader.claims.Live(key);
   const bool claimed =
       ticket != nullptr && std::ranges::count(ticket->targets, replica, &Ticket::Target::replica) > 0;
-  if (claimed || leader.copies.HasTicket(key, replica) || leader.removals.FreeAt(replica) > leader.tenure.now()) {
+  if (claimed || leader.copies.HasTicket(key, replica) ||
+      leader.removals.FreeAt(replica) > leader.tenure.now()) {
     return tell(wire::Verdict::PENDING);
   }
   KVTARN_REACHED("ticket_called_dead");

@@ -113,7 +113,8 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
 }
 
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Instant leased_until) {
-  tenure_.Commit(SetGhost{replica, {.key = key, .leased_until = leased_until, .condemned = true, .node = node}});
+  tenure_.Commit(
+      SetGhost{replica, {.key = key, .leased_until = leased_until, .condemned = true, .node = node}});
   reminders_.emplace(FreeAt(replica), replica);
 }
 
@@ -126,7 +127,8 @@ void Removals::Freed(ReplicaId replica, const std::string& node) {
 Instant Removals::FreeAt(ReplicaId replica) const {
   const Index& index = tenure_.index();
   const auto ghost = index.ghosts().find(replica);
-  return std::max(*index.grace_until(), ghost == index.ghosts().end() ? kLongAgo : ghost->second.leased_until);
+  return std::max(*index.grace_until(),
+                  ghost == index.ghosts().end() ? kLongAgo : ghost->second.leased_until);
 }
 
 std::optional<Removals::Departure> Removals::Recall(const Key& key) const {

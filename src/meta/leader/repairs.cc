@@ -88,7 +88,8 @@ bool Repairs::Start(const Job& job) {
   for (const Replica& replica : record->replicas) {
     const NodeId holder = attachments_.NodeIdOf(replica.slot);
     if (!fleet[holder].draining) holders.push_back(holder);
-    if (attachments_.IsReachable(replica.slot) && (!source || load(replica) < load(*source))) source = &replica;
+    if (attachments_.IsReachable(replica.slot) && (!source || load(replica) < load(*source)))
+      source = &replica;
   }
   if (source == nullptr) return true;
   if (load(*source).first >= kMaxRepairsPerNode) return false;
@@ -98,12 +99,14 @@ bool Repairs::Start(const Job& job) {
   const auto target = tenure_.commons().placement.Choose(record->object.size_bytes, holders, suits);
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
-    if (job.leaving != ReplicaId{}) KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
+    if (job.leaving != ReplicaId{})
+      KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }
   if (fleet[*target].repairs >= kMaxRepairsPerNode) return false;
   // The copy lands in memory, as a Put does, and its node demotes it.
-  copies_.Order(record->object, *source, *attachments_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR);
+  copies_.Order(record->object, *source, *attachments_.OpenOf(*target), Tier::kMemory,
+                wire::CopyOrder::REPAIR);
   return true;
 }
 

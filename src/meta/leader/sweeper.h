@@ -1,5 +1,5 @@
-// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. Nothing depends on
-// its speed, since Removals::Find drops the same when it comes across it.
+// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. Nothing depends
+// on its speed, since Removals::Find drops the same when it comes across it.
 #pragma once
 
 #include "meta/leader/removals.h"

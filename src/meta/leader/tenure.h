@@ -34,7 +34,9 @@ class Tenure {
   bool rebuilding() const { return now() < *index_.grace_until(); }
 
   Generation GenerationOf(NamespaceId name_space) const { return commons_.log.CurrentGeneration(name_space); }
-  bool IsCleared(const Object& object) const { return object.generation != GenerationOf(object.key.name_space); }
+  bool IsCleared(const Object& object) const {
+    return object.generation != GenerationOf(object.key.name_space);
+  }
 
   // Applies the entry to this copy and logs it for the others.
   void Commit(const Entry& entry);
@@ -51,6 +53,7 @@ class Tenure {
     return item;
   }
   void RoundDone(Round round) { answers_.Release(round, commons_.outbox); }
+  void End() { answers_.Redirect(commons_.outbox); }
 
   // Work is shed in this order when rounds fall behind.
   enum class Priority { kBackground, kNewPut, kLookup, kWorkUnderWay };
