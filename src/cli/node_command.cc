@@ -34,6 +34,10 @@ void AddNodeCommand(Command& kvtarn) {
   AddAddressList(node, "--address", flags.meta_servers, "The pool's metadata servers").Required();
   node.AddSize("--memory", flags.options.memory_bytes,
                "How much memory to donate; all of it is taken at once", 64 << 10);
+  node.AddSize(
+      "--max-rate", flags.options.max_bytes_per_s,
+      "The most that it sends, and receives, in a second; 0 is no cap. Set it on links below 10 Gbit/s, "
+      "so that the pool knows when to spread a hot prompt");
   node.Add("--rack", flags.options.rack,
            "A label: an object's replicas go to different racks where they can");
   node.Add("--threads", flags.options.threads, "Threads that move bytes; 0 is one a core, up to eight", 0,

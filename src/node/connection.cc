@@ -79,6 +79,8 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
       if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
       batch_->pieces.insert(batch_->pieces.end(), slice.bytes.begin(), slice.bytes.end());
       batch_->payload_bytes += bytes;
+      batch_->pace = {request.background() ? Priority::kBackground : Priority::kRestore,
+                      request.local() ? nullptr : &link_.outbound};
       if ((queued_bytes += bytes) == request.length()) {
         batch_->readings.emplace_back(reading.release());
         co_return true;
@@ -136,7 +138,8 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   };
   PayloadSummer summer(0, size_bytes);
   wire::NodeMessage end;
-  bool whole = co_await ReceivePayload(*stream_, std::move(space), summer, progress);
+  const Pace pace{Priority::kPut, &link_.inbound};
+  bool whole = co_await ReceivePayload(*stream_, std::move(space), summer, progress, pace);
   if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
   whole = whole && end.has_write_end();
   turn_bytes_ += size_bytes;
@@ -174,7 +177,8 @@ net::Task<bool> Connection::Flush() {
   if (!batch_) co_return true;
   uint64_t sent_bytes = 0;
   const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
-  const bool sent = co_await SendPayload(*stream_, std::move(batch_->pieces), nullptr, progress);
+  const bool sent =
+      co_await SendPayload(*stream_, std::move(batch_->pieces), nullptr, progress, batch_->pace);
   turn_bytes_ += sent_bytes;
   // The kernel has its own copy by now, so the pins can go.
   node_.With([&](StorageNode& node, Instant) {

@@ -8,13 +8,22 @@
 #include "net/signal.h"
 #include "net/stream.h"
 #include "node/shared_node.h"
+#include "peer/pace.h"
 
 namespace kvtarn::node {
 
+// The operator's cap on the node's use of the network, each way.
+struct Link {
+  explicit Link(uint64_t bytes_per_s) : inbound(bytes_per_s), outbound(bytes_per_s) {}
+
+  Throttle inbound;
+  Throttle outbound;
+};
+
 class Connection {
  public:
-  Connection(SharedNode& node, std::shared_ptr<net::Stream> stream)
-      : node_(node), stream_(std::move(stream)) {}
+  Connection(SharedNode& node, Link& link, std::shared_ptr<net::Stream> stream)
+      : node_(node), link_(link), stream_(std::move(stream)) {}
 
   // Until the peer hangs up, breaks the protocol or is cut off.
   net::Task<void> Serve(const net::Identity& identity);
@@ -31,6 +40,7 @@ class Connection {
     std::deque<std::string> frames;
     ConstPieces pieces;
     uint64_t payload_bytes = 0;
+    Pace pace;
     std::vector<std::unique_ptr<Reading>> readings;
   };
 
@@ -43,6 +53,7 @@ class Connection {
   void Queue(const wire::NodeMessage& answer);
 
   SharedNode& node_;
+  Link& link_;
   std::shared_ptr<net::Stream> stream_;
   net::Signal signal_;
   std::atomic<bool> idle_ = false;

@@ -12,8 +12,9 @@ constexpr size_t kMostConnections = 20'000;
 
 }  // namespace
 
-DataServer::DataServer(SharedNode& node, net::Workers& workers, net::Identity identity, net::Fd listener)
-    : node_(node), identity_(std::move(identity)) {
+DataServer::DataServer(SharedNode& node, Link& link, net::Workers& workers, net::Identity identity,
+                       net::Fd listener)
+    : node_(node), link_(link), identity_(std::move(identity)) {
   asio::io_context& io = workers.io();
   net::Spawn(io, net::AcceptLoop(io, std::move(listener), [this, &io](std::shared_ptr<net::Stream> stream) {
                net::Spawn(io, Serve(std::move(stream)));
@@ -22,7 +23,7 @@ DataServer::DataServer(SharedNode& node, net::Workers& workers, net::Identity id
 }
 
 net::Task<void> DataServer::Serve(std::shared_ptr<net::Stream> stream) {
-  Connection connection(node_, std::move(stream));
+  Connection connection(node_, link_, std::move(stream));
   {
     const std::lock_guard lock(mutex_);
     if (finishing_) co_return;

@@ -13,7 +13,7 @@ namespace kvtarn::node {
 // Call Finish, and stop the workers, before destroying it.
 class DataServer {
  public:
-  DataServer(SharedNode& node, net::Workers& workers, net::Identity identity, net::Fd listener);
+  DataServer(SharedNode& node, Link& link, net::Workers& workers, net::Identity identity, net::Fd listener);
 
   // Takes no more requests, gives those in progress `grace` to end, and returns once every connection has.
   // The node's actor must keep running meanwhile.
@@ -26,6 +26,7 @@ class DataServer {
   size_t AbortIf(const std::function<bool(const Connection&)>& condition);
 
   SharedNode& node_;
+  Link& link_;
   net::Identity identity_;
   std::mutex mutex_;
   bool finishing_ = false;

@@ -19,7 +19,8 @@ struct NodeOptions {
   std::vector<std::string> meta_servers;
   net::Identity identity;
   uint64_t memory_bytes = uint64_t{1} << 30;
-  int threads = 0;  // That move bytes. Zero picks by the number of cores.
+  uint64_t max_bytes_per_s = 0;  // Each way. Zero means no cap.
+  int threads = 0;               // That move bytes. Zero picks by the number of cores.
 };
 
 // Serves until `wait_for_stop` returns, and then lets the transfers in progress finish.

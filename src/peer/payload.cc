@@ -1,10 +1,10 @@
 #include "peer/payload.h"
 
+#include "net/clock.h"
+
 namespace kvtarn {
 namespace {
 
-// How much one connection moves before the others get a turn.
-constexpr uint64_t kTurnBytes = 2 << 20;
 // Summed bytes should still be in the cache when they are copied, and the other way round.
 constexpr uint64_t kSliceBytes = 2 * kBlockBytes;
 
@@ -20,13 +20,21 @@ std::vector<std::span<Byte>> Front(std::span<std::span<Byte>> pieces, uint64_t b
   return front;
 }
 
+net::Task<void> AwaitLink(Throttle& throttle, uint64_t bytes) {
+  const Duration wait = throttle.Book(Now(), bytes);
+  if (wait > 0s) co_await net::Sleep(wait);
+}
+
 }  // namespace
 
-net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress) {
+net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
+                            Pace pace) {
+  const uint64_t slice_bytes = std::min(kSliceBytes, pace.turn_bytes());
   uint64_t turn_bytes = 0;
   for (auto rest = Advance(std::span(from), 0); !rest.empty();) {
-    ConstPieces slice = Front(rest, kSliceBytes);
+    ConstPieces slice = Front(rest, slice_bytes);
     const uint64_t bytes = SizeOf(slice);
+    if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
     if (summer != nullptr) {
       for (const auto piece : slice) summer->Add(piece);
     }
@@ -34,7 +42,7 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
     if (!sent) co_return false;
     if (progress) progress(bytes);
     rest = Advance(rest, bytes);
-    if ((turn_bytes += bytes) >= kTurnBytes && !rest.empty()) {
+    if ((turn_bytes += bytes) >= pace.turn_bytes() && !rest.empty()) {
       turn_bytes = 0;
       co_await net::Yield();
     }
@@ -42,16 +50,19 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
   co_return true;
 }
 
-net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress) {
+net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
+                               Pace pace) {
+  const uint64_t slice_bytes = std::min(kSliceBytes, pace.turn_bytes());
   uint64_t turn_bytes = 0;
   for (auto rest = Advance(std::span(into), 0); !rest.empty();) {
-    Pieces slice = Front(rest, kSliceBytes);
+    Pieces slice = Front(rest, slice_bytes);
     const size_t bytes = co_await stream.ReadSome(slice);
     if (bytes == 0) co_return false;
     for (const auto piece : Front(std::span(slice), bytes)) summer.Add(piece);
     if (progress) progress(bytes);
+    if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
     rest = Advance(rest, bytes);
-    if ((turn_bytes += bytes) >= kTurnBytes && !rest.empty()) {
+    if ((turn_bytes += bytes) >= pace.turn_bytes() && !rest.empty()) {
       turn_bytes = 0;
       co_await net::Yield();
     }

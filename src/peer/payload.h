@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "net/stream.h"
+#include "peer/pace.h"
 
 namespace kvtarn {
 
@@ -15,7 +16,9 @@ inline constexpr uint32_t kMaxNodeFrameBytes = 4096;
 using Progress = std::function<void(uint64_t bytes)>;
 
 // Both take turns with the loop's other connections. `summer` may be null when sending.
-net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress);
-net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress);
+net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
+                            Pace pace = {});
+net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
+                               Pace pace = {});
 
 }  // namespace kvtarn

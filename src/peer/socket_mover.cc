@@ -25,7 +25,7 @@ struct Job {
 };
 
 // Both return whether the connection is fit for another transfer.
-net::Task<bool> DoReads(Job& job) {
+net::Task<bool> DoReads(Job& job, Throttle* inbound) {
   net::Stream& stream = *job.stream;
   wire::NodeMessage frame;
   for (const ReadPart& part : job.transfer.reads) {
@@ -52,7 +52,8 @@ net::Task<bool> DoReads(Job& job) {
       job.moved.fetch_add(bytes, std::memory_order_relaxed);
       if (part.on_bytes) part.on_bytes(arrived += bytes, result.stored_sum);
     };
-    const bool received = co_await ReceivePayload(stream, part.into, summer, progress);
+    const Pace pace{part.request.background() ? Priority::kBackground : Priority::kRestore, inbound};
+    const bool received = co_await ReceivePayload(stream, part.into, summer, progress, pace);
     result.bytes = summer.summed_bytes();
     result.sum = summer.sum();
     if (!received) co_return false;
@@ -65,12 +66,13 @@ net::Task<bool> DoWrites(Job& job) {
   net::Stream& stream = *job.stream;
   wire::NodeMessage frame;
   const Progress progress = [&](uint64_t bytes) { job.moved.fetch_add(bytes, std::memory_order_relaxed); };
+  const Pace pace{Priority::kPut};
   for (size_t i = 0; i < job.results.size(); ++i) {
     const WritePart& part = job.transfer.writes[i];
     *frame.mutable_write() = part.request;
     stream.QueueFrame(frame);
     PayloadSummer summer(0, SizeOf(part.from));
-    const bool sent = co_await SendPayload(stream, part.from, &summer, progress);
+    const bool sent = co_await SendPayload(stream, part.from, &summer, progress, pace);
     if (!sent) co_return false;
     job.results[i].bytes = summer.summed_bytes();
     job.results[i].sum = summer.sum();
@@ -95,8 +97,13 @@ net::Task<bool> DoWrites(Job& job) {
 
 class SocketMover::Impl {
  public:
-  Impl(net::ActorLoop& loop, net::Workers& workers, net::Identity identity, size_t max_connections)
-      : loop_(loop), workers_(workers), identity_(std::move(identity)), max_connections_(max_connections) {}
+  Impl(net::ActorLoop& loop, net::Workers& workers, net::Identity identity, size_t max_connections,
+       Throttle* inbound)
+      : loop_(loop),
+        workers_(workers),
+        identity_(std::move(identity)),
+        max_connections_(max_connections),
+        inbound_(inbound) {}
 
   TransferId Start(Transfer transfer, Done done) {
     const TransferId id{++started_};
@@ -167,7 +174,7 @@ class SocketMover::Impl {
       KVTARN_LOG(kError, "turned away", {"reason", std::string(connected.message())});
       for (PartResult& result : job.results) result.status = wire::FORBIDDEN;
     } else if (connected.ok() && job.transfer.writes.empty()) {
-      reusable = co_await DoReads(job);
+      reusable = co_await DoReads(job, inbound_);
     } else if (connected.ok()) {
       reusable = co_await DoWrites(job);
     }
@@ -187,6 +194,7 @@ class SocketMover::Impl {
   net::Workers& workers_;
   const net::Identity identity_;
   const size_t max_connections_;
+  Throttle* const inbound_;
   uint64_t started_ = 0;
   absl::flat_hash_map<TransferId, std::unique_ptr<Job>> jobs_;
   std::deque<Job*> waiting_;
@@ -195,8 +203,8 @@ class SocketMover::Impl {
 };
 
 SocketMover::SocketMover(net::ActorLoop& loop, net::Workers& workers, net::Identity identity,
-                         size_t max_connections)
-    : impl_(std::make_unique<Impl>(loop, workers, std::move(identity), max_connections)) {}
+                         size_t max_connections, Throttle* inbound)
+    : impl_(std::make_unique<Impl>(loop, workers, std::move(identity), max_connections, inbound)) {}
 SocketMover::~SocketMover() = default;
 
 TransferId SocketMover::Start(Transfer transfer, Done done) {

@@ -5,6 +5,7 @@
 
 #include "net/actor_loop.h"
 #include "peer/mover.h"
+#include "peer/pace.h"
 
 namespace kvtarn {
 
@@ -15,7 +16,9 @@ class Workers;
 // Called on `loop`'s thread, where it also reports. Stop the workers before destroying it.
 class SocketMover final : public Mover {
  public:
-  SocketMover(net::ActorLoop& loop, net::Workers& workers, net::Identity identity, size_t max_connections);
+  // Reads are held to `inbound`, if there is one.
+  SocketMover(net::ActorLoop& loop, net::Workers& workers, net::Identity identity, size_t max_connections,
+              Throttle* inbound = nullptr);
   ~SocketMover() override;
 
   TransferId Start(Transfer transfer, Done done) override;
