@@ -18,15 +18,25 @@ struct LaunchOptions {
   bool bound = false;
   // Asked during every wait. Once it says yes, the call undoes what it started and fails.
   std::function<bool()> interrupted;
+  // Hears of steps that take a while, or that the operator should know about.
+  std::function<void(const std::string&)> say;
 };
 
 // Starts a new pool, or whatever is not running of the one that the folder already holds, and returns once it
 // is ready. If that fails, what it started is stopped. The servers run this very program.
+//
+// If etcd has lost its quorum, this is the explicit recovery of R12, and restarts the metadata servers.
 absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options = {});
 
 // Stops the process if it is running, starts it, and returns once it listens.
 absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name,
                                  const LaunchOptions& options = {});
+
+// Starts one more metadata server or node, the last in the pool that is returned.
+absl::StatusOr<PoolFile> AddServer(const std::string& dir, Role role, const LaunchOptions& options = {});
+
+// Stops a server that has been retired or drained, and takes it out of pool.json. Its folder stays.
+absl::Status RemoveServer(const std::string& dir, const std::string& name);
 
 // Leaves nothing running, and every disk as it is.
 absl::Status Down(const std::string& dir);

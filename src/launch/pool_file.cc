@@ -65,6 +65,11 @@ std::string PoolFile::address() const {
   return list;
 }
 
+Process* PoolFile::Find(const std::string& name) {
+  const auto found = std::ranges::find(processes, name, &Process::name);
+  return found == processes.end() ? nullptr : &*found;
+}
+
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {
   const std::string path = dir + "/pool.json";
   const absl::StatusOr<std::string> text = ReadFile(path);

@@ -44,6 +44,7 @@ struct PoolFile {
 
   // The metadata servers' addresses, as a client takes them.
   std::string address() const;
+  Process* Find(const std::string& name);
   std::string token_file() const { return dir + "/token"; }
 };
 

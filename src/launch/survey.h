@@ -24,6 +24,7 @@ struct Survey {
   // By name. One is `up` if it answered and the metadata servers hear it; then its counters are its own.
   std::vector<wire::NodeStatus> nodes;
 
+  wire::ShardMap map;  // The newest that any server has.
   uint32_t shards = 0;
   uint32_t leaderless_shards = 0;
   uint32_t rebuilding_shards = 0;  // Led, but refusing Puts.

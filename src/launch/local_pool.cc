@@ -1,0 +1,186 @@
+#include "launch/local_pool.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include <filesystem>
+
+#include "base/files.h"
+#include "base/status.h"
+#include "launch/etcd_members.h"
+#include "launch/launcher.h"
+#include "launch/ports.h"
+#include "launch/survey.h"
+
+namespace kvtarn::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kEtcdMembers = 3;
+constexpr Duration kListenPatience = 60s;
+constexpr Duration kReadyPatience = 3min;
+// For a server to hand over its shards, or finish its transfers.
+constexpr Duration kStopPatience = 10s;
+
+// a, b, ... z, aa, ab, ...
+std::string Letters(int index) {
+  return (index >= 26 ? Letters(index / 26 - 1) : "") + static_cast<char>('a' + index % 26);
+}
+
+// A name is never given twice: the folder of a server that was removed keeps it.
+absl::Status Enrol(PoolFile& pool, Role role, int count) {
+  const char* prefix = role == Role::kEtcd ? "etcd-" : role == Role::kMeta ? "meta-" : "store-";
+  const bool is_new_pool = !fs::exists(pool.dir + "/pool.json");
+  for (int index = 0; count > 0; ++index) {
+    Process process = {.name = prefix + Letters(index), .role = role};
+    process.dir = pool.dir + "/" + process.name;
+    if (pool.Find(process.name) != nullptr || (!is_new_pool && fs::exists(process.dir))) continue;
+    const absl::StatusOr<std::vector<std::string>> addresses = FreeAddresses(2);
+    KVTARN_TRY(addresses.status());
+    process.listen = addresses->front();
+    process.http = role == Role::kEtcd ? addresses->front() : addresses->back();
+    process.peer = role == Role::kEtcd ? addresses->back() : "";
+    pool.processes.push_back(process);
+    --count;
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
+  PoolFile pool = {.dir = fs::canonical(dir), .spec = spec};
+  KVTARN_TRY(Enrol(pool, Role::kEtcd, kEtcdMembers));
+  KVTARN_TRY(Enrol(pool, Role::kMeta, spec.meta));
+  KVTARN_TRY(Enrol(pool, Role::kNode, spec.nodes));
+  for (const Process& process : pool.processes) {
+    if (!fs::exists(process.dir)) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat(process.dir, " exists, but pool.json is gone; remove it or choose another folder"));
+  }
+  fs::remove(pool.token_file());
+  if (!spec.token.empty()) KVTARN_TRY(ReplaceFile(pool.token_file(), spec.token, 0600));
+  KVTARN_TRY(SavePoolFile(pool));
+  return pool;
+}
+
+std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& server) {
+  std::vector<std::string> argv = {fs::read_symlink("/proc/self/exe")};
+  const auto add = [&](const std::vector<std::string>& more) { argv.insert(argv.end(), more.begin(), more.end()); };
+  add({server.role == Role::kMeta ? "meta" : "node", "--name", server.name});
+  add({"--listen", server.listen, "--http", server.http});
+  if (!pool.spec.token.empty()) add({"--token-file", pool.token_file()});
+  if (server.role == Role::kMeta) {
+    add({"--etcd", absl::StrJoin(EtcdUrls(pool), ","), "--replicas", absl::StrCat(pool.spec.replicas)});
+    add(pool.spec.meta_flags);
+  } else {
+    add({"--address", pool.address(), "--memory", absl::StrCat(pool.spec.memory_bytes)});
+    if (pool.spec.ssd_bytes > 0) add({"--ssd", absl::StrCat(pool.spec.ssd_bytes), "--dir", server.dir});
+    add(pool.spec.node_flags);
+  }
+  return argv;
+}
+
+absl::Status StartListening(Launcher& launcher, Process& server) {
+  KVTARN_TRY(launcher.Start(server, ServerArguments(launcher.pool(), server)));
+  return launcher.Await(server.name + " to listen", kListenPatience, [&] { return IsListening(server.listen); });
+}
+
+// What the pool is still waiting for, if anything.
+std::string Lack(const PoolFile& pool) {
+  const absl::StatusOr<Survey> survey = TakeSurvey(pool.address(), {.token = pool.spec.token});
+  if (!survey.ok()) return std::string(survey.status().message());
+  for (const Process& process : pool.processes) {
+    const auto is_meta = [&](const Survey::Meta& server) { return server.name == process.name && server.up; };
+    const auto is_node = [&](const wire::NodeStatus& node) {
+      return node.name() == process.name && node.up() && node.unattached_shards() == 0;
+    };
+    const bool joined = std::ranges::any_of(survey->meta, is_meta) || std::ranges::any_of(survey->nodes, is_node);
+    if (process.role != Role::kEtcd && !joined) return process.name + " has not joined";
+  }
+  return survey->ready() ? "" : "not every shard takes Puts with all its copies in sync";
+}
+
+absl::Status StartWhatIsMissing(Launcher& launcher) {
+  KVTARN_TRY(BringUpEtcd(launcher));
+  for (Process& process : launcher.pool().processes) {
+    if (!IsRunning(process.id)) KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
+  }
+  std::string lack;
+  const absl::Status status = launcher.Await("the pool to be ready", kReadyPatience, [&] {
+    lack = Lack(launcher.pool());
+    return lack.empty();
+  });
+  if (!absl::IsDeadlineExceeded(status)) return status;
+  return absl::DeadlineExceededError(absl::StrCat(status.message(), ": ", lack));
+}
+
+absl::StatusOr<PoolFile> Conclude(Launcher& launcher, const absl::Status& status) {
+  if (status.ok()) return launcher.pool();
+  launcher.Undo();
+  return status;
+}
+
+absl::Status NoSuchProcess(const PoolFile& pool, const std::string& name) {
+  const auto by_name = [](std::string* out, const Process& process) { out->append(process.name); };
+  return absl::InvalidArgumentError(
+      absl::StrCat("the pool has no process '", name, "'; it has ", absl::StrJoin(pool.processes, ", ", by_name)));
+}
+
+}  // namespace
+
+absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options) {
+  KVTARN_TRY(FindEtcd().status());
+  std::error_code error;
+  if (fs::create_directories(dir, error); error) {
+    return absl::InvalidArgumentError(absl::StrCat("cannot make the folder ", dir, ": ", error.message()));
+  }
+  absl::StatusOr<net::Fd> lock = LockFolder(dir, options);
+  KVTARN_TRY(lock.status());
+  absl::StatusOr<PoolFile> pool = fs::exists(dir + "/pool.json") ? LoadPoolFile(dir) : NewPool(dir, spec);
+  KVTARN_TRY(pool.status());
+  if (!spec.token.empty() && spec.token != pool->spec.token) {
+    return absl::InvalidArgumentError(absl::StrCat("the pool in ", dir, " was not made with this token"));
+  }
+  Launcher launcher(*std::move(lock), *std::move(pool), options);
+  return Conclude(launcher, StartWhatIsMissing(launcher));
+}
+
+absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name, const LaunchOptions& options) {
+  absl::StatusOr<Launcher> launcher = Launcher::Open(dir, options);
+  KVTARN_TRY(launcher.status());
+  Process* process = launcher->pool().Find(name);
+  if (process == nullptr) return NoSuchProcess(launcher->pool(), name);
+  if (process->role == Role::kEtcd) return Conclude(*launcher, RejoinEtcd(*launcher, *process));
+  KVTARN_TRY(launcher->Stop({process}, kStopPatience));
+  return Conclude(*launcher, StartListening(*launcher, *process));
+}
+
+absl::StatusOr<PoolFile> AddServer(const std::string& dir, Role role, const LaunchOptions& options) {
+  absl::StatusOr<Launcher> launcher = Launcher::Open(dir, options);
+  KVTARN_TRY(launcher.status());
+  KVTARN_TRY(Enrol(launcher->pool(), role, 1));
+  return Conclude(*launcher, StartListening(*launcher, launcher->pool().processes.back()));
+}
+
+absl::Status RemoveServer(const std::string& dir, const std::string& name) {
+  absl::StatusOr<Launcher> launcher = Launcher::Open(dir, {});
+  KVTARN_TRY(launcher.status());
+  Process* process = launcher->pool().Find(name);
+  if (process == nullptr) return absl::OkStatus();  // Somebody else started it, and stops it.
+  KVTARN_TRY(launcher->Stop({process}, kStopPatience));
+  std::erase_if(launcher->pool().processes, [&](const Process& other) { return other.name == name; });
+  return SavePoolFile(launcher->pool());
+}
+
+absl::Status Down(const std::string& dir) {
+  absl::StatusOr<Launcher> launcher = Launcher::Open(dir, {});
+  KVTARN_TRY(launcher.status());
+  // Only the nodes have anything to finish. The others would look for successors, and there will be none.
+  absl::Status status = launcher->Stop(launcher->All(Role::kNode), kStopPatience);
+  std::vector<Process*> all;
+  for (Process& process : launcher->pool().processes) all.push_back(&process);
+  status.Update(launcher->Stop(all, 0s));
+  return status;
+}
+
+}  // namespace kvtarn::launch

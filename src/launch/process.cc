@@ -1,0 +1,127 @@
+#include "launch/process.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "base/files.h"
+#include "net/clock.h"
+#include "net/socket.h"
+
+namespace kvtarn::launch {
+namespace {
+
+// A killed process with a hundred gigabytes to give back takes a while to go.
+constexpr Duration kKillPatience = 60s;
+constexpr Duration kReapPatience = 200ms;
+
+struct Sighting {
+  std::string birth;  // Empty if no process has the pid.
+  bool ended = true;
+};
+
+Sighting Look(int pid) {
+  static const std::string boot = ReadFile("/proc/sys/kernel/random/boot_id").value_or("").substr(0, 8);
+  const std::string stat = ReadFile(absl::StrCat("/proc/", pid, "/stat")).value_or("");
+  // proc(5) numbers the fields. The second, the name, may hold anything, so count from the third.
+  const std::vector<std::string> fields = absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
+  if (fields.size() < 22) return {};
+  const auto field = [&](int number) { return fields[number - 3]; };
+  // The first thread is a zombie while the others, which keep the sockets open, are still on their way out.
+  return {.birth = boot + "-" + field(22), .ended = field(3) == "X" || (field(3) == "Z" && field(20) == "1")};
+}
+
+bool IsListed(const ProcessId& process) { return process.pid > 0 && Look(process.pid).birth == process.birth; }
+
+bool AwaitNone(const std::vector<ProcessId>& processes, bool (*is)(const ProcessId&), Duration patience) {
+  for (const Instant deadline = Now() + patience; std::ranges::any_of(processes, is);) {
+    if (Now() >= deadline) return false;
+    std::this_thread::sleep_for(5ms);
+  }
+  return true;
+}
+
+// Ours, less etcd's settings: it refuses to start if a variable repeats a flag.
+std::vector<char*> ChildEnvironment() {
+  std::vector<char*> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const bool is_setting = text.starts_with("ETCD_") && !text.starts_with("ETCD_UNSUPPORTED_ARCH=");
+    if (!is_setting) entries.push_back(*entry);
+  }
+  entries.push_back(nullptr);
+  return entries;
+}
+
+// Runs between fork and exec, so it must not allocate.
+[[noreturn]] void Become(char** argv, char** environment, int log, pid_t bound_to) {
+  if (bound_to != 0 && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != bound_to)) _exit(127);
+  setsid();
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  dup2(log, STDOUT_FILENO);
+  dup2(log, STDERR_FILENO);
+  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  closefrom(STDERR_FILENO + 1);
+  execve(argv[0], argv, environment);
+  perror(argv[0]);
+  _exit(127);
+}
+
+}  // namespace
+
+absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std::string& log, bool bound) {
+  const net::Fd output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (output.get() < 0) return absl::UnavailableError(absl::StrCat("cannot write ", log, ": ", strerror(errno)));
+  std::vector<char*> arguments;
+  for (const std::string& argument : argv) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+  std::vector<char*> environment = ChildEnvironment();
+
+  const pid_t bound_to = bound ? getpid() : 0;
+  const pid_t pid = fork();
+  if (pid == 0) Become(arguments.data(), environment.data(), output.get(), bound_to);
+  if (pid < 0) return absl::UnavailableError(absl::StrCat("cannot start ", argv[0], ": ", strerror(errno)));
+  return ProcessId{.pid = pid, .birth = Look(pid).birth};
+}
+
+bool IsRunning(const ProcessId& process) {
+  const Sighting sighting = Look(process.pid);
+  if (process.pid <= 0 || sighting.birth != process.birth) return false;
+  if (sighting.ended) waitpid(process.pid, nullptr, WNOHANG);  // In case it is our own child.
+  return !sighting.ended;
+}
+
+void Signal(const ProcessId& process, int signal) {
+  // The handle is taken before the check, so the signal cannot reach a successor to the pid.
+  const net::Fd handle(static_cast<int>(syscall(SYS_pidfd_open, process.pid, 0)));
+  if (!IsRunning(process)) return;
+  if (handle.get() >= 0) {
+    syscall(SYS_pidfd_send_signal, handle.get(), signal, nullptr, 0);
+  } else {
+    kill(process.pid, signal);  // Some sandboxes have no such handles.
+  }
+}
+
+bool Stop(const std::vector<ProcessId>& processes, Duration patience) {
+  if (patience > 0s) {
+    for (const ProcessId& process : processes) Signal(process, SIGTERM);
+    for (const ProcessId& process : processes) Signal(process, SIGCONT);
+    AwaitNone(processes, IsRunning, patience);
+  }
+  for (const ProcessId& process : processes) Signal(process, SIGKILL);
+  if (!AwaitNone(processes, IsRunning, kKillPatience)) return false;
+  AwaitNone(processes, IsListed, kReapPatience);
+  return true;
+}
+
+}  // namespace kvtarn::launch

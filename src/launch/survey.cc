@@ -1,0 +1,151 @@
+#include "launch/survey.h"
+
+#include <atomic>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "net/ask.h"
+#include "net/socket.h"
+
+namespace kvtarn::launch {
+namespace {
+
+constexpr size_t kMaxAskers = 256;
+
+template <typename Work>
+void InParallel(size_t count, const Work& work) {
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(count, kMaxAskers)) {
+    threads.emplace_back([&] {
+      for (size_t i = next++; i < count; i = next++) work(i);
+    });
+  }
+}
+
+// Adds the servers at these addresses. Fails if every one that answered refused the credential.
+absl::Status AskServers(const std::set<std::string>& addresses, const net::Identity& identity,
+                        Duration patience, Survey& survey) {
+  const size_t first = survey.meta.size();
+  for (const std::string& address : addresses) survey.meta.push_back({.address = address});
+  std::vector<absl::Status> errors(addresses.size());
+  InParallel(addresses.size(), [&](size_t i) {
+    Survey::Meta& server = survey.meta[first + i];
+    wire::Message question;
+    question.mutable_status_request();
+    absl::StatusOr<wire::Message> answer = net::AskMeta(server.address, identity, question, patience);
+    errors[i] = answer.status();
+    server.up = answer.ok() && answer->has_meta_status();
+    if (server.up) server.status = std::move(*answer->mutable_meta_status());
+    server.name = server.status.name();
+  });
+  const auto refusal = std::ranges::find_if(errors, absl::IsPermissionDenied);
+  const bool any_up = std::ranges::any_of(survey.meta, &Survey::Meta::up);
+  return any_up || refusal == errors.end() ? absl::OkStatus() : *refusal;
+}
+
+wire::ShardMap NewestMap(const Survey& survey) {
+  wire::ShardMap newest;
+  for (const Survey::Meta& server : survey.meta) {
+    if (server.status.map().version() >= newest.version() && server.status.has_map()) newest = server.status.map();
+  }
+  return newest;
+}
+
+// The servers of the map that have not been asked, under this address or another.
+std::set<std::string> Unasked(const wire::ShardMap& map, const Survey& survey) {
+  std::set<std::string> addresses;
+  for (const wire::ShardMap::Server& listed : map.servers()) {
+    const auto same = [&](const Survey::Meta& m) { return m.address == listed.address() || m.name == listed.name(); };
+    if (std::ranges::none_of(survey.meta, same)) addresses.insert(listed.address());
+  }
+  return addresses;
+}
+
+// Leaves one entry for each server, with the name and address by which the pool knows it.
+void NameServers(const wire::ShardMap& map, Survey& survey) {
+  for (Survey::Meta& server : survey.meta) {
+    for (const wire::ShardMap::Server& listed : map.servers()) {
+      if (listed.name() == server.name) server.address = listed.address();
+      if (!server.up && listed.address() == server.address) server.name = listed.name();
+    }
+  }
+  if (map.servers_size() > 0) std::erase_if(survey.meta, [](const Survey::Meta& m) { return m.name.empty(); });
+  std::ranges::sort(survey.meta, {}, [](const Survey::Meta& m) { return std::tuple(m.name, m.address, !m.up); });
+  const auto twins = std::ranges::unique(survey.meta, {}, [](const auto& m) { return m.name + m.address; });
+  survey.meta.erase(twins.begin(), twins.end());
+}
+
+// A deposed leader may not know it yet, so each shard is believed only at its highest epoch.
+std::map<uint32_t, const wire::MetaStatus::Shard*> LeadersReports(const wire::ShardMap& map, const Survey& survey) {
+  std::map<uint32_t, const wire::MetaStatus::Shard*> reports;
+  for (const Survey::Meta& server : survey.meta) {
+    for (const wire::MetaStatus::Shard& shard : server.status.leads()) {
+      if (shard.id() >= survey.shards || shard.epoch() < map.shards(shard.id()).epoch()) continue;
+      const wire::MetaStatus::Shard*& best = reports[shard.id()];
+      if (best == nullptr || best->epoch() < shard.epoch()) best = &shard;
+    }
+  }
+  return reports;
+}
+
+void CountShards(const wire::ShardMap& map, Survey& survey) {
+  // A leader lists a backup for a moment after it has died or restarted. So each listing must be matched by a
+  // copy that the server itself reports.
+  std::map<std::string, int64_t> unmatched_copies;
+  for (const Survey::Meta& server : survey.meta) unmatched_copies[server.name] = server.status.in_sync();
+
+  survey.shards = map.shards_size();
+  const auto reports = LeadersReports(map, survey);
+  survey.leaderless_shards = survey.shards - reports.size();
+  for (const auto& [id, shard] : reports) {
+    uint32_t copies = 0;
+    for (const std::string& name : shard->in_sync()) copies += unmatched_copies[name]-- > 0;
+    survey.rebuilding_shards += !shard->takes_puts();
+    survey.short_shards += copies < shard->wanted_copies();
+    survey.objects += shard->objects();
+    survey.under_replicated += shard->under_replicated();
+  }
+}
+
+void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) {
+  std::map<std::string, wire::NodeStatus> by_name;
+  for (const Survey::Meta& server : survey.meta) {
+    for (const wire::NodeStatus& node : server.status.nodes()) {
+      if (!by_name[node.name()].up()) by_name[node.name()] = node;
+    }
+  }
+  for (auto& [name, node] : by_name) survey.nodes.push_back(std::move(node));
+
+  InParallel(survey.nodes.size(), [&](size_t i) {
+    wire::NodeStatus& node = survey.nodes[i];
+    if (!node.up()) return;
+    wire::NodeMessage question;
+    question.mutable_status_request();
+    const absl::StatusOr<wire::NodeMessage> answer = net::AskNode(node.address(), identity, question, patience);
+    const bool answered = answer.ok() && answer->node_status().name() == node.name();
+    if (answered) node = answer->node_status();
+    node.set_up(answered);
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
+                                  Duration patience) {
+  const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
+  if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
+  Survey survey;
+  absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
+  status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
+  if (!status.ok()) return status;
+
+  survey.map = NewestMap(survey);
+  NameServers(survey.map, survey);
+  CountShards(survey.map, survey);
+  AskNodes(identity, patience, survey);
+  return survey;
+}
+
+}  // namespace kvtarn::launch
