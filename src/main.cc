@@ -7,7 +7,10 @@ int main(int argc, char** argv) {
       "Exit codes: 0 done, 1 a miss, 2 bad usage or setting, 3 failed or out of reach, 4 credential "
       "refused.");
 
-  // AddLaunchCommands(kvtarn);
+  AddLaunchCommands(kvtarn);
+  AddStatusCommand(kvtarn);
+  AddObjectCommands(kvtarn);
+  AddAdminCommands(kvtarn);
 
   // AddMetaCommand(kvtarn);
 

@@ -4,7 +4,7 @@
 #include <absl/status/status.h>
 
 // Returns the status from the enclosing function unless it is OK.
-#define KVTARN_TRY(expression)                                                      \
-  do {                                                                              \
+#define KVTARN_TRY(expression)                                          \
+  do {                                                                  \
     if (::absl::Status tried = (expression); !tried.ok()) return tried; \
   } while (false)

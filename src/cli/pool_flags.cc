@@ -40,6 +40,11 @@ void AddPoolFlags(Command& command, PoolFlags& flags) {
   AddTokenFlags(command, flags.token);
 }
 
+void AddKey(Command& command, std::string& key, std::string& name_space) {
+  command.Add("KEY", key, "Up to 512 bytes").Required();
+  command.Add("--namespace", name_space, "The key's namespace").Shown("NAME");
+}
+
 absl::Status Resolve(PoolFlags& flags) {
   if (!flags.names_a_pool()) {
     return absl::InvalidArgumentError("say which pool, with --dir DIR or --address HOST:PORT[,...]");

@@ -26,6 +26,9 @@ struct PoolFlags {
 // --dir, --address and the token's flags.
 void AddPoolFlags(Command& command, PoolFlags& flags);
 
+// KEY and --namespace.
+void AddKey(Command& command, std::string& key, std::string& name_space);
+
 // Fills in `address` from the folder, if one was named, and `token` too unless one was given.
 absl::Status Resolve(PoolFlags& flags);
 

@@ -26,7 +26,8 @@ absl::Status Poll(const std::string& what, Duration patience, const LaunchOption
   for (const Instant deadline = Now() + patience; !done(); std::this_thread::sleep_for(kPollInterval)) {
     if (options.interrupted && options.interrupted()) return absl::CancelledError("interrupted");
     if (Now() >= deadline) {
-      return absl::DeadlineExceededError(absl::StrCat("waited ", FormatDuration(patience), " in vain for ", what));
+      return absl::DeadlineExceededError(
+          absl::StrCat("waited ", FormatDuration(patience), " in vain for ", what));
     }
   }
   return absl::OkStatus();
@@ -39,8 +40,8 @@ absl::Status Exited(const Process& process) {
     tail.push_back(line);
     if (tail.size() > kQuotedLogLines) tail.pop_front();
   }
-  return absl::AbortedError(
-      absl::StrCat(process.name, " exited. The end of ", process.log(), ":\n  ", absl::StrJoin(tail, "\n  ")));
+  return absl::AbortedError(absl::StrCat(process.name, " exited. The end of ", process.log(), ":\n  ",
+                                         absl::StrJoin(tail, "\n  ")));
 }
 
 }  // namespace
@@ -48,7 +49,8 @@ absl::Status Exited(const Process& process) {
 absl::StatusOr<net::Fd> LockFolder(const std::string& dir, const LaunchOptions& options) {
   net::Fd lock(open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (lock.get() < 0) {
-    return absl::InvalidArgumentError(absl::StrCat("cannot open the folder ", dir, ": ", std::strerror(errno)));
+    return absl::InvalidArgumentError(
+        absl::StrCat("cannot open the folder ", dir, ": ", std::strerror(errno)));
   }
   const absl::Status status = Poll("another kvtarn command to finish with " + dir, kLockPatience, options,
                                    [&] { return flock(lock.get(), LOCK_EX | LOCK_NB) == 0; });

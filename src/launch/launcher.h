@@ -1,4 +1,5 @@
-// What every change to a local pool needs: its folder held, its processes started and watched, and a way back.
+// What every change to a local pool needs: its folder held, its processes started and watched, and a way
+// back.
 #pragma once
 
 #include <functional>
@@ -32,8 +33,8 @@ class Launcher {
   // Stops whatever this launcher started.
   void Undo();
 
-  // Polls `done`. Fails with Aborted, quoting its log, as soon as a process that this launcher started exits by
-  // itself; with DeadlineExceeded; or with Cancelled.
+  // Polls `done`. Fails with Aborted, quoting its log, as soon as a process that this launcher started exits
+  // by itself; with DeadlineExceeded; or with Cancelled.
   absl::Status Await(const std::string& what, Duration patience, const std::function<bool()>& done);
 
  private:

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
+#include <csignal>
 #include <filesystem>
 
 #include "base/files.h"
@@ -65,7 +66,9 @@ absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
 
 std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& server) {
   std::vector<std::string> argv = {fs::read_symlink("/proc/self/exe")};
-  const auto add = [&](const std::vector<std::string>& more) { argv.insert(argv.end(), more.begin(), more.end()); };
+  const auto add = [&](const std::vector<std::string>& more) {
+    argv.insert(argv.end(), more.begin(), more.end());
+  };
   add({server.role == Role::kMeta ? "meta" : "node", "--name", server.name});
   add({"--listen", server.listen, "--http", server.http});
   if (!pool.spec.token.empty()) add({"--token-file", pool.token_file()});
@@ -82,7 +85,8 @@ std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& se
 
 absl::Status StartListening(Launcher& launcher, Process& server) {
   KVTARN_TRY(launcher.Start(server, ServerArguments(launcher.pool(), server)));
-  return launcher.Await(server.name + " to listen", kListenPatience, [&] { return IsListening(server.listen); });
+  return launcher.Await(server.name + " to listen", kListenPatience,
+                        [&] { return IsListening(server.listen); });
 }
 
 // What the pool is still waiting for, if anything.
@@ -94,16 +98,19 @@ std::string Lack(const PoolFile& pool) {
     const auto is_node = [&](const wire::NodeStatus& node) {
       return node.name() == process.name && node.up() && node.unattached_shards() == 0;
     };
-    const bool joined = std::ranges::any_of(survey->meta, is_meta) || std::ranges::any_of(survey->nodes, is_node);
+    const bool joined =
+        std::ranges::any_of(survey->meta, is_meta) || std::ranges::any_of(survey->nodes, is_node);
     if (process.role != Role::kEtcd && !joined) return process.name + " has not joined";
   }
   return survey->ready() ? "" : "not every shard takes Puts with all its copies in sync";
 }
 
 absl::Status StartWhatIsMissing(Launcher& launcher) {
+  for (const Process& process : launcher.pool().processes) Signal(process.id, SIGCONT);
   KVTARN_TRY(BringUpEtcd(launcher));
   for (Process& process : launcher.pool().processes) {
-    if (!IsRunning(process.id)) KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
+    if (!IsRunning(process.id))
+      KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
   }
   std::string lack;
   const absl::Status status = launcher.Await("the pool to be ready", kReadyPatience, [&] {
@@ -122,8 +129,8 @@ absl::StatusOr<PoolFile> Conclude(Launcher& launcher, const absl::Status& status
 
 absl::Status NoSuchProcess(const PoolFile& pool, const std::string& name) {
   const auto by_name = [](std::string* out, const Process& process) { out->append(process.name); };
-  return absl::InvalidArgumentError(
-      absl::StrCat("the pool has no process '", name, "'; it has ", absl::StrJoin(pool.processes, ", ", by_name)));
+  return absl::InvalidArgumentError(absl::StrCat("the pool has no process '", name, "'; it has ",
+                                                 absl::StrJoin(pool.processes, ", ", by_name)));
 }
 
 }  // namespace
@@ -145,7 +152,8 @@ absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const 
   return Conclude(launcher, StartWhatIsMissing(launcher));
 }
 
-absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name, const LaunchOptions& options) {
+absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name,
+                                 const LaunchOptions& options) {
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, options);
   KVTARN_TRY(launcher.status());
   Process* process = launcher->pool().Find(name);

@@ -18,7 +18,8 @@ constexpr uint32_t kFirstPort = 10000;
 constexpr uint32_t kUsualEphemeralPort = 32768;
 
 uint32_t PortCount() {
-  const uint32_t ephemeral = std::atoi(ReadFile("/proc/sys/net/ipv4/ip_local_port_range").value_or("").c_str());
+  const uint32_t ephemeral =
+      std::atoi(ReadFile("/proc/sys/net/ipv4/ip_local_port_range").value_or("").c_str());
   return (ephemeral >= kFirstPort + 2000 ? ephemeral : kUsualEphemeralPort) - kFirstPort;
 }
 

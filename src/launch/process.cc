@@ -32,14 +32,17 @@ Sighting Look(int pid) {
   static const std::string boot = ReadFile("/proc/sys/kernel/random/boot_id").value_or("").substr(0, 8);
   const std::string stat = ReadFile(absl::StrCat("/proc/", pid, "/stat")).value_or("");
   // proc(5) numbers the fields. The second, the name, may hold anything, so count from the third.
-  const std::vector<std::string> fields = absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
+  const std::vector<std::string> fields =
+      absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
   if (fields.size() < 22) return {};
   const auto field = [&](int number) { return fields[number - 3]; };
   // The first thread is a zombie while the others, which keep the sockets open, are still on their way out.
   return {.birth = boot + "-" + field(22), .ended = field(3) == "X" || (field(3) == "Z" && field(20) == "1")};
 }
 
-bool IsListed(const ProcessId& process) { return process.pid > 0 && Look(process.pid).birth == process.birth; }
+bool IsListed(const ProcessId& process) {
+  return process.pid > 0 && Look(process.pid).birth == process.birth;
+}
 
 bool AwaitNone(const std::vector<ProcessId>& processes, bool (*is)(const ProcessId&), Duration patience) {
   for (const Instant deadline = Now() + patience; std::ranges::any_of(processes, is);) {
@@ -81,7 +84,8 @@ std::vector<char*> ChildEnvironment() {
 
 absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std::string& log, bool bound) {
   const net::Fd output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (output.get() < 0) return absl::UnavailableError(absl::StrCat("cannot write ", log, ": ", strerror(errno)));
+  if (output.get() < 0)
+    return absl::UnavailableError(absl::StrCat("cannot write ", log, ": ", strerror(errno)));
   std::vector<char*> arguments;
   for (const std::string& argument : argv) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);

@@ -48,7 +48,8 @@ absl::Status AskServers(const std::set<std::string>& addresses, const net::Ident
 wire::ShardMap NewestMap(const Survey& survey) {
   wire::ShardMap newest;
   for (const Survey::Meta& server : survey.meta) {
-    if (server.status.map().version() >= newest.version() && server.status.has_map()) newest = server.status.map();
+    if (server.status.map().version() >= newest.version() && server.status.has_map())
+      newest = server.status.map();
   }
   return newest;
 }
@@ -57,7 +58,9 @@ wire::ShardMap NewestMap(const Survey& survey) {
 std::set<std::string> Unasked(const wire::ShardMap& map, const Survey& survey) {
   std::set<std::string> addresses;
   for (const wire::ShardMap::Server& listed : map.servers()) {
-    const auto same = [&](const Survey::Meta& m) { return m.address == listed.address() || m.name == listed.name(); };
+    const auto same = [&](const Survey::Meta& m) {
+      return m.address == listed.address() || m.name == listed.name();
+    };
     if (std::ranges::none_of(survey.meta, same)) addresses.insert(listed.address());
   }
   return addresses;
@@ -71,14 +74,17 @@ void NameServers(const wire::ShardMap& map, Survey& survey) {
       if (!server.up && listed.address() == server.address) server.name = listed.name();
     }
   }
-  if (map.servers_size() > 0) std::erase_if(survey.meta, [](const Survey::Meta& m) { return m.name.empty(); });
-  std::ranges::sort(survey.meta, {}, [](const Survey::Meta& m) { return std::tuple(m.name, m.address, !m.up); });
+  if (map.servers_size() > 0)
+    std::erase_if(survey.meta, [](const Survey::Meta& m) { return m.name.empty(); });
+  std::ranges::sort(survey.meta, {},
+                    [](const Survey::Meta& m) { return std::tuple(m.name, m.address, !m.up); });
   const auto twins = std::ranges::unique(survey.meta, {}, [](const auto& m) { return m.name + m.address; });
   survey.meta.erase(twins.begin(), twins.end());
 }
 
 // A deposed leader may not know it yet, so each shard is believed only at its highest epoch.
-std::map<uint32_t, const wire::MetaStatus::Shard*> LeadersReports(const wire::ShardMap& map, const Survey& survey) {
+std::map<uint32_t, const wire::MetaStatus::Shard*> LeadersReports(const wire::ShardMap& map,
+                                                                  const Survey& survey) {
   std::map<uint32_t, const wire::MetaStatus::Shard*> reports;
   for (const Survey::Meta& server : survey.meta) {
     for (const wire::MetaStatus::Shard& shard : server.status.leads()) {
@@ -123,7 +129,8 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     if (!node.up()) return;
     wire::NodeMessage question;
     question.mutable_status_request();
-    const absl::StatusOr<wire::NodeMessage> answer = net::AskNode(node.address(), identity, question, patience);
+    const absl::StatusOr<wire::NodeMessage> answer =
+        net::AskNode(node.address(), identity, question, patience);
     const bool answered = answer.ok() && answer->node_status().name() == node.name();
     if (answered) node = answer->node_status();
     node.set_up(answered);

@@ -1,0 +1,223 @@
+// explain, drain, retire and recover: looking after a pool.
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <thread>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/pool_flags.h"
+#include "cli/table.h"
+#include "launch/local_pool.h"
+#include "launch/survey.h"
+#include "meta/control/gateway.h"
+#include "meta/control/recovery.h"
+#include "net/ask.h"
+#include "net/clock.h"
+#include "wire/convert.h"
+
+namespace kvtarn::cli {
+namespace {
+
+using launch::Survey;
+
+constexpr Duration kAskPatience = 5s;
+constexpr Duration kPollInterval = 100ms;
+
+struct AdminFlags {
+  PoolFlags pool;
+  std::string name;  // Of the key or the server.
+  std::string name_space = "default";
+  Duration stall = 1min;
+  bool cancel = false;
+  bool dead = false;
+
+  net::Identity identity() const { return {.token = pool.token}; }
+};
+
+absl::StatusOr<Survey> Look(AdminFlags& flags) {
+  KVTARN_TRY(Resolve(flags.pool));
+  absl::StatusOr<Survey> survey = launch::TakeSurvey(flags.pool.address, flags.identity());
+  if (survey.ok() && survey->shards == 0)
+    return absl::UnavailableError("the pool is down; see `kvtarn status`");
+  return survey;
+}
+
+// Waits until `left` says none, printing how it goes. Fails if that number has not fallen for `stall`.
+absl::Status CountDown(const AdminFlags& flags, const std::string& noun,
+                       const std::function<std::optional<uint64_t>()>& left) {
+  uint64_t least = UINT64_MAX;
+  Instant next_line{};
+  for (Instant fell = Now(); Now() < fell + flags.stall; std::this_thread::sleep_for(kPollInterval)) {
+    const std::optional<uint64_t> count = left();
+    if (count == 0) return absl::OkStatus();
+    if (!count || *count >= least) continue;
+    least = *count;
+    fell = Now();
+    if (fell < next_line) continue;
+    next_line = fell + 1s;
+    absl::FPrintF(stderr, "%s: %d %s to move\n", flags.name, least, noun);
+  }
+  return absl::DeadlineExceededError(
+      absl::StrCat("no ", noun, " have left ", flags.name, " for ", FormatDuration(flags.stall),
+                   "; they need other servers with room. The pool keeps trying: see `kvtarn status`"));
+}
+
+absl::Status Explain(AdminFlags& flags) {
+  const absl::StatusOr<Survey> survey = Look(flags);
+  KVTARN_TRY(survey.status());
+  const Key key = HashKey(flags.name_space, flags.name).key;
+  const uint32_t shard = Raw(ShardOf(key, survey->shards));
+  const std::string& leader = survey->map.shards(shard).leader();
+  const auto server = std::ranges::find(survey->meta, leader, &Survey::Meta::address);
+  wire::Message question;
+  ToWire(key, question.mutable_explain()->mutable_key());
+  const wire::Message answer =
+      net::AskMeta(leader, flags.identity(), question, kAskPatience).value_or(wire::Message());
+  if (!answer.has_explanation() || server == survey->meta.end()) {
+    return absl::UnavailableError(absl::StrCat("it misses: no leader answers for its shard, ", shard));
+  }
+
+  const wire::Explanation& found = answer.explanation();
+  std::vector<std::vector<std::string>> rows = {{"  digest", ToString(key)},
+                                                {"  shard", absl::StrCat(shard, ", led by ", server->name)}};
+  if (found.replicas_size() > 0) {
+    const Duration lease = FromMicros(found.leased_for_us());
+    rows.push_back({"  size", FormatSize(found.object().size_bytes())});
+    rows.push_back({"  last used", FormatDuration(FromMicros(found.idle_us())) + " ago"});
+    rows.push_back({"  leased", lease > 0s ? "for another " + FormatDuration(lease) : "no"});
+  }
+  for (const wire::Explanation::Replica& replica : found.replicas()) {
+    rows.push_back(
+        {"  replica", absl::StrCat(replica.location().tier() == wire::SSD ? "SSD" : "memory", " of ",
+                                   replica.node_name(), replica.node_up() ? "" : ", which is absent")});
+  }
+  absl::PrintF("%s\n%s", found.summary(), FormatTable(rows));
+  const bool readable = std::ranges::any_of(found.replicas(), &wire::Explanation::Replica::node_up);
+  return readable ? absl::OkStatus() : absl::NotFoundError("");
+}
+
+absl::Status Drain(AdminFlags& flags, const Survey& survey) {
+  const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
+  if (node == survey.nodes.end()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
+  }
+  wire::NodeMessage order;
+  order.mutable_drain()->set_cancel(flags.cancel);
+  const auto ask = [&] { return net::AskNode(node->address(), flags.identity(), order, kAskPatience); };
+  if (const absl::Status status = ask().status(); !status.ok()) {
+    return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be told: ", status.message()));
+  }
+  if (flags.cancel) return absl::OkStatus();
+
+  // The order is repeated, for a node forgets it when it restarts.
+  KVTARN_TRY(CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
+    const absl::StatusOr<wire::NodeMessage> answer = ask();
+    if (!answer.ok() || !answer->has_node_status()) return std::nullopt;
+    return answer->node_status().stats().replicas();
+  }));
+  absl::PrintF("%s is empty, and can be stopped\n", flags.name);
+  return absl::OkStatus();
+}
+
+absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::Meta& leaver) {
+  const auto stayer =
+      std::ranges::find_if(survey.meta, [&](const auto& m) { return m.up && m.name != leaver.name; });
+  if (stayer == survey.meta.end()) return absl::FailedPreconditionError("no other metadata server is up");
+  if (leaver.up && flags.dead)
+    return absl::InvalidArgumentError(leaver.name + " is not dead: it has just answered");
+  wire::Message order;
+  order.mutable_retire()->set_server(leaver.name);
+  order.mutable_retire()->set_dead(flags.dead);
+  KVTARN_TRY(net::AskMeta(stayer->address, flags.identity(), order, kAskPatience).status());
+
+  if (leaver.up) {
+    wire::Message question;
+    question.mutable_status_request();
+    KVTARN_TRY(CountDown(flags, "shard copies", [&]() -> std::optional<uint64_t> {
+      const absl::StatusOr<wire::Message> answer =
+          net::AskMeta(leaver.address, flags.identity(), question, 1s);
+      return answer.ok() ? std::optional(answer->meta_status().in_sync()) : std::nullopt;
+    }));
+  }
+  absl::PrintF("%s is retired\n", flags.name);
+  return absl::OkStatus();
+}
+
+absl::Status Retire(AdminFlags& flags) {
+  const absl::StatusOr<Survey> survey = Look(flags);
+  KVTARN_TRY(survey.status());
+  const auto server = std::ranges::find(survey->meta, flags.name, &Survey::Meta::name);
+  if (server != survey->meta.end()) {
+    KVTARN_TRY(RetireMeta(flags, *survey, *server));
+  } else if (!flags.dead) {
+    KVTARN_TRY(Drain(flags, *survey));
+  }
+  return flags.pool.dir.empty() ? absl::OkStatus() : launch::RemoveServer(flags.pool.dir, flags.name);
+}
+
+AdminFlags& AddMovingFlags(Command& command, const std::string& what, const std::string& help) {
+  auto& flags = command.Keep<AdminFlags>();
+  command.Add(what, flags.name, help).Required();
+  AddPoolFlags(command, flags.pool);
+  command.Add("--timeout", flags.stall, "Stop waiting once nothing has moved for this long");
+  return flags;
+}
+
+void AddExplain(Command& kvtarn) {
+  Command& explain = kvtarn.Subcommand("explain", "Say where a key is, or why it misses");
+  explain.Footer("Exits 1 if the key would miss. It takes no lease, and does not count as a use.");
+  auto& flags = explain.Keep<AdminFlags>();
+  AddPoolFlags(explain, flags.pool);
+  AddKey(explain, flags.name, flags.name_space);
+  explain.Run([&flags] { return Explain(flags); });
+}
+
+void AddDrain(Command& kvtarn) {
+  Command& drain =
+      kvtarn.Subcommand("drain", "Move a node's replicas to other nodes, and wait until it is empty");
+  drain.Footer("The node keeps running, and takes nothing new until it restarts or the drain is cancelled.");
+  AdminFlags& flags = AddMovingFlags(drain, "NODE", "Its name");
+  drain.Add("--cancel", flags.cancel, "Let it take replicas again");
+  drain.Run([&flags] {
+    const absl::StatusOr<Survey> survey = Look(flags);
+    return survey.ok() ? Drain(flags, *survey) : survey.status();
+  });
+}
+
+void AddRetire(Command& kvtarn) {
+  Command& retire = kvtarn.Subcommand("retire", "Take a server out of the pool for good");
+  retire.Footer(
+      "It waits until the server holds nothing. With --dir it then stops the process; otherwise, you do.");
+  AdminFlags& flags = AddMovingFlags(retire, "SERVER", "The name of a metadata server or a node");
+  retire.Add("--dead", flags.dead, "You vouch that it has stopped and will not resume");
+  retire.Run([&flags] { return Retire(flags); });
+}
+
+void AddRecover(Command& kvtarn) {
+  Command& recover =
+      kvtarn.Subcommand("recover", "Make a pool safe to start on an etcd that has been restored");
+  recover.Footer(
+      "Stop every metadata server first, and start them afterwards. This raises every epoch, and has every "
+      "shard\n"
+      "rebuilt from the nodes. For a local pool, `kvtarn up` does all of that.");
+  auto& urls = recover.Keep<std::string>();
+  recover.Add("--etcd", urls, "The restored etcd").Shown("URL[,...]").Required();
+  recover.Run([&urls] {
+    const absl::StatusOr<std::vector<std::string>> parsed = meta::ParseEtcdUrls(urls);
+    return parsed.ok() ? meta::RecoverPool(*parsed) : parsed.status();
+  });
+}
+
+}  // namespace
+
+void AddAdminCommands(Command& kvtarn) {
+  AddExplain(kvtarn);
+  AddDrain(kvtarn);
+  AddRetire(kvtarn);
+  AddRecover(kvtarn);
+}
+
+}  // namespace kvtarn::cli

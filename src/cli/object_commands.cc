@@ -1,0 +1,119 @@
+// put, get, remove and clear: the client, from a shell.
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <cstring>
+#include <future>
+
+#include "base/files.h"
+#include "base/status.h"
+#include "cli/commands.h"
+#include "cli/pool_flags.h"
+#include "kvtarn/client.h"
+
+namespace kvtarn::cli {
+namespace {
+
+struct ObjectFlags {
+  PoolFlags pool;
+  ClientOptions client = {.threads = 2};
+  std::string key;
+  std::string file = "-";
+};
+
+absl::Status Put(Client& client, const ObjectFlags& flags) {
+  const absl::StatusOr<std::string> data =
+      ReadFile(flags.file == "-" ? "/dev/stdin" : flags.file, kMaxObjectBytes);
+  KVTARN_TRY(data.status());
+  const PutResult result = client.Put(flags.key, std::as_bytes(std::span(*data)));
+  absl::PrintF("%s\n", std::string(ToString(result)));
+  switch (result) {
+    case PutResult::kStored:
+    case PutResult::kExists:
+      break;
+    case PutResult::kRefused:
+      return absl::UnavailableError("the pool is out of reach or has no room for this; see `kvtarn status`");
+    case PutResult::kUnknown:
+      return absl::UnavailableError("the outcome was lost; it is safe to try again");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status WriteOut(const std::string& file, const std::vector<std::byte>& data) {
+  std::FILE* out = file == "-" ? stdout : std::fopen(file.c_str(), "wb");
+  if (out != nullptr && std::fwrite(data.data(), 1, data.size(), out) == data.size() &&
+      std::fflush(out) == 0) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      absl::StrCat("cannot write ", file == "-" ? "the output" : file, ": ", strerror(errno)));
+}
+
+absl::Status Get(Client& client, const ObjectFlags& flags) {
+  std::vector<std::byte> data;
+  const auto allocate = [&data](size_t size) {
+    data.resize(size);
+    return std::span(data);
+  };
+  const auto done = std::make_shared<std::promise<StopReason>>();
+  client.GetAsync(flags.key, allocate,
+                  [done](const ReadResult& result) { done->set_value(result.stopped_by); });
+  const StopReason reason = done->get_future().get();
+  if (reason == StopReason::kNone) return WriteOut(flags.file, data);
+  client.ThrowIfRejected();
+  if (reason == StopReason::kMiss) return absl::NotFoundError("miss; `kvtarn explain` may say why");
+  return absl::UnavailableError(absl::StrCat(std::string(ToString(reason)), "; see `kvtarn status`"));
+}
+
+absl::Status Confirmed(bool confirmed) {
+  if (confirmed) return absl::OkStatus();
+  return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");
+}
+
+absl::Status Remove(Client& client, const ObjectFlags& flags) { return Confirmed(client.Remove(flags.key)); }
+absl::Status Clear(Client& client, const ObjectFlags&) { return Confirmed(client.Clear()); }
+
+ObjectFlags& RunWithClient(Command& command, absl::Status (*body)(Client&, const ObjectFlags&)) {
+  auto& flags = command.Keep<ObjectFlags>();
+  AddPoolFlags(command, flags.pool);
+  command.Add("--timeout", flags.client.timeout, "Give up after this long");
+  command.Run([&flags, body] {
+    KVTARN_TRY(Resolve(flags.pool));
+    flags.client.address = flags.pool.address;
+    flags.client.token = flags.pool.token;
+    Client client(flags.client);
+    return body(client, flags);
+  });
+  return flags;
+}
+
+}  // namespace
+
+void AddObjectCommands(Command& kvtarn) {
+  Command& put = kvtarn.Subcommand("put", "Store a file under a key");
+  put.Footer(
+      "Prints stored or exists, and exits 0; or refused or unknown, and exits 3. A key's bytes never "
+      "change.");
+  ObjectFlags& put_flags = RunWithClient(put, Put);
+  AddKey(put, put_flags.key, put_flags.client.name_space);
+  put.Add("FILE", put_flags.file, "1 byte to 256 MiB; - is standard input").Required();
+  put.Add("--replicas", put_flags.client.replicas, "Nodes that hold it; 0 is the pool's default", 0,
+          kMaxReplicas);
+
+  Command& get = kvtarn.Subcommand("get", "Write a key's bytes to standard output");
+  get.Footer(
+      "Exits 1 on a miss, and 3 if the pool could not say. It writes nothing that has not been verified.");
+  ObjectFlags& get_flags = RunWithClient(get, Get);
+  AddKey(get, get_flags.key, get_flags.client.name_space);
+  get.Add("--output", get_flags.file, "Write to this file instead").Shown("FILE");
+
+  Command& remove = kvtarn.Subcommand("remove", "Remove one key");
+  remove.Footer("A node that is absent throughout may bring the key back. Nothing undoes `kvtarn clear`.");
+  ObjectFlags& remove_flags = RunWithClient(remove, Remove);
+  AddKey(remove, remove_flags.key, remove_flags.client.name_space);
+
+  Command& clear = kvtarn.Subcommand("clear", "Remove everything in a namespace, for good");
+  clear.Add("NAMESPACE", RunWithClient(clear, Clear).client.name_space, "Its name").Required();
+}
+
+}  // namespace kvtarn::cli

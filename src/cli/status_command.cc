@@ -1,0 +1,208 @@
+// status: a survey of the pool, for a person or for a script.
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/pool_flags.h"
+#include "cli/table.h"
+#include "launch/survey.h"
+
+namespace kvtarn::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using launch::Survey;
+
+// In a larger pool, the table lists only the nodes that need attention.
+constexpr size_t kMaxListedNodes = 40;
+constexpr size_t kMaxNamed = 8;
+
+struct StatusFlags {
+  PoolFlags pool;
+  bool json = false;
+  bool all = false;
+  Duration patience = 1s;
+};
+
+std::string Count(uint64_t count, const std::string& noun) {
+  return absl::StrCat(count, " ", noun, count == 1 ? "" : "s");
+}
+
+template <typename Server, typename Test>
+std::string Naming(const std::vector<Server>& servers, const Test& test) {
+  std::vector<std::string> names;
+  for (const Server& server : servers) {
+    if (!test(server)) continue;
+    if constexpr (std::is_same_v<Server, Survey::Meta>) {
+      names.push_back(server.name.empty() ? server.address : server.name);
+    } else {
+      names.push_back(server.name());
+    }
+  }
+  const size_t more = names.size() - std::min(names.size(), kMaxNamed);
+  names.resize(names.size() - more);
+  return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
+}
+
+bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
+
+// What is wrong, the worst first, each with its consequence.
+std::vector<std::string> Problems(const Survey& survey) {
+  if (std::ranges::none_of(survey.meta, &Survey::Meta::up)) {
+    return {"No metadata server answers, so every read misses. Are they running, and at these addresses?"};
+  }
+  std::vector<std::string> problems;
+  const auto note = [&](uint64_t count, const std::string& noun, const char* trouble) {
+    if (count > 0) problems.push_back(absl::StrCat(Count(count, noun), " ", trouble));
+  };
+  const auto name = [&](const std::string& names, const char* trouble) {
+    if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
+  };
+  if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
+  note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
+  note(survey.rebuilding_shards, "shard",
+       "being rebuilt: Puts there are refused until old leases have run out.");
+  name(Naming(survey.meta, [](const auto& m) { return !m.up; }), "not answering. Restart it, or retire it.");
+  name(Naming(survey.meta, [](const auto& m) { return m.up && !m.status.etcd_reachable(); }),
+       "etcd is out of reach. Shards keep serving, but cannot fail over.");
+  note(survey.short_shards, "shard", "short of an in-sync copy.");
+  if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
+  name(Naming(survey.nodes, [](const auto& n) { return !n.up(); }), "absent. Its replicas cannot be read.");
+  name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
+  note(survey.under_replicated, "object", "short of a replica.");
+  return problems;
+}
+
+Json NodeJson(const wire::NodeStatus& node) {
+  Json json = {{"name", node.name()},         {"up", node.up()},
+               {"address", node.address()},   {"rack", node.rack()},
+               {"draining", node.draining()}, {"unattached_shards", node.unattached_shards()}};
+  const wire::NodeStats& stats = node.stats();
+  for (int i = 0; i < stats.GetDescriptor()->field_count(); ++i) {
+    const google::protobuf::FieldDescriptor* field = stats.GetDescriptor()->field(i);
+    if (field->is_repeated()) continue;
+    if (field->cpp_type() == field->CPPTYPE_UINT64)
+      json[field->name()] = stats.GetReflection()->GetUInt64(stats, field);
+    if (field->cpp_type() == field->CPPTYPE_UINT32)
+      json[field->name()] = stats.GetReflection()->GetUInt32(stats, field);
+  }
+  return json;
+}
+
+std::string ToJson(const Survey& survey) {
+  Json json = {{"ready", survey.ready()},
+               {"objects", survey.objects},
+               {"under_replicated", survey.under_replicated},
+               {"shards", survey.shards},
+               {"problems", Problems(survey)},
+               {"meta", Json::array()},
+               {"nodes", Json::array()}};
+  for (const Survey::Meta& server : survey.meta) {
+    const auto& counters = server.status.counters();
+    json["meta"].push_back({{"name", server.name},
+                            {"up", server.up},
+                            {"address", server.address},
+                            {"leads", server.status.leads_size()},
+                            {"in_sync", server.status.in_sync()},
+                            {"etcd_reachable", server.status.etcd_reachable()},
+                            {"counters", std::map<std::string, uint64_t>(counters.begin(), counters.end())}});
+  }
+  for (const wire::NodeStatus& node : survey.nodes) json["nodes"].push_back(NodeJson(node));
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string Fill(uint64_t used, uint64_t capacity) {
+  if (capacity == 0) return "-";
+  return absl::StrFormat("%.0f%% of %s", 100.0 * used / capacity, FormatSize(capacity));
+}
+
+std::string Headline(const Survey& survey) {
+  uint64_t memory = 0, memory_used = 0, ssd = 0, ssd_used = 0;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (!node.up()) continue;
+    memory += node.stats().memory_bytes();
+    memory_used += node.stats().memory_used_bytes();
+    ssd += node.stats().ssd_bytes();
+    ssd_used += node.stats().ssd_used_bytes();
+  }
+  if (survey.leaderless_shards == survey.shards) return "The pool is DOWN.\n";
+  return absl::StrCat("The pool is ", survey.ready() ? "ready" : "NOT READY", ": ",
+                      Count(survey.objects, "object"),
+                      memory > 0 ? ", memory " + Fill(memory_used, memory) : "",
+                      ssd > 0 ? ", SSD " + Fill(ssd_used, ssd) : "", ".\n");
+}
+
+std::string MetaTable(const Survey& survey) {
+  std::vector<std::vector<std::string>> rows = {{"METADATA", "ADDRESS", "STATE", "LEADS", "IN SYNC"}};
+  for (const Survey::Meta& server : survey.meta) {
+    rows.push_back({server.name.empty() ? "?" : server.name, server.address, server.up ? "up" : "DOWN"});
+    if (!server.up) continue;
+    rows.back().push_back(absl::StrCat(server.status.leads_size()));
+    rows.back().push_back(absl::StrCat(server.status.in_sync()));
+  }
+  return FormatTable(rows);
+}
+
+std::string NodeTable(const Survey& survey, bool all) {
+  std::vector<std::vector<std::string>> rows = {
+      {"NODE", "ADDRESS", "STATE", "REPLICAS", "MEMORY", "SSD", "SENT", "RECEIVED"}};
+  size_t unlisted = 0;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    const std::string state = !node.up()          ? "DOWN"
+                              : node.draining()   ? "draining"
+                              : IsAttaching(node) ? "attaching"
+                                                  : "up";
+    const wire::NodeStats& stats = node.stats();
+    if (state == "up" && !all && survey.nodes.size() > kMaxListedNodes) {
+      ++unlisted;
+    } else if (!node.up()) {
+      rows.push_back({node.name(), node.address(), state});
+    } else {
+      rows.push_back({node.name(), node.address(), state, absl::StrCat(stats.replicas()),
+                      Fill(stats.memory_used_bytes(), stats.memory_bytes()),
+                      Fill(stats.ssd_used_bytes(), stats.ssd_bytes()), FormatSize(stats.payload_bytes_sent()),
+                      FormatSize(stats.payload_bytes_received())});
+    }
+  }
+  return (rows.size() > 1 ? FormatTable(rows) : "") +
+         (unlisted > 0 ? Count(unlisted, "healthy node") + "; --all lists them.\n" : "");
+}
+
+absl::Status ShowStatus(StatusFlags& flags) {
+  KVTARN_TRY(Resolve(flags.pool));
+  const absl::StatusOr<Survey> survey =
+      launch::TakeSurvey(flags.pool.address, {.token = flags.pool.token}, flags.patience);
+  KVTARN_TRY(survey.status());
+  if (flags.json) {
+    absl::PrintF("%s", ToJson(*survey));
+    return absl::OkStatus();
+  }
+  absl::PrintF("%s", Headline(*survey));
+  for (const std::string& problem : Problems(*survey)) absl::PrintF("  ! %s\n", problem);
+  absl::PrintF("\n%s", MetaTable(*survey));
+  if (!survey->nodes.empty()) absl::PrintF("\n%s", NodeTable(*survey, flags.all));
+  return survey->ready() ? absl::OkStatus() : absl::UnavailableError("");
+}
+
+}  // namespace
+
+void AddStatusCommand(Command& kvtarn) {
+  Command& status = kvtarn.Subcommand("status", "Show the pool's servers, and what is wrong");
+  status.Footer(
+      "Ready means that every shard has a leader that takes Puts, and all its copies in sync. Exits 3 if "
+      "the\n"
+      "pool is not ready; with --json, exits 0 whenever it prints a status.");
+  auto& flags = status.Keep<StatusFlags>();
+  AddPoolFlags(status, flags.pool);
+  status.Add("--json", flags.json, "For scripts, with every counter");
+  status.Add("--all", flags.all, "List every node, however many there are");
+  status.Add("--timeout", flags.patience, "A server that takes longer to answer is shown as down");
+  status.Run([&flags] { return ShowStatus(flags); });
+}
+
+}  // namespace kvtarn::cli
