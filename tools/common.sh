@@ -67,6 +67,14 @@ build_python_module() {
   fi
 }
 
+# run_pool_tests PRESET FOLDER [PYTEST_ARGUMENT...]
+# Runs tests that start pools through tests/harness. A pool is ten processes, so each gets four cores if it can.
+run_pool_tests() {
+  build_python_module "$1"
+  KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest "$2" --quiet --timeout 600 \
+    --numprocesses $((($(nproc) + 7) / 4)) --dist worksteal "${@:3}"
+}
+
 install_python_package() {
   need_build_packages
   need_venv

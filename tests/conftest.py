@@ -1,0 +1,35 @@
+"""The fixtures of every suite that runs real pools."""
+
+import pytest
+from harness import Pool
+
+LOG_LINES_SHOWN = 15
+
+
+@pytest.fixture
+def make_pool(tmp_path):
+    """Starts a pool; keywords are flags of `kvtarn up`. A server that dies by itself fails the test."""
+    pools = []
+
+    def make(*, up: bool = True, **settings) -> Pool:
+        pools.append(pool := Pool(tmp_path / f"pool{len(pools)}", **settings))
+        if up:
+            pool.up()
+        return pool
+
+    yield make
+
+    problems = []
+    for pool in pools:
+        problems += pool.close()
+        pool.delete_disks()
+        for name, lines in pool.logs():  # pytest shows this only for a test that failed.
+            if not name.startswith("etcd"):
+                print(f"--- {pool.dir / name}/log", *lines[-LOG_LINES_SHOWN:], sep="\n")
+    assert not problems
+
+
+@pytest.fixture
+def pool(make_pool) -> Pool:
+    """Three metadata servers, and four nodes of 64 MiB."""
+    return make_pool()

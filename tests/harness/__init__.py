@@ -1,0 +1,25 @@
+"""Real pools for tests: every server is a process, started by `kvtarn up`.
+
+KVTARN_TEST_BINARY names the program under test, so any build can be tested, a sanitizer's included.
+tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
+"""
+
+from harness.payload import KIB, MIB, payload
+from harness.pool import Pool, Server
+from harness.program import BINARY, free_address, is_running, run, start, wait_until
+from harness.valve import Valve
+
+__all__ = [
+    "BINARY",
+    "KIB",
+    "MIB",
+    "Pool",
+    "Server",
+    "Valve",
+    "free_address",
+    "is_running",
+    "payload",
+    "run",
+    "start",
+    "wait_until",
+]

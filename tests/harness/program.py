@@ -1,0 +1,63 @@
+"""Running the kvtarn program, and waiting for things."""
+
+import contextlib
+import os
+import random
+import socket
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+TREE = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("KVTARN_TEST_BINARY", TREE / "build/release/kvtarn")).resolve()
+
+
+def _environment(extra: dict[str, str] | None) -> dict[str, str]:
+    """A developer's own settings must not reach the servers under test."""
+    own = {k: v for k, v in os.environ.items() if not k.startswith("KVTARN_") or k == "KVTARN_MUTANT"}
+    return own | (extra or {})
+
+
+def start(*args: object, env: dict[str, str] | None = None, **options) -> subprocess.Popen:
+    """Starts `kvtarn ARGS`, with its output piped as text unless `options` say otherwise."""
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True} | options
+    return subprocess.Popen([BINARY, *map(str, args)], env=_environment(env), **options)
+
+
+def run(
+    *args: object, code: int | None = 0, env: dict[str, str] | None = None, timeout: float = 300, **options
+) -> subprocess.CompletedProcess:
+    """Runs `kvtarn ARGS`, which must exit with `code` unless that is None."""
+    command = [BINARY, *map(str, args)]
+    options = {"capture_output": True, "text": True} | options
+    result = subprocess.run(command, env=_environment(env), timeout=timeout, **options)
+    assert code in (None, result.returncode), f"{command[1:]} exited {result.returncode}:\n{result.stderr}"
+    return result
+
+
+def wait_until(condition: Callable[[], object], what: str, timeout: float = 60):
+    """Returns the first true value of `condition`."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s in vain for {what}"
+        time.sleep(0.05)
+    return value
+
+
+def is_running(pid: int) -> bool:
+    """Whether any thread of the process has yet to exit."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return False
+    return fields[0] not in "ZX" or int(fields[17]) > 1
+
+
+def free_address() -> str:
+    """A loopback port below those of `kvtarn up`, and of outgoing connections."""
+    while True:
+        port = random.SystemRandom().randrange(3000, 10000)
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return f"127.0.0.1:{port}"
