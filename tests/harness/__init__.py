@@ -4,9 +4,9 @@ KVTARN_TEST_BINARY names the program under test, so any build can be tested, a s
 tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
 """
 
-from harness.payload import KIB, MIB, payload
+from harness.payload import KIB, MIB, missing, payload, save
 from harness.pool import Pool, Server
-from harness.program import BINARY, free_address, is_running, run, start, wait_until
+from harness.program import BINARY, free_address, is_running, repeatedly, run, start, wait_until
 from harness.valve import Valve
 
 __all__ = [
@@ -18,8 +18,11 @@ __all__ = [
     "Valve",
     "free_address",
     "is_running",
+    "missing",
     "payload",
+    "repeatedly",
     "run",
+    "save",
     "start",
     "wait_until",
 ]

@@ -99,7 +99,9 @@ class Pool:
 
     def servers(self, role: str | None = None) -> list[Server]:
         return [
-            Server(entry["name"], entry["role"], entry["pid"], entry["listen"], entry["http"], Path(entry["dir"]))
+            Server(
+                entry["name"], entry["role"], entry["pid"], entry["listen"], entry["http"], Path(entry["dir"])
+            )
             for entry in self._pool_file()["processes"]
             if role in (None, entry["role"])
         ]
@@ -151,7 +153,9 @@ class Pool:
         with open(self.dir / name / "log", "a") as log:
             where = ["--listen", listen, "--advertise", valve.address, "--address", self.address]
             memory = ["--memory", self.settings["memory"]]
-            self._children.append(start("node", "--name", name, *where, *memory, *flags, stdout=log, stderr=log))
+            self._children.append(
+                start("node", "--name", name, *where, *memory, *flags, stdout=log, stderr=log)
+            )
         wait_until(lambda: any(node["name"] == name for node in self.status()["nodes"]), f"{name} to join")
         self.wait_healthy()
         return valve
@@ -189,7 +193,10 @@ class Pool:
 
 def _is_stopped(pid: int) -> bool:
     try:
-        states = [stat.read_text().rpartition(")")[2].split()[0] for stat in Path(f"/proc/{pid}/task").glob("*/stat")]
+        states = [
+            stat.read_text().rpartition(")")[2].split()[0]
+            for stat in Path(f"/proc/{pid}/task").glob("*/stat")
+        ]
     except OSError:  # A thread ended meanwhile.
         return False
     return all(state in "Tt" for state in states)

@@ -5,8 +5,10 @@ import os
 import random
 import socket
 import subprocess
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 TREE = Path(__file__).resolve().parents[2]
@@ -43,6 +45,32 @@ def wait_until(condition: Callable[[], object], what: str, timeout: float = 60):
         assert time.monotonic() < deadline, f"waited {timeout} s in vain for {what}"
         time.sleep(0.05)
     return value
+
+
+@contextlib.contextmanager
+def repeatedly(*steps: Callable[[], object]):
+    """Calls each step over and over, on a thread of its own, until the block ends. Their failures are raised then.
+
+    Yields a function that raises any failure so far.
+    """
+    over = threading.Event()
+
+    def loop(step):
+        while not over.is_set():
+            step()
+
+    def check():
+        for future in futures:
+            if future.done():
+                future.result()
+
+    with ThreadPoolExecutor(len(steps)) as threads:
+        futures = [threads.submit(loop, step) for step in steps]
+        try:
+            yield check
+        finally:
+            over.set()
+    check()
 
 
 def is_running(pid: int) -> bool:

@@ -1,0 +1,150 @@
+"""The pool needs etcd only for changes, and never trusts an etcd member's disk (R12)."""
+
+import base64
+import contextlib
+import json
+import shutil
+import subprocess
+import urllib.request
+from pathlib import Path
+
+import pytest
+from harness import KIB, missing, save, wait_until
+
+KEY = base64.b64encode(b"a write that was acknowledged").decode()
+
+
+def call(member, path: str, **request) -> dict:
+    def attempt():
+        with contextlib.suppress(OSError):
+            url = f"http://{member.listen}/v3/{path}"
+            return json.load(urllib.request.urlopen(url, json.dumps(request).encode(), timeout=2))
+
+    return wait_until(attempt, f"{member.name} to answer {path}")
+
+
+def has_the_write(member) -> bool:
+    return "kvs" in call(member, "kv/range", key=KEY)
+
+
+def members(member) -> dict[str, dict]:
+    has_the_write(member)  # A linearizable read brings its roster up to date.
+    return {entry["name"]: entry for entry in call(member, "cluster/member/list")["members"]}
+
+
+def keep_disk(pool, name: str):
+    """Copies the member's disk. Returns a function that makes it old, empty or damaged later."""
+    data, copy = pool[name].dir / "data", pool[name].dir / "copy"
+    with pool.paused(name):
+        subprocess.run(["cp", "-a", "--sparse=always", data, copy], check=True)
+
+    def spoil(state: str) -> None:
+        if state == "damaged":
+            for file in data.glob("member/*/*"):
+                file.write_bytes(b"\x17" * 8192)
+        elif state != "intact":
+            shutil.rmtree(data)
+        if state == "old":
+            copy.rename(data)
+
+    return spoil
+
+
+def leave_a_write_on_one_disk(pool, state: str) -> None:
+    """a and b acknowledge a write while c is down. Then both die, and b forgets."""
+    spoil = keep_disk(pool, "etcd-b")
+    pool.kill("etcd-c")
+    call(pool["etcd-a"], "kv/put", key=KEY, value=KEY)
+    pool.kill("etcd-a", "etcd-b")
+    spoil(state)
+
+
+@pytest.mark.parametrize("state", ["old", "empty"])
+def test_without_the_safeguard_a_forgetful_member_votes_away_a_write(make_pool, state):
+    pool = make_pool(meta=1, nodes=1)
+    commands = {
+        m.name: Path(f"/proc/{m.pid}/cmdline").read_text().split("\0")[:-1] for m in pool.servers("etcd")
+    }
+    leave_a_write_on_one_disk(pool, state)
+    pool.kill("meta-a")
+    with contextlib.ExitStack() as stack:
+        for name in ("etcd-b", "etcd-c"):
+            member = stack.enter_context(subprocess.Popen(commands[name], stderr=subprocess.DEVNULL))
+            stack.callback(member.kill)
+            wait_until((pool[name].dir / "data/member/wal").exists, f"{name} to start")
+        assert not has_the_write(pool["etcd-c"])
+
+
+@pytest.mark.parametrize("state", ["old", "empty", "damaged"])
+def test_with_the_safeguard_the_same_write_survives(make_pool, state):
+    pool = make_pool(meta=1, nodes=1)
+    leave_a_write_on_one_disk(pool, state)
+    for name in ("etcd-b", "etcd-c"):
+        assert "kvtarn up" in pool.run("restart", name, code=3).stderr
+    pool.up()
+    assert all(map(has_the_write, pool.servers("etcd")))
+    assert [entry.get("isLearner") for entry in members(pool["etcd-b"]).values()] == [None] * 3
+
+
+@pytest.mark.parametrize("state", ["intact", "old", "empty", "damaged"])
+def test_a_member_rejoins_as_a_new_one_whatever_its_disk(make_pool, state):
+    pool = make_pool(meta=1, nodes=1)
+    before = members(pool["etcd-c"])
+    spoil = keep_disk(pool, "etcd-b")
+    call(pool["etcd-a"], "kv/put", key=KEY, value=KEY)
+    pool.kill("etcd-b")
+    spoil(state)
+    pool.restart("etcd-b")
+    pool.kill("etcd-a")  # The newcomer's vote is needed now.
+    assert has_the_write(pool["etcd-b"])
+    assert members(pool["etcd-c"])["etcd-b"]["ID"] != before["etcd-b"]["ID"]
+
+
+def test_a_member_that_the_quorum_needs_is_left_running(make_pool):
+    pool = make_pool(meta=1, nodes=1)
+    pool.kill("etcd-a")
+    pool.run("restart", "etcd-b", code=3)
+    call(pool["etcd-b"], "kv/put", key=KEY, value=KEY)
+
+
+def test_the_pool_serves_without_etcd_and_recovers_with_its_objects_and_its_clears(pool):
+    client, cleared = pool.client(), pool.client(namespace="cleared")
+    objects, gone = save(client, "before", 100, KIB), save(cleared, "gone", 100, KIB)
+    spoil = keep_disk(pool, "etcd-a")
+    with pool.paused("store-a"):  # It keeps the cleared objects, and offers them to the rebuilt index.
+        assert cleared.clear()
+    pool.wait_healthy()
+    pool.kill(*pool.names("etcd"))
+    spoil("old")
+
+    objects |= save(client, "during", 100, KIB)
+    assert not missing(client, objects)
+    wait_until(lambda: "etcd is out of reach" in pool.run("status").stdout, "status to say what is wrong")
+
+    pool.up()
+    assert not missing(client, objects | save(client, "after", 100, KIB))
+    assert missing(cleared, gone) == list(gone)
+
+
+def test_recovery_from_the_one_disk_that_is_left(make_pool):
+    pool = make_pool(nodes=2)
+    client = pool.client()
+    objects = save(client, "key", 100, KIB)
+    pool.kill(*pool.names("etcd"))
+    for name in ("etcd-a", "etcd-c"):
+        shutil.rmtree(pool[name].dir / "data")
+    pool.up()
+    assert len(members(pool["etcd-a"])) == 3
+    assert not missing(client, objects)
+
+
+def test_with_no_disk_left_it_is_a_new_pool(make_pool):
+    pool = make_pool(nodes=2)
+    client = pool.client()
+    objects = save(client, "key", 10, KIB)
+    pool.kill(*pool.names("etcd"))
+    for member in pool.servers("etcd"):
+        shutil.rmtree(member.dir / "data")
+    assert "new pool" in pool.run("up", "--detach").stderr
+    assert missing(client, objects) == list(objects)
+    assert not missing(client, save(client, "key", 10, KIB))
