@@ -9,7 +9,7 @@ int main(int argc, char** argv) {
 
   AddLaunchCommands(kvtarn);
   AddStatusCommand(kvtarn);
-  AddObjectCommands(kvtarn);
+  // AddObjectCommands(kvtarn);
   AddAdminCommands(kvtarn);
 
   // AddMetaCommand(kvtarn);

@@ -11,6 +11,7 @@ from harness import KIB, MIB, missing, payload, repeatedly, save, wait_until
 
 # docs/operations.md states it: a stalled write is cancelled after 2 s, and a lapsed claim is noticed as soon.
 RESERVATION_BOUND_S = 5
+LOOKUP_LEASE_S = 2
 # How much later than its deadline a call may be seen to end, on a machine that is busy with other tests.
 SCHEDULING_SLACK_S = 1
 
@@ -64,9 +65,8 @@ def test_readers_racing_eviction_get_no_wrong_byte_and_need_no_guard(make_pool):
     began = time.monotonic()
     with repeatedly(*steps) as check:
         wait_until(lambda: check() or pool.total("evictions") > 30_000 and hits[0] > 2000, "evictions", 400)
-    print(
-        f"{pool.total('evictions') / (time.monotonic() - began):.0f} evictions/s, {hits} hits, {misses} misses"
-    )
+    rate = pool.total("evictions") / (time.monotonic() - began)
+    print(f"{rate:.0f} evictions/s, {hits[0]} hits, {misses[0]} misses")
     assert misses[0] > 0
     for client in clients:
         assert client.counters()["guards_fired_under_lease"] == 0
@@ -76,20 +76,17 @@ def test_a_leased_prefix_survives_three_poolfuls_of_writes(make_pool):
     pool = make_pool(nodes=2, memory="8MiB", replicas=1)
     client = pool.client()
     prefix, unleased = save(client, "prefix", 8, 256 * KIB), save(client, "unleased", 8, 256 * KIB)
-    # A lookup also counts as a use. So that only the lease can save the prefix, each lookup is followed by a whole
-    # poolful, which makes the prefix the coldest thing there is.
-    covered = 0
     for attempt in range(30):
         leased_at = time.monotonic()
         assert client.lookup(list(prefix)) == len(prefix)
         churn(client, f"churn{attempt}", 3 * 16 * MIB, MIB)
         lost = missing(client, prefix)
-        if time.monotonic() < leased_at + 2:
-            assert not lost
-            covered += 1
+        if time.monotonic() < leased_at + LOOKUP_LEASE_S:
             break
         client.publish(list(prefix), list(prefix.values()))  # The machine was too slow to prove anything.
-    assert covered, "three poolfuls never fitted into one lease"
+    else:
+        pytest.fail("three poolfuls never fitted into one lease")
+    assert not lost
     assert missing(client, unleased) == list(unleased)
 
 

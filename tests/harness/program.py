@@ -49,7 +49,7 @@ def wait_until(condition: Callable[[], object], what: str, timeout: float = 60):
 
 @contextlib.contextmanager
 def repeatedly(*steps: Callable[[], object]):
-    """Calls each step over and over, on a thread of its own, until the block ends. Their failures are raised then.
+    """Calls each step over and over, on its own thread, until the block ends; then raises any failure.
 
     Yields a function that raises any failure so far.
     """
