@@ -32,6 +32,10 @@ if(KVTARN_PYTHON)
   add_subdirectory(python)
 endif()
 
+if(NOT SKBUILD)
+  include(cmake/install.cmake)
+endif()
+
 if(KVTARN_TESTS)
   enable_testing()
   add_subdirectory(tests)
