@@ -9,14 +9,14 @@ int main(int argc, char** argv) {
 
   AddLaunchCommands(kvtarn);
   AddStatusCommand(kvtarn);
-  // AddObjectCommands(kvtarn);
+  AddObjectCommands(kvtarn);
   AddAdminCommands(kvtarn);
 
   // AddMetaCommand(kvtarn);
 
   AddNodeCommand(kvtarn);
 
-  // AddBenchCommands(kvtarn);
+  AddBenchCommands(kvtarn);
 
   return kvtarn.Execute(argc, argv);
 }

@@ -87,7 +87,7 @@ class Parser {
  private:
   void Mirror(Command& command, CLI::App& app) {
     commands_[&app] = &command;
-    app.footer(command.footer_);
+    if (!command.footer_.empty()) app.footer(command.footer_ + "\n");
     app.require_subcommand(0, 1);
     for (Option& option : command.options_) {
       option.from_variable |= command.reads_settings_;

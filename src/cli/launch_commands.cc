@@ -1,7 +1,6 @@
 // up, restart, add and down: a pool on this machine.
 #include <absl/strings/str_format.h>
 
-#include <filesystem>
 #include <set>
 
 #include "base/status.h"
@@ -62,7 +61,7 @@ absl::Status Watch(launch::PoolFile pool) {
 }
 
 absl::Status Up(UpFlags& flags) {
-  if (std::filesystem::exists(flags.dir + "/pool.json")) {
+  if (launch::LoadPoolFile(flags.dir).value_or(launch::PoolFile()).was_ever_ready) {
     if (std::ranges::any_of(flags.shape, &Option::given)) {
       Say("This folder holds a pool already, which keeps the settings that it was made with.");
     }

@@ -231,7 +231,7 @@ absl::Status Bootstrap(Launcher& launcher) {
 
 // Leaves a quorum running.
 absl::Status Recover(Launcher& launcher) {
-  const bool has_served = launcher.All(Role::kMeta).front()->id.pid != 0;
+  const bool has_served = launcher.pool().was_ever_ready;
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kEtcd), 0s));
   const absl::StatusOr<std::vector<Process*>> ranked =

@@ -32,11 +32,10 @@ std::string Letters(int index) {
 // A name is never given twice: the folder of a server that was removed keeps it.
 absl::Status Enrol(PoolFile& pool, Role role, int count) {
   const char* prefix = role == Role::kEtcd ? "etcd-" : role == Role::kMeta ? "meta-" : "store-";
-  const bool is_new_pool = !fs::exists(pool.dir + "/pool.json");
   for (int index = 0; count > 0; ++index) {
     Process process = {.name = prefix + Letters(index), .role = role};
     process.dir = pool.dir + "/" + process.name;
-    if (pool.Find(process.name) != nullptr || (!is_new_pool && fs::exists(process.dir))) continue;
+    if (pool.Find(process.name) != nullptr || (pool.was_ever_ready && fs::exists(process.dir))) continue;
     const absl::StatusOr<std::vector<std::string>> addresses = FreeAddresses(2);
     KVTARN_TRY(addresses.status());
     process.listen = addresses->front();
@@ -53,15 +52,22 @@ absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
   KVTARN_TRY(Enrol(pool, Role::kEtcd, kEtcdMembers));
   KVTARN_TRY(Enrol(pool, Role::kMeta, spec.meta));
   KVTARN_TRY(Enrol(pool, Role::kNode, spec.nodes));
-  for (const Process& process : pool.processes) {
-    if (!fs::exists(process.dir)) continue;
-    return absl::InvalidArgumentError(
-        absl::StrCat(process.dir, " exists, but pool.json is gone; remove it or choose another folder"));
-  }
   fs::remove(pool.token_file());
   if (!spec.token.empty()) KVTARN_TRY(ReplaceFile(pool.token_file(), spec.token, 0600));
   KVTARN_TRY(SavePoolFile(pool));
   return pool;
+}
+
+absl::StatusOr<PoolFile> OldOrNewPool(const std::string& dir, const PoolSpec& spec) {
+  if (fs::exists(dir + "/pool.json")) {
+    absl::StatusOr<PoolFile> old = LoadPoolFile(dir);
+    if (!old.ok() || old->was_ever_ready) return old;
+    for (const Process& leftover : old->processes) Stop({leftover.id}, 0s);
+  } else if (fs::exists(dir + "/etcd-a")) {
+    return absl::InvalidArgumentError(dir +
+                                      " holds a pool's disks but no pool.json; empty it or choose another");
+  }
+  return NewPool(dir, spec);
 }
 
 std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& server) {
@@ -117,8 +123,11 @@ absl::Status StartWhatIsMissing(Launcher& launcher) {
     lack = Lack(launcher.pool());
     return lack.empty();
   });
-  if (!absl::IsDeadlineExceeded(status)) return status;
-  return absl::DeadlineExceededError(absl::StrCat(status.message(), ": ", lack));
+  if (absl::IsDeadlineExceeded(status))
+    return absl::DeadlineExceededError(absl::StrCat(status.message(), ": ", lack));
+  KVTARN_TRY(status);
+  launcher.pool().was_ever_ready = true;
+  return SavePoolFile(launcher.pool());
 }
 
 absl::StatusOr<PoolFile> Conclude(Launcher& launcher, const absl::Status& status) {
@@ -143,7 +152,7 @@ absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const 
   }
   absl::StatusOr<net::Fd> lock = LockFolder(dir, options);
   KVTARN_TRY(lock.status());
-  absl::StatusOr<PoolFile> pool = fs::exists(dir + "/pool.json") ? LoadPoolFile(dir) : NewPool(dir, spec);
+  absl::StatusOr<PoolFile> pool = OldOrNewPool(dir, spec);
   KVTARN_TRY(pool.status());
   if (!spec.token.empty() && spec.token != pool->spec.token) {
     return absl::InvalidArgumentError(absl::StrCat("the pool in ", dir, " was not made with this token"));

@@ -22,6 +22,7 @@ void FromJson(const Json& json, PoolFile& pool) {
   spec.at("replicas").get_to(pool.spec.replicas);
   spec.at("meta_flags").get_to(pool.spec.meta_flags);
   spec.at("node_flags").get_to(pool.spec.node_flags);
+  json.at("was_ever_ready").get_to(pool.was_ever_ready);
   pool.spec.meta = pool.spec.nodes = 0;
   for (const Json& entry : json.at("processes")) {
     const Process& process = pool.processes.emplace_back(Process{
@@ -47,6 +48,7 @@ Json ToJson(const PoolFile& pool) {
     if (!process.peer.empty()) entry["peer"] = process.peer;
     json["processes"].push_back(entry);
   }
+  json["was_ever_ready"] = pool.was_ever_ready;
   json["settings"] = {{"memory", pool.spec.memory_bytes},
                       {"ssd", pool.spec.ssd_bytes},
                       {"replicas", pool.spec.replicas},

@@ -41,6 +41,8 @@ struct PoolFile {
   std::string dir;  // Absolute.
   PoolSpec spec;
   std::vector<Process> processes;
+  // Until then it holds nothing, and the next `up` makes it anew: perhaps a setting was wrong.
+  bool was_ever_ready = false;
 
   // The metadata servers' addresses, as a client takes them.
   std::string address() const;

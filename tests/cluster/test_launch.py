@@ -107,7 +107,7 @@ def test_a_server_that_cannot_start_is_quoted_and_nothing_is_left(make_pool):
     error = pool.run("up", "--detach", "--node-flag=--no-such-flag", code=3).stderr
     assert "store-" in error and "--no-such-flag" in error
     assert not running(pool)
-    pool.down()
+    pool.up()  # The bad setting is not remembered.
 
 
 def test_a_missing_etcd_is_explained(make_pool, tmp_path):
