@@ -1,0 +1,196 @@
+// Leases, and every way in which a replica leaves (R4, R7, R8).
+#include "unit/meta/leader_fixture.h"
+
+namespace kvtarn::meta {
+namespace {
+
+using wire::LookupAnswer;
+using wire::Verdict;
+
+wire::Eviction Proposal(Duration idle, bool spare = false, bool leaving = false) {
+  wire::Eviction proposal;
+  proposal.set_idle_us(ToMicros(idle));
+  proposal.set_spare(spare);
+  proposal.set_leaving(leaving);
+  return proposal;
+}
+
+TEST_F(LeaderTest, ALeaseHoldsAcrossFailoversAndIsNotStretchedByThem) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  Lookup(1, 1h);
+  for (int i = 0; i < 10; ++i) {
+    Pass(timing_.max_lease / 10);
+    ASSERT_EQ(Evict(1, replicas[0]).outcome(), Verdict::KEEP);
+    FailOver();
+    ASSERT_EQ(Evict(1, replicas[0]).outcome(), Verdict::KEEP);
+  }
+  Pass(Guarded(timing_.max_lease) - timing_.max_lease);
+  EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::FREE);
+}
+
+TEST_F(LeaderTest, ReplicasLeaveTogether) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::FREE);
+  EXPECT_FALSE(Holds(replicas[1]));
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
+  EXPECT_EQ(Evict(1, replicas[1]).outcome(), Verdict::FREE);
+
+  wire::Message message;
+  *message.mutable_explain()->mutable_key() = KeyOf(1);
+  EXPECT_EQ(Send("operator", message).explanation().summary(), "It was evicted 0.0 s ago.");
+}
+
+TEST_F(LeaderTest, ALookupThatTheNodeDidNotSeeRefreshesIt) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  Pass(5s);
+  Lookup(1);
+  Pass(1s);
+  const Verdict verdict = Evict(1, replicas[0], Proposal(6s));
+  EXPECT_EQ(verdict.outcome(), Verdict::KEEP);
+  EXPECT_EQ(verdict.idle_us(), ToMicros(1s));
+  EXPECT_EQ(Evict(1, replicas[0], Proposal(1s)).outcome(), Verdict::FREE);
+}
+
+TEST_F(LeaderTest, ARemovedKeyMissesAtOnceButIsFreedOnlyAfterItsLease) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  Lookup(1, 2s);
+  Remove(1);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
+  FailOver();
+  Restart("a", /*keeps_replicas=*/true);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
+  const auto successors = Put(1);
+
+  Pass(2s);
+  EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::KEEP);
+  EXPECT_EQ(AskVerdict(1, replicas[1]), Verdict::PENDING);
+  EXPECT_TRUE(Holds(replicas[0]) && Holds(replicas[1]));
+  Pass(Guarded(2s) - 2s);
+  EXPECT_FALSE(Holds(replicas[0]) || Holds(replicas[1]));
+  EXPECT_TRUE(Holds(successors[0]) && Holds(successors[1]));
+
+  nodes_["a"].verdicts.clear();
+  Pass(5s);
+  EXPECT_TRUE(nodes_["a"].verdicts.empty());
+}
+
+TEST_F(LeaderTest, AClearedNamespaceIsSweptAndNoRebuildBringsItBack) {
+  AddNodes({"a", "b"});
+  for (uint64_t key = 0; key < 500; ++key) Put(key);
+  const wire::Publish overtaken = Write(Claim(500, 1));
+  const auto before = nodes_["a"].published;
+  ClearNamespace();
+  EXPECT_EQ(Status().leads(0).objects(), 0);
+  EXPECT_EQ(Lookup(499).outcome(), LookupAnswer::MISS);
+  EXPECT_TRUE(Publish(overtaken)->never_published());
+  EXPECT_GT(nodes_["a"].published.size(), 250);
+  Pass(100ms);
+  EXPECT_TRUE(nodes_["a"].published.empty());
+
+  nodes_["a"].published = before;
+  Rebuild();
+  Pass(timing_.grace + 100ms);
+  EXPECT_EQ(Lookup(0).outcome(), LookupAnswer::MISS);
+  EXPECT_TRUE(nodes_["a"].published.empty());
+}
+
+TEST_F(LeaderTest, ABadReplicaDoesNotPoisonAHotKey) {
+  AddNodes({"a"});
+  for (const bool wrong_object : {false, true}) {
+    const auto replicas = Put(wrong_object, 1);
+    wire::Message message;
+    wire::Complaint& complaint = *message.add_complaints();
+    *complaint.mutable_key() = KeyOf(wrong_object);
+    complaint.set_replica(replicas[0].replica());
+    Send("reader", message);
+    EXPECT_EQ(Lookup(wrong_object, 2s).outcome(), LookupAnswer::HIT) << "the node vouched for it";
+
+    Pass(timing_.verdict_wait);
+    complaint.set_wrong_object(wrong_object);
+    if (!wrong_object) nodes_["a"].published.clear();
+    Send("reader", message);
+    EXPECT_EQ(Lookup(wrong_object).outcome(), LookupAnswer::MISS);
+    Put(wrong_object, 1);
+  }
+}
+
+TEST_F(LeaderTest, ASpareGoesAloneAndOnlyIfItHasATwin) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  const std::string node = replicas[0].node();
+  EXPECT_EQ(Evict(1, replicas[0], Proposal(0s, /*spare=*/true)).outcome(), Verdict::KEEP);
+
+  wire::Message message;
+  wire::CopyRequest& request = About(node, 1, message.add_copy_requests());
+  request.set_source(replicas[0].replica());
+  request.set_tier(wire::SSD);
+  nodes_[node].copies = false;
+  SendFromNode(node, message);
+  EXPECT_EQ(Evict(1, replicas[1]).outcome(), Verdict::KEEP) << "it would take the copy's source with it";
+  nodes_[node].copies = true;
+  SendFromNode(node, message);
+  EXPECT_EQ(nodes_[node].orders.at(0).replica(), nodes_[node].orders.at(1).replica());
+
+  EXPECT_EQ(Evict(1, replicas[0], Proposal(0s, /*spare=*/true)).outcome(), Verdict::FREE);
+  for (int i = 0; i < 10; ++i) {
+    const LookupAnswer answer = Lookup(1);
+    ASSERT_EQ(answer.locations(0).replica(), replicas[1].replica());
+    ASSERT_EQ(answer.locations(1).tier(), wire::SSD);
+  }
+}
+
+TEST_F(LeaderTest, ACopyOfAnObjectThatHasGoneIsFreed) {
+  AddNodes({"a"});
+  const auto replicas = Put(1, 1);
+  wire::Message message;
+  wire::CopyRequest& request = About("a", 1, message.add_copy_requests());
+  request.set_source(replicas[0].replica());
+  request.set_tier(wire::SSD);
+  nodes_["a"].copies = false;
+  SendFromNode("a", message);
+  Remove(1);
+  Put(1, 1);
+
+  message.Clear();
+  wire::CopyProgress& progress = About("a", 1, message.add_copy_progress());
+  progress.set_replica(nodes_["a"].orders.at(0).replica());
+  progress.set_state(wire::CopyProgress::SEALED);
+  SendFromNode("a", message);
+  EXPECT_EQ(nodes_["a"].verdicts.back().outcome(), Verdict::FREE);
+}
+
+TEST_F(LeaderTest, ADrainMovesAReplicaThatIsAlwaysLeased) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  nodes_[replicas[0].node()].draining = true;
+  const auto drain = [&](Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end && Holds(replicas[0]); Pass(100ms)) {
+      ASSERT_GE(Lookup(1, 1s).locations_size(), 2);
+      Evict(1, replicas[0], Proposal(0s, false, /*leaving=*/true));
+    }
+  };
+  drain(3s);
+  EXPECT_TRUE(Holds(replicas[0])) << "there is nowhere for it to go";
+  AddNodes({"c"});
+  drain(1s);
+  EXPECT_EQ(Readable(1), (std::set<std::string>{replicas[1].node(), "c"}));
+  EXPECT_TRUE(Holds(replicas[0])) << "it is still under its last lease";
+  drain(500ms);
+  EXPECT_FALSE(Holds(replicas[0]));
+}
+
+TEST_F(LeaderTest, ReadersAreSpreadOverTheReplicas) {
+  AddNodes({"a", "b", "c", "d"});
+  Put(1, 4);
+  std::map<std::string, int> first;
+  for (int i = 0; i < 1'000; ++i) ++first[Lookup(1).locations(0).node()];
+  EXPECT_EQ(Lookup(1).locations_size(), 3);
+  for (const auto& [name, node] : nodes_) EXPECT_NEAR(first[name], 250, 60);
+}
+
+}  // namespace
+}  // namespace kvtarn::meta

@@ -1,0 +1,255 @@
+#include "unit/meta/leader_fixture.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr ShardId kShard{0};
+constexpr size_t kReplicasPerPage = 3;
+
+}  // namespace
+
+LeaderTest::LeaderTest() {
+  leader_ = NewServer();
+  Lead(Succession::kFirst);
+}
+
+std::unique_ptr<Shards> LeaderTest::NewServer() {
+  return std::make_unique<Shards>(1, 2, timing_, random_, static_cast<ShardLog&>(*this), outbox_);
+}
+
+void LeaderTest::Append(ShardId shard, std::string_view entries) {
+  ASSERT_TRUE(backup_->Apply(now_, shard, entries));
+}
+
+void LeaderTest::Lead(Succession succession) {
+  backup_ = NewServer();
+  uint64_t cursor = 0;
+  for (bool more = true; more;) {
+    std::string part;
+    more = leader_->Snapshot(now_, kShard, cursor, part);
+    Append(kShard, part);
+  }
+  leader_->StartLeading(now_, kShard, Epoch{++epoch_}, succession);
+  Beat();
+}
+
+void LeaderTest::FailOver() {
+  leader_ = std::move(backup_);
+  Lead(Succession::kInherited);
+}
+
+void LeaderTest::Rebuild() {
+  leader_ = NewServer();
+  Lead(Succession::kRebuilt);
+}
+
+void LeaderTest::ClearNamespace() { ++generation_; }
+
+void LeaderTest::AddNodes(std::initializer_list<std::string> names) {
+  for (const std::string& name : names) nodes_[name];
+  Beat();
+}
+
+void LeaderTest::Restart(const std::string& name, bool keeps_replicas) {
+  PlayedNode& node = nodes_[name];
+  ++node.incarnation;
+  node.attached = node.silent = false;
+  node.sealed.clear();
+  if (!keeps_replicas) node.published.clear();
+  Beat();
+}
+
+void LeaderTest::Beat() {
+  for (const auto& [name, node] : nodes_) {
+    if (node.silent) continue;
+    wire::Message message;
+    wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
+    heartbeat.set_name(name);
+    heartbeat.set_address(name);
+    heartbeat.set_rack(node.rack);
+    heartbeat.set_incarnation(node.incarnation);
+    heartbeat.set_draining(node.draining);
+    heartbeat.mutable_stats()->set_memory_bytes(node.memory_bytes);
+    heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
+    if (!node.attached) heartbeat.add_unattached_shards(0);
+    leader_->Receive(now_, name, message);
+  }
+  next_beat_ = now_ + timing_.node_heartbeat;
+  Settle();
+}
+
+// Polls only when asked to, so a timer that the leader forgets to report fails a test.
+void LeaderTest::Pass(Duration duration) {
+  for (const Instant end = now_ + duration; now_ < end;) {
+    now_ = std::max(now_ + 1ns, std::min({end, wake_, next_beat_}));
+    if (now_ >= next_beat_) Beat();
+    if (now_ >= wake_) Settle();
+  }
+}
+
+void LeaderTest::Settle() {
+  for (bool quiet = false; !quiet;) {
+    wake_ = leader_->Poll(now_);
+    if (rounds_finish_) leader_->RoundDone(now_, kShard, Round{++rounds_done_});
+    const Outbox::Batches batches = outbox_.Take();
+    quiet = batches.empty();
+    for (const auto& [peer, message] : batches) {
+      if (!nodes_.contains(peer)) {
+        heard_[peer].MergeFrom(*message);
+      } else if (!nodes_[peer].silent) {
+        Play(peer, nodes_[peer], *message);
+      }
+    }
+  }
+}
+
+void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Message& message) {
+  wire::Message reply;
+  reply.set_node(name);
+  for (const wire::InventoryRequest& request : message.inventory_requests()) {
+    if (request.scope().attachment() > node.attachment) {
+      node.attachment = request.scope().attachment();
+      node.attached = false;
+      node.listed.clear();
+      for (const auto& [id, replica] : node.published) node.listed.push_back(replica);
+    }
+    wire::Inventory& page = *reply.add_inventories();
+    *page.mutable_scope() = request.scope();
+    page.set_page(request.page());
+    const size_t end = std::min((request.page() + 1) * kReplicasPerPage, node.listed.size());
+    for (size_t i = request.page() * kReplicasPerPage; i < end; ++i) *page.add_replicas() = node.listed[i];
+    page.set_last(end == node.listed.size());
+  }
+  for (const auto& attached : message.attacheds())
+    node.attached |= attached.scope().attachment() == node.attachment;
+
+  for (const wire::Verdict& verdict : message.verdicts()) {
+    if (verdict.scope().attachment() != node.attachment) continue;
+    node.verdicts.push_back(verdict);
+    if (verdict.outcome() == wire::Verdict::PUBLISHED)
+      node.published.insert(node.sealed.extract(verdict.replica()));
+    if (verdict.outcome() == wire::Verdict::FREE) node.published.erase(verdict.replica());
+    if (verdict.outcome() != wire::Verdict::PUBLISHED && verdict.outcome() != wire::Verdict::RECHECK)
+      continue;
+    wire::ReplicaReport& report = About(name, verdict.key().low(), reply.add_replica_reports());
+    report.set_replica(verdict.replica());
+    if (node.published.contains(verdict.replica())) report.set_state(wire::ReplicaReport::HELD);
+  }
+
+  for (const wire::CopyOrder& order : message.copy_orders()) {
+    node.orders.push_back(order);
+    wire::Inventory::Replica& replica = node.sealed[order.replica()];
+    replica.set_id(order.replica());
+    replica.set_tier(order.tier());
+    *replica.mutable_object() = order.object();
+    if (!node.copies) continue;
+    wire::CopyProgress& progress = About(name, order.object().key().low(), reply.add_copy_progress());
+    progress.set_replica(order.replica());
+    progress.set_state(wire::CopyProgress::SEALED);
+  }
+  leader_->Receive(now_, name, reply);
+}
+
+wire::Key LeaderTest::KeyOf(uint64_t key) {
+  wire::Key digest;
+  digest.set_low(key);
+  return digest;
+}
+
+wire::Message LeaderTest::Send(const Address& client, const wire::Message& message) {
+  leader_->Receive(now_, client, message);
+  Settle();
+  return std::exchange(heard_[client], {});
+}
+
+void LeaderTest::SendFromNode(const std::string& node, wire::Message message) {
+  message.set_node(node);
+  Send(node, message);
+}
+
+wire::LookupAnswer LeaderTest::Lookup(uint64_t key, Duration term) {
+  wire::Message message;
+  wire::Lookup& lookup = *message.add_lookups();
+  *lookup.mutable_key() = KeyOf(key);
+  lookup.set_term_us(ToMicros(term));
+  return Send("reader", message).lookup_answers().at(0);
+}
+
+std::set<std::string> LeaderTest::Readable(uint64_t key) {
+  std::set<std::string> nodes;
+  const wire::LookupAnswer answer = Lookup(key);
+  for (const wire::Location& location : answer.locations()) nodes.insert(location.node());
+  return nodes;
+}
+
+wire::ClaimAnswer LeaderTest::Claim(uint64_t key, uint64_t writer, uint32_t replicas, bool renewal) {
+  wire::Message message;
+  wire::Claim& claim = *message.add_claims();
+  *claim.mutable_key() = KeyOf(key);
+  claim.set_attempt(writer);
+  claim.set_size_bytes(100);
+  claim.set_replicas(replicas);
+  claim.set_renewal(renewal);
+  return *Send("writer-" + std::to_string(writer), message).claim_answers().rbegin();
+}
+
+wire::Publish LeaderTest::Write(const wire::ClaimAnswer& ticket) {
+  EXPECT_EQ(ticket.outcome(), wire::ClaimAnswer::GRANTED);
+  wire::Publish publish;
+  *publish.mutable_object() = ticket.object();
+  publish.mutable_object()->mutable_checksum()->set_low(ticket.object().id());
+  for (const wire::Target& target : ticket.targets()) {
+    wire::Inventory::Replica& replica = nodes_[target.node()].sealed[target.replica()];
+    replica.set_id(target.replica());
+    *replica.mutable_object() = publish.object();
+    wire::Publish::Seal& seal = *publish.add_seals();
+    seal.set_replica(target.replica());
+    seal.set_attachment(nodes_[target.node()].attachment);
+  }
+  return publish;
+}
+
+std::optional<wire::PublishAnswer> LeaderTest::Publish(const wire::Publish& publish) {
+  wire::Message message;
+  *message.add_publishes() = publish;
+  const wire::Message reply = Send("publisher", message);
+  return reply.publish_answers().empty() ? std::nullopt : std::optional(*reply.publish_answers().rbegin());
+}
+
+std::vector<wire::Target> LeaderTest::Put(uint64_t key, uint32_t replicas) {
+  const wire::ClaimAnswer ticket = Claim(key, ++next_writer_, replicas);
+  EXPECT_EQ(Publish(Write(ticket)).value().outcome(), wire::PublishAnswer::STORED);
+  return {ticket.targets().begin(), ticket.targets().end()};
+}
+
+void LeaderTest::Remove(uint64_t key) {
+  wire::Message message;
+  *message.add_removes()->mutable_key() = KeyOf(key);
+  EXPECT_EQ(Send("remover", message).dones_size(), 1);
+}
+
+wire::Verdict LeaderTest::Evict(uint64_t key, const wire::Target& replica, wire::Eviction proposal) {
+  wire::Message message;
+  About(replica.node(), key, &proposal).set_replica(replica.replica());
+  *message.add_evictions() = proposal;
+  nodes_[replica.node()].verdicts.clear();
+  SendFromNode(replica.node(), message);
+  return nodes_[replica.node()].verdicts.at(0);
+}
+
+wire::Verdict::Outcome LeaderTest::AskVerdict(uint64_t key, const wire::Target& replica) {
+  wire::Message message;
+  About(replica.node(), key, message.add_verdict_requests()).set_replica(replica.replica());
+  nodes_[replica.node()].verdicts.clear();
+  SendFromNode(replica.node(), message);
+  return nodes_[replica.node()].verdicts.at(0).outcome();
+}
+
+wire::MetaStatus LeaderTest::Status() {
+  wire::MetaStatus status;
+  status.add_leads();
+  leader_->FillStatus(now_, status);
+  return status;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,108 @@
+// One shard's leader and a backup, with clients and nodes played by hand.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "meta/shards.h"
+
+namespace kvtarn::meta {
+
+class LeaderTest : public testing::Test, private ShardLog {
+ protected:
+  // Follows the protocol unless a test tells it not to.
+  struct PlayedNode {
+    uint64_t incarnation = 1;
+    std::string rack;
+    uint64_t memory_bytes = 1 << 30;
+    Duration eviction_age{};
+    bool draining = false;
+    bool silent = false;  // Neither sends nor hears.
+    bool copies = true;   // Carries out copy orders at once.
+
+    uint64_t attachment = 0;
+    bool attached = false;
+    std::map<uint64_t, wire::Inventory::Replica> sealed;
+    std::map<uint64_t, wire::Inventory::Replica> published;
+    std::vector<wire::Inventory::Replica> listed;
+    std::vector<wire::CopyOrder> orders;
+    std::vector<wire::Verdict> verdicts;
+  };
+
+  LeaderTest();
+
+  void AddNodes(std::initializer_list<std::string> names);
+  void Restart(const std::string& node, bool keeps_replicas);
+  // Lets time pass, with heartbeats.
+  void Pass(Duration duration);
+  // The backup takes over, and gets a backup of its own by snapshot.
+  void FailOver();
+  // Every copy is lost, and an empty one takes over.
+  void Rebuild();
+  void ClearNamespace();
+
+  // These return what the sender has heard once all is quiet again.
+  wire::Message Send(const Address& client, const wire::Message& message);
+  wire::LookupAnswer Lookup(uint64_t key, Duration term = 0s);
+  wire::ClaimAnswer Claim(uint64_t key, uint64_t writer, uint32_t replicas = 0, bool renewal = false);
+  // Seals the ticket's replicas on its nodes.
+  wire::Publish Write(const wire::ClaimAnswer& ticket);
+  std::optional<wire::PublishAnswer> Publish(const wire::Publish& publish);
+  // The replicas of a Put that must succeed.
+  std::vector<wire::Target> Put(uint64_t key, uint32_t replicas = 0);
+  void Remove(uint64_t key);
+  wire::Verdict Evict(uint64_t key, const wire::Target& replica, wire::Eviction proposal = {});
+  wire::Verdict::Outcome AskVerdict(uint64_t key, const wire::Target& replica);
+  wire::MetaStatus Status();
+
+  // Fills in the item's scope and key.
+  template <typename Item>
+  Item& About(const std::string& node, uint64_t key, Item* item) {
+    item->mutable_scope()->set_attachment(nodes_[node].attachment);
+    *item->mutable_key() = KeyOf(key);
+    return *item;
+  }
+  void SendFromNode(const std::string& node, wire::Message message);
+
+  static wire::Key KeyOf(uint64_t key);
+  bool Holds(const wire::Target& replica) {
+    return nodes_[replica.node()].published.contains(replica.replica());
+  }
+  std::set<std::string> Readable(uint64_t key);
+
+  Timing timing_;
+  Instant now_ = Instant{} + 100s;
+  std::map<std::string, PlayedNode> nodes_;
+  std::map<Address, wire::Message> heard_;  // By clients, and not yet returned by Send.
+  bool rounds_finish_ = true;
+  bool congested_ = false;
+  std::unique_ptr<Shards> leader_;
+
+ private:
+  void Append(ShardId shard, std::string_view entries) override;
+  Round NextRound(ShardId) override { return Round{rounds_done_ + 1}; }
+  bool Congested(ShardId) const override { return congested_; }
+  Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
+  uint64_t generations_version() const override { return generation_; }
+
+  std::unique_ptr<Shards> NewServer();
+  void Lead(Succession succession);
+  void Beat();
+  void Settle();
+  void Play(const std::string& name, PlayedNode& node, const wire::Message& message);
+
+  Random random_{1};
+  Outbox outbox_;
+  std::unique_ptr<Shards> backup_;
+  uint64_t epoch_ = 0;
+  uint64_t rounds_done_ = 0;
+  uint64_t generation_ = 0;
+  uint64_t next_writer_ = 1'000'000;
+  Instant next_beat_{};
+  Instant wake_{};
+};
+
+}  // namespace kvtarn::meta
