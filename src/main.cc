@@ -11,12 +11,8 @@ int main(int argc, char** argv) {
   AddStatusCommand(kvtarn);
   AddObjectCommands(kvtarn);
   AddAdminCommands(kvtarn);
-
-  // AddMetaCommand(kvtarn);
-
+  AddMetaCommand(kvtarn);
   AddNodeCommand(kvtarn);
-
   AddBenchCommands(kvtarn);
-
   return kvtarn.Execute(argc, argv);
 }

@@ -131,17 +131,22 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   wire::Message order;
   order.mutable_retire()->set_server(leaver.name);
   order.mutable_retire()->set_dead(flags.dead);
-  KVTARN_TRY(net::AskMeta(stayer->address, flags.identity(), order, kAskPatience).status());
+  const auto ask = [&](const std::string& address, const wire::Message& question) {
+    return net::AskMeta(address, flags.identity(), question, kAskPatience);
+  };
+  const absl::StatusOr<wire::Message> taken = ask(stayer->address, order);
+  KVTARN_TRY(taken.status());
+  if (const std::string& why = taken->meta_status().refusal(); !why.empty())
+    return absl::FailedPreconditionError(why);
 
-  if (leaver.up) {
-    wire::Message question;
-    question.mutable_status_request();
-    KVTARN_TRY(CountDown(flags, "shard copies", [&]() -> std::optional<uint64_t> {
-      const absl::StatusOr<wire::Message> answer =
-          net::AskMeta(leaver.address, flags.identity(), question, 1s);
-      return answer.ok() ? std::optional(answer->meta_status().in_sync()) : std::nullopt;
-    }));
-  }
+  wire::Message question;
+  question.mutable_status_request();
+  KVTARN_TRY(CountDown(flags, "shard copies", [&]() -> std::optional<uint64_t> {
+    const wire::ShardMap map = ask(stayer->address, question).value_or(*taken).meta_status().map();
+    if (std::ranges::none_of(map.servers(), [&](const auto& s) { return s.name() == leaver.name; })) return 0;
+    const uint32_t copies = ask(leaver.address, question).value_or(wire::Message()).meta_status().in_sync();
+    return copies > 0 ? std::optional(copies) : std::nullopt;
+  }));
   absl::PrintF("%s is retired\n", flags.name);
   return absl::OkStatus();
 }
