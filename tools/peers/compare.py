@@ -14,6 +14,7 @@ import subprocess
 import sys
 import sysconfig
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -34,13 +35,17 @@ MOONCAKE_MASTER_FLAGS = [
     "--enable_metric_reporting=false",
 ]
 # Its allocator keeps freed memory, on huge pages, in place of faulting every value in afresh.
-REDIS_VARIABLES = {"MALLOC_CONF": "thp:always,oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:-1"}
+REDIS_VARIABLES = {
+    "MALLOC_CONF": "thp:always,oversize_threshold:0,dirty_decay_ms:-1,lg_extent_max_active_fit:63",
+}
 REDIS_SETTINGS = {
     "save": "",
     "appendonly": "no",
     "maxmemory-policy": "allkeys-lru",
     "maxmemory-samples": "10",
     "disable-thp": "no",
+    # After a large SET, a connection keeps a buffer of that size, which counts as cache until it is swept.
+    "hz": "500",
 }
 
 
@@ -88,14 +93,24 @@ def start_mooncake(servers, args):
     ], MOONCAKE_VARIABLES
 
 
+def prefault_redis(port, memory):
+    """Has a server touch all the memory that it will need, buffers included, as the other stores do."""
+    value_bytes = 200 * 10**6
+    commands = [f"SETRANGE {i} {value_bytes} x" for i in range(memory * 7 // 4 // value_bytes + 1)]
+    commands += [f"DEL {i}" for i in range(len(commands))] + [f"CONFIG SET maxmemory {memory}"]
+    await_port(port)
+    client = ["redis-cli", "-p", str(port)]
+    subprocess.run(client, input="\n".join(commands), text=True, stdout=subprocess.DEVNULL, check=True)
+
+
 def start_redis(servers, args):
     ports = range(16379, 16379 + args.nodes)
     for port in ports:
-        settings = REDIS_SETTINGS | {"port": str(port), "maxmemory": str(args.memory)}
+        settings = REDIS_SETTINGS | {"port": str(port)}
         flags = [word for name, value in settings.items() for word in (f"--{name}", value)]
         servers.start("node", ["redis-server", *flags], REDIS_VARIABLES)
-    for port in ports:
-        await_port(port)
+    with ThreadPoolExecutor(args.nodes) as threads:
+        list(threads.map(prefault_redis, ports, [args.memory] * args.nodes))
     addresses = ",".join(f"127.0.0.1:{port}" for port in ports)
     return ["--store", BUILD / "tools/peers/redis.so", "--address", addresses], {}
 

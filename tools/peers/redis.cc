@@ -1,4 +1,4 @@
-// Redis, driven as fast as we know how: keys spread over the servers, eight connections to each, and values
+// Redis, driven as fast as we know how: keys spread over the servers, a dozen connections to each, and values
 // received straight into the caller's buffers. (Client libraries, hiredis too, would copy them on the way.)
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -13,7 +13,9 @@
 namespace kvtarn::bench {
 namespace {
 
-constexpr int kStreams = 8;
+constexpr int kReadStreams = 8;
+// Apart from the reads, which would wait behind them, and fewer, because a server keeps a buffer for each.
+constexpr int kWriteStreams = 4;
 
 // One conversation in Redis's protocol. A broken connection or a surprising reply throws.
 class Connection {
@@ -72,7 +74,7 @@ class Connection {
 
 class Redis : public Store {
  public:
-  explicit Redis(const std::string& addresses) : lanes_(kStreams) {
+  explicit Redis(const std::string& addresses) {
     for (auto& stream : connections_) {
       for (const auto& address : absl::StrSplit(addresses, ',')) stream.emplace_back(std::string(address));
     }
@@ -95,7 +97,7 @@ class Redis : public Store {
         return in_time;
       });
     }
-    lanes_.Run(Lanes::kUrgent, std::move(jobs), [first_miss, call = std::move(call)](bool in_time) {
+    reads_.Run(Lanes::kUrgent, std::move(jobs), [first_miss, call = std::move(call)](bool in_time) {
       const StopReason stop = *first_miss == call.ids.size() ? StopReason::kNone : StopReason::kMiss;
       call.done(*first_miss, in_time ? stop : StopReason::kTimeout);
     });
@@ -109,20 +111,21 @@ class Redis : public Store {
       jobs.push_back([=, this, id = call.ids[i], key = keys[i], chunk = call.chunks[i],
                       deadline = call.deadline](int lane) {
         if (std::chrono::steady_clock::now() >= deadline) return false;
-        Connection& server = ServerOf(id, lane);
+        Connection& server = ServerOf(id, kReadStreams + lane);
         (*results)[i] = server.Exists(key) ? PutResult::kExists : server.SetIfAbsent(key, chunk);
         return true;
       });
     }
-    lanes_.Run(Lanes::kPatient, std::move(jobs),
+    writes_.Run(Lanes::kUrgent, std::move(jobs),
                [results, done = std::move(call.done)](bool) { done(*results); });
   }
 
  private:
   Connection& ServerOf(uint64_t id, int lane) { return connections_[lane][id % connections_[lane].size()]; }
 
-  std::vector<Connection> connections_[kStreams];
-  Lanes lanes_;
+  std::vector<Connection> connections_[kReadStreams + kWriteStreams];
+  Lanes reads_{kReadStreams};
+  Lanes writes_{kWriteStreams};
 };
 
 }  // namespace

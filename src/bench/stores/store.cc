@@ -1,7 +1,5 @@
 #include "bench/stores/store.h"
 
-#include <absl/strings/str_format.h>
-
 #include "net/clock.h"
 
 namespace kvtarn::bench {
@@ -39,12 +37,6 @@ class PoolStore : public Store {
 };
 
 }  // namespace
-
-std::vector<std::string> KeysOf(std::span<const uint64_t> ids) {
-  std::vector<std::string> keys;
-  for (const uint64_t id : ids) keys.push_back(absl::StrFormat("bench/%016x", id));
-  return keys;
-}
 
 StoreOpener PoolOpener(ClientOptions options) {
   return [options = std::move(options)](const Tape&, std::span<std::byte>) {

@@ -1,6 +1,8 @@
 // A cache, as a replay sees it. One harness drives kvtarn and whatever it is compared with.
 #pragma once
 
+#include <absl/strings/str_format.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -42,7 +44,11 @@ class Store {
 using StoreOpener = std::function<std::unique_ptr<Store>(const Tape& tape, std::span<std::byte> buffers)>;
 
 // The keys under which chunks are stored.
-std::vector<std::string> KeysOf(std::span<const uint64_t> ids);
+inline std::vector<std::string> KeysOf(std::span<const uint64_t> ids) {
+  std::vector<std::string> keys;
+  for (const uint64_t id : ids) keys.push_back(absl::StrFormat("bench/%016x", id));
+  return keys;
+}
 
 // A kvtarn pool.
 StoreOpener PoolOpener(ClientOptions options);
