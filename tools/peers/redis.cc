@@ -117,7 +117,7 @@ class Redis : public Store {
       });
     }
     writes_.Run(Lanes::kUrgent, std::move(jobs),
-               [results, done = std::move(call.done)](bool) { done(*results); });
+                [results, done = std::move(call.done)](bool) { done(*results); });
   }
 
  private:
