@@ -10,11 +10,12 @@ constexpr size_t kMaxTickets = 32'768;
 
 }  // namespace
 
-Copies::~Copies() {
+CopyTickets::~CopyTickets() {
   for (const auto& [name, ticket] : tickets_) CountRepair(ticket, -1);
 }
 
-void Copies::Order(const Object& object, const Replica& source, Slot target, Tier tier, Purpose purpose) {
+void CopyTickets::Order(const Object& object, const Replica& source, Slot target, Tier tier,
+                        Purpose purpose) {
   const auto replica = tenure_.commons().random.NewId<ReplicaId>();
   const CopyTicket ticket{.object = object.id,
                           .source = source,
@@ -28,7 +29,7 @@ void Copies::Order(const Object& object, const Replica& source, Slot target, Tie
   Send(object, target, replica, ticket);
 }
 
-void Copies::Request(Slot from, const wire::CopyRequest& request) {
+void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
   const Key key = FromWire(request.key());
   const Tier tier = FromWire(request.tier());
   const std::optional<Record> record = removals_.Find(key);
@@ -49,7 +50,7 @@ void Copies::Request(Slot from, const wire::CopyRequest& request) {
   if (tickets_.size() < kMaxTickets) Order(record->object, *source, from, tier, wire::CopyOrder::CHANGE_TIER);
 }
 
-bool Copies::Progress(Slot from, const wire::CopyProgress& progress) {
+bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
   const Name name{FromWire(progress.key()), ReplicaId{progress.replica()}};
   const auto ticket = tickets_.find(name);
   if (ticket == tickets_.end()) return progress.state() == wire::CopyProgress::FAILED;
@@ -66,17 +67,17 @@ bool Copies::Progress(Slot from, const wire::CopyProgress& progress) {
   }
 }
 
-bool Copies::IsSource(const Key& key, ReplicaId replica) const {
+bool CopyTickets::IsSource(const Key& key, ReplicaId replica) const {
   return FindTicket(key, [&](const CopyTicket& ticket) { return ticket.source.id == replica; }) !=
          tickets_.end();
 }
 
-bool Copies::IsRepairing(const Key& key) const {
+bool CopyTickets::IsRepairing(const Key& key) const {
   const auto repairs = [](const CopyTicket& ticket) { return ticket.purpose == wire::CopyOrder::REPAIR; };
   return FindTicket(key, repairs) != tickets_.end();
 }
 
-Instant Copies::Poll() {
+Instant CopyTickets::Poll() {
   while (const std::optional<Name> name = lapses_.TakeDue(tenure_.now())) {
     const auto ticket = tickets_.find(*name);
     if (ticket == tickets_.end() || ticket->second.lapses_at > tenure_.now()) continue;
@@ -87,8 +88,8 @@ Instant Copies::Poll() {
   return lapses_.next();
 }
 
-Copies::Tickets::const_iterator Copies::FindTicket(const Key& key,
-                                                   absl::FunctionRef<bool(const CopyTicket&)> matches) const {
+CopyTickets::Tickets::const_iterator CopyTickets::FindTicket(
+    const Key& key, absl::FunctionRef<bool(const CopyTicket&)> matches) const {
   for (auto ticket = tickets_.lower_bound({key, ReplicaId{}}); ticket != tickets_.end(); ++ticket) {
     if (ticket->first.first != key) break;
     if (matches(ticket->second)) return ticket;
@@ -96,7 +97,7 @@ Copies::Tickets::const_iterator Copies::FindTicket(const Key& key,
   return tickets_.end();
 }
 
-void Copies::Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket) {
+void CopyTickets::Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket) {
   auto& order = attachments_.Tell<wire::CopyOrder>(target);
   ToWire(object, order.mutable_object());
   ToWire(ticket.source, tenure_.fleet()[ticket.source_node].address, order.mutable_source());
@@ -105,12 +106,12 @@ void Copies::Send(const Object& object, Slot target, ReplicaId replica, const Co
   order.set_purpose(ticket.purpose);
 }
 
-void Copies::Renew(Tickets::iterator ticket) {
+void CopyTickets::Renew(Tickets::iterator ticket) {
   ticket->second.lapses_at = tenure_.now() + tenure_.timing().claim_term;
   lapses_.Set(ticket->second.lapses_at, ticket->first);
 }
 
-bool Copies::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
+bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
   std::optional<Record> record = removals_.Find(name.first);
   if (!record || record->object.id != ticket.object || record->replicas.size() >= kMaxReplicas) {
     KVTARN_REACHED("copy_of_unpublished_object");
@@ -131,7 +132,7 @@ bool Copies::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
 }
 
 // A repair from a bad source would fail for ever, so the source is rechecked.
-void Copies::Fail(const Name& name, const CopyTicket& ticket) {
+void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
   KVTARN_REACHED("copy_failed");
   ++tenure_.counters().copies_failed;
   if (ticket.purpose != wire::CopyOrder::REPAIR) return;
@@ -142,14 +143,14 @@ void Copies::Fail(const Name& name, const CopyTicket& ticket) {
   }
 }
 
-Copies::CopyTicket Copies::End(Tickets::iterator ticket) {
+CopyTickets::CopyTicket CopyTickets::End(Tickets::iterator ticket) {
   const CopyTicket ended = ticket->second;
   tickets_.erase(ticket);
   CountRepair(ended, -1);
   return ended;
 }
 
-void Copies::CountRepair(const CopyTicket& ticket, int change) {
+void CopyTickets::CountRepair(const CopyTicket& ticket, int change) {
   if (ticket.purpose != wire::CopyOrder::REPAIR) return;
   tenure_.commons().repairs += change;
   tenure_.fleet()[ticket.source_node].repairs += change;

@@ -12,13 +12,13 @@
 
 namespace kvtarn::meta {
 
-class Copies {
+class CopyTickets {
  public:
   using Purpose = wire::CopyOrder::Purpose;
 
-  Copies(Tenure& tenure, Attachments& attachments, Removals& removals, Confirmations& confirmations)
+  CopyTickets(Tenure& tenure, Attachments& attachments, Removals& removals, Confirmations& confirmations)
       : tenure_(tenure), attachments_(attachments), removals_(removals), confirmations_(confirmations) {}
-  ~Copies();
+  ~CopyTickets();
 
   // Both attachments must be open.
   void Order(const Object& object, const Replica& source, Slot target, Tier tier, Purpose purpose);

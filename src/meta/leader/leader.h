@@ -35,7 +35,7 @@ struct Leader {
   Removals removals{tenure, attachments};
   Claims claims{tenure, attachments, removals};
   Confirmations confirmations{tenure, attachments};
-  Copies copies{tenure, attachments, removals, confirmations};
+  CopyTickets copies{tenure, attachments, removals, confirmations};
   Repairs repairs{tenure, attachments, removals, copies};
   Inventories inventories{tenure, attachments, removals, claims};
   Sweeper sweeper{tenure, attachments, removals};

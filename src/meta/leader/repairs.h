@@ -13,7 +13,7 @@ namespace kvtarn::meta {
 
 class Repairs {
  public:
-  Repairs(Tenure& tenure, Attachments& attachments, Removals& removals, Copies& copies)
+  Repairs(Tenure& tenure, Attachments& attachments, Removals& removals, CopyTickets& copies)
       : tenure_(tenure), attachments_(attachments), removals_(removals), copies_(copies) {}
 
   // Queues a copy that lets `leaving` go. If the queue is full, its node will propose it again.
@@ -43,7 +43,7 @@ class Repairs {
   Tenure& tenure_;
   Attachments& attachments_;
   Removals& removals_;
-  Copies& copies_;
+  CopyTickets& copies_;
   std::deque<Job> queue_;
   absl::flat_hash_set<Key> queued_;
   RecordTable::Position cursor_ = 0;
