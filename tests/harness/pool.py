@@ -115,7 +115,7 @@ class Pool:
     def busiest_leader(self) -> str:
         return max(self.status()["meta"], key=lambda server: server["leads"])["name"]
 
-    def signal(self, number: int, *names: str) -> list[int]:
+    def send_signal(self, number: int, *names: str) -> list[int]:
         """Returns the pids."""
         pids = [server.pid for server in self.servers() if server.name in names]
         assert len(pids) == len(names), f"not all of {names} are in the pool"
@@ -125,17 +125,17 @@ class Pool:
 
     def kill(self, *names: str, number: int = signal.SIGKILL) -> None:
         """Returns once they are gone."""
-        pids = self.signal(number, *names)
+        pids = self.send_signal(number, *names)
         self._killed.update(pids)
         wait_until(lambda: not any(map(is_running, pids)), f"{names} to exit")
 
     def pause(self, *names: str) -> None:
         """Returns once every thread has stopped."""
-        for pid in self.signal(signal.SIGSTOP, *names):
+        for pid in self.send_signal(signal.SIGSTOP, *names):
             wait_until(lambda pid=pid: _is_stopped(pid), f"{names} to pause")
 
     def resume(self, *names: str) -> None:
-        self.signal(signal.SIGCONT, *names)
+        self.send_signal(signal.SIGCONT, *names)
 
     @contextlib.contextmanager
     def paused(self, *names: str):
