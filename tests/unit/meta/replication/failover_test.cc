@@ -1,0 +1,227 @@
+// Time here is simulated, so these bounds are the protocol's own and do not depend on the machine.
+#include <gtest/gtest.h>
+
+#include "unit/meta/replication/test_pool.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr ShardId kShard{0};
+
+TEST(Failover, PoolsOfEverySizeStartInOneEpoch) {
+  for (const int servers : {1, 2, 3, 5, 9}) {
+    SCOPED_TRACE(servers);
+    TestPool pool(servers, 64);
+    EXPECT_LT(pool.RunUntilServing(), 600ms);
+    ASSERT_TRUE(pool.Settle());
+    EXPECT_EQ(pool.ledger.rebuilds, 0);
+    if (servers > 3) continue;
+    for (const ShardRecord& shard : pool.record().shards) EXPECT_EQ(shard.epoch, Epoch{1});
+  }
+}
+
+TEST(Failover, ServiceReturnsSoonAfterEachFault) {
+  const struct {
+    std::string_view fault;
+    std::function<void(TestPool&)> inject;
+    Duration bound;
+  } scenarios[] = {
+      {"killed", [](TestPool& pool) { pool.Kill(0); }, 100ms},
+      {"restarted", [](TestPool& pool) { pool.Start(0); }, 100ms},
+      {"told to stop", [](TestPool& pool) { pool[0].replicator->Stop(pool.now()); }, 100ms},
+      {"paused", [](TestPool& pool) { pool[0].paused = true; }, 450ms},
+      {"cut from its peers", [](TestPool& pool) { pool.Isolate(0); }, 450ms},
+      {"unheard", [](TestPool& pool) { pool[0].unheard_by = {1, 2}; }, 500ms},
+      {"cut from one peer", [](TestPool& pool) { pool.Cut(0, 1); }, 450ms},
+      {"two paused", [](TestPool& pool) { pool[0].paused = pool[1].paused = true; }, 750ms},
+      {"one killed, one cut from etcd", [](TestPool& pool) { pool.Kill(0), pool[1].cut_from_etcd = true; }, 700ms},
+  };
+  for (const auto& scenario : scenarios) {
+    SCOPED_TRACE(scenario.fault);
+    TestPool pool(3, 64);
+    ASSERT_TRUE(pool.Settle());
+    scenario.inject(pool);
+    EXPECT_LT(pool.RunUntilServing(), scenario.bound);
+    pool.Run(8s);
+    pool.Heal();
+    if (!pool[0].replicator) pool.Start(0);
+    EXPECT_TRUE(pool.Settle());
+    EXPECT_EQ(pool.ledger.rebuilds, 0);
+  }
+}
+
+TEST(Failover, TheLargerSideOfAPartitionKeepsEveryShard) {
+  for (int seed = 0; seed < 20; ++seed) {
+    TestPool pool(3, 12, seed);
+    ASSERT_TRUE(pool.Settle());
+    pool.Run(seed * 3ms);
+    pool.Isolate(0);
+    pool.Run(5s);
+    EXPECT_EQ(pool.Holds(0), 0) << seed;
+    EXPECT_EQ(pool.Leads(1), 6) << seed;
+  }
+}
+
+TEST(Failover, ServersThatWerePausedTogetherBlameNobody) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  const std::string before = pool.etcd_value;
+  for (int server = 0; server < 3; ++server) pool[server].paused = true;
+  pool.Run(5s);
+  pool.Heal();
+  pool.Run(2s);
+  EXPECT_EQ(pool.etcd_value, before);
+}
+
+TEST(Failover, ShardsGoOnWithoutEtcdEvenAfterALongPause) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  for (int server = 0; server < 3; ++server) pool[server].cut_from_etcd = true;
+  pool.Run(2s);
+  EXPECT_LT(pool.RunUntilServing(), 100ms);
+  pool[0].paused = true;
+  pool.Run(2s);
+  pool[0].paused = false;
+  EXPECT_LT(pool.RunUntilServing(), 200ms);
+}
+
+TEST(Failover, APausedLeaderAnswersNothingWhenItWakes) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  pool[0].paused = pool[0].cut_from_etcd = true;
+  pool.Isolate(0);
+  pool.Run(2s);
+  pool[0].inbox.clear();
+  pool[0].paused = false;
+  pool.Run(2s);
+  EXPECT_EQ(pool.Leads(0), 0);
+}
+
+TEST(Failover, ATailThatReachedOneBackupIsReplaced) {
+  TestPool pool(3, 1);
+  ASSERT_TRUE(pool.Settle());
+  const int leader = pool.LeaderOf(kShard);
+  const PoolRecord record = pool.record();
+  const int behind = std::stoi(record.Server(record.shards[0].backups.front())->address);
+  pool[leader].unheard_by = {behind};
+  pool.Run(100ms);
+  pool.Kill(leader);
+  ASSERT_LT(pool.RunUntilServing(), 1s);
+  ASSERT_EQ(pool.LeaderOf(kShard), behind);
+  pool.Run(1s);
+  pool.Kill(behind);
+  EXPECT_LT(pool.RunUntilServing(), 1s);
+}
+
+TEST(Failover, ABackupThatWasRemovedNeverLeadsWithItsCopy) {
+  TestPool pool(2, 1);
+  ASSERT_TRUE(pool.Settle());
+  const int leader = pool.LeaderOf(kShard);
+  pool[1 - leader].paused = true;
+  pool.Isolate(leader);
+  pool.Run(2s);
+  pool.Kill(leader);
+  pool.Heal();
+  EXPECT_LT(pool.RunUntilServing(), 5s);
+  EXPECT_EQ(pool.ledger.rebuilds, 1);
+}
+
+TEST(Failover, ASwapThatAddsABackupMayLandLate) {
+  TestPool pool(1, 1);
+  pool.Start(1);
+  pool.Start(2);
+  ASSERT_TRUE(pool.Settle());
+  const int leader = pool.LeaderOf(kShard);
+  const int joiner = (leader + 1) % 3;
+  pool.Start(joiner);
+  pool.RunUntil([&] { return pool[joiner].index && pool[joiner].index->Length(kShard) > 0; });
+  pool.RunUntil([&] { return pool.record().shards[0].backups.size() == 1; });
+  pool[leader].swaps_are_held = true;
+  ASSERT_LT(pool.RunUntil([&] { return !pool.held_swaps.empty(); }), 1s);
+  pool[leader].cut_from_etcd = true;
+  pool[(leader + 2) % 3].cut_from_etcd = true;
+  pool.Cut(leader, joiner);
+  pool.Run(2s);
+  pool.LandHeldSwaps();
+  ASSERT_EQ(pool.Holds(joiner), 1);
+  pool.Kill(leader);
+  pool.Kill((leader + 2) % 3);
+  EXPECT_LT(pool.RunUntilServing(), 2s);
+  EXPECT_EQ(pool.ledger.rebuilds, 0);
+}
+
+TEST(Failover, ASpoiledCopyIsMadeAgain) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  pool[1].index->Spoil();
+  EXPECT_TRUE(pool.Settle());
+  EXPECT_EQ(pool.ledger.rebuilds, 0);
+}
+
+TEST(Rebuild, FollowsARestartOfEveryServer) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  for (int server = 0; server < 3; ++server) pool.Start(server);
+  EXPECT_LT(pool.RunUntilServing(), 600ms);
+  EXPECT_EQ(pool.ledger.rebuilds, 12);
+  EXPECT_TRUE(pool.Settle());
+}
+
+TEST(Rebuild, WaitsForAFenceWhileTheOldSetServesWithoutEtcd) {
+  TestPool pool(5, 1);
+  ASSERT_TRUE(pool.Settle());
+  std::vector<int> members, outsiders;
+  for (int server = 0; server < 5; ++server) (pool.Holds(server) ? members : outsiders).push_back(server);
+  for (const int member : members) {
+    pool[member].cut_from_etcd = true;
+    for (const int outsider : outsiders) pool.Cut(member, outsider);
+  }
+  pool.Run(10s);
+  EXPECT_LT(pool.RunUntilServing(), 100ms);
+  EXPECT_EQ(pool.ledger.rebuilds, 0);
+
+  pool.Kill(members[0]);
+  wire::Retire retire;
+  retire.set_server("meta-" + std::to_string(members[0]));
+  retire.set_dead(true);
+  EXPECT_EQ(pool[outsiders[0]].replicator->petitions().Retire("operator", retire), "");
+  pool.Run(100ms);
+  EXPECT_LT(pool.RunUntilServing(), 5s);
+  EXPECT_EQ(pool.ledger.rebuilds, 1);
+}
+
+TEST(Rebuild, ALoneLeaderThatCountsAJoinerStillReadsEtcd) {
+  TestPool pool(1, 1);
+  ASSERT_TRUE(pool.Settle());
+  pool[0].swaps_are_held = true;
+  pool.Start(1);
+  ASSERT_LT(pool.RunUntil([&] { return !pool.held_swaps.empty(); }), 1s);
+  pool[0].cut_from_etcd = pool[1].cut_from_etcd = true;
+  pool.Start(2);
+  pool.Isolate(2);
+  pool.Run(6s);
+  EXPECT_EQ(pool.LeaderOf(kShard), 2);
+}
+
+TEST(Rebuild, DoesNotHappenWhileALoneLeaderAnswersChallenges) {
+  TestPool pool(2);
+  ASSERT_TRUE(pool.Settle());
+  pool.Isolate(0);
+  pool.Run(15s);
+  EXPECT_EQ(pool.ledger.rebuilds, 0);
+}
+
+TEST(Rebuild, ItsGracePeriodOutlivesItsFirstLeader) {
+  for (const Duration lifetime : {0ms, 2ms, 1000ms}) {
+    TestPool pool(3, 1);
+    ASSERT_TRUE(pool.Settle());
+    for (int server = 0; server < 3; ++server) pool.Start(server);
+    pool.RunUntil([&] { return pool.record().shards[0].emptied_in > Epoch{1}; });
+    pool.Run(lifetime);
+    pool.Kill(pool.LeaderOf(kShard));
+    EXPECT_LT(pool.RunUntilServing(), 1s);
+  }
+}
+
+}  // namespace
+}  // namespace kvtarn::meta

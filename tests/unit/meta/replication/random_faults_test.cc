@@ -1,0 +1,57 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "unit/meta/replication/test_pool.h"
+
+namespace kvtarn::meta {
+namespace {
+
+void InjectFault(TestPool& pool) {
+  const int number = static_cast<int>(pool.random.Below(pool.size()));
+  const int other = static_cast<int>(pool.random.Below(pool.size()));
+  TestPool::Server& server = pool[number];
+  const std::function<void()> faults[] = {
+      [&] { pool.Kill(number); },
+      [&] { pool.Start(number); },
+      [&] { pool.Start(number); },
+      [&] { server.replicator ? server.replicator->Stop(pool.now()) : void(); },
+      [&] { server.index ? server.index->Spoil() : void(); },
+      [&] { server.paused = !server.paused; },
+      [&] { server.cut_from_etcd = !server.cut_from_etcd; },
+      [&] { server.swaps_are_held = !server.swaps_are_held; },
+      [&] { server.unheard_by.insert(other); },
+      [&] { server.extra_delay = pool.random.Below(400) * 1ms; },
+      [&] { pool.Cut(number, other); },
+      [&] { pool.Isolate(number); },
+      [&] { pool.LandHeldSwaps(); },
+      [&] { pool.Heal(); },
+      [&] { pool.Heal(); },
+  };
+  faults[pool.random.Below(std::size(faults))]();
+}
+
+// KVTARN_TEST_SEEDS sets how many seeds are run.
+TEST(RandomFaults, NoAnswerIsWrongAndThePoolRecovers) {
+  const char* const wanted = std::getenv("KVTARN_TEST_SEEDS");
+  for (int seed = 0; seed < (wanted != nullptr ? std::atoi(wanted) : 60) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    TestPool pool(1 + seed % 5, 1 + seed % 7, seed);
+    pool.loss = seed % 3 * 0.1;
+    pool.jitter = seed % 4 * 8ms;
+    for (int fault = 0; fault < 40; ++fault) {
+      InjectFault(pool);
+      pool.Run(Duration(pool.random.Below(Duration(10ms).count() << pool.random.Below(10))));
+    }
+    pool.Heal();
+    pool.loss = 0;
+    pool.Run(3s);
+    for (int server = 0; server < pool.size(); ++server) {
+      if (!pool[server].replicator) pool.Start(server);
+    }
+    EXPECT_TRUE(pool.Settle());
+  }
+}
+
+}  // namespace
+}  // namespace kvtarn::meta
