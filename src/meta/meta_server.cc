@@ -1,6 +1,13 @@
 #include "meta/meta_server.h"
 
 namespace kvtarn::meta {
+namespace {
+
+bool HasMap(const wire::Heartbeat& heartbeat, const PoolRecord& record) {
+  return PoolId{heartbeat.pool()} == record.id && heartbeat.map_version() >= record.version;
+}
+
+}  // namespace
 
 MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd)
     : replicator_(
@@ -16,9 +23,10 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
   if (!shards_) return;
 
-  shards_->Receive(now, from, message);
+  const PoolId nodes_pool{message.heartbeat().pool()};
+  if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request() ||
-      (message.has_heartbeat() && message.heartbeat().map_version() != record().version)) {
+      (message.has_heartbeat() && !HasMap(message.heartbeat(), record()))) {
     *outbox().To(from).mutable_map() = map();
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.petitions().Clear(from, clear);

@@ -32,8 +32,9 @@ void Steward::Count(ShardId shard, int sign) {
 
   const LeaderLog* log = copies_.Leading(shard);
   const Follower* joiner = log != nullptr ? log->joiner() : nullptr;
-  if (joiner == nullptr || record.Has(joiner->id)) return;
-  load_[joiner->id].copies += sign;
+  if (joiner == nullptr) return;
+  if (!record.Has(joiner->id)) load_[joiner->id].copies += sign;
+  joiners_ += sign;
   snapshots_ += joiner->standing == Standing::kCopying ? sign : 0;
 }
 
@@ -58,6 +59,7 @@ void Steward::Plan() {
     }
     Count(shard, +1);
   }
+  if (joiners_ == 0 && handovers_ == 0) RecruitHeir();
 }
 
 void Steward::Tend(ShardId shard, ShardRecord& record, LeaderLog& log) {
@@ -88,7 +90,7 @@ void Steward::Tend(ShardId shard, ShardRecord& record, LeaderLog& log) {
 // Removes a backup that is retiring, or one too many, once the shard can spare it.
 void Steward::Trim(ShardRecord& record) {
   if (record.backups.empty()) return;
-  const auto rank = [&](Incarnation id) { return std::pair(Leaving(id), load_[id].copies); };
+  const auto rank = [&](Incarnation id) { return std::tuple(Leaving(id), !DeservesLead(id), load_[id].copies); };
   const Incarnation extra = std::ranges::max(record.backups, {}, rank);
   const size_t staying = Staying(record);
   if (Leaving(extra) ? staying >= std::clamp<size_t>(usable_.size(), 1, kCopies) : staying > kCopies) {
@@ -108,9 +110,18 @@ void Steward::Recruit(const ShardRecord& record, LeaderLog& log) {
 void Steward::ConsiderHandover(ShardId shard, const ShardRecord& record) {
   const Incarnation heir = FewestLeads(record.backups);
   if (heir == kNobody) return;
-  const int share = static_cast<int>(next_.shards.size() / usable_.size());
-  const bool evens = load_[self_].leads >= share && load_[self_].leads > load_[heir].leads;
-  if (Leaving(self_) || (evens && handovers_ < kMaxHandovers)) copies_.BeginHandover(shard, heir);
+  if (Leaving(self_) || (DeservesLead(heir) && handovers_ < kMaxHandovers)) copies_.BeginHandover(shard, heir);
+}
+
+// A server that leads too few shards may be a backup of none of this server's.
+void Steward::RecruitHeir() {
+  const Incarnation heir = FewestLeads(usable_);
+  --load_[self_].leads;
+  if (heir == kNobody || !DeservesLead(heir)) return;
+  for (uint32_t i = 0; i < next_.shards.size(); ++i) {
+    LeaderLog* log = copies_.Leading(ShardId{i});
+    if (copies_.Serving(ShardId{i}) && !next_.shards[i].Has(heir)) return log->Invite(heir);
+  }
 }
 
 void Steward::Watch(ShardRecord& record, BackupLog& log) {
@@ -171,6 +182,11 @@ size_t Steward::Staying(const ShardRecord& record) const {
 }
 
 bool Steward::Usable(Incarnation id) const { return std::ranges::count(usable_, id) > 0; }
+
+bool Steward::DeservesLead(Incarnation id) const {
+  const int mine = load_.at(self_).leads;
+  return Usable(id) && mine > load_.at(id).leads && mine >= static_cast<int>(next_.shards.size() / usable_.size());
+}
 
 Incarnation Steward::FewestLeads(const std::vector<Incarnation>& candidates) const {
   Incarnation best = kNobody;

@@ -32,6 +32,7 @@ class Steward {
   void Trim(ShardRecord& record);
   void Recruit(const ShardRecord& record, LeaderLog& log);
   void ConsiderHandover(ShardId shard, const ShardRecord& record);
+  void RecruitHeir();
   void Watch(ShardRecord& record, BackupLog& log);
   void Rescue(ShardRecord& record);
   // Begins an epoch under the best of the backups.
@@ -42,6 +43,8 @@ class Steward {
   size_t Staying(const ShardRecord& record) const;
   // Fit to be given more.
   bool Usable(Incarnation id) const;
+  // Whether handing it the shard would even things out, and leave this server its share.
+  bool DeservesLead(Incarnation id) const;
   // None if no candidate is usable.
   Incarnation FewestLeads(const std::vector<Incarnation>& candidates) const;
   Incarnation EmptiestOutsider(const ShardRecord& record) const;
@@ -54,6 +57,7 @@ class Steward {
   const bool stopping_;
   std::vector<Incarnation> usable_;
   absl::btree_map<Incarnation, Load> load_;
+  int joiners_ = 0;
   int snapshots_ = 0;
   int handovers_ = 0;
 };

@@ -127,16 +127,14 @@ TEST(Failover, ABackupThatWasRemovedNeverLeadsWithItsCopy) {
 }
 
 TEST(Failover, ASwapThatAddsABackupMayLandLate) {
-  TestPool pool(1, 1);
-  pool.Start(1);
-  pool.Start(2);
+  TestPool pool(3, 1);
   ASSERT_TRUE(pool.Settle());
   const int leader = pool.LeaderOf(kShard);
   const int joiner = (leader + 1) % 3;
-  pool.Start(joiner);
-  pool.RunUntil([&] { return pool[joiner].index && pool[joiner].index->Length(kShard) > 0; });
-  pool.RunUntil([&] { return pool.record().shards[0].backups.size() == 1; });
+  pool.Kill(joiner);
+  ASSERT_TRUE(pool.Settle());
   pool[leader].swaps_are_held = true;
+  pool.Start(joiner);
   ASSERT_LT(pool.RunUntil([&] { return !pool.held_swaps.empty(); }), 1s);
   pool[leader].cut_from_etcd = true;
   pool[(leader + 2) % 3].cut_from_etcd = true;

@@ -140,6 +140,9 @@ bool TestPool::Settle() {
     Run(1s);
     if (etcd_value == before && Even()) return RunUntilServing(1s) < 1s;
   }
+  for (int server = 0; server < size(); ++server) {
+    std::cerr << "server " << server << " leads " << Leads(server) << " and holds " << Holds(server) << "\n";
+  }
   return false;
 }
 
@@ -153,7 +156,7 @@ bool TestPool::Even() const {
     total += holds.back();
   }
   const auto spread = [](const std::vector<int>& counts) { return std::ranges::max(counts) - std::ranges::min(counts); };
-  return total == shards_ * std::min(holds.size(), kCopies) && spread(leads) <= 2 && spread(holds) <= 2;
+  return total == shards_ * std::min(holds.size(), kCopies) && spread(leads) <= 1 && spread(holds) <= 2;
 }
 
 Incarnation TestPool::IdOf(int server, const PoolRecord& record) const {
