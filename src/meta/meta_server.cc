@@ -25,8 +25,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
 
   const PoolId nodes_pool{message.heartbeat().pool()};
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
-  if (message.has_map_request() ||
-      (message.has_heartbeat() && !HasMap(message.heartbeat(), record()))) {
+  if (message.has_map_request() || (message.has_heartbeat() && !HasMap(message.heartbeat(), record()))) {
     *outbox().To(from).mutable_map() = map();
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.petitions().Clear(from, clear);

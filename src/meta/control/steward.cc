@@ -90,7 +90,9 @@ void Steward::Tend(ShardId shard, ShardRecord& record, LeaderLog& log) {
 // Removes a backup that is retiring, or one too many, once the shard can spare it.
 void Steward::Trim(ShardRecord& record) {
   if (record.backups.empty()) return;
-  const auto rank = [&](Incarnation id) { return std::tuple(Leaving(id), !DeservesLead(id), load_[id].copies); };
+  const auto rank = [&](Incarnation id) {
+    return std::tuple(Leaving(id), !DeservesLead(id), load_[id].copies);
+  };
   const Incarnation extra = std::ranges::max(record.backups, {}, rank);
   const size_t staying = Staying(record);
   if (Leaving(extra) ? staying >= std::clamp<size_t>(usable_.size(), 1, kCopies) : staying > kCopies) {
@@ -110,7 +112,8 @@ void Steward::Recruit(const ShardRecord& record, LeaderLog& log) {
 void Steward::ConsiderHandover(ShardId shard, const ShardRecord& record) {
   const Incarnation heir = FewestLeads(record.backups);
   if (heir == kNobody) return;
-  if (Leaving(self_) || (DeservesLead(heir) && handovers_ < kMaxHandovers)) copies_.BeginHandover(shard, heir);
+  if (Leaving(self_) || (DeservesLead(heir) && handovers_ < kMaxHandovers))
+    copies_.BeginHandover(shard, heir);
 }
 
 // A server that leads too few shards may be a backup of none of this server's.
@@ -185,7 +188,8 @@ bool Steward::Usable(Incarnation id) const { return std::ranges::count(usable_, 
 
 bool Steward::DeservesLead(Incarnation id) const {
   const int mine = load_.at(self_).leads;
-  return Usable(id) && mine > load_.at(id).leads && mine >= static_cast<int>(next_.shards.size() / usable_.size());
+  return Usable(id) && mine > load_.at(id).leads &&
+         mine >= static_cast<int>(next_.shards.size() / usable_.size());
 }
 
 Incarnation Steward::FewestLeads(const std::vector<Incarnation>& candidates) const {

@@ -6,7 +6,8 @@
 namespace kvtarn::meta {
 
 void ChainIndex::Expect(bool condition, ShardId shard, std::string_view violation) {
-  if (!condition) ledger_.violations.push_back("shard " + std::to_string(Raw(shard)) + ": " + std::string(violation));
+  if (!condition)
+    ledger_.violations.push_back("shard " + std::to_string(Raw(shard)) + ": " + std::string(violation));
 }
 
 ChainIndex::Link ChainIndex::Extend(ShardId shard) {
@@ -30,7 +31,8 @@ bool ChainIndex::Apply(Instant, ShardId shard, std::string_view entries) {
   for (Link link; !entries.empty(); entries.remove_prefix(sizeof link)) {
     std::memcpy(&link, entries.data(), sizeof link);
     links.resize(std::max(links.size(), link.place + 1));
-    Expect(links[link.place].value == 0 || links[link.place].value == link.value, shard, "a link was replaced");
+    Expect(links[link.place].value == 0 || links[link.place].value == link.value, shard,
+           "a link was replaced");
     links[link.place] = link;
   }
   return true;
@@ -75,8 +77,8 @@ void ChainIndex::RoundDone(Instant, ShardId shard, Round round) {
     const uint64_t first = state.links.front().value;
     Expect(seen.latest_started == state.epoch, shard, "a deposed leader answered a new request");
     Expect(first != seen.first_link || link.place >= seen.length, shard, "an answered write was lost");
-    Expect(first == seen.first_link || seen.first_link == 0 || ledger_.first_links_with_grace.contains(first), shard,
-           "a shard began again with no grace period");
+    Expect(first == seen.first_link || seen.first_link == 0 || ledger_.first_links_with_grace.contains(first),
+           shard, "a shard began again with no grace period");
     const uint64_t agreed = ledger_.answered.try_emplace({first, link.place}, link.value).first->second;
     Expect(agreed == link.value, shard, "two answers disagree");
 

@@ -32,7 +32,8 @@ struct Ledger {
 
 class ChainIndex : public Replicated {
  public:
-  ChainIndex(size_t shard_count, ShardLog& log, Ledger& ledger) : log_(log), ledger_(ledger), shards_(shard_count) {}
+  ChainIndex(size_t shard_count, ShardLog& log, Ledger& ledger)
+      : log_(log), ledger_(ledger), shards_(shard_count) {}
 
   bool Leads(ShardId shard) const { return shards_[Raw(shard)].epoch != Epoch{}; }
   size_t Length(ShardId shard) const { return shards_[Raw(shard)].links.size(); }

@@ -31,10 +31,15 @@ TEST(Failover, ServiceReturnsSoonAfterEachFault) {
       {"told to stop", [](TestPool& pool) { pool[0].replicator->Stop(pool.now()); }, 100ms},
       {"paused", [](TestPool& pool) { pool[0].paused = true; }, 450ms},
       {"cut from its peers", [](TestPool& pool) { pool.Isolate(0); }, 450ms},
-      {"unheard", [](TestPool& pool) { pool[0].unheard_by = {1, 2}; }, 500ms},
+      {"unheard",
+       [](TestPool& pool) {
+         pool[0].unheard_by = {1, 2};
+       },
+       500ms},
       {"cut from one peer", [](TestPool& pool) { pool.Cut(0, 1); }, 450ms},
       {"two paused", [](TestPool& pool) { pool[0].paused = pool[1].paused = true; }, 750ms},
-      {"one killed, one cut from etcd", [](TestPool& pool) { pool.Kill(0), pool[1].cut_from_etcd = true; }, 700ms},
+      {"one killed, one cut from etcd", [](TestPool& pool) { pool.Kill(0), pool[1].cut_from_etcd = true; },
+       700ms},
   };
   for (const auto& scenario : scenarios) {
     SCOPED_TRACE(scenario.fault);

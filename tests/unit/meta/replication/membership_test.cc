@@ -128,7 +128,8 @@ TEST(Recovery, PassesEveryEpochThatWasUsedAndRebuildsEveryShard) {
   ASSERT_TRUE(pool.Settle());
   EXPECT_EQ(pool.ledger.rebuilds, 12);
   EXPECT_GT(pool.record().version, lost.version);
-  for (size_t i = 0; i < lost.shards.size(); ++i) EXPECT_GT(pool.record().shards[i].epoch, lost.shards[i].epoch);
+  for (size_t i = 0; i < lost.shards.size(); ++i)
+    EXPECT_GT(pool.record().shards[i].epoch, lost.shards[i].epoch);
 }
 
 }  // namespace

@@ -14,10 +14,12 @@ Address AddressOf(int server) { return std::to_string(server); }
 void TestPool::Server::Swap(std::string expected, std::string desired, Done done) {
   const bool held = swaps_are_held && !desired.empty();
   if (held) pool->held_swaps.emplace_back(expected, desired);
-  if (held || cut_from_etcd) return pool->Deliver(*this, 200ms, [done](Instant now) { done(now, std::nullopt); });
+  if (held || cut_from_etcd)
+    return pool->Deliver(*this, 200ms, [done](Instant now) { done(now, std::nullopt); });
   pool->events_.emplace(pool->now_ + pool->random.Jitter(pool->jitter + kStep), [=, this] {
     if (pool->etcd_value == expected) pool->etcd_value = desired;
-    pool->Deliver(*this, pool->random.Jitter(pool->jitter + kStep), [done, value = pool->etcd_value](Instant now) { done(now, value); });
+    pool->Deliver(*this, pool->random.Jitter(pool->jitter + kStep),
+                  [done, value = pool->etcd_value](Instant now) { done(now, value); });
   });
 }
 
@@ -35,8 +37,11 @@ void TestPool::Start(int number, std::string name) {
   ended_.push_back(std::exchange(servers_[number], std::make_shared<Server>()));
   Server& server = *servers_[number];
   server.pool = this;
-  const MetaConfig config{.name = name.empty() ? "meta-" + AddressOf(number) : name, .address = AddressOf(number), .shards = shards_};
-  server.replicator = std::make_unique<Replicator>(config, random, server, server.outbox,
+  const MetaConfig config{.name = name.empty() ? "meta-" + AddressOf(number) : name,
+                          .address = AddressOf(number),
+                          .shards = shards_};
+  server.replicator = std::make_unique<Replicator>(
+      config, random, server, server.outbox,
       [this, &server](const PoolRecord& record, ShardLog& log) -> Replicated& {
         server.index = std::make_unique<ChainIndex>(record.shards.size(), log, ledger);
         return *server.index;
@@ -87,7 +92,9 @@ void TestPool::Transmit(int from, const Address& to, const wire::Message& messag
   }
   for (int copies = 1 + random.Chance(loss) - random.Chance(loss); copies > 0; --copies) {
     Deliver(receiver, sender.extra_delay + Duration(random.Below(jitter.count())),
-            [&receiver, frame = message.replication()](Instant now) { receiver.replicator->Receive(now, frame); });
+            [&receiver, frame = message.replication()](Instant now) {
+              receiver.replicator->Receive(now, frame);
+            });
   }
 }
 
@@ -99,7 +106,8 @@ void TestPool::Turn(int number) {
   server.outcome = server.replicator->outcome();
   if (server.outcome) return Kill(number);
   for (uint32_t shard = 0; server.index && shard < shards_; ++shard) {
-    if (server.index->Leads(ShardId{shard}) && random.Chance(write_chance)) server.index->Write(ShardId{shard});
+    if (server.index->Leads(ShardId{shard}) && random.Chance(write_chance))
+      server.index->Write(ShardId{shard});
   }
   server.replicator->Advance(now_);
   server.replicator->Flush(now_);
@@ -131,7 +139,8 @@ Duration TestPool::RunUntilServing(Duration limit) {
     const Ledger::Shard& shard = entry.second;
     return shard.length > 0 && ledger.answered.at({shard.first_link, shard.length - 1}) > made_before;
   };
-  return RunUntil([&] { return ledger.shards.size() == shards_ && std::ranges::all_of(ledger.shards, serving); }, limit);
+  return RunUntil(
+      [&] { return ledger.shards.size() == shards_ && std::ranges::all_of(ledger.shards, serving); }, limit);
 }
 
 bool TestPool::Settle() {
@@ -155,7 +164,9 @@ bool TestPool::Even() const {
     holds.push_back(Holds(server));
     total += holds.back();
   }
-  const auto spread = [](const std::vector<int>& counts) { return std::ranges::max(counts) - std::ranges::min(counts); };
+  const auto spread = [](const std::vector<int>& counts) {
+    return std::ranges::max(counts) - std::ranges::min(counts);
+  };
   return total == shards_ * std::min(holds.size(), kCopies) && spread(leads) <= 1 && spread(holds) <= 2;
 }
 

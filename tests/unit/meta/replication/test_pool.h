@@ -54,7 +54,8 @@ class TestPool {
   Duration RunUntil(const std::function<bool()>& done, Duration limit = 20s);
   // Until every shard has answered a request that arrives from now on.
   Duration RunUntilServing(Duration limit = 20s);
-  // Until the running servers hold all the copies that they can, spread evenly, and nothing has moved for a second.
+  // Until the running servers hold all the copies that they can, spread evenly, and nothing has moved for a
+  // second.
   bool Settle();
 
   // The running server that etcd names, or -1.
