@@ -182,7 +182,10 @@ void LeaderLog::Adopt(const std::vector<Incarnation>& backups) {
   may_be_alone_ = backups.empty();
 }
 
-void LeaderLog::Invite(Incarnation id) { followers_.push_back({.id = id, .standing = Standing::kCopying}); }
+void LeaderLog::Invite(Incarnation id) {
+  if (std::ranges::count(followers_, id, &Follower::id) > 0) return;
+  followers_.push_back({.id = id, .standing = Standing::kCopying});
+}
 
 const Follower* LeaderLog::joiner() const {
   return followers_.empty() || followers_.back().standing == Standing::kListed ? nullptr : &followers_.back();

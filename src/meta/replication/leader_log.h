@@ -73,7 +73,7 @@ class LeaderLog {
   void Propose(const std::vector<Incarnation>& backups);
   void Adopt(const std::vector<Incarnation>& backups);
 
-  // There is at most one joiner at a time.
+  // There is at most one joiner at a time. A backup cannot become one until its removal has been adopted.
   void Invite(Incarnation id);
   const Follower* joiner() const;
   // Whether a batch has waited for this follower for too long.

@@ -1,7 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "unit/meta/replication/test_pool.h"
 
 namespace kvtarn::meta {
@@ -31,10 +29,10 @@ void InjectFault(TestPool& pool) {
   faults[pool.random.Below(std::size(faults))]();
 }
 
-// KVTARN_TEST_SEEDS sets how many seeds are run.
+// Each seed of GoogleTest's chooses 60 of ours. For a campaign: --gtest_shuffle --gtest_repeat=100.
 TEST(RandomFaults, NoAnswerIsWrongAndThePoolRecovers) {
-  const char* const wanted = std::getenv("KVTARN_TEST_SEEDS");
-  for (int seed = 0; seed < (wanted != nullptr ? std::atoi(wanted) : 60) && !HasFailure(); ++seed) {
+  const int first = GTEST_FLAG_GET(shuffle) ? 60 * testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (int seed = first; seed < first + 60 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     TestPool pool(1 + seed % 5, 1 + seed % 7, seed);
     pool.loss = seed % 3 * 0.1;
