@@ -29,6 +29,7 @@ void PrintEntry(const std::string& name, const Report& value) {
   std::string line = absl::StrFormat("%-*s", kNameColumns, name + " ");
   if (!value.is_object()) return void(absl::PrintF("%s%s\n", line, Plain(value)));
   for (const auto& [field, member] : value.items()) {
+    if (name == "counters" && member == 0) continue;
     const std::string item = absl::StrCat(field, " ", Plain(member), "   ");
     if (line.size() > kNameColumns && line.size() + item.size() > kLineColumns) {
       absl::PrintF("%s\n", line);

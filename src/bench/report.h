@@ -19,7 +19,7 @@ Report Figure(double value);
 // {"p50", "p99", "p999", "max"} of the values, each divided by `unit`.
 Report Percentiles(const std::vector<double>& values, double unit = 1);
 
-// To standard output. People get a line for each entry, except for arrays, which are left out.
+// To standard output. People get a line for each entry, without arrays or the zeros among "counters".
 void PrintReport(const Report& report, bool as_json);
 
 // One line on standard error that is redrawn in place, and only if that is a terminal.

@@ -52,17 +52,20 @@ class Run {
     absl::Status status = first ? TimeFloor() : absl::OkStatus();
     if (status.ok()) status = PlayScripts();
     if (status.ok() && first) status = TimeIdleRestores();
+    if (status.ok() && first) status = TimeFloor();
     if (!status.ok()) return status;
     return std::move(record_);
   }
 
  private:
+  // Before the run and after it. The faster counts, since a disturbed floor would flatter the store.
   absl::Status TimeFloor() {
-    progress_.Show(0, "measuring the floor");
+    progress_.Show(record_.samples().empty() ? 0 : 1, "measuring the floor");
     const auto floor = MeasureFloor(plan_.floor_bytes, options_.floor_source);
     if (!floor.ok()) return floor.status();
     record_.set_floor_bytes(plan_.floor_bytes);
-    record_.set_floor_ms(Percentile(floor->copies_ms, 0.5));
+    const double floor_ms = Percentile(floor->copies_ms, 0.5);
+    if (record_.floor_ms() == 0 || floor_ms < record_.floor_ms()) record_.set_floor_ms(floor_ms);
     record_.set_congestion_control(floor->congestion_control);
     return absl::OkStatus();
   }

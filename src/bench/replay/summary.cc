@@ -159,6 +159,7 @@ class Summary {
   Report FloorReport() const {
     return {{"ms", Figure(record_.floor_ms())},
             {"bytes", record_.floor_bytes()},
+            {"gb_per_s", Figure(Ratio(static_cast<double>(record_.floor_bytes()) / 1e6, record_.floor_ms()))},
             {"congestion_control", record_.congestion_control()}};
   }
 
