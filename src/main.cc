@@ -14,5 +14,6 @@ int main(int argc, char** argv) {
   AddMetaCommand(kvtarn);
   AddNodeCommand(kvtarn);
   AddBenchCommands(kvtarn);
+  AddTokenCommand(kvtarn);
   return kvtarn.Execute(argc, argv);
 }

@@ -16,6 +16,7 @@ void AddAdminCommands(Command& kvtarn);
 // The servers.
 void AddMetaCommand(Command& kvtarn);
 void AddNodeCommand(Command& kvtarn);
+void AddTokenCommand(Command& kvtarn);
 
 void AddBenchCommands(Command& kvtarn);
 

@@ -8,16 +8,17 @@
 
 namespace kvtarn::cli {
 
-void AddTokenFlags(Command& command, std::string& token) {
+void AddTokenFlags(Command& command, std::string& token, std::string* token_file) {
   // The two are one setting, so the first source that gives either wins.
   const auto take = [&token](const std::string& text) {
     if (token.empty()) token = text;
     return absl::OkStatus();
   };
-  const auto read = [&token](const std::string& path) {
+  const auto read = [&token, token_file](const std::string& path) {
     if (!token.empty()) return absl::OkStatus();
     const absl::StatusOr<std::string> text = ReadFile(path);
     if (!text.ok()) return text.status();
+    if (token_file != nullptr) *token_file = path;
     token = std::string(absl::StripAsciiWhitespace(*text));
     return token.empty() ? absl::InvalidArgumentError(path + " is empty") : absl::OkStatus();
   };

@@ -10,7 +10,7 @@
 namespace kvtarn::cli {
 
 // --token and --token-file, or their variables. Either leaves the secret itself in `token`.
-void AddTokenFlags(Command& command, std::string& token);
+void AddTokenFlags(Command& command, std::string& token, std::string* token_file = nullptr);
 
 // One HOST:PORT or more, separated by commas.
 Option& AddAddressList(Command& command, std::string name, std::string& addresses, std::string help);

@@ -74,7 +74,7 @@ void AddServerFlags(Command& command, ServerFlags& flags) {
   AddAddress(command, "--advertise", flags.advertise, "Where others reach this server (default: --listen)");
   AddAddress(command, "--http", flags.http,
              "Where to serve /metrics, /healthz and /readyz (default: nowhere)");
-  AddTokenFlags(command, flags.identity.token);
+  AddTokenFlags(command, flags.identity.token, &flags.identity.token_file);
   command.Add("--insecure", flags.insecure, "Listen beyond loopback even without a token");
   command.AddChoice("--log-level", flags.log_level, "debug, info, warn, error or off", kLogLevels)
       .Shown("LEVEL");

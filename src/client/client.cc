@@ -6,6 +6,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/token.h"
 #include "client/client_thread.h"
 
 namespace kvtarn {
@@ -32,6 +33,10 @@ client::Settings Checked(const ClientOptions& options) {
   return {.seeds = *seeds, .replicas = options.replicas, .local_node = options.local_node};
 }
 
+bool IsReadOnly(const std::string& token) {
+  return Scope::FromText(Credential::Parse(token).scope).value_or(Scope{}).level < Scope::Level::kWrite;
+}
+
 // Threads made while this lives inherit a mask that leaves the application's signals to its own threads.
 class SignalsBlocked {
  public:
@@ -52,7 +57,10 @@ class SignalsBlocked {
 class Client::Impl {
  public:
   explicit Impl(const ClientOptions& options)
-      : name_space(options.name_space), timeout(options.timeout), thread(Checked(options), options) {}
+      : name_space(options.name_space),
+        timeout(options.timeout),
+        read_only(IsReadOnly(options.token)),
+        thread(Checked(options), options) {}
 
   HashedKey Hash(std::string_view key) const {
     Require(!key.empty() && key.size() <= kMaxKeyBytes, "a key is 1 to ", kMaxKeyBytes,
@@ -94,12 +102,18 @@ class Client::Impl {
     return result;
   }
 
+  // The servers would only hang up.
+  void ThrowIfReadOnly() const {
+    if (read_only) throw Rejected("this token may only read; make another with `kvtarn token --write`");
+  }
+
   void ThrowIfRejected() const {
     if (const auto rejection = thread.rejection()) throw Rejected(*rejection);
   }
 
   const std::string name_space;
   const Duration timeout;
+  const bool read_only;
   client::ClientThread thread;
 };
 
@@ -135,6 +149,7 @@ CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>
 
 CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                             std::function<void(std::vector<PutResult>)> done, const CallOptions& options) {
+  impl_->ThrowIfReadOnly();
   for (const ConstBuffer& buffer : buffers) {
     const uint64_t size = SizeOf(buffer);
     Require(size > 0 && size <= kMaxObjectBytes, "an object is 1 byte to ", kMaxObjectBytes >> 20,
@@ -177,6 +192,7 @@ std::optional<std::vector<std::byte>> Client::Get(std::string_view key, const Ca
 }
 
 bool Client::Remove(std::string_view key, const CallOptions& options) {
+  impl_->ThrowIfReadOnly();
   const Key hashed = impl_->Hash(key).key;
   return impl_->Await<bool>([&](auto done) {
     impl_->Start(options, [=](ClientActor& logic, CallStart start) { logic.Remove(start, hashed, done); });
@@ -184,6 +200,7 @@ bool Client::Remove(std::string_view key, const CallOptions& options) {
 }
 
 bool Client::Clear(const CallOptions& options) {
+  impl_->ThrowIfReadOnly();
   const NamespaceId name_space = HashNamespace(impl_->name_space);
   return impl_->Await<bool>([&](auto done) {
     impl_->Start(options, [=](ClientActor& logic, CallStart start) { logic.Clear(start, name_space, done); });

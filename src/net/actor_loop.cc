@@ -31,6 +31,7 @@ struct Link {
   bool open = false;
   bool sending = false;
   std::string unsent;
+  Rights rights;
 };
 
 }  // namespace
@@ -94,7 +95,7 @@ class ActorLoop::Impl {
     });
   }
 
-  void Send(const Address& peer, const wire::Message& batch) {
+  void Send(const Address& peer, wire::Message& batch) {
     LinkPtr link;
     if (const auto it = links_.find(peer); it != links_.end()) {
       link = it->second;
@@ -105,6 +106,7 @@ class ActorLoop::Impl {
       return;
     }
     if (link->unsent.size() > kMaxUnsentBytes) return link->stream->Abort();
+    link->rights.SignTickets(batch);
     wire::AppendFrame(batch, link->unsent);
     StartSending(link);
   }
@@ -141,8 +143,11 @@ class ActorLoop::Impl {
   }
 
   Task<void> RunInbound(LinkPtr link) {
-    const bool admitted = co_await Admit(*link->stream, identity_);
-    if (admitted) co_await ReceiveAll(link);
+    const std::optional<Rights> rights = co_await Admit(*link->stream, identity_);
+    if (rights) {
+      link->rights = *rights;
+      co_await ReceiveAll(link);
+    }
     Drop(*link);
   }
 
@@ -154,6 +159,10 @@ class ActorLoop::Impl {
       wire::Message batch;
       const bool received = co_await link->stream->ReadFrame(batch, wire::kMaxFrameBytes);
       if (!received) co_return;
+      if (!link->rights.Screen(batch)) {
+        KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+        co_return;
+      }
       actor_->Receive(Now(), link->peer, batch);
       ScheduleTurnEnd();
       co_await Yield();
@@ -180,8 +189,9 @@ class ActorLoop::Impl {
     while (true) {
       co_await Sleep(kSweepInterval);
       const Instant now = Now();
+      const std::vector<std::string> tokens = identity_.Tokens();
       for (const auto& [peer, link] : links_) {
-        if (now >= link->abort_at) link->stream->Abort();
+        if (now >= link->abort_at || link->rights.RevokedBy(tokens)) link->stream->Abort();
       }
       absl::erase_if(recently_failed_,
                      [&](const auto& entry) { return now - entry.second > kSweepInterval; });

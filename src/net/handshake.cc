@@ -2,49 +2,125 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/key.h"
 #include "base/log.h"
-#include "wire/message.pb.h"
 
 namespace kvtarn::net {
 namespace {
 
-constexpr uint32_t kMaxHandshakeBytes = 4096;
+constexpr uint32_t kMaxHandshakeBytes = 16384;
+
+std::string Prove(std::string_view side, const std::string& secret, const wire::Hello& hello,
+                  const wire::Welcome& welcome) {
+  return Mac(secret, {side, hello.name_space(), hello.scope(), hello.nonce(), welcome.nonce()});
+}
+
+Task<bool> Exchange(Stream& stream, const google::protobuf::MessageLite& ours,
+                    google::protobuf::MessageLite& theirs) {
+  stream.QueueFrame(ours);
+  const bool sent = co_await stream.Flush();
+  if (!sent) co_return false;
+  co_return co_await stream.ReadFrame(theirs, kMaxHandshakeBytes);
+}
+
+std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {
+  if (hello.version() != kProtocolVersion) {
+    return absl::StrCat("this server speaks protocol version ", kProtocolVersion, ", not ", hello.version(),
+                        "; use the same release of kvtarn on both sides");
+  }
+  if (pool_has_token && hello.nonce().empty())
+    return "this pool needs a token; give --token-file or KVTARN_TOKEN";
+  if (!pool_has_token && !hello.nonce().empty())
+    return "this pool has no token, so it cannot prove itself; give none";
+  return "";
+}
+
+// Fills in `reply`, and returns the caller's rights unless that is a rejection.
+std::optional<Rights> Judge(const std::vector<std::string>& tokens, const wire::Hello& hello,
+                            const wire::Welcome& welcome, const wire::Proof& proof, wire::Proof& reply) {
+  const std::optional<Scope> scope = Scope::FromText(hello.scope());
+  for (const std::string& token : tokens) {
+    const std::string secret = Credential::Derive(token, hello.scope()).secret;
+    if (!scope || !SameSecret(proof.mac(), Prove("caller", secret, hello, welcome))) continue;
+    if (!scope->Covers(hello.name_space()) &&
+        (scope->level != Scope::Level::kMonitor || !hello.name_space().empty())) {
+      reply.set_rejection("this token is not for that namespace, or not for administration");
+      return std::nullopt;
+    }
+    reply.set_mac(Prove("server", secret, hello, welcome));
+    return Rights(scope->level, HashNamespace(hello.name_space()), token);
+  }
+  reply.set_rejection("the token is wrong, or has been replaced");
+  return std::nullopt;
+}
+
+Task<bool> SendVerdict(Stream& stream, const google::protobuf::MessageLite& verdict,
+                       const std::string& rejection) {
+  if (!rejection.empty()) KVTARN_LOG(kWarn, "turned a peer away", {"reason", rejection});
+  stream.QueueFrame(verdict);
+  const bool sent = co_await stream.Flush();
+  co_return sent&& rejection.empty();
+}
 
 }  // namespace
 
 Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity) {
+  const auto silence = [&] {
+    return absl::UnavailableError(absl::StrCat("no kvtarn server answered at ", address));
+  };
+  const auto refusal = [&](const std::string& why) {
+    return absl::PermissionDeniedError(absl::StrCat(address, ": ", why));
+  };
   const bool connected = co_await stream.Connect(address);
   if (!connected) co_return absl::UnavailableError(absl::StrCat("cannot connect to ", address));
 
+  const std::vector<std::string> tokens = identity.Tokens();
+  const Credential credential = Credential::Parse(tokens.empty() ? "" : tokens.front());
   wire::Hello hello;
   hello.set_version(kProtocolVersion);
   hello.set_name_space(identity.name_space);
-  stream.QueueFrame(hello);
+  hello.set_scope(credential.scope);
+  if (!tokens.empty()) hello.set_nonce(RandomSecret());
   wire::Welcome welcome;
-  bool answered = co_await stream.Flush();
-  if (answered) answered = co_await stream.ReadFrame(welcome, kMaxHandshakeBytes);
-  if (!answered) co_return absl::UnavailableError(absl::StrCat("no kvtarn server answered at ", address));
-  if (!welcome.rejection().empty()) {
-    co_return absl::PermissionDeniedError(absl::StrCat(address, " says: ", welcome.rejection()));
+  const bool welcomed = co_await Exchange(stream, hello, welcome);
+  if (!welcomed) co_return silence();
+  if (!welcome.rejection().empty()) co_return refusal(welcome.rejection());
+  if (tokens.empty()) co_return absl::OkStatus();
+
+  wire::Proof proof;
+  proof.set_mac(Prove("caller", credential.secret, hello, welcome));
+  wire::Proof reply;
+  const bool judged = co_await Exchange(stream, proof, reply);
+  if (!judged) co_return silence();
+  if (!reply.rejection().empty()) co_return refusal(reply.rejection());
+  if (!SameSecret(reply.mac(), Prove("server", credential.secret, hello, welcome))) {
+    co_return refusal("this server does not know the pool's token");
   }
   co_return absl::OkStatus();
 }
 
-Task<bool> Admit(Stream& stream, const Identity& /*identity*/) {
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity) {
   wire::Hello hello;
   const bool heard = co_await stream.ReadFrame(hello, kMaxHandshakeBytes);
-  if (!heard) co_return false;
+  if (!heard) co_return std::nullopt;
 
+  const std::vector<std::string> tokens = identity.Tokens();
   wire::Welcome welcome;
   welcome.set_version(kProtocolVersion);
-  if (hello.version() != kProtocolVersion) {
-    welcome.set_rejection(absl::StrCat("this server speaks protocol version ", kProtocolVersion, ", not ",
-                                       hello.version(), "; use the same release of kvtarn on both sides"));
-    KVTARN_LOG(kWarn, "turned a peer away", {"reason", welcome.rejection()});
-  }
-  stream.QueueFrame(welcome);
-  const bool sent = co_await stream.Flush();
-  co_return sent&& welcome.rejection().empty();
+  welcome.set_rejection(ObjectionTo(hello, !tokens.empty()));
+  if (!tokens.empty()) welcome.set_nonce(RandomSecret());
+  const bool welcomed = co_await SendVerdict(stream, welcome, welcome.rejection());
+  if (!welcomed) co_return std::nullopt;
+  if (tokens.empty()) co_return Rights();
+
+  wire::Proof proof;
+  const bool proved = co_await stream.ReadFrame(proof, kMaxHandshakeBytes);
+  if (!proved) co_return std::nullopt;
+  wire::Proof reply;
+  const std::optional<Rights> rights = Judge(tokens, hello, welcome, proof, reply);
+  const bool admitted = co_await SendVerdict(stream, reply, reply.rejection());
+  if (!admitted) co_return std::nullopt;
+  co_return rights;
 }
 
 }  // namespace kvtarn::net

@@ -7,6 +7,7 @@
 
 #include "net/identity.h"
 #include "net/stream.h"
+#include "wire/rights.h"
 
 namespace kvtarn::net {
 
@@ -17,7 +18,7 @@ inline constexpr Duration kHandshakeTimeout = 5s;
 // Connects and says hello. The error is PermissionDenied if the server said no, and otherwise Unavailable.
 Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity);
 
-// The server's side. Returns whether the peer may go on.
-Task<bool> Admit(Stream& stream, const Identity& identity);
+// The server's side. Returns what the peer may do, unless it must go.
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity);
 
 }  // namespace kvtarn::net

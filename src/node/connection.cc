@@ -1,5 +1,6 @@
 #include "node/connection.h"
 
+#include "base/log.h"
 #include "net/handshake.h"
 #include "peer/payload.h"
 #include "wire/frame.h"
@@ -30,7 +31,11 @@ wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice) {
 bool Connection::Stalled(Instant now) const { return !idle_ && stream_->waiting_since() < now - kPatience; }
 
 net::Task<void> Connection::Serve(const net::Identity& identity) {
-  bool healthy = co_await net::Admit(*stream_, identity);
+  const std::optional<Rights> rights = co_await net::Admit(*stream_, identity);
+  if (!rights) co_return;
+  rights_ = *rights;
+  admitted_ = true;
+  bool healthy = true;
   while (healthy) {
     wire::NodeMessage request;
     idle_ = !batch_ && !stream_->HasInput();
@@ -50,6 +55,10 @@ net::Task<void> Connection::Serve(const net::Identity& identity) {
 }
 
 net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
+  if (!rights_.Allows(request)) {
+    KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+    co_return false;
+  }
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
   if (!request.has_status_request() && !request.has_drain()) co_return false;

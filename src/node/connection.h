@@ -9,6 +9,7 @@
 #include "net/stream.h"
 #include "node/shared_node.h"
 #include "peer/pace.h"
+#include "wire/rights.h"
 
 namespace kvtarn::node {
 
@@ -32,6 +33,9 @@ class Connection {
   bool idle() const { return idle_; }
   // Whether the peer has kept a handshake or a request waiting for too long.
   bool Stalled(Instant now) const;
+  bool RevokedBy(const std::vector<std::string>& tokens) const {
+    return admitted_ && rights_.RevokedBy(tokens);
+  }
   void Abort() { stream_->Abort(); }
 
  private:
@@ -55,6 +59,8 @@ class Connection {
   SharedNode& node_;
   Link& link_;
   std::shared_ptr<net::Stream> stream_;
+  Rights rights_;  // Fixed once admitted.
+  std::atomic<bool> admitted_ = false;
   net::Signal signal_;
   std::atomic<bool> idle_ = false;
   SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.

@@ -39,9 +39,10 @@ net::Task<void> DataServer::Watch() {
   while (true) {
     co_await net::Sleep(250ms);
     const Instant now = Now();
+    const std::vector<std::string> tokens = identity_.Tokens();
     // Idle connections make way for new ones, so that one careless client cannot shut out the rest.
     const size_t count = AbortIf([&](const Connection& connection) {
-      if (surplus == 0 || !connection.idle()) return connection.Stalled(now);
+      if (surplus == 0 || !connection.idle()) return connection.Stalled(now) || connection.RevokedBy(tokens);
       --surplus;
       return true;
     });

@@ -1,0 +1,95 @@
+#include "base/token.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+
+namespace kvtarn {
+namespace {
+
+constexpr size_t kSecretBytes = 32;
+constexpr char kTokenPrefix[] = "kvt1";
+constexpr std::array<std::string_view, 4> kLevelNames = {"monitor", "read", "write", ""};
+
+unsigned char* Unsigned(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+
+}  // namespace
+
+bool Scope::Covers(std::string_view name_space) const {
+  return level == Level::kPool || std::ranges::any_of(name_spaces, [&](std::string_view pattern) {
+           return pattern.ends_with('*') ? name_space.starts_with(pattern.substr(0, pattern.size() - 1))
+                                         : name_space == pattern;
+         });
+}
+
+std::string Scope::ToText() const {
+  std::string text(kLevelNames[static_cast<size_t>(level)]);
+  for (const std::string& name_space : name_spaces) text += '\n' + name_space;
+  return text;
+}
+
+std::optional<Scope> Scope::FromText(std::string_view text) {
+  if (text.empty()) return Scope{};
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  const auto name = std::ranges::find(kLevelNames, lines.front());
+  if (name == kLevelNames.end() || name->empty()) return std::nullopt;
+  return Scope{static_cast<Level>(name - kLevelNames.begin()), {lines.begin() + 1, lines.end()}};
+}
+
+Credential Credential::Parse(std::string_view token) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(token), '.');
+  Credential derived;
+  if (parts.size() == 3 && parts[0] == kTokenPrefix &&
+      absl::WebSafeBase64Unescape(parts[1], &derived.scope) &&
+      absl::WebSafeBase64Unescape(parts[2], &derived.secret) && !derived.scope.empty()) {
+    return derived;
+  }
+  return {.secret = std::string(token)};
+}
+
+Credential Credential::Derive(std::string_view pool_token, std::string_view scope) {
+  return {std::string(scope), scope.empty() ? std::string(pool_token) : Mac(pool_token, {"scope", scope})};
+}
+
+std::string Credential::ToToken() const {
+  if (scope.empty()) return secret;
+  return absl::StrCat(kTokenPrefix, ".", absl::WebSafeBase64Escape(scope), ".",
+                      absl::WebSafeBase64Escape(secret));
+}
+
+std::string Mac(std::string_view secret, std::initializer_list<std::string_view> fields) {
+  std::string input;
+  for (const std::string_view field : fields) input.append(std::to_string(field.size()) + ':').append(field);
+  std::string mac(kSecretBytes, '\0');
+  KVTARN_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), Unsigned(input),
+                    input.size(), Unsigned(mac), nullptr) != nullptr);
+  return mac;
+}
+
+bool SameSecret(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+std::string RandomSecret() {
+  std::string secret(kSecretBytes, '\0');
+  KVTARN_CHECK(RAND_bytes(Unsigned(secret), kSecretBytes) == 1);
+  return secret;
+}
+
+bool MayMonitor(const std::vector<std::string>& pool_tokens, std::string_view token) {
+  const std::string monitoring = Scope{.level = Scope::Level::kMonitor}.ToText();
+  return std::ranges::any_of(pool_tokens, [&](const std::string& pool_token) {
+    return SameSecret(token, pool_token) ||
+           SameSecret(token, Credential::Derive(pool_token, monitoring).ToToken());
+  });
+}
+
+}  // namespace kvtarn

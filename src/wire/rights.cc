@@ -1,0 +1,86 @@
+#include "wire/rights.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <algorithm>
+
+namespace kvtarn {
+
+using Level = Scope::Level;
+
+bool Rights::RevokedBy(const std::vector<std::string>& pool_tokens) const {
+  return !pool_token_.empty() && std::ranges::find(pool_tokens, pool_token_) == pool_tokens.end();
+}
+
+bool Rights::MayUse(const wire::Key& key, Level needed) const {
+  return level_ >= needed && NamespaceId{key.name_space()} == name_space_;
+}
+
+// Kinds of item that are not named here, today's or tomorrow's, need the pool's token.
+bool Rights::Screen(wire::Message& batch) const {
+  if (unlimited()) return true;
+  const auto all = [&](const auto& items, Level needed) {
+    return std::ranges::all_of(items, [&](const auto& item) { return MayUse(item.key(), needed); });
+  };
+  const auto allowed = [&](const google::protobuf::FieldDescriptor* field) {
+    switch (field->number()) {
+      case wire::Message::kMapRequestFieldNumber:
+        return true;
+      case wire::Message::kStatusRequestFieldNumber:
+        return level_ == Level::kMonitor;
+      case wire::Message::kLookupsFieldNumber:
+        return all(batch.lookups(), Level::kRead);
+      case wire::Message::kComplaintsFieldNumber:
+        return all(batch.complaints(), Level::kRead);
+      case wire::Message::kExplainFieldNumber:
+        return MayUse(batch.explain().key(), Level::kRead);
+      case wire::Message::kClaimsFieldNumber:
+        return all(batch.claims(), Level::kWrite);
+      case wire::Message::kAbandonsFieldNumber:
+        return all(batch.abandons(), Level::kWrite);
+      case wire::Message::kRemovesFieldNumber:
+        return all(batch.removes(), Level::kWrite);
+      case wire::Message::kPublishesFieldNumber:
+        return std::ranges::all_of(batch.publishes(),
+                                   [&](auto& each) { return MayUse(each.object().key(), Level::kWrite); });
+      case wire::Message::kClearsFieldNumber:
+        return level_ == Level::kWrite && std::ranges::all_of(batch.clears(), [&](auto& each) {
+                 return NamespaceId{each.name_space()} == name_space_;
+               });
+      default:
+        return false;
+    }
+  };
+  if (level_ < Level::kWrite) {
+    for (wire::Complaint& complaint : *batch.mutable_complaints()) complaint.set_wrong_object(false);
+  }
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  batch.GetReflection()->ListFields(batch, &fields);
+  return std::ranges::all_of(fields, allowed);
+}
+
+bool Rights::Allows(const wire::NodeMessage& request) const {
+  if (unlimited()) return true;
+  if (request.has_read()) return MayUse(request.read().key(), Level::kRead);
+  if (!request.has_write()) return request.has_status_request() && level_ == Level::kMonitor;
+  const wire::Write& write = request.write();
+  return MayUse(write.object().key(), Level::kWrite) &&
+         SameSecret(write.target().proof(), ProofOf(write.object(), write.target()));
+}
+
+void Rights::SignTickets(wire::Message& batch) const {
+  if (unlimited()) return;
+  for (wire::ClaimAnswer& answer : *batch.mutable_claim_answers()) {
+    for (wire::Target& target : *answer.mutable_targets()) target.set_proof(ProofOf(answer.object(), target));
+  }
+}
+
+std::string Rights::ProofOf(const wire::Object& object, const wire::Target& target) const {
+  const wire::Key& key = object.key();
+  const std::string numbers = absl::StrCat(key.name_space(), " ", key.high(), " ", key.low(), " ",
+                                           object.generation(), " ", object.id(), " ", object.size_bytes(),
+                                           " ", object.wanted_replicas(), " ", target.replica());
+  return Mac(pool_token_, {"ticket", numbers, target.node()});
+}
+
+}  // namespace kvtarn
