@@ -83,8 +83,8 @@ void Steward::Tend(ShardId shard, ShardRecord& record, LeaderLog& log) {
   log.Propose(record.backups);
 
   if (copies_.Heir(shard) != kNobody) return;
-  if (joiner == nullptr || Leaving(self_)) ConsiderHandover(shard, record);
-  if (joiner == nullptr && copies_.Heir(shard) == kNobody) Recruit(record, log);
+  if (log.joiner() == nullptr || Leaving(self_)) ConsiderHandover(shard, record);
+  if (log.joiner() == nullptr && copies_.Heir(shard) == kNobody) Recruit(record, log);
 }
 
 // Removes a backup that is retiring, or one too many, once the shard can spare it.

@@ -159,11 +159,11 @@ bool LeaderLog::AdvanceJoiner() {
 
 void LeaderLog::Propose(const std::vector<Incarnation>& backups) {
   may_be_alone_ |= backups.empty();
-  for (Follower& follower : followers_) {
-    if (follower.standing == Standing::kReady && std::ranges::count(backups, follower.id) > 0 &&
-        !KVTARN_MUTANT("proposed_joiner_forgotten")) {
-      follower.standing = Standing::kProposed;
-    }
+  if (joiner() == nullptr || joiner()->standing != Standing::kReady) return;
+  if (std::ranges::count(backups, joiner()->id) == 0) {
+    followers_.pop_back();
+  } else if (!KVTARN_MUTANT("proposed_joiner_forgotten")) {
+    followers_.back().standing = Standing::kProposed;
   }
 }
 

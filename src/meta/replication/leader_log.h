@@ -69,8 +69,9 @@ class LeaderLog {
   // Call it only after the answer's record has been adopted.
   void EtcdAnswered() { confirmed_ = asked_; }
 
-  // Before a swap that would give the shard these backups is sent, and after a later record has been read.
+  // Before a swap that would give the shard these backups is sent. A ready joiner that it omits is let go.
   void Propose(const std::vector<Incarnation>& backups);
+  // A later record has been read, which decides every swap that was proposed.
   void Adopt(const std::vector<Incarnation>& backups);
 
   // There is at most one joiner at a time. A backup cannot become one until its removal has been adopted.
