@@ -9,12 +9,17 @@ namespace {
 struct NodeFlags {
   ServerFlags server{.listen = "127.0.0.1:7101"};
   std::string meta_servers;
-  node::NodeOptions options;
+  std::string admission = "likeliest";
+  node::NodeOptions options{.ssd_policy = {.drive_writes_per_day = 3}};
 };
 
 absl::Status RunNode(NodeFlags& flags) {
   auto meta_servers = net::ParseAddressList(flags.meta_servers);
   if (!meta_servers.ok()) return meta_servers.status();
+  if (flags.options.ssd_bytes > 0 && flags.options.ssd_folder.empty()) {
+    return absl::InvalidArgumentError("--ssd needs --dir, a folder on that disk");
+  }
+  if (flags.admission == "first-come") flags.options.ssd_policy.admission = node::Admission::kFirstCome;
   auto listener = PrepareServer(flags.server);
   if (!listener.ok()) return listener.status();
 
@@ -29,7 +34,7 @@ absl::Status RunNode(NodeFlags& flags) {
 
 void AddNodeCommand(Command& kvtarn) {
   Command& node =
-      kvtarn.Subcommand("node", "Run a storage node, which donates this machine's memory to a pool");
+      kvtarn.Subcommand("node", "Run a storage node, which donates this machine's memory and SSD to a pool");
   auto& flags = node.Keep<NodeFlags>();
   AddAddressList(node, "--address", flags.meta_servers, "The pool's metadata servers").Required();
   node.AddSize("--memory", flags.options.memory_bytes,
@@ -38,6 +43,12 @@ void AddNodeCommand(Command& kvtarn) {
       "--max-rate", flags.options.max_bytes_per_s,
       "The most that it sends, and receives, in a second; 0 is no cap. Set it on links below 10 Gbit/s, "
       "so that the pool knows when to spread a hot prompt");
+  node.AddSize("--ssd", flags.options.ssd_bytes, "How much SSD to donate; it is preallocated");
+  node.Add("--dir", flags.options.ssd_folder, "A folder on the SSD, for this node alone").Shown("DIR");
+  node.Add("--ssd-writes-per-day", flags.options.ssd_policy.drive_writes_per_day,
+           "The write budget, in multiples of --ssd; 0 is no limit");
+  node.AddChoice("--ssd-admission", flags.admission, "Which objects a tight write budget is spent on",
+                 {"likeliest", "first-come"});
   node.Add("--rack", flags.options.rack,
            "A label: an object's replicas go to different racks where they can");
   node.Add("--threads", flags.options.threads, "Threads that move bytes; 0 is one a core, up to eight", 0,

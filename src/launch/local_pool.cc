@@ -84,6 +84,10 @@ std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& se
   } else {
     add({"--address", pool.address(), "--memory", absl::StrCat(pool.spec.memory_bytes)});
     if (pool.spec.ssd_bytes > 0) add({"--ssd", absl::StrCat(pool.spec.ssd_bytes), "--dir", server.dir});
+    const auto sets_budget = [](const std::string& flag) { return flag.starts_with("--ssd-writes-per-day"); };
+    if (pool.spec.ssd_bytes > 0 && std::ranges::none_of(pool.spec.node_flags, sets_budget)) {
+      add({"--ssd-writes-per-day", "0"});
+    }
     add(pool.spec.node_flags);
   }
   return argv;

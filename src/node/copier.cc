@@ -5,22 +5,48 @@
 namespace kvtarn::node {
 namespace {
 
-constexpr size_t kMostCopies = 256;
+constexpr size_t kMostCopies = 512;
 
 }  // namespace
 
 void Copier::Begin(Instant now, const wire::CopyOrder& order) {
   const ReplicaId id{order.replica()};
   if (copies_.contains(id) || table_.Find(id) != nullptr) return;  // A repeat.
-  const Urgency urgency =
-      order.purpose() == wire::CopyOrder::FAN_OUT ? Urgency::kFanOut : Urgency::kBackground;
-  std::unique_ptr<Reservation> reservation;
-  if (copies_.size() < kMostCopies && order.tier() == wire::MEMORY) {
-    reservation = intake_.Begin(now, id, Object::From(order.object()), urgency, {});
-  }
+  std::unique_ptr<Reservation> reservation = copies_.size() < kMostCopies ? Reserve(now, order) : nullptr;
   if (!reservation) return Decline(order);
   copies_[id] = {
       .order = order, .reservation = std::move(reservation), .next_report = now + timing_.claim_term / 4};
+}
+
+std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder& order) {
+  const ReplicaId id{order.replica()};
+  if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
+    if (order.tier() != wire::MEMORY) return nullptr;
+    const bool fan_out = order.purpose() == wire::CopyOrder::FAN_OUT;
+    auto reservation = intake_.Begin(now, id, Object::From(order.object()),
+                                     fan_out ? Urgency::kFanOut : Urgency::kBackground, {});
+    if (reservation) reservation->replica().cold = !fan_out && order.source().tier() == wire::SSD;
+    return reservation;
+  }
+
+  Replica* source = LocalSource(order);
+  if (source == nullptr || table_.Find(source->twin) != nullptr) return nullptr;
+  auto reservation = source->tier == wire::MEMORY
+                         ? ssd_.Reserve(now, id, source->object)
+                         : intake_.Begin(now, id, source->object, Urgency::kBackground, {});
+  if (!reservation) return nullptr;
+  Replica& twin = reservation->replica();
+  source->twin = id;
+  twin.twin = source->id;
+  twin.payload_sum = source->payload_sum;
+  return reservation;
+}
+
+Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
+  Replica* source = table_.Find(FromWire(order.object().key()), ReplicaId{order.source().replica()});
+  const bool fit = source != nullptr && source->state == ReplicaState::kPublished && !source->damaged &&
+                   (source->tier == wire::MEMORY) == (order.tier() == wire::SSD);
+  return fit ? source : nullptr;
 }
 
 void Copier::Decline(const wire::CopyOrder& order) {
@@ -59,14 +85,43 @@ bool Copier::Step(Instant now, Copy& copy) {
     return copy.transfer.has_value();
   }
 
-  if (copy.reservation->state() == Reservation::State::kOpen && !copy.transfer) Fetch(copy);
+  if (copy.reservation->state() == Reservation::State::kOpen && !copy.transfer && !copy.on_disk) {
+    copy.order.purpose() == wire::CopyOrder::CHANGE_TIER ? ChangeTier(copy) : Fetch(copy);
+    if (!copy.reservation) return false;
+  }
   if (now >= copy.next_report) {
     const uint64_t moved = copy.transfer ? mover_.BytesMoved(*copy.transfer) : 0;
-    if (moved > std::exchange(copy.bytes_moved, moved)) copy.reservation->Advanced(now);
+    // A disk that stalls is for DiskHealth to judge.
+    if (moved > std::exchange(copy.bytes_moved, moved) || copy.on_disk) copy.reservation->Advanced(now);
     Report(copy.order, wire::CopyProgress::ADVANCING);
     copy.next_report = now + timing_.claim_term / 4;
   }
   return true;
+}
+
+void Copier::ChangeTier(Copy& copy) {
+  Replica* source = LocalSource(copy.order);
+  if (source == nullptr) {
+    Report(copy.order, wire::CopyProgress::FAILED);
+    return copy.reservation.reset();
+  }
+  copy.on_disk = true;
+  Replica& replica = copy.reservation->replica();
+  ssd_.store().Copy(*source, replica,
+                    [this, id = replica.id](Instant now, bool copied) { TierChanged(now, id, copied); });
+}
+
+void Copier::TierChanged(Instant now, ReplicaId id, bool copied) {
+  const auto it = copies_.find(id);
+  if (it == copies_.end()) return;
+  Copy& copy = it->second;
+  const std::unique_ptr<Reservation> reservation = std::move(copy.reservation);
+  if (!copied || reservation->state() != Reservation::State::kOpen) {
+    KVTARN_REACHED("tier_change_failed");
+    return Report(copy.order, wire::CopyProgress::FAILED);
+  }
+  table_.Seal(reservation->replica(), reservation->replica().payload_sum);
+  copy.next_report = now;
 }
 
 void Copier::Fetch(Copy& copy) {

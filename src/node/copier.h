@@ -1,5 +1,6 @@
 // The one way to make a copy: fetch an object from the replica that the leader names, verify it, and have
-// the leader publish it. Repair, draining and fan-out differ only in how urgent they are.
+// the leader publish it. Repair, draining and fan-out differ only in how urgent they are, and demotion and
+// promotion only in that the source is in this node's other tier.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -8,6 +9,7 @@
 #include "node/inquiries.h"
 #include "node/intake.h"
 #include "node/reading.h"
+#include "node/ssd/ssd_tier.h"
 #include "peer/mover.h"
 
 namespace kvtarn::node {
@@ -15,11 +17,12 @@ namespace kvtarn::node {
 // The mover's transfers point into this object: stop them before destroying it.
 class Copier {
  public:
-  Copier(ReplicaTable& table, Attachments& attachments, Intake& intake, Inquiries& inquiries, Relays& relays,
-         Mover& mover, Outbox& outbox, const Timing& timing)
+  Copier(ReplicaTable& table, Attachments& attachments, Intake& intake, SsdTier& ssd, Inquiries& inquiries,
+         Relays& relays, Mover& mover, Outbox& outbox, const Timing& timing)
       : table_(table),
         attachments_(attachments),
         intake_(intake),
+        ssd_(ssd),
         inquiries_(inquiries),
         relays_(relays),
         mover_(mover),
@@ -39,12 +42,17 @@ class Copier {
     std::unique_ptr<Reservation>
         reservation;  // Until it is sealed, or has failed and its transfer has ended.
     std::optional<TransferId> transfer;
+    bool on_disk = false;  // The disk is at work on it, and pins both ends for itself.
     uint64_t bytes_moved = 0;
     Instant next_report;
   };
 
   // Returns whether there is more to do.
   bool Step(Instant now, Copy& copy);
+  std::unique_ptr<Reservation> Reserve(Instant now, const wire::CopyOrder& order);
+  Replica* LocalSource(const wire::CopyOrder& order) const;
+  void ChangeTier(Copy& copy);
+  void TierChanged(Instant now, ReplicaId id, bool copied);
   void Fetch(Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
   void Report(const wire::CopyOrder& order, wire::CopyProgress::State state);
@@ -53,6 +61,7 @@ class Copier {
   ReplicaTable& table_;
   Attachments& attachments_;
   Intake& intake_;
+  SsdTier& ssd_;
   Inquiries& inquiries_;
   Relays& relays_;
   Mover& mover_;

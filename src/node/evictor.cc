@@ -5,21 +5,36 @@
 namespace kvtarn::node {
 namespace {
 
-constexpr size_t kMostProposals = 4096;
 // Bounds one turn's work, and so how long the data path can be kept waiting.
 constexpr int kMostStepsPerPoll = 512;
 
 }  // namespace
 
-void Evictor::Published(Replica& replica, Instant now) {
-  recency_.Used(replica, now);
+Shortfall ShortfallOf(uint64_t free_bytes, uint64_t waiting_bytes, uint64_t headroom_bytes) {
+  const auto lack = [&](uint64_t bytes) { return bytes - std::min(bytes, free_bytes); };
+  return {.needed_bytes = lack(waiting_bytes),
+          .ahead_bytes = lack(waiting_bytes + headroom_bytes),
+          .ahead_limit = lack(waiting_bytes + 2 * headroom_bytes)};
+}
+
+void Evictor::Published(Replica& replica, Instant when) {
+  recency_.Used(replica, when);
   recency_.Insert(replica);
+}
+
+void Evictor::Demoted(const Replica& replica, Instant now) {
+  const auto it = proposals_.find(replica.id);
+  if (it == proposals_.end() || attachments_.OpenAttachment(replica.object.key) == AttachmentId{}) return;
+  it->second.sent = now;
+  Send(replica, now);
 }
 
 void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) {
   if (!Withdraw(replica.id)) return;
   silent_.erase(attachments_.LeaderOf(replica.object.key));
-  recency_.Used(replica, now - FromMicros(verdict.idle_us()));
+  const Instant looked_up = now - FromMicros(verdict.idle_us());
+  if (looked_up > replica.last_used + timing_.resend) replica.was_read = true;  // From another node.
+  recency_.Used(replica, looked_up);
   SetAside(replica, now + std::clamp<Duration>(FromMicros(verdict.retry_after_us()), 1ms, timing_.grace));
 }
 
@@ -44,16 +59,16 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
     if (replica != nullptr && replica->state == ReplicaState::kPublished) recency_.Insert(*replica);
   }
 
-  for (; steps > 0 && proposals_.size() < kMostProposals; --steps) {
+  for (; steps > 0 && proposals_.size() < shortfall.most_proposals; --steps) {
     Replica* replica = recency_.Coldest();
     if (replica == nullptr) break;
-    const uint64_t bytes = table_.memory().Footprint(replica->object.size_bytes);
+    const uint64_t bytes = table_.space(replica->tier).Footprint(replica->object.size_bytes);
     const bool ahead =
         expected_bytes_ < shortfall.ahead_bytes && expected_bytes_ + bytes <= shortfall.ahead_limit;
     if (expected_bytes_ >= shortfall.needed_bytes && !ahead) break;
 
     recency_.Remove(*replica);
-    if (!CanAskAbout(*replica)) {
+    if (!CanAskAbout(*replica) || BeingCopied(*replica)) {
       SetAside(*replica, now + timing_.resend);
       continue;
     }
@@ -70,12 +85,17 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
   return aside_.empty() || shortfall.needed_bytes == 0 ? kNever : std::max(now, aside_.begin()->first);
 }
 
-void Evictor::Tick(Instant now) {
+void Evictor::Tick(Instant now, bool await_demotions) {
   silent_.clear();
   for (auto& [id, proposal] : proposals_) {
+    const Replica& replica = *table_.Find(id);
+    if (BeingCopied(replica)) {  // That was the leader's answer.
+      proposal.sent = now;
+      if (!await_demotions) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
+      continue;
+    }
     const bool due = now - proposal.sent >= timing_.resend;
     if (due) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
-    const Replica& replica = *table_.Find(id);
     if (proposal.expected_bytes > 0 || attachments_.OpenAttachment(replica.object.key) == AttachmentId{}) {
       continue;
     }
@@ -87,6 +107,11 @@ void Evictor::Tick(Instant now) {
   }
 }
 
+bool Evictor::BeingCopied(const Replica& replica) const {
+  const Replica* twin = table_.Find(replica.twin);
+  return twin != nullptr && twin->state < ReplicaState::kPublished;
+}
+
 bool Evictor::CanAskAbout(const Replica& replica) const {
   return attachments_.OpenAttachment(replica.object.key) != AttachmentId{} &&
          !silent_.contains(attachments_.LeaderOf(replica.object.key));
@@ -95,7 +120,12 @@ bool Evictor::CanAskAbout(const Replica& replica) const {
 void Evictor::Send(const Replica& replica, Instant now) {
   auto& eviction = attachments_.Tell(replica.object.key, &wire::Message::add_evictions);
   eviction.set_replica(Raw(replica.id));
-  eviction.set_idle_us(ToMicros(now - replica.last_used));
+  const Replica* twin = table_.Find(replica.twin);
+  eviction.set_spare(twin != nullptr && !twin->damaged);
+  // Lookups of a promoted object are for its replica in memory, and no reason to keep the one on SSD.
+  if (!eviction.spare() || replica.tier == wire::MEMORY)
+    eviction.set_idle_us(ToMicros(now - replica.last_used));
+  if (twin == nullptr && demotion_of_) eviction.set_demotion(demotion_of_(replica, now));
 }
 
 Duration Evictor::Age(Instant now) const {

@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+
 #include "base/timing.h"
 #include "node/attachments.h"
 #include "node/recency.h"
@@ -14,16 +16,29 @@ struct Shortfall {
   uint64_t needed_bytes = 0;  // Writers are waiting for it.
   uint64_t ahead_bytes = 0;   // It would restore the headroom...
   uint64_t ahead_limit = 0;   // ...which is not worth freeing more than this for.
+  size_t most_proposals = 4096;
 };
+
+// `headroom_bytes` is how far eviction is to run ahead of the writers.
+Shortfall ShortfallOf(uint64_t free_bytes, uint64_t waiting_bytes, uint64_t headroom_bytes);
 
 // Each published replica is in one of three places: in the recency order, proposed, or set aside for a while.
 // So a replica that cannot go, because it is leased or its leader is silent, never holds up the next.
 class Evictor {
  public:
-  Evictor(ReplicaTable& table, Attachments& attachments, const Timing& timing)
-      : table_(table), attachments_(attachments), timing_(timing) {}
+  using DemotionOf = std::function<wire::Eviction::Demotion(const Replica& replica, Instant now)>;
 
-  void Published(Replica& replica, Instant now);
+  Evictor(ReplicaTable& table, Attachments& attachments, const Timing& timing, DemotionOf demotion_of = {})
+      : table_(table), attachments_(attachments), timing_(timing), demotion_of_(std::move(demotion_of)) {}
+
+  // The replica counts as used at `when`.
+  void Published(Replica& replica, Instant when);
+  // At the rank that it already has.
+  void Restored(Replica& replica) { recency_.Insert(replica); }
+  // Makes it the next to go, until it is used again.
+  void Shun(Replica& replica) { recency_.Shun(replica); }
+  // Repeats its proposal at once, if it has one: it has become a spare.
+  void Demoted(const Replica& replica, Instant now);
   void Used(Replica& replica, Instant now) { recency_.Used(replica, now); }
   void Kept(Replica& replica, const wire::Verdict& verdict, Instant now);
   // Before the replica is dropped.
@@ -31,8 +46,9 @@ class Evictor {
 
   // Returns when to call again.
   Instant Poll(Instant now, const Shortfall& shortfall);
-  // Repeats unanswered proposals.
-  void Tick(Instant now);
+  // Repeats unanswered proposals. Unless `await_demotions`, others are proposed in place of those being
+  // demoted.
+  void Tick(Instant now, bool await_demotions = true);
 
   // How long the next replica to go has been idle.
   Duration Age(Instant now) const;
@@ -47,11 +63,13 @@ class Evictor {
   void Send(const Replica& replica, Instant now);
   void SetAside(const Replica& replica, Instant until) { aside_.emplace(until, replica.id); }
   bool Withdraw(ReplicaId id);
+  bool BeingCopied(const Replica& replica) const;
   bool CanAskAbout(const Replica& replica) const;
 
   ReplicaTable& table_;
   Attachments& attachments_;
   Timing timing_;
+  DemotionOf demotion_of_;
   Recency recency_;
   absl::btree_map<ReplicaId, Proposal> proposals_;
   uint64_t expected_bytes_ = 0;

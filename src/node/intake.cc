@@ -25,10 +25,10 @@ Reservation::State Reservation::state() const {
 
 std::unique_ptr<Reservation> Intake::Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
                                            ReservationEvents events) {
-  const uint64_t footprint = table_.memory().Footprint(object.size_bytes);
+  const uint64_t footprint = table_.space(tier_).Footprint(object.size_bytes);
   if (id == ReplicaId{} || object.size_bytes == 0 || object.size_bytes > kLargestObjectBytes) return nullptr;
-  if (line_.size() >= kLongestLine || footprint > table_.memory().capacity_bytes()) return nullptr;
-  Replica* replica = table_.Add(id, object, wire::MEMORY);
+  if (line_.size() >= kLongestLine || footprint > table_.space(tier_).capacity_bytes()) return nullptr;
+  Replica* replica = table_.Add(id, object, tier_);
   if (replica == nullptr) return nullptr;
 
   auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(events), now);
@@ -85,7 +85,7 @@ void Intake::End(Reservation& reservation) {
 
 void Intake::LeaveLine(Reservation& reservation) {
   line_.erase(reservation.place_in_line_);
-  waiting_bytes_ -= table_.memory().Footprint(reservation.replica().object.size_bytes);
+  waiting_bytes_ -= table_.space(tier_).Footprint(reservation.replica().object.size_bytes);
 }
 
 }  // namespace kvtarn::node

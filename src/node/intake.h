@@ -1,5 +1,5 @@
-// Replicas whose bytes are yet to arrive, from a writer or from another node: the queue for space, and the
-// watch for stalls.
+// One tier's replicas whose bytes are yet to arrive, from a writer or from a copy: the queue for space, and
+// the watch for stalls.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -51,7 +51,8 @@ class Reservation {
 
 class Intake {
  public:
-  Intake(ReplicaTable& table, const Timing& timing) : table_(table), timing_(timing) {}
+  Intake(ReplicaTable& table, wire::Tier tier, const Timing& timing)
+      : table_(table), tier_(tier), timing_(timing) {}
 
   // Null if the id is taken, the object can never fit, or too much is waiting already.
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
@@ -74,6 +75,7 @@ class Intake {
   void End(Reservation& reservation);
 
   ReplicaTable& table_;
+  wire::Tier tier_;
   Timing timing_;
   absl::btree_map<ReplicaId, Reservation*> reservations_;
   absl::btree_map<std::pair<Urgency, uint64_t>, Reservation*> line_;

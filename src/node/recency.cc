@@ -24,4 +24,14 @@ void Recency::Used(Replica& replica, Instant when) {
   if (was_here) Insert(replica);
 }
 
+void Recency::Shun(Replica& replica) {
+  const Replica* coldest = Coldest();
+  if (coldest == nullptr || coldest == &replica) return;
+  const bool was_here = Remove(replica);
+  // It takes on that age too, so that the age of the tier still reads true.
+  replica.last_used = coldest->last_used;
+  replica.rank = coldest->rank - 1ns;
+  if (was_here) Insert(replica);
+}
+
 }  // namespace kvtarn::node

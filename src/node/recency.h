@@ -18,6 +18,9 @@ class Recency {
   // The replica, which need not be here, was written, read or looked up at `when`.
   void Used(Replica& replica, Instant when);
 
+  // Puts the replica before all others, until it is next used.
+  void Shun(Replica& replica);
+
   // The next to go, or null.
   Replica* Coldest() const { return order_.empty() ? nullptr : order_.begin()->second; }
 

@@ -50,10 +50,15 @@ struct Replica {
   Object object;
   Checksum payload_sum;  // Set once any byte is readable.
   wire::Tier tier = wire::MEMORY;
-  Extents extents;  // In memory.
+  Extents extents;  // In its tier.
+  // The replica in the other tier that this one was copied from or to. It may have gone since.
+  ReplicaId twin{};
 
   ReplicaState state = ReplicaState::kWaiting;
   bool damaged = false;
+  bool catalogued = false;  // The SSD's catalogue may list it.
+  bool was_read = false;
+  bool cold = false;  // A repair of what was on SSD: it is only passing through memory.
   uint32_t pins = 0;
   // Leading bytes that will not change. All of them once sealed; before that, only a relay has any.
   uint32_t readable_bytes = 0;

@@ -19,9 +19,12 @@ bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
 
 }  // namespace
 
-uint64_t GranuleFor(uint64_t memory_bytes) {
-  const uint64_t most_granules = (memory_bytes / 40 + (uint64_t{48} << 20)) / kTableBytesPerGranule;
-  return std::bit_ceil(memory_bytes / most_granules + 1);
+TableLimits LimitsFor(uint64_t memory_bytes, bool has_ssd) {
+  const auto records = [&](uint64_t per_thousand, uint64_t mebibytes) {
+    return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
+  };
+  const uint64_t most_granules = has_ssd ? records(15, 10) : records(25, 48);
+  return {std::bit_ceil(memory_bytes / most_granules + 1), has_ssd ? records(10, 42) : 0};
 }
 
 Pin::~Pin() {
@@ -39,8 +42,10 @@ Pieces Pin::bytes(uint64_t offset, uint64_t length) const& {
   return Slice(whole, offset, length);
 }
 
-ReplicaTable::ReplicaTable(std::span<std::byte> memory, uint64_t granule_bytes)
-    : memory_(memory), allocator_(memory.size(), granule_bytes) {}
+ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits)
+    : memory_(memory),
+      allocator_(memory.size(), limits.granule_bytes),
+      most_ssd_replicas_(limits.ssd_replicas) {}
 
 Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier) {
   auto& slot = replicas_[id];
@@ -55,8 +60,10 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier) 
 
 bool ReplicaTable::Reserve(Replica& replica) {
   KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
-  auto extents = allocator_.Allocate(replica.object.size_bytes);
+  if (replica.tier == wire::SSD && ssd_replicas_ >= most_ssd_replicas_) return false;
+  auto extents = SpaceOf(replica).Allocate(replica.object.size_bytes);
   if (!extents) return false;
+  CountOnSsd(replica, 1);
   replica.extents = *std::move(extents);
   replica.state = ReplicaState::kReserved;
   reserved_bytes_ += replica.object.size_bytes;
@@ -81,15 +88,62 @@ void ReplicaTable::Drop(Replica& replica) {
   if (replica.state == ReplicaState::kReserved || replica.state == ReplicaState::kSealed) {
     reserved_bytes_ -= replica.object.size_bytes;
   }
+  if (replica.state != ReplicaState::kWaiting) CountOnSsd(replica, -1);
   replica.state = ReplicaState::kFreeing;
   ShardIndexOf(replica).erase(replica.id);
-  if (FreesUnderPins(replica)) allocator_.Free(replica.extents);
+  if (FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   if (replica.pins == 0) Erase(replica);
 }
 
 void ReplicaTable::Erase(Replica& replica) {
-  if (!FreesUnderPins(replica)) allocator_.Free(replica.extents);
+  if (replica.catalogued) return erasable_.push_back(replica.id);
+  if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   replicas_.erase(ReplicaId{replica.id});
+}
+
+Replica* ReplicaTable::Restore(ReplicaId id, const Object& object, const Checksum& payload_sum,
+                               const Extents& extents) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.length;
+  if (id == ReplicaId{} || object.size_bytes == 0 || object.size_bytes > kLargestObjectBytes ||
+      bytes != ssd_.Footprint(object.size_bytes) || ssd_replicas_ >= most_ssd_replicas_ ||
+      replicas_.contains(id) || !ssd_.Claim(extents)) {
+    return nullptr;
+  }
+  Replica& replica = *Add(id, object, wire::SSD);
+  replica.payload_sum = payload_sum;
+  replica.extents = extents;
+  replica.state = ReplicaState::kPublished;
+  replica.catalogued = true;
+  replica.readable_bytes = object.size_bytes;
+  CountOnSsd(replica, 1);
+  return &replica;
+}
+
+void ReplicaTable::Uncatalogued(ReplicaId id) {
+  const auto it = replicas_.find(id);
+  if (it == replicas_.end()) return;  // An entry that was never restored.
+  Replica& replica = *it->second;
+  KVTARN_CHECK(replica.state == ReplicaState::kFreeing && replica.pins == 0);
+  replica.catalogued = false;
+  Erase(replica);
+}
+
+bool ReplicaTable::Lingers(ReplicaId id) const {
+  const auto it = replicas_.find(id);
+  return it != replicas_.end() && it->second->state == ReplicaState::kFreeing && it->second->catalogued;
+}
+
+void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
+  if (replica.tier != wire::SSD) return;
+  ssd_replicas_ += count;
+  ssd_bytes_ += count * ssd_.Footprint(replica.object.size_bytes);
+}
+
+uint64_t ReplicaTable::SsdCapacity() const {
+  if (ssd_replicas_ < most_ssd_replicas_ / 2 + 1) return ssd_.capacity_bytes();
+  return std::min(ssd_.capacity_bytes(),
+                  std::max(ssd_bytes_, ssd_bytes_ / ssd_replicas_ * most_ssd_replicas_));
 }
 
 Replica* ReplicaTable::Find(ReplicaId id) const {

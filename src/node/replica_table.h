@@ -36,13 +36,17 @@ class [[nodiscard]] Pin {
   Replica* replica_;
 };
 
-// The smallest unit of space, a power of two, with which the table of a node full of tiny objects still fits
-// in 2.5% of `memory_bytes` plus 48 MiB.
-uint64_t GranuleFor(uint64_t memory_bytes);
+// A node's records must fit in 2.5% of its memory plus a few tens of MiB, however small its objects are. The
+// memory tier keeps to its share by the size of its granule, a power of two, and the SSD by counting.
+struct TableLimits {
+  uint64_t granule_bytes = 1;
+  uint64_t ssd_replicas = 0;
+};
+TableLimits LimitsFor(uint64_t memory_bytes, bool has_ssd);
 
 class ReplicaTable {
  public:
-  ReplicaTable(std::span<std::byte> memory, uint64_t granule_bytes);
+  ReplicaTable(std::span<std::byte> memory, TableLimits limits);
 
   // A new record, waiting for space. Null if the id is taken.
   Replica* Add(ReplicaId id, const Object& object, wire::Tier tier);
@@ -50,8 +54,19 @@ class ReplicaTable {
   bool Reserve(Replica& replica);
   void Seal(Replica& replica, const Checksum& payload_sum);
   void Publish(Replica& replica);
-  // The record is gone at once, unless it is pinned.
+  // The record is gone at once, unless it is pinned or catalogued.
   void Drop(Replica& replica);
+
+  // The SSD. A catalogued replica keeps its space until its entry has been erased too, or a crash could leave
+  // an entry that points at another object's bytes.
+  void OpenSsd(uint64_t capacity_bytes, uint64_t granule_bytes) { ssd_ = {capacity_bytes, granule_bytes}; }
+  // A published replica that the catalogue lists. Null if that makes no sense, or there is no room for it.
+  Replica* Restore(ReplicaId id, const Object& object, const Checksum& payload_sum, const Extents& extents);
+  // Dropped replicas that only their entries still hold. Call Uncatalogued for each.
+  std::vector<ReplicaId> TakeErasable() { return std::exchange(erasable_, {}); }
+  void Uncatalogued(ReplicaId id);
+  // Whether the replica has been dropped, but a restart could still bring it back.
+  bool Lingers(ReplicaId id) const;
 
   // None of these sees a replica that has been dropped.
   Replica* Find(ReplicaId id) const;
@@ -61,7 +76,11 @@ class ReplicaTable {
   // Called once, before InShard.
   void SetShardCount(uint32_t shard_count);
 
+  const ExtentAllocator& space(wire::Tier tier) const { return tier == wire::SSD ? ssd_ : allocator_; }
   const ExtentAllocator& memory() const { return allocator_; }
+  // What the SSD can hold of objects like its present ones: less than its size, if the records run out first.
+  uint64_t SsdCapacity() const;
+  uint64_t ssd_bytes() const { return ssd_bytes_; }  // Without the replicas that have been dropped.
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   uint64_t size() const { return replicas_.size(); }
 
@@ -69,6 +88,8 @@ class ReplicaTable {
   friend class Pin;
 
   absl::btree_set<ReplicaId>& ShardIndexOf(const Replica& replica);
+  ExtentAllocator& SpaceOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_ : allocator_; }
+  void CountOnSsd(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
   std::span<std::byte> memory_;
@@ -76,6 +97,12 @@ class ReplicaTable {
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
   std::vector<absl::btree_set<ReplicaId>> by_shard_{1};
   uint64_t reserved_bytes_ = 0;
+
+  ExtentAllocator ssd_{0, 1};
+  uint64_t most_ssd_replicas_;
+  uint64_t ssd_replicas_ = 0;  // That have space, and have not been dropped.
+  uint64_t ssd_bytes_ = 0;     // Their footprint.
+  std::vector<ReplicaId> erasable_;
 };
 
 }  // namespace kvtarn::node

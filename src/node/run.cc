@@ -1,11 +1,13 @@
 #include "node/run.h"
 
+#include <csignal>
 #include <thread>
 
 #include "base/log.h"
 #include "base/units.h"
 #include "node/arena.h"
 #include "node/data_server.h"
+#include "node/ssd/file_disk.h"
 #include "peer/socket_mover.h"
 
 namespace kvtarn::node {
@@ -14,25 +16,55 @@ namespace {
 constexpr size_t kConnectionsToOtherNodes = 256;
 constexpr Duration kTimeToFinishTransfers = 3s;
 
+// None if the node has no SSD, or a bad one. A folder that is in use is an error.
+absl::StatusOr<std::optional<Folder>> LockSsdFolder(const NodeOptions& options) {
+  if (options.ssd_bytes == 0) return std::nullopt;
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
+  absl::StatusOr<Folder> folder = Folder::Lock(options.ssd_folder);
+  if (folder.ok()) return *std::move(folder);
+  if (absl::IsFailedPrecondition(folder.status())) return folder.status();
+  LogSsdFailure(folder.status());
+  return std::nullopt;
+}
+
 }  // namespace
 
 absl::Status RunNode(const NodeOptions& options, net::Fd listener,
                      const std::function<void()>& wait_for_stop) {
   net::RaiseFileLimit();
+  auto folder = LockSsdFolder(options);
+  if (!folder.ok()) return folder.status();
   const auto arena = Arena::Map(options.memory_bytes);
   if (!arena.ok()) return arena.status();
 
   Link link(options.max_bytes_per_s);
   net::Workers workers(options.threads);
   net::ActorLoop loop(options.identity);
+  SharedNode* shared = nullptr;
+  const auto post = [&](std::function<void(Instant)> event) {
+    loop.Post([&shared, event = std::move(event)](Instant) {
+      shared->With([&](StorageNode&, Instant now) { event(now); });
+    });
+  };
+  absl::Status refusal;
+  const auto refused = [&](absl::Status why) {
+    post([&refusal, why](Instant) {
+      refusal = why;
+      kill(getpid(), SIGTERM);
+    });
+  };
+  std::unique_ptr<FileDisk> disk;
+  if (*folder) disk = std::make_unique<FileDisk>(**std::move(folder), options.ssd_bytes, post, refused);
   SocketMover mover(loop, workers, options.identity, kConnectionsToOtherNodes, &link.inbound);
   SharedNode node({.name = options.name,
                    .address = options.address,
                    .rack = options.rack,
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
+                   .ssd = options.ssd_policy,
                    .seed = FreshSeed()},
-                  (*arena)->bytes(), loop, mover);
+                  (*arena)->bytes(), loop, mover, disk.get());
+  shared = &node;
   DataServer server(node, link, workers, options.identity, std::move(listener));
   std::jthread actor([&] { loop.Run(node); });
   KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},
@@ -44,7 +76,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener,
   loop.Stop();
   actor.join();
   workers.Stop();
-  return absl::OkStatus();
+  return refusal;
 }
 
 }  // namespace kvtarn::node

@@ -9,6 +9,7 @@
 
 #include "net/identity.h"
 #include "net/socket.h"
+#include "node/ssd/write_budget.h"
 
 namespace kvtarn::node {
 
@@ -20,10 +21,14 @@ struct NodeOptions {
   net::Identity identity;
   uint64_t memory_bytes = uint64_t{1} << 30;
   uint64_t max_bytes_per_s = 0;  // Each way. Zero means no cap.
-  int threads = 0;               // That move bytes. Zero picks by the number of cores.
+  uint64_t ssd_bytes = 0;
+  std::string ssd_folder;
+  SsdPolicy ssd_policy;
+  int threads = 0;  // That move bytes. Zero picks by the number of cores.
 };
 
-// Serves until `wait_for_stop` returns, and then lets the transfers in progress finish.
+// Serves until `wait_for_stop` returns, and then lets the transfers in progress finish. A node that finds
+// its SSD to be another pool's sends itself SIGTERM, and returns why.
 absl::Status RunNode(const NodeOptions& options, net::Fd listener,
                      const std::function<void()>& wait_for_stop);
 

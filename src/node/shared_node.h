@@ -24,8 +24,8 @@ class SharedNode final : public Actor, private Mover {
   template <typename Handle>
   using Held = std::unique_ptr<Handle, Release>;
 
-  SharedNode(NodeConfig config, std::span<std::byte> memory, net::ActorLoop& loop, Mover& mover)
-      : loop_(loop), mover_(mover), node_(std::move(config), memory, *this) {}
+  SharedNode(NodeConfig config, std::span<std::byte> memory, net::ActorLoop& loop, Mover& mover, Disk* disk)
+      : loop_(loop), mover_(mover), node_(std::move(config), memory, *this, disk) {}
 
   // From any thread: calls `action(node, now)` under the mutex, and has the node polled if it then needs
   // that.

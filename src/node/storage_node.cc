@@ -6,28 +6,35 @@
 namespace kvtarn::node {
 namespace {
 
-// Eviction runs this far ahead of the writers, so that few of them wait for it.
-uint64_t HeadroomOf(uint64_t capacity_bytes) { return capacity_bytes / 64; }
+// A demotion takes a disk's time and not a round's, so it runs further ahead of the writers.
+constexpr uint64_t kMostDemotionHeadroom = uint64_t{2} << 30;
+// What is being demoted stays pinned even if the disk hangs, so only this much may be at once.
+constexpr uint64_t kMostDemotionBytes = 256 << 20;
+constexpr size_t kMostDemotions = 256;
 
 }  // namespace
 
-StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover)
+StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk)
     : config_(std::move(config)),
       random_(config_.seed),
       incarnation_(random_.NewId<Incarnation>()),
       leaders_(config_.meta_servers, config_.timing, random_),
-      table_(memory, GranuleFor(memory.size())),
+      table_(memory, LimitsFor(memory.size(), disk != nullptr)),
       attachments_(table_, outbox()),
-      intake_(table_, config_.timing),
+      intake_(table_, wire::MEMORY, config_.timing),
       inquiries_(table_, attachments_, config_.timing),
       relays_(table_, config_.timing.claim_term),
-      evictor_(table_, attachments_, config_.timing),
+      evictor_(table_, attachments_, config_.timing,
+               [this](const Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
+      ssd_(table_, attachments_, evictor_, disk, config_.ssd, config_.timing,
+           {.checked = [this](Instant now, Replica& replica, bool sound) { Rechecked(now, replica, sound); },
+            .failed = [this] { SsdFailed(); }}),
       drainer_(table_, attachments_, config_.timing),
       rechecker_(
           table_,
           [this](Instant, Replica& replica) { return ReadRange(replica, 0, replica.object.size_bytes); },
           [this](Instant now, Replica& replica, bool sound) { Rechecked(now, replica, sound); }),
-      copier_(table_, attachments_, intake_, inquiries_, relays_, mover, outbox(), config_.timing) {}
+      copier_(table_, attachments_, intake_, ssd_, inquiries_, relays_, mover, outbox(), config_.timing) {}
 
 void StorageNode::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (message.has_map() && JoinOrMatchPool(from, message.map())) {
@@ -41,7 +48,8 @@ void StorageNode::Receive(Instant now, const Address& from, const wire::Message&
   for (const auto& attached : message.attacheds()) attachments_.OnAttached(from, attached);
   for (const auto& order : message.copy_orders()) {
     if (!attachments_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
-    drainer_.draining() ? copier_.Decline(order) : copier_.Begin(now, order);
+    const bool adds = order.purpose() != wire::CopyOrder::CHANGE_TIER;
+    drainer_.draining() && adds ? copier_.Decline(order) : copier_.Begin(now, order);
   }
   for (const auto& verdict : message.verdicts()) {
     if (attachments_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
@@ -50,7 +58,7 @@ void StorageNode::Receive(Instant now, const Address& from, const wire::Message&
 
 bool StorageNode::JoinOrMatchPool(const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
-  if (pool_ == PoolId{}) pool_ = PoolId{map.pool()};
+  if (pool_ == PoolId{} && map.pool() != 0) ssd_.store().Open(pool_ = PoolId{map.pool()});
   if (pool_ == PoolId{map.pool()}) {
     strangers_.erase(from);
     return true;
@@ -64,7 +72,7 @@ bool StorageNode::JoinOrMatchPool(const Address& from, const wire::ShardMap& map
 }
 
 void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
-  if (Incarnation{request.incarnation()} != incarnation_) return;
+  if (Incarnation{request.incarnation()} != incarnation_ || ssd_.store().opening()) return;
   if (!attachments_.OnInventoryRequest(from, request)) return;
   // The old attachment's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
@@ -72,7 +80,7 @@ void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryR
     Replica& replica = *table_.Find(id);
     if (replica.state < ReplicaState::kSealed) {
       KVTARN_REACHED("write_ended_by_attachment");
-      intake_.Cancel(replica);
+      IntakeOf(replica).Cancel(replica);
     }
   }
 }
@@ -86,7 +94,7 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
       verdict.outcome() == wire::Verdict::PUBLISHED || verdict.outcome() == wire::Verdict::RECHECK;
   if (published && replica != nullptr && replica->state == ReplicaState::kSealed) {
     table_.Publish(*replica);
-    evictor_.Published(*replica, now);
+    ssd_.Published(*replica, now);
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
@@ -94,22 +102,35 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   } else if (verdict.outcome() == wire::Verdict::FREE && replica != nullptr) {
     Free(*replica);
   } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
-    evictor_.Kept(*replica, verdict, now);
+    EvictorOf(*replica).Kept(*replica, verdict, now);
     drainer_.Kept(*replica, verdict, now);
   } else if (verdict.outcome() == wire::Verdict::RECHECK) {
     const bool checkable = replica != nullptr && replica->state >= ReplicaState::kSealed && !replica->damaged;
-    checkable ? rechecker_.Add(id) : ReportOn(key, id);
+    if (!checkable) return ReportOn(key, id);
+    replica->tier == wire::SSD ? ssd_.store().Recheck(id) : rechecker_.Add(id);
   }
 }
 
 void StorageNode::Free(Replica& replica) {
-  if (replica.state < ReplicaState::kSealed) return intake_.Cancel(replica);
+  if (replica.state < ReplicaState::kSealed) return IntakeOf(replica).Cancel(replica);
   if (replica.state == ReplicaState::kPublished) {
-    counters_.set_evictions(counters_.evictions() + 1);
-    evictor_.Forget(replica);
+    if (table_.Find(replica.twin) == nullptr) counters_.set_evictions(counters_.evictions() + 1);
+    EvictorOf(replica).Forget(replica);
+    ssd_.Freeing(replica);
   }
   if (replica.pins > 0) KVTARN_REACHED("free_waits_for_pins");
   table_.Drop(replica);
+}
+
+// A new incarnation makes every leader take a new inventory, and so forget what is no longer in it.
+void StorageNode::SsdFailed() {
+  for (Replica* replica = table_.FirstAfter(ReplicaId{}); replica != nullptr;) {
+    const ReplicaId id = replica->id;
+    if (replica->tier == wire::SSD) Free(*replica);
+    replica = table_.FirstAfter(id);
+  }
+  incarnation_ = random_.NewId<Incarnation>();
+  next_heartbeat_ = {};
 }
 
 void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
@@ -124,6 +145,8 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
 
 void StorageNode::ReportOn(const Key& key, ReplicaId id) {
   if (attachments_.OpenAttachment(key) == AttachmentId{}) return;
+  // On MISSING a leader forgets that it removed the replica, and would adopt it again. It will ask anew.
+  if (table_.Lingers(id)) return;
   const Replica* replica = table_.Find(key, id);
   if (replica == nullptr || replica->state < ReplicaState::kSealed) {
     attachments_.Report(key, id, wire::ReplicaReport::MISSING);
@@ -141,12 +164,14 @@ Instant StorageNode::Poll(Instant now) {
     next_tick_ = now + config_.timing.resend / 2;
     intake_.Tick(now);
     inquiries_.Tick(now);
-    evictor_.Tick(now);
+    ssd_.Tick(now);
+    evictor_.Tick(now, ssd_.store().takes_writes());
     relays_.Tick();
   }
+  const Instant ssd_due = ssd_.Poll(now, drainer_.draining());
   copier_.Poll(now);
   drainer_.Poll(now);
-  Instant next = std::min(next_tick_, evictor_.Poll(now, MemoryShortfall()));
+  Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, MemoryShortfall())});
   polled_free_bytes_ = table_.memory().free_bytes();
   polled_waiting_bytes_ = intake_.waiting_bytes();
   if (rechecker_.Step(now)) next = now;
@@ -161,18 +186,26 @@ Instant StorageNode::Poll(Instant now) {
   return next;
 }
 
+// Eviction runs this far ahead of the writers, so that few of them wait for it.
+uint64_t StorageNode::MemoryHeadroom() const {
+  if (drainer_.draining()) return 0;
+  const uint64_t capacity = table_.memory().capacity_bytes();
+  return std::max(capacity / 64, ssd_.store().usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
+}
+
 Shortfall StorageNode::MemoryShortfall() const {
-  const auto lack = [&](uint64_t bytes) { return bytes - std::min(bytes, table_.memory().free_bytes()); };
-  const uint64_t headroom = drainer_.draining() ? 0 : HeadroomOf(table_.memory().capacity_bytes());
-  const uint64_t waiting = intake_.waiting_bytes();
-  return {.needed_bytes = lack(waiting),
-          .ahead_bytes = lack(waiting + headroom),
-          .ahead_limit = lack(waiting + 2 * headroom)};
+  Shortfall shortfall = ShortfallOf(table_.memory().free_bytes(), intake_.waiting_bytes(), MemoryHeadroom());
+  if (!ssd_.store().takes_writes()) return shortfall;
+  const uint64_t window = std::min(table_.memory().capacity_bytes() / 4, kMostDemotionBytes);
+  shortfall.needed_bytes = std::min(shortfall.needed_bytes, window);
+  shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, window);
+  shortfall.most_proposals = kMostDemotions;
+  return shortfall;
 }
 
 bool StorageNode::needs_poll() const {
   const uint64_t free_bytes = table_.memory().free_bytes();
-  const uint64_t headroom = HeadroomOf(table_.memory().capacity_bytes());
+  const uint64_t headroom = MemoryHeadroom();
   if (poll_wanted_ || intake_.waiting_bytes() != polled_waiting_bytes_) return true;
   if (intake_.waiting_bytes() > 0) return free_bytes != polled_free_bytes_;
   // Small writes share a batch of proposals.
@@ -196,14 +229,18 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
   if (replica->damaged) return RefuseRead(wire::DAMAGED);
 
   if (!request.background()) {
-    counters_.set_memory_reads(counters_.memory_reads() + 1);
+    replica->tier == wire::SSD ? counters_.set_ssd_reads(counters_.ssd_reads() + 1)
+                               : counters_.set_memory_reads(counters_.memory_reads() + 1);
+    if (request.offset() == 0) ssd_.ReadBegins(*replica, now);
     replica->depth = request.depth();
-    evictor_.Used(*replica, now);
+    EvictorOf(*replica).Used(*replica, now);
   }
-  return ReadRange(*replica, request.offset(), request.length());
+  return ReadRange(*replica, request.offset(), request.length(), std::move(wake));
 }
 
-std::unique_ptr<Reading> StorageNode::ReadRange(Replica& replica, uint64_t offset, uint64_t length) {
+std::unique_ptr<Reading> StorageNode::ReadRange(Replica& replica, uint64_t offset, uint64_t length,
+                                                Wake wake) {
+  if (replica.tier == wire::SSD) return ssd_.store().Read(replica, offset, length, std::move(wake));
   return ReadMemory(Pin(table_, replica), offset, length);
 }
 
@@ -279,6 +316,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   if (memory.free_bytes() < memory.capacity_bytes() / 8) {
     stats.set_eviction_age_us(std::max<uint64_t>(1, ToMicros(evictor_.Age(now))));
   }
+  ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
   stats.set_transfers(static_cast<uint32_t>(intake_.size()));
   return stats;

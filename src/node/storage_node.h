@@ -21,13 +21,15 @@ struct NodeConfig {
   std::string rack;
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
+  SsdPolicy ssd;
   Timing timing;
   uint64_t seed = 0;
 };
 
 class StorageNode final : public Actor {
  public:
-  StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover);
+  // `disk` is null for a node without an SSD.
+  StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk = nullptr);
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Disconnected(Instant now, const Address& peer) override;
@@ -59,7 +61,11 @@ class StorageNode final : public Actor {
   void Free(Replica& replica);
   void Rechecked(Instant now, Replica& replica, bool sound);
   void ReportOn(const Key& key, ReplicaId id);
-  std::unique_ptr<Reading> ReadRange(Replica& replica, uint64_t offset, uint64_t length);
+  std::unique_ptr<Reading> ReadRange(Replica& replica, uint64_t offset, uint64_t length, Wake wake = {});
+  void SsdFailed();
+  Intake& IntakeOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.intake() : intake_; }
+  Evictor& EvictorOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.evictor() : evictor_; }
+  uint64_t MemoryHeadroom() const;
   Shortfall MemoryShortfall() const;
   void SendHeartbeats(Instant now);
   wire::NodeStats Stats(Instant now) const;
@@ -77,6 +83,7 @@ class StorageNode final : public Actor {
   Inquiries inquiries_;
   Relays relays_;
   Evictor evictor_;
+  SsdTier ssd_;
   Drainer drainer_;
   Rechecker rechecker_;
   Copier copier_;

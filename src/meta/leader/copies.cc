@@ -31,23 +31,46 @@ void CopyTickets::Order(const Object& object, const Replica& source, Slot target
 
 void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
   const Key key = FromWire(request.key());
-  const Tier tier = FromWire(request.tier());
   const std::optional<Record> record = removals_.Find(key);
   const Replica* source = record ? record->Find(ReplicaId{request.source()}) : nullptr;
-  if (source == nullptr || source->slot != from || source->tier == tier) return;
+  if (source == nullptr || source->slot != from || source->tier != Tier::kSsd) return;
 
   for (const Replica& replica : record->replicas) {
-    if (replica.slot != from || replica.tier != tier) continue;
+    if (replica.slot != from || replica.tier != Tier::kMemory) continue;
     // Either the request is old, or the node has missed this replica's verdict or lost it. Its answer tells.
     KVTARN_REACHED("copy_requested_of_tier_already_held");
     attachments_.TellVerdict(from, key, replica.id, wire::Verdict::PUBLISHED);
     return;
   }
-  const auto earlier = FindTicket(key, [&](const CopyTicket& ticket) {
-    return ticket.source.id == source->id && ticket.target_attachment == attachments_.IdOf(from);
+  ChangeTier(record->object, *source);
+}
+
+bool CopyTickets::ChangeTier(const Object& object, const Replica& source) {
+  const auto earlier = FindTicket(object.key, [&](const CopyTicket& ticket) {
+    return ticket.source.id == source.id && ticket.target_attachment == attachments_.IdOf(source.slot);
   });
-  if (earlier != tickets_.end()) return Send(record->object, from, earlier->first.second, earlier->second);
-  if (tickets_.size() < kMaxTickets) Order(record->object, *source, from, tier, wire::CopyOrder::CHANGE_TIER);
+  if (earlier != tickets_.end()) {
+    Send(object, source.slot, earlier->first.second, earlier->second);
+    return true;
+  }
+  if (tickets_.size() >= kMaxTickets) return false;
+  Order(object, source, source.slot, source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd,
+        wire::CopyOrder::CHANGE_TIER);
+  return true;
+}
+
+bool CopyTickets::IsDemoting(const Key& key) const {
+  return FindTicket(key, [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; }) !=
+         tickets_.end();
+}
+
+void CopyTickets::CondemnDemotions(const Key& key) {
+  for (auto ticket = tickets_.lower_bound({key, ReplicaId{}});
+       ticket != tickets_.end() && ticket->first.first == key; ++ticket) {
+    if (ticket->second.tier != Tier::kSsd) continue;
+    KVTARN_REACHED("removed_while_being_demoted");
+    removals_.Condemn(key, ticket->first.second, tenure_.fleet()[ticket->second.target_node].name, kLongAgo);
+  }
 }
 
 bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {

@@ -23,14 +23,21 @@ class CopyTickets {
   // Both attachments must be open.
   void Order(const Object& object, const Replica& source, Slot target, Tier tier, Purpose purpose);
 
-  // A node asks to copy a replica to its other tier.
+  // Has the source's node copy it to its other tier, or repeats that order. False if too much is being
+  // copied.
+  bool ChangeTier(const Object& object, const Replica& source);
+  // A node asks to promote a replica.
   void Request(Slot from, const wire::CopyRequest& request);
+  // For a key that is being removed. An SSD copy is durable before it is published, so a crash could
+  // otherwise bring the key back.
+  void CondemnDemotions(const Key& key);
 
   // Returns false if the replica is left with neither a ticket nor a verdict.
   bool Progress(Slot from, const wire::CopyProgress& progress);
 
   bool HasTicket(const Key& key, ReplicaId replica) const { return tickets_.contains({key, replica}); }
   bool IsSource(const Key& key, ReplicaId replica) const;
+  bool IsDemoting(const Key& key) const;
   bool IsRepairing(const Key& key) const;
   size_t size() const { return tickets_.size(); }
 

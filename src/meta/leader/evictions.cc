@@ -29,8 +29,15 @@ bool UsedSinceNodeSaw(const Record& record, Instant now, Duration node_idle) {
   return idle + idle / 16 + 2ms < node_idle;
 }
 
-// The object must outlive the replica, so the replica first gets a successor. Once it has left the index it
-// gets no new lease, however hot the object is.
+// Once the replica has left the index it gets no new lease, however hot the object is.
+void Withdraw(const Proposal& proposal, Record& record, Cause cause) {
+  Leader& leader = proposal.leader;
+  leader.removals.DropOne(record, cause, proposal.replica);
+  const Instant free_at = leader.removals.FreeAt(proposal.replica);
+  if (free_at > leader.tenure.now()) proposal.Keep(kLongAgo, free_at);
+}
+
+// The object must outlive the replica, so the replica first gets a successor.
 void Drain(const Proposal& proposal, Record& record) {
   Leader& leader = proposal.leader;
   if (!leader.repairs.CanSpare(record, proposal.from)) {
@@ -39,15 +46,30 @@ void Drain(const Proposal& proposal, Record& record) {
   }
   if (leader.confirmations.IsAwaiting(proposal.key)) return proposal.KeepBriefly();
   KVTARN_REACHED("replica_drained");
-  leader.removals.DropOne(record, Cause::kDrained, proposal.replica);
-  const Instant free_at = leader.removals.FreeAt(proposal.replica);
-  if (free_at > leader.tenure.now()) proposal.Keep(kLongAgo, free_at);
+  Withdraw(proposal, record, Cause::kDrained);
 }
 
-void EvictCold(const Proposal& proposal, Record& record, bool spare) {
+bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::Demotion demotion) {
+  if (demotion != wire::Eviction::TO_MATCH) return demotion == wire::Eviction::WANTED;
+  const auto on_ssd = [](const Replica& replica) { return replica.tier == Tier::kSsd; };
+  return std::ranges::any_of(record.replicas, on_ssd) || leader.copies.IsDemoting(record.object.key);
+}
+
+void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& request) {
   Leader& leader = proposal.leader;
   Counters& counters = leader.tenure.counters();
   const Instant now = leader.tenure.now();
+  const Replica proposed = *record.Find(proposal.replica);
+  const auto other = [&](const Replica& replica) { return replica.id != proposal.replica; };
+  const bool has_twin = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
+    return other(replica) && replica.slot == proposal.from;
+  });
+  if (request.spare() && has_twin && proposed.tier == Tier::kSsd &&
+      !leader.copies.IsSource(proposal.key, proposed.id)) {
+    // Its object has been promoted, and may never be free of leases.
+    KVTARN_REACHED("promoted_replica_left_ssd");
+    return Withdraw(proposal, record, Cause::kEvicted);
+  }
   if (record.leased_until > now && !KVTARN_MUTANT("early_free")) {
     KVTARN_REACHED("eviction_declined_under_lease");
     ++counters.evictions_declined_leased;
@@ -58,16 +80,16 @@ void EvictCold(const Proposal& proposal, Record& record, bool spare) {
     return proposal.Keep(record.used_at, now);
   }
 
-  const auto other = [&](const Replica& replica) { return replica.id != proposal.replica; };
-  const bool has_twin = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
-    return other(replica) && replica.slot == proposal.from;
-  });
   const bool alone = has_twin || CountHolders(record.replicas, other) >= record.object.wanted_replicas;
+  if (!alone && proposed.tier == Tier::kMemory && WantsDemotion(leader, record, request.demotion())) {
+    if (!leader.copies.ChangeTier(record.object, proposed)) proposal.KeepBriefly();
+    return;
+  }
   const auto goes = [&](const Replica& replica) { return !alone || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
     return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);
   });
-  if ((spare && !has_twin) || needed || leader.confirmations.IsAwaiting(proposal.key)) {
+  if ((request.spare() && !has_twin) || needed || leader.confirmations.IsAwaiting(proposal.key)) {
     KVTARN_REACHED("eviction_declined_while_busy");
     ++counters.evictions_declined_busy;
     return proposal.KeepBriefly();
@@ -90,7 +112,7 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
   }
   if (listed->slot != from) return;
   if (request.leaving()) return Drain(proposal, *record);
-  EvictCold(proposal, *record, request.spare());
+  EvictCold(proposal, *record, request);
 }
 
 void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
@@ -100,6 +122,7 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
     return Defer(leader.tenure.commons().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   }
   if (std::optional<Record> record = leader.removals.Find(FromWire(request.key()))) {
+    leader.copies.CondemnDemotions(record->object.key);
     leader.removals.DropAll(*record, Cause::kRemoved);
   }
   leader.tenure.Answer<wire::Done>({from, request.tag()});

@@ -49,8 +49,7 @@ class Disk {
 
   virtual ~Disk() = default;
 
-  // Comes first. Reads the catalogue and no payload. Another pool's disk is FailedPrecondition, and
-  // untouched.
+  // Comes first. Reads the catalogue and no payload.
   virtual void Open(PoolId pool, Opened opened) = 0;
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.

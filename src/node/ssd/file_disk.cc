@@ -25,10 +25,11 @@ std::vector<ReplicaId> RemoveLost(const Segments& segments, std::vector<Catalogu
 
 }  // namespace
 
-FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post)
+FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused)
     : folder_(std::move(folder)),
       wanted_bytes_(wanted_bytes),
       post_(std::move(post)),
+      refused_(std::move(refused)),
       serving_buffers_(std::make_shared<Staging>(kServingBuffers, kServingBuffers / 2)) {
   for (int i = 0; i < kThreads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
@@ -36,13 +37,13 @@ FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post)
 
 void FileDisk::Open(PoolId pool, Opened opened) {
   Enqueue([this, pool, opened = std::move(opened)](Staging&) {
+    if (absl::Status admitted = folder_.Admit(pool); !admitted.ok()) return refused_(std::move(admitted));
     auto contents = std::make_shared<absl::StatusOr<DiskContents>>(OpenFiles(pool));
     post_([opened, contents](Instant now) { opened(now, std::move(*contents)); });
   });
 }
 
 absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
-  if (absl::Status admitted = folder_.Admit(pool); !admitted.ok()) return admitted;
   const std::string path = folder_.path().string();
   if (folder_.pool() == PoolId{}) {
     KVTARN_LOG(kInfo, "SSD folder is new, or has lost its label; starting empty", {"folder", path});

@@ -17,7 +17,10 @@ class FileDisk final : public Disk {
   // Hands an event to the node's actor, from any thread.
   using Post = std::function<void(std::function<void(Instant now)> event)>;
 
-  FileDisk(Folder folder, uint64_t wanted_bytes, Post post);
+  // Told, on any thread, that the folder is another pool's. Open then never ends.
+  using Refused = std::function<void(absl::Status why)>;
+
+  FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused);
 
   void Open(PoolId pool, Opened opened) override;
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
@@ -37,6 +40,7 @@ class FileDisk final : public Disk {
   Folder folder_;
   const uint64_t wanted_bytes_;
   const Post post_;
+  const Refused refused_;
   const std::shared_ptr<Staging> serving_buffers_;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;

@@ -13,19 +13,20 @@ constexpr double kDepthDoublings = 8;
 
 }  // namespace
 
-WriteBudget::WriteBudget(double drive_writes_per_day, Admission admission, uint64_t capacity_bytes,
-                         Instant now)
-    : admission_(admission),
+WriteBudget::WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now)
+    : admission_(policy.admission),
       bucket_bytes_(std::max(static_cast<double>(capacity_bytes) / 16, 1.0)),
-      bytes_per_s_(drive_writes_per_day * static_cast<double>(capacity_bytes) / ToSeconds(24h)),
+      bytes_per_s_(policy.drive_writes_per_day * static_cast<double>(capacity_bytes) / ToSeconds(24h)),
       level_at_(now) {}
 
 bool WriteBudget::Admits(uint32_t depth, bool was_read, Instant now) const {
   const double level = Level(now);
   if (admission_ == Admission::kFirstCome || was_read) return level > 0;
-  if (level >= kUnreadCeiling) return true;
+  if (IsAmple(now)) return true;
   return std::log2(depth + 1.0) < kDepthDoublings * (level - kUnreadFloor) / (kUnreadCeiling - kUnreadFloor);
 }
+
+bool WriteBudget::IsAmple(Instant now) const { return Level(now) >= kUnreadCeiling; }
 
 void WriteBudget::Spend(uint64_t bytes, Instant now) {
   level_ = Level(now) - static_cast<double>(bytes) / bucket_bytes_;

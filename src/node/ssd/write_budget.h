@@ -15,17 +15,23 @@ enum class Admission {
   kFirstCome,
 };
 
+struct SsdPolicy {
+  double drive_writes_per_day = 0;  // Zero means no limit.
+  Admission admission = Admission::kLikeliest;
+};
+
 // A token bucket that holds a sixteenth of the SSD, and starts full.
 class WriteBudget {
  public:
-  // A rate of zero means no limit.
-  WriteBudget(double drive_writes_per_day, Admission admission, uint64_t capacity_bytes, Instant now);
+  WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now);
 
   // For a replica that is about to leave memory, and is the chunk at `depth` in its prompt.
   bool Admits(uint32_t depth, bool was_read, Instant now) const;
   // Whether to follow another node that has admitted the object: a no would waste that node's write. This
   // may run into debt, by one bucket at most.
   bool CanFollow(Instant now) const { return Level(now) > -1; }
+  // Whether it is so full that nothing is being turned away.
+  bool IsAmple(Instant now) const;
   void Spend(uint64_t bytes, Instant now);
 
  private:

@@ -101,7 +101,7 @@ TEST(ExtentAllocator, ClaimsAllOrNothing) {
 
 TEST(Granule, DividesAPageOfAttentionStateOnAnyNode) {
   for (uint64_t memory = 1 << 16; memory <= uint64_t{1} << 42; memory *= 2) {
-    EXPECT_EQ((64 << 10) % GranuleFor(memory), 0) << memory;
+    EXPECT_EQ((64 << 10) % LimitsFor(memory, false).granule_bytes, 0) << memory;
   }
 }
 

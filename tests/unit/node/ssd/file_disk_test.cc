@@ -38,10 +38,12 @@ Stored MakeStored(uint64_t id, uint64_t offset, uint32_t size) {
 class Life {
  public:
   explicit Life(const fs::path& path)
-      : disk_(Folder::Lock(path).value(), 64 * kMiB, [](const auto& event) { event(Now()); }) {}
+      : disk_(
+            Folder::Lock(path).value(), 64 * kMiB, [](const auto& event) { event(Now()); },
+            [this](absl::Status why) { opened_(Now(), why); }) {}
 
   absl::StatusOr<DiskContents> Open(PoolId pool = kPool) {
-    return Await<absl::StatusOr<DiskContents>>([&](auto done) { disk_.Open(pool, done); });
+    return Await<absl::StatusOr<DiskContents>>([&](auto done) { disk_.Open(pool, opened_ = done); });
   }
   absl::Status Store(const Stored& stored) {
     return Await([&](auto done) { disk_.Store(stored.entry, {stored.payload}, done); });
@@ -78,6 +80,7 @@ class Life {
     return result->get_future().get();
   }
 
+  Disk::Opened opened_;
   FileDisk disk_;
 };
 

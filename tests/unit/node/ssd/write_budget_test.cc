@@ -11,7 +11,7 @@ constexpr Instant kStart{1h};
 
 TEST(WriteBudget, ADayOfPressureWritesTheStatedNumberOfDrives) {
   for (const Admission admission : {Admission::kLikeliest, Admission::kFirstCome}) {
-    WriteBudget budget(3, admission, kCapacity, kStart);
+    WriteBudget budget({3, admission}, kCapacity, kStart);
     uint64_t written = 0;
     for (Instant now = kStart; now < kStart + 24h; now += 1s) {
       if (!budget.Admits(0, true, now)) continue;
@@ -23,7 +23,7 @@ TEST(WriteBudget, ADayOfPressureWritesTheStatedNumberOfDrives) {
 }
 
 TEST(WriteBudget, ZeroMeansNoLimit) {
-  WriteBudget budget(0, Admission::kLikeliest, kCapacity, kStart);
+  WriteBudget budget({0, Admission::kLikeliest}, kCapacity, kStart);
   budget.Spend(100 * kCapacity, kStart);
   EXPECT_TRUE(budget.Admits(10'000, false, kStart));
 }
@@ -47,7 +47,7 @@ TEST(WriteBudget, GrowsChoosierAsItEmpties) {
   };
   for (const auto& scenario : scenarios) {
     SCOPED_TRACE(scenario.claim);
-    WriteBudget budget(1, Admission::kLikeliest, kCapacity, kStart);
+    WriteBudget budget({1, Admission::kLikeliest}, kCapacity, kStart);
     budget.Spend(static_cast<uint64_t>(scenario.spent * kBucket), kStart);
     EXPECT_EQ(budget.Admits(scenario.depth, scenario.was_read, kStart), scenario.admits);
     EXPECT_EQ(budget.CanFollow(kStart), scenario.can_follow);

@@ -1,0 +1,61 @@
+#include "node/ssd/disk_health.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr int kFatalErrors = 8;
+// In claim terms, which is how long a Put waits for space. One hiccup should cost refusals and not replicas,
+// but a disk that has lagged once is not waited for again for a while.
+constexpr int kLagTerms = 3;
+constexpr int kWaryTerms = 60;
+constexpr int kHungTerms = 30;
+
+}  // namespace
+
+DiskHealth::Operation DiskHealth::Begin() {
+  return began_.emplace(Operation{++operations_}, awake_).first->first;
+}
+
+void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status) {
+  began_.erase(operation);
+  int& errors = kind == Kind::kRead ? read_errors_ : write_errors_;
+  // Wrong bytes say nothing of the device: a disk that was rolled back is full of them.
+  if (status.ok() || absl::IsDataLoss(status)) {
+    errors = 0;
+    return;
+  }
+  const bool full = absl::IsResourceExhausted(status);
+  const bool resting = awake_ < rest_until_;
+  KVTARN_LOG(kError, full ? "SSD is full; replicas leave memory without being kept" : "SSD operation failed",
+             {"error", std::string(status.message())});
+  if (kind == Kind::kWrite) rest_until_ = awake_ + timing_.claim_term;
+  // The writes that were in flight together count as one.
+  if (full || (kind == Kind::kWrite && resting)) return;
+  if (++errors >= kFatalErrors) failure_.Update(status);
+}
+
+void DiskHealth::Tick(Instant now) {
+  if (last_tick_ != kNever) awake_ += std::min(now - last_tick_, timing_.resend);
+  last_tick_ = now;
+
+  const Duration waited = began_.empty() ? Duration::zero() : awake_ - began_.begin()->second;
+  if (waited > kHungTerms * timing_.claim_term)
+    failure_.Update(absl::DeadlineExceededError("it does not answer"));
+  const bool wary = awake_ < wary_until_;
+  lagging_ = waited > (wary ? timing_.claim_term / 4 : kLagTerms * timing_.claim_term);
+  if (!lagging_ || wary) return;
+  KVTARN_REACHED("disk_lags");
+  KVTARN_LOG(kWarn, "SSD is slow; while it lags, replicas leave memory without being kept",
+             {"waited_ms", waited / 1ms});
+  wary_until_ = awake_ + kWaryTerms * timing_.claim_term;
+}
+
+void LogSsdFailure(const absl::Status& why) {
+  KVTARN_LOG(kError, "SSD has failed; going on from memory until the node is restarted",
+             {"error", std::string(why.message())});
+}
+
+}  // namespace kvtarn::node

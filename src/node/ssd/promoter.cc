@@ -1,0 +1,45 @@
+#include "node/ssd/promoter.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kMostWaiting = 1024;
+constexpr size_t kWindowReplicas = 32;
+constexpr uint64_t kWindowBytes = 32 << 20;
+
+}  // namespace
+
+void Promoter::Add(ReplicaId id) {
+  if (waiting_.size() < kMostWaiting) waiting_.push_back(id);
+}
+
+void Promoter::Poll(Instant now) {
+  uint64_t window_bytes = Prune(now);
+  const uint64_t most_bytes = std::min(kWindowBytes, table_.memory().capacity_bytes() / 8);
+  for (; !waiting_.empty() && asked_.size() < kWindowReplicas && window_bytes < most_bytes;
+       waiting_.pop_front()) {
+    const Replica* source = table_.Find(waiting_.front());
+    if (source == nullptr || source->damaged || table_.Find(source->twin) != nullptr ||
+        attachments_.OpenAttachment(source->object.key) == AttachmentId{} ||
+        !asked_.emplace(source->id, now).second) {
+      continue;
+    }
+    window_bytes += source->object.size_bytes;
+    attachments_.Tell(source->object.key, &wire::Message::add_copy_requests).set_source(Raw(source->id));
+  }
+}
+
+uint64_t Promoter::Prune(Instant now) {
+  uint64_t bytes = 0;
+  for (auto it = asked_.begin(); it != asked_.end();) {
+    const Replica* source = table_.Find(it->first);
+    const Replica* twin = source != nullptr ? table_.Find(source->twin) : nullptr;
+    const bool going = twin != nullptr ? twin->state < ReplicaState::kPublished
+                                       : source != nullptr && now - it->second < patience_;
+    if (going) bytes += source->object.size_bytes;
+    it = going ? std::next(it) : asked_.erase(it);
+  }
+  return bytes;
+}
+
+}  // namespace kvtarn::node

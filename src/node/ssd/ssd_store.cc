@@ -1,0 +1,168 @@
+#include "node/ssd/ssd_store.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kMostWaitingChecks = 4096;
+constexpr int kMostChecks = 2;  // At once.
+
+}  // namespace
+
+class SsdStore::SsdReading final : public Reading {
+ public:
+  SsdReading(SsdStore& store, Replica& replica, uint64_t offset, uint64_t length, const Wake& wake)
+      : store_(store),
+        name_(store.reads_opened_++),
+        pin_(store.table_, replica),
+        read_(store.disk_->Read(replica.extents, offset, length, wake)) {
+    store_.readers_.emplace(name_, wake);
+  }
+  ~SsdReading() override { store_.readers_.erase(name_); }
+
+  Slice Next(Instant now) override {
+    const absl::StatusOr<std::span<const std::byte>> bytes = read_->Next();
+    if (bytes.ok() && !bytes->empty()) {
+      waiting_since_ = kNever;
+      return {.bytes = {*bytes}, .payload_sum = pin_.replica().payload_sum};
+    }
+    waiting_since_ = std::min(waiting_since_, now);
+    if (bytes.ok() && now - waiting_since_ < store_.timing_.write_stall) return {};
+    if (absl::IsResourceExhausted(bytes.status())) return {wire::BUSY};
+    // The recheck condemns the replica, or the whole disk, so that the key does not stay unreadable.
+    KVTARN_REACHED("ssd_read_failed");
+    store_.Recheck(pin_.replica().id);
+    return {bytes.ok() ? wire::BUSY : wire::DAMAGED};
+  }
+
+ private:
+  SsdStore& store_;
+  uint64_t name_;
+  Pin pin_;
+  std::unique_ptr<DiskRead> read_;
+  Instant waiting_since_ = kNever;
+};
+
+SsdStore::SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Events events)
+    : table_(table),
+      disk_(disk),
+      timing_(timing),
+      events_(std::move(events)),
+      state_(disk != nullptr ? State::kOpening : State::kAbsent),
+      health_(timing) {}
+
+void SsdStore::Open(PoolId pool) {
+  if (!opening()) return;
+  disk_->Open(pool, [this, operation = health_.Begin()](Instant now, absl::StatusOr<DiskContents> contents) {
+    health_.End(operation, DiskHealth::Kind::kRead, absl::OkStatus());
+    if (opening()) Opened(now, std::move(contents));
+  });
+}
+
+void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
+  if (!contents.ok()) return Fail(contents.status());
+  state_ = State::kOpen;
+  table_.OpenSsd(contents->capacity_bytes, kSectorBytes);
+  // Newest first, since of two entries that claim one sector it is the newer that is right.
+  uint64_t rejected = 0;
+  Instant used = now;
+  for (auto entry = contents->entries.rbegin(); entry != contents->entries.rend(); ++entry) {
+    if (Replica* replica =
+            table_.Restore(entry->replica, entry->object, entry->payload_sum, entry->extents)) {
+      replica->last_used = replica->rank = used -= 1us;
+      events_.restored(*replica);
+    } else {
+      ++rejected;
+      if (table_.Find(entry->replica) == nullptr) Erase(entry->replica);
+    }
+  }
+  if (rejected > 0) {
+    KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap, make no sense or are too many",
+               {"entries", rejected});
+  }
+}
+
+void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
+  const uint64_t size = from.object.size_bytes;
+  const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
+  Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
+  if (to.tier == wire::SSD) {
+    to.catalogued = true;
+    disk_->Store({to.id, to.object, from.payload_sum, to.extents}, AsConst(in_memory.bytes(0, size)),
+                 std::move(done));
+  } else {
+    disk_->Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
+                std::move(done));
+  }
+}
+
+std::unique_ptr<Reading> SsdStore::Read(Replica& replica, uint64_t offset, uint64_t length, Wake wake) {
+  return std::make_unique<SsdReading>(
+      *this, replica, offset, length, wake ? wake : [] {});
+}
+
+void SsdStore::Recheck(ReplicaId id) {
+  if (to_check_.size() < kMostWaitingChecks) to_check_.insert(id);
+}
+
+Disk::Done SsdStore::Begin(Work work) {
+  const DiskHealth::Operation operation = health_.Begin();
+  work_.emplace(operation, std::move(work));
+  return [this, operation](Instant now, const absl::Status& status) { Finish(now, operation, status); };
+}
+
+void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status) {
+  const Work work = std::move(work_.extract(operation).mapped());
+  Replica& from = work.from.replica();
+  const bool wrote = from.tier == wire::MEMORY;
+  health_.End(operation, wrote ? DiskHealth::Kind::kWrite : DiskHealth::Kind::kRead, status);
+
+  const bool sound = wrote ? !absl::IsDataLoss(status) : status.ok();
+  if ((!sound || !work.to) && from.state != ReplicaState::kFreeing) events_.checked(now, from, sound);
+  if (work.to) {
+    work.copied(now, status.ok());
+  } else {
+    --checks_;
+    to_check_.erase(from.id);
+  }
+}
+
+void SsdStore::Erase(ReplicaId id) {
+  if (KVTARN_MUTANT("ssd_entry_outlives_space")) return table_.Uncatalogued(id);
+  disk_->Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
+    health_.End(operation, DiskHealth::Kind::kWrite, status);
+    status.ok() ? table_.Uncatalogued(id) : erase_again_.push_back(id);
+  });
+}
+
+void SsdStore::Poll() {
+  // Nothing is written to a disk that has failed, so its space may go without a word to it.
+  for (const ReplicaId id : table_.TakeErasable()) usable() ? Erase(id) : table_.Uncatalogued(id);
+
+  while (usable() && checks_ < kMostChecks && !to_check_.empty()) {
+    Replica* replica = table_.Find(to_check_.extract(to_check_.begin()).value());
+    if (replica == nullptr || replica->damaged) continue;
+    ++checks_;
+    disk_->Load({replica->id, replica->object, replica->payload_sum, replica->extents}, {},
+                Begin({Pin(table_, *replica)}));
+  }
+}
+
+void SsdStore::Tick(Instant now) {
+  if (state_ != State::kAbsent) health_.Tick(now);
+  if (state_ != State::kAbsent && !health_.failure().ok()) Fail(health_.failure());
+  if (takes_writes()) {
+    for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
+  }
+  for (const auto& [name, wake] : readers_) wake();
+}
+
+void SsdStore::Fail(const absl::Status& why) {
+  KVTARN_REACHED("disk_failed");
+  LogSsdFailure(why);
+  if (std::exchange(state_, State::kAbsent) == State::kOpen) events_.failed();
+}
+
+}  // namespace kvtarn::node

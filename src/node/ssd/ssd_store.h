@@ -1,0 +1,80 @@
+// The replicas on a node's SSD: brings them back after a restart, moves their bytes, and retires their
+// catalogue entries. It decides nothing about what belongs there; ssd_tier.h does.
+//
+// An entry is durable before its replica is sealed, so whatever a leader has published survives a crash.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "node/reading.h"
+#include "node/ssd/disk.h"
+#include "node/ssd/disk_health.h"
+
+namespace kvtarn::node {
+
+// The disk's callbacks point into this object: stop them before destroying it.
+class SsdStore {
+ public:
+  struct Events {
+    // A replica from before the restart, already in the table and published.
+    std::function<void(Replica& replica)> restored;
+    // A replica, in either tier, has been read in full.
+    std::function<void(Instant now, Replica& replica, bool sound)> checked;
+    // Every SSD replica is lost, and must be dropped.
+    std::function<void()> failed;
+  };
+  using Copied = std::function<void(Instant now, bool copied)>;
+
+  // `disk` is null for a node without one.
+  SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Events events);
+
+  void Open(PoolId pool);
+  // Until this is false, no inventory would be complete.
+  bool opening() const { return state_ == State::kOpening; }
+  bool usable() const { return state_ == State::kOpen; }
+  bool takes_writes() const { return usable() && health_.takes_writes(); }
+
+  // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
+  // stay pinned until the disk has let go of them. Does not seal.
+  void Copy(Replica& from, Replica& to, Copied copied);
+  // These two are for a sealed replica on the SSD. Neither touches the outbox.
+  std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, Wake wake);
+  // Ends in Events::checked, unless the queue is full: then its readers will complain again.
+  void Recheck(ReplicaId id);
+
+  void Poll();
+  void Tick(Instant now);
+
+ private:
+  class SsdReading;
+  enum class State { kAbsent, kOpening, kOpen };
+
+  struct Work {
+    Pin from;
+    std::optional<Pin> to;
+    Copied copied;
+  };
+
+  void Opened(Instant now, absl::StatusOr<DiskContents> contents);
+  Disk::Done Begin(Work work);
+  void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
+  void Erase(ReplicaId id);
+  void Fail(const absl::Status& why);
+
+  ReplicaTable& table_;
+  Disk* disk_;
+  Timing timing_;
+  Events events_;
+  State state_;
+  DiskHealth health_;
+  absl::btree_map<DiskHealth::Operation, Work> work_;
+  std::vector<ReplicaId> erase_again_;
+  absl::btree_set<ReplicaId> to_check_;
+  int checks_ = 0;
+  absl::btree_map<uint64_t, Wake> readers_;
+  uint64_t reads_opened_ = 0;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,122 @@
+#include "node/ssd/ssd_tier.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
+  events.restored = [&evictor](Replica& replica) { evictor.Restored(replica); };
+  return events;
+}
+
+// Large objects leave gaps that come and go, so those do not count as room.
+bool IsFull(uint64_t used_bytes, uint64_t capacity_bytes) {
+  return used_bytes > capacity_bytes - capacity_bytes / 8;
+}
+
+}  // namespace
+
+SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor, Disk* disk,
+                 SsdPolicy policy, const Timing& timing, SsdStore::Events events)
+    : table_(table),
+      memory_evictor_(memory_evictor),
+      policy_(policy),
+      store_(table, disk, timing, RestoringInto(evictor_, std::move(events))),
+      intake_(table, wire::SSD, timing),
+      evictor_(table, attachments, timing),
+      promoter_(table, attachments, timing) {}
+
+wire::Eviction::Demotion SsdTier::DemotionOf(const Replica& replica, Instant now) const {
+  if (!Takes(replica.object.size_bytes) || replica.damaged) return wire::Eviction::NONE;
+  const WriteBudget budget = Budget(now);
+  if (budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
+  KVTARN_REACHED("demotion_not_admitted");
+  return budget.CanFollow(now) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
+}
+
+std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Object& object) {
+  if (!Takes(object.size_bytes) || !Budget(now).CanFollow(now)) return nullptr;
+  auto reservation = intake_.Begin(now, id, object, Urgency::kBackground, {});
+  if (!reservation) return nullptr;
+  const uint64_t bytes = table_.space(wire::SSD).Footprint(object.size_bytes);
+  budget_ = Budget(now);
+  budget_->Spend(bytes, now);
+  bytes_written_ += bytes;
+  return reservation;
+}
+
+void SsdTier::Published(Replica& replica, Instant now) {
+  Replica* source = table_.Find(replica.twin);
+  if (source != nullptr) {
+    replica.depth = source->depth;
+    replica.was_read = replica.tier == wire::MEMORY;
+  }
+  if (replica.tier == wire::SSD) {
+    evictor_.Published(replica, source != nullptr ? source->last_used : now);
+    if (source != nullptr) memory_evictor_.Demoted(*source, now);
+    return;
+  }
+
+  memory_evictor_.Published(replica, now);
+  if (replica.cold && Takes(replica.object.size_bytes)) memory_evictor_.Shun(replica);
+  // Keeping the spare saves writing it again, and costs its space. Only a tight budget makes that worth it.
+  if (source != nullptr && Budget(now).IsAmple(now)) evictor_.Shun(*source);
+}
+
+void SsdTier::Freeing(const Replica& replica) {
+  Replica* twin = table_.Find(replica.twin);
+  if (twin == nullptr || twin->tier != wire::SSD) return;
+  twin->depth = replica.depth;
+  evictor_.Used(*twin, replica.last_used);
+}
+
+void SsdTier::ReadBegins(Replica& replica, Instant now) {
+  // One read proves little, and promoting it would double the disk's work in the middle of a restore.
+  if (!std::exchange(replica.was_read, true) || replica.tier != wire::SSD) return;
+  const ExtentAllocator& memory = table_.memory();
+  if (memory.free_bytes() > memory.capacity_bytes() / 4 ||
+      now - replica.last_used < memory_evictor_.Age(now)) {
+    promoter_.Add(replica.id);
+  }
+}
+
+Instant SsdTier::Poll(Instant now, bool draining) {
+  store_.Poll();
+  if (!store_.usable()) return kNever;
+  intake_.Grant(now);
+  if (!draining) promoter_.Poll(now);
+  // Replicas that have been dropped count as room, which they will be once their entries are erased.
+  const uint64_t capacity = table_.SsdCapacity();
+  return evictor_.Poll(
+      now, ShortfallOf(capacity - table_.ssd_bytes(), intake_.waiting_bytes(), draining ? 0 : capacity / 64));
+}
+
+void SsdTier::Tick(Instant now) {
+  store_.Tick(now);
+  intake_.Tick(now);
+  evictor_.Tick(now);
+}
+
+void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
+  if (!store_.usable()) return;
+  stats.set_ssd_bytes(table_.space(wire::SSD).capacity_bytes());
+  stats.set_ssd_used_bytes(table_.ssd_bytes());
+  stats.set_ssd_bytes_written(bytes_written_);
+  // An object leaves the node from its SSD, unless the disk lags: then it should be sent no more than it
+  // must.
+  if (!store_.takes_writes()) return;
+  const bool full = IsFull(table_.ssd_bytes(), table_.SsdCapacity());
+  stats.set_eviction_age_us(full ? std::max<uint64_t>(1, ToMicros(evictor_.Age(now))) : 0);
+}
+
+bool SsdTier::Takes(uint64_t size_bytes) const {
+  const ExtentAllocator& space = table_.space(wire::SSD);
+  return store_.takes_writes() && space.Footprint(size_bytes) <= space.capacity_bytes();
+}
+
+WriteBudget SsdTier::Budget(Instant now) const {
+  return budget_ ? *budget_ : WriteBudget(policy_, table_.space(wire::SSD).capacity_bytes(), now);
+}
+
+}  // namespace kvtarn::node

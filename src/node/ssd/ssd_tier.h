@@ -1,0 +1,62 @@
+// A node's SSD tier, and what moves between it and memory. Copier does the moving.
+//
+// The tiers are exclusive, so the pool holds as much as both together. A replica that must leave memory is
+// demoted, and is then evicted from memory as a spare. One on SSD is promoted when it is read so often that
+// it would have stayed in memory, and then the one on SSD is the spare.
+#pragma once
+
+#include <optional>
+
+#include "node/evictor.h"
+#include "node/intake.h"
+#include "node/ssd/promoter.h"
+#include "node/ssd/ssd_store.h"
+#include "node/ssd/write_budget.h"
+
+namespace kvtarn::node {
+
+// With no disk, or one that has failed, it holds nothing and admits nothing.
+class SsdTier {
+ public:
+  // The tier fills in `events.restored`.
+  SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor, Disk* disk,
+          SsdPolicy policy, const Timing& timing, SsdStore::Events events);
+
+  SsdStore& store() { return store_; }
+  const SsdStore& store() const { return store_; }
+  Intake& intake() { return intake_; }
+  Evictor& evictor() { return evictor_; }
+
+  // For a replica in memory that is being proposed for eviction.
+  wire::Eviction::Demotion DemotionOf(const Replica& replica, Instant now) const;
+  // Space for a demotion, charged to the budget. Null if the SSD cannot take it.
+  std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Object& object);
+
+  // These take replicas of either tier. The first is called in place of Evictor::Published.
+  void Published(Replica& replica, Instant now);
+  void Freeing(const Replica& replica);
+  // For a client's read. Call before the use is recorded. Does not touch the outbox.
+  void ReadBegins(Replica& replica, Instant now);
+
+  // Returns when to call again.
+  Instant Poll(Instant now, bool draining);
+  void Tick(Instant now);
+
+  void FillStats(Instant now, wire::NodeStats& stats) const;
+
+ private:
+  bool Takes(uint64_t size_bytes) const;
+  WriteBudget Budget(Instant now) const;
+
+  ReplicaTable& table_;
+  Evictor& memory_evictor_;
+  SsdPolicy policy_;
+  SsdStore store_;
+  Intake intake_;
+  Evictor evictor_;
+  Promoter promoter_;
+  std::optional<WriteBudget> budget_;  // From the first write on.
+  uint64_t bytes_written_ = 0;
+};
+
+}  // namespace kvtarn::node
