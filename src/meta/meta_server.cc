@@ -43,6 +43,7 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
 
 Instant MetaServer::Poll(Instant now) {
   if (outcome()) return kNever;
+  if (shards_) replicator_.set_nodes_heard(shards_->nodes_heard());
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);

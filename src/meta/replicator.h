@@ -24,6 +24,8 @@ class Replicator {
     return petitions_;
   }
 
+  void set_nodes_heard(uint32_t count) { peers_.set_nodes_heard(count); }
+
   // A turn ends with Advance, then the index's own work, then Flush, which returns when to end another.
   void Advance(Instant now);
   Instant Flush(Instant now);

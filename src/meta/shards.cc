@@ -184,6 +184,8 @@ Instant Shards::DoChores(Instant now) {
   return next_chores_;
 }
 
+uint32_t Shards::nodes_heard() const { return commons_->fleet.heard(); }
+
 void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   commons_->now = now;
   commons_->fleet.Report(status);

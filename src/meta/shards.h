@@ -29,6 +29,7 @@ class Shards : public Replicated {
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 
+  uint32_t nodes_heard() const;
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
   void FillStatus(Instant now, wire::MetaStatus& status) const;
 

@@ -6,7 +6,7 @@ import socket
 import struct
 
 import pytest
-from harness import KIB, MIB, free_address, missing, run, save, start, wait_until
+from harness import KIB, MIB, missing, run, save, start, wait_until
 
 NODE = ["node", "--address=127.0.0.1:1", "--memory=1MiB", "--listen=127.0.0.1:0"]
 META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
@@ -91,15 +91,8 @@ def test_a_server_names_its_taken_port(server):
     assert result.returncode > 0 and address in result.stderr
 
 
-def test_a_metadata_server_says_that_it_cannot_reach_etcd():
-    address = free_address()
-    with start(*META, "--listen", address) as server:
-        try:
-            assert any("etcd" in line and "level=warn" in line for line in server.stderr)
-            assert "etcd is out of reach" in run("status", "--address", address, code=3).stdout
-        finally:
-            server.terminate()
-    assert server.returncode == 0
+def test_a_metadata_server_without_etcd_gives_up_and_says_so():
+    assert "correct --etcd" in run(*META, code=3).stderr
 
 
 def test_a_bad_trace_line_is_named(tmp_path):

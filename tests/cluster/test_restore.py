@@ -123,9 +123,7 @@ def test_a_writer_paused_until_its_space_is_reused_harms_nothing(valved):
     assert not any(client.counters()[guard] for guard in ("checksum_failures", "guards_fired_under_lease"))
 
 
-@pytest.mark.parametrize(
-    "held_at", [{"sent": 0}, {"received": 8 * MIB}], ids=["before reading", "in mid-read"]
-)
+@pytest.mark.parametrize("held_at", [{"sent": 0}, {"received": MIB}], ids=["before reading", "in mid-read"])
 def test_a_reader_paused_past_its_lease_gets_the_right_bytes_or_a_miss(valved, tmp_path, held_at):
     pool, valve, file = valved
     pool.run("put", "victim", file)

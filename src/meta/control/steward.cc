@@ -188,15 +188,16 @@ bool Steward::Usable(Incarnation id) const { return std::ranges::count(usable_, 
 
 bool Steward::DeservesLead(Incarnation id) const {
   const int mine = load_.at(self_).leads;
-  return Usable(id) && mine > load_.at(id).leads &&
+  return Usable(id) && !peers_.HearsFewerNodes(id) && mine > load_.at(id).leads &&
          mine >= static_cast<int>(next_.shards.size() / usable_.size());
 }
 
 Incarnation Steward::FewestLeads(const std::vector<Incarnation>& candidates) const {
+  const auto rank = [&](Incarnation id) { return std::pair(peers_.HearsFewerNodes(id), load_.at(id).leads); };
   Incarnation best = kNobody;
   for (const Incarnation id : candidates) {
     if (!Usable(id) || peers_.EtcdLost(id)) continue;
-    if (best == kNobody || load_.at(id).leads < load_.at(best).leads) best = id;
+    if (best == kNobody || rank(id) < rank(best)) best = id;
   }
   return best;
 }

@@ -53,6 +53,7 @@ void Claims::Decide(const Key& key, Writer writer) {
     return Wait(live->second, std::move(writer));
 
   std::optional<Ticket> ticket = claims_.size() < kMaxClaims ? Issue(key, writer) : std::nullopt;
+  if (!ticket && PutOff(writer.caller)) return;
   if (!ticket) return refuse(counters.claims_refused_placement);
   ++counters.claims_granted;
   Grant(claims_[key] = {.ticket = std::move(*ticket), .attempt = writer.attempt}, writer.caller);
@@ -62,6 +63,7 @@ void Claims::Decide(const Key& key, Writer writer) {
 void Claims::AnswerFromRecord(const Record& record, const Caller& caller) {
   const auto reachable = [&](const Replica& replica) { return attachments_.IsReachable(replica.slot); };
   if (std::ranges::none_of(record.replicas, reachable)) {
+    if (PutOff(caller)) return;
     KVTARN_REACHED("claim_refused_while_holders_absent");
     ++tenure_.counters().claims_refused_absent;
     Answer(caller, wire::ClaimAnswer::REFUSED);
@@ -71,6 +73,13 @@ void Claims::AnswerFromRecord(const Record& record, const Caller& caller) {
   // Somebody needed this chunk, which counts as a use: a lease of no length.
   tenure_.Commit(Lease{record.object.key, kLongAgo});
   ToWire(record.object, Answer(caller, wire::ClaimAnswer::EXISTS).mutable_object());
+}
+
+// Has the writer ask again, if what seems a lack of nodes may only be this server's youth.
+bool Claims::PutOff(const Caller& caller) {
+  if (!tenure_.fleet().AwaitsFirstHeartbeats()) return false;
+  Answer(caller, wire::ClaimAnswer::WAIT);
+  return true;
 }
 
 void Claims::Wait(LiveClaim& claim, Writer writer) {

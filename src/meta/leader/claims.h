@@ -66,6 +66,7 @@ class Claims {
 
   void Decide(const Key& key, Writer writer);
   void AnswerFromRecord(const Record& record, const Caller& caller);
+  bool PutOff(const Caller& caller);
   void Wait(LiveClaim& claim, Writer writer);
   std::optional<Ticket> Issue(const Key& key, const Writer& writer);
   void Grant(LiveClaim& claim, const Caller& caller);

@@ -66,6 +66,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   }
 
   Connect(*id, from);
+  heard_ += !node.present();
   node.presence = Node::Presence::kPresent;
   node.silence = {};
   node.address = heartbeat.address();
@@ -93,17 +94,16 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
   if (now < next_tick()) return {};
   // Silence counts only while this server is listening: if it was paused, the heartbeats are still queued.
   const Duration elapsed = std::min<Duration>(now - std::exchange(last_tick_, now), timing_.node_heartbeat);
+  listened_ += elapsed;
   ++version_;
 
-  size_t heard = 0;
   size_t expected = 0;
   for (const Node& node : nodes_) {
-    heard += node.present();
     expected += node.presence != Node::Presence::kGone;
   }
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.
   // But they may really be dead, so the grace period only slows (R11).
-  const bool doubtful = 2 * heard < expected;
+  const bool doubtful = 2 * heard_ < expected;
 
   std::vector<NodeId> gone;
   for (uint32_t i = 0; i < size(); ++i) {
@@ -112,6 +112,7 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
     node.silence += doubtful && !node.present() ? elapsed / 10 : elapsed;
     if (node.present() && node.silence >= timing_.node_absent) {
       node.presence = Node::Presence::kAbsent;
+      --heard_;
       KVTARN_LOG(kWarn, "node is absent", {"node", node.name});
     } else if (node.presence == Node::Presence::kAbsent &&
                node.silence >= timing_.node_absent + timing_.grace) {
@@ -124,6 +125,13 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
     }
   }
   return gone;
+}
+
+bool Fleet::AwaitsFirstHeartbeats() const {
+  const auto unheard = [](const Node& node) {
+    return !node.name.empty() && node.incarnation == Incarnation{};
+  };
+  return listened_ < timing_.node_absent && std::ranges::any_of(nodes_, unheard);
 }
 
 void Fleet::Forget(NodeId id) {

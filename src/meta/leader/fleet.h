@@ -66,6 +66,12 @@ class Fleet {
   std::vector<NodeId> Tick(Instant now);
   Instant next_tick() const { return last_tick_ + timing_.node_heartbeat / 2; }
 
+  // How many nodes are present.
+  uint32_t heard() const { return heard_; }
+  // This server has only just started, and an attachment names a node whose first heartbeat is yet to come.
+  // That node is probably well, so it is too early to fail a request for want of it.
+  bool AwaitsFirstHeartbeats() const;
+
   // Grows with every tick, and whenever a node arrives.
   uint64_t version() const { return version_; }
 
@@ -82,6 +88,8 @@ class Fleet {
   absl::flat_hash_map<std::string, NodeId> by_name_;
   absl::flat_hash_map<Address, NodeId> by_connection_;
   Instant last_tick_{};
+  Duration listened_{};
+  uint32_t heard_ = 0;
   uint64_t version_ = 0;
 };
 

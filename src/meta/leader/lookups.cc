@@ -50,6 +50,10 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   Counters& counters = tenure.counters();
   const Key key = FromWire(request.key());
   const std::optional<Record> record = leader.removals.Find(key);
+  const Candidates candidates = record ? Rank(leader, *record, request.local_node()) : Candidates();
+  if (record && candidates.empty() && tenure.fleet().AwaitsFirstHeartbeats()) {
+    return Defer(tenure.commons().outbox, from, request.tag(), wire::Deferral::NOT_LEADER);
+  }
   auto& answer = tenure.Say<wire::LookupAnswer>(from);
   answer.set_tag(request.tag());
 
@@ -57,7 +61,6 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
     ++(leader.claims.Live(key) != nullptr ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
     return answer.set_outcome(wire::LookupAnswer::MISS);
   }
-  const Candidates candidates = record ? Rank(leader, *record, request.local_node()) : Candidates();
   if (candidates.empty()) {
     KVTARN_REACHED("lookup_unavailable");
     ++(tenure.rebuilding() ? counters.lookup_misses_rebuilding : counters.lookup_misses_absent);

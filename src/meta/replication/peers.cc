@@ -34,6 +34,7 @@ bool Peers::Hear(const wire::Replication& frame) {
   if (frame.beat() >= peer.beat) {
     peer.beat = frame.beat();
     peer.etcd_lost = frame.etcd_lost();
+    peer.nodes_heard = frame.nodes_heard();
   }
   peer.stopping |= frame.stopping();
   peer.record_version = std::max(peer.record_version, frame.record_version());
@@ -85,6 +86,7 @@ void Peers::Send(const Greeting& greeting) {
     frame.set_echo(peer.beat);
     frame.set_record_version(version);
     frame.set_etcd_lost(greeting.etcd_lost);
+    frame.set_nodes_heard(nodes_heard_);
     frame.set_stopping(greeting.stopping);
     if (news && peer.record_version < version) frame.set_record(greeting.record_bytes);
     peer.record_version_sent = version;

@@ -60,6 +60,9 @@ class Peers {
 
   bool Stopping(Incarnation id) const { return Of(id).stopping; }
   bool EtcdLost(Incarnation id) const { return Of(id).etcd_lost; }
+  // It hears fewer storage nodes than this server does, as one that has just started is bound to.
+  bool HearsFewerNodes(Incarnation id) const { return id != self_ && Of(id).nodes_heard < nodes_heard_; }
+  void set_nodes_heard(uint32_t count) { nodes_heard_ = count; }
   uint64_t RecordVersion(Incarnation id) const { return Of(id).record_version; }
 
  private:
@@ -72,6 +75,7 @@ class Peers {
     int failed_connections = 0;  // Since it last echoed.
     uint64_t record_version = 0;
     uint64_t record_version_sent = 0;
+    uint32_t nodes_heard = 0;
     bool etcd_lost = false;
     bool stopping = false;
     Duration shunned_until{};
@@ -91,6 +95,7 @@ class Peers {
   Instant last_turn_ = kNever;
   Instant next_beat_{};
   uint64_t beat_ = 1;
+  uint32_t nodes_heard_ = 0;
 };
 
 }  // namespace kvtarn::meta
