@@ -64,7 +64,7 @@ bool Tape::CheckAndSpoil(uint64_t id, std::span<std::byte> buffer) const {
   const size_t tail = lines * sizeof(Line);
   const bool right = LinesMatch(OffsetOf(id) / sizeof(uint64_t), buffer.data(), lines) &&
                      std::ranges::equal(buffer.subspan(tail), Chunk(id, buffer.size()).subspan(tail));
-  for (size_t at = 0; at < buffer.size(); at += kSpoilEveryBytes) buffer[at] = ~buffer[at];
+  for (size_t at = 0; right && at < buffer.size(); at += kSpoilEveryBytes) buffer[at] = ~buffer[at];
   return right;
 }
 

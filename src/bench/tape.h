@@ -27,7 +27,7 @@ class Tape {
   uint64_t OffsetOf(uint64_t id) const;
   std::span<const std::byte> bytes() const { return memory_.bytes(); }
 
-  // Whether every byte of `buffer` is the chunk's. It then spoils each page of the buffer, or a store could
+  // Whether every byte of `buffer` is the chunk's. If so it spoils each page of the buffer, or a store could
   // pass the next check of that chunk by writing nothing.
   bool CheckAndSpoil(uint64_t id, std::span<std::byte> buffer) const;
 

@@ -1,4 +1,7 @@
-// kvtarn bench, and the simplest of its commands.
+// kvtarn bench, and the simplest of its commands: floor and merge.
+#include <absl/strings/str_cat.h>
+
+#include "base/files.h"
 #include "bench/floor.h"
 #include "bench/report.h"
 #include "bench/stats.h"
@@ -41,13 +44,41 @@ void AddFloorCommand(Command& bench) {
   floor.Run([&flags] { return Floor(flags); });
 }
 
+struct MergeFlags {
+  std::vector<std::string> files;
+  bool json = false;
+};
+
+absl::Status Merge(const MergeFlags& flags) {
+  std::vector<bench::Part> parts;
+  for (const std::string& file : flags.files) {
+    const auto bytes = ReadFile(file, size_t{1} << 30);
+    if (!bytes.ok()) return bytes.status();
+    if (!parts.emplace_back().ParseFromString(*bytes) || parts.back().count() == 0) {
+      return absl::InvalidArgumentError(absl::StrCat(file, " was not written by a benchmark's --record"));
+    }
+  }
+  const auto whole = bench::MergeParts(parts);
+  return whole.ok() ? bench::Conclude(*whole, flags.json) : whole.status();
+}
+
+void AddMergeCommand(Command& bench) {
+  Command& merge = bench.Subcommand("merge", "Report on a benchmark that several machines shared");
+  auto& flags = merge.Keep<MergeFlags>();
+  merge.Add("RECORD", flags.files, "What --record wrote on each machine").Required();
+  merge.Add("--json", flags.json, "Print the result as JSON");
+  merge.Run([&flags] { return Merge(flags); });
+}
+
 }  // namespace
 
 void AddBenchCommands(Command& kvtarn) {
   Command& bench = kvtarn.Subcommand("bench", "Measure a pool");
   bench.Footer("docs/benchmarks.md says how each figure is measured.");
   AddFloorCommand(bench);
-  AddBenchReplayCommands(bench);
+  AddBenchReplayCommand(bench);
+  AddBenchStormCommand(bench);
+  AddMergeCommand(bench);
 }
 
 }  // namespace kvtarn::cli

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/files.h"
 #include "base/random.h"
 #include "bench/tape.h"
 
@@ -46,6 +47,20 @@ absl::Status Check(const PartFlags& flags, const BenchPoolFlags& pool) {
 
 uint64_t RunId(const PartFlags& flags) {
   return flags.parts > 1 ? bench::Mix(std::bit_cast<uint64_t>(flags.start_at)) : FreshSeed();
+}
+
+void AddResultFlags(Command& command, ResultFlags& flags) {
+  command.Add("--record", flags.record, "Keep every sample here, for kvtarn bench merge").Shown("FILE");
+  command.Add("--json", flags.json, "Print the result as JSON");
+}
+
+absl::Status Finish(bench::Part part, const PartFlags& parts, const ResultFlags& result) {
+  part.set_index(parts.part);
+  part.set_count(parts.parts);
+  part.set_run(RunId(parts));
+  absl::Status status = bench::Conclude(part, result.json);
+  if (!result.record.empty()) status.Update(ReplaceFile(result.record, part.SerializeAsString()));
+  return status;
 }
 
 }  // namespace kvtarn::cli

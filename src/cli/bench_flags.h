@@ -5,13 +5,15 @@
 
 #include <memory>
 
+#include "bench/part.h"
 #include "bench/pool.h"
 #include "cli/command.h"
 #include "cli/pool_flags.h"
 
 namespace kvtarn::cli {
 
-void AddBenchReplayCommands(Command& bench);
+void AddBenchReplayCommand(Command& bench);
+void AddBenchStormCommand(Command& bench);
 
 // A pool that exists, or else the one to start.
 struct BenchPoolFlags {
@@ -33,5 +35,14 @@ void AddPartFlags(Command& command, PartFlags& flags);
 absl::Status Check(const PartFlags& flags, const BenchPoolFlags& pool);
 // Goes into every key, so that no earlier run's keys are met. It is the same in every part.
 uint64_t RunId(const PartFlags& flags);
+
+struct ResultFlags {
+  std::string record;
+  bool json = false;
+};
+
+void AddResultFlags(Command& command, ResultFlags& flags);
+// Reports on this machine's part, of which the record has been filled in, and keeps it if asked to.
+absl::Status Finish(bench::Part part, const PartFlags& parts, const ResultFlags& result);
 
 }  // namespace kvtarn::cli

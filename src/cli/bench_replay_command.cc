@@ -1,4 +1,4 @@
-// kvtarn bench replay, and kvtarn bench merge for its parts.
+// kvtarn bench replay.
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -7,10 +7,7 @@
 #include <fstream>
 #include <iostream>
 
-#include "base/files.h"
-#include "base/random.h"
 #include "bench/replay/replay.h"
-#include "bench/replay/summary.h"
 #include "bench/replay/workload.h"
 #include "bench/stats.h"
 #include "bench/stores/plugin.h"
@@ -22,8 +19,9 @@ namespace {
 
 // The standard run is for 32 cores. The defaults shrink with a smaller machine.
 constexpr double kStandardCores = 32;
+constexpr double kStandardGbitPerS = 100;
 constexpr double kStandardPoolfuls = 60;
-constexpr double kMostOfferedBytes = 1e15;
+constexpr double kMostOfferedBytes = 1e14;
 double MachineShare() { return std::min(1.0, bench::Cores() / kStandardCores); }
 int Scaled(int standard, int least) { return std::max(least, static_cast<int>(standard * MachineShare())); }
 
@@ -35,6 +33,7 @@ struct ReplayFlags {
   double gbit_per_s = 0;
   double poolfuls = 0;
   double seconds = 0;
+  double surge = 1;
   bool dump = false;
 
   BenchPoolFlags pool{.spec = {.nodes = Scaled(8, 2),
@@ -46,10 +45,10 @@ struct ReplayFlags {
 
   uint32_t clients = Scaled(24, 2);
   int client_threads = 0;
+  Duration timeout = 5s;
   bench::ReplayOptions replay;
   PartFlags parts;
-  std::string record;
-  bool json = false;
+  ResultFlags result;
 };
 
 absl::StatusOr<bench::Trace> LoadTrace(const ReplayFlags& flags) {
@@ -61,23 +60,32 @@ absl::StatusOr<bench::Trace> LoadTrace(const ReplayFlags& flags) {
   return trace;
 }
 
-// Paces and shortens a trace that was loaded, or generates one if it is empty.
+// How many bytes the run is to offer at this load, which is zero for a trace's own pace.
+double BytesToOffer(const ReplayFlags& flags, double gbit_per_s, uint64_t capacity_bytes) {
+  const bool standard = flags.trace.empty() && flags.poolfuls == 0 && flags.seconds == 0;
+  const double poolfuls = standard ? kStandardPoolfuls : flags.poolfuls;
+  const double for_poolfuls = poolfuls * static_cast<double>(capacity_bytes);
+  const double for_seconds = flags.seconds * bench::SurgeStretch(flags.surge) * gbit_per_s * bench::kGB / 8;
+  double bytes = kMostOfferedBytes;
+  for (const double limit : {for_poolfuls, for_seconds}) {
+    if (limit > 0) bytes = std::min(bytes, limit);
+  }
+  return bytes;
+}
+
+// Gives a trace its length and its pace. An empty one is generated first.
 void Shape(bench::Trace& trace, const ReplayFlags& flags, uint64_t capacity_bytes) {
-  const bool generated = trace.empty();
-  const double standard_gbit_per_s = 100 * MachineShare() * flags.parts.parts;
-  const double gbit_per_s = flags.gbit_per_s == 0 && generated ? standard_gbit_per_s : flags.gbit_per_s;
-  const double poolfuls =
-      flags.poolfuls == 0 && flags.seconds == 0 && generated ? kStandardPoolfuls : flags.poolfuls;
-  double bytes = poolfuls > 0 ? poolfuls * static_cast<double>(capacity_bytes) : kMostOfferedBytes;
-  if (flags.seconds > 0 && gbit_per_s > 0)
-    bytes = std::min(bytes, flags.seconds * gbit_per_s * bench::kGB / 8);
-  if (generated) {
+  double gbit_per_s = flags.gbit_per_s;
+  if (gbit_per_s == 0 && trace.empty()) gbit_per_s = kStandardGbitPerS * MachineShare() * flags.parts.parts;
+  const double bytes = BytesToOffer(flags, gbit_per_s, capacity_bytes);
+  if (trace.empty()) {
     trace = bench::Generate(bench::WorkloadsByName().at(flags.workload), flags.seed,
-                            capacity_bytes / flags.pool.spec.replicas, std::min(bytes, kMostOfferedBytes));
+                            capacity_bytes / flags.pool.spec.replicas, bytes);
   }
   const bool by_time = flags.seconds > 0 && gbit_per_s == 0;
   bench::Shorten(trace, bytes, by_time ? bench::FromSeconds(flags.seconds) : Duration::max());
   if (gbit_per_s > 0) bench::Pace(trace, gbit_per_s);
+  bench::Surge(trace, flags.surge);
 }
 
 bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint64_t capacity_bytes) {
@@ -91,6 +99,8 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_capacity_bytes(capacity_bytes);
   setup.set_replicas(flags.pool.spec.replicas);
   setup.set_seconds(ToSeconds(trace.back().arrival));
+  setup.set_surge(flags.surge);
+  setup.set_timeout_s(ToSeconds(flags.timeout));
   setup.set_start_at(flags.parts.start_at);
   return setup;
 }
@@ -126,12 +136,6 @@ absl::Status NameServers(ReplayFlags& flags, bench::Subject& subject) {
   return fault.status();
 }
 
-absl::Status Conclude(const bench::Record& record, bool json) {
-  const bench::Report report = bench::Summarize(record);
-  bench::PrintReport(report, json);
-  return report["wrong_chunks"] == 0 ? absl::OkStatus() : absl::DataLossError("wrong bytes were restored");
-}
-
 // `pool` is null for any other store.
 absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_bytes, const bench::Pool* pool) {
   const launch::PoolSpec& spec = flags.pool.spec;
@@ -156,9 +160,9 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
 
   const auto record = bench::Replay(plan, tape, subject, flags.replay);
   if (!record.ok()) return record.status();
-  absl::Status status = Conclude(*record, flags.json);
-  if (!flags.record.empty()) status.Update(ReplaceFile(flags.record, record->SerializeAsString()));
-  return status;
+  bench::Part part;
+  *part.mutable_replay() = *record;
+  return Finish(std::move(part), flags.parts, flags.result);
 }
 
 absl::Status CheckFlags(const ReplayFlags& flags) {
@@ -205,10 +209,13 @@ void AddTrafficFlags(Command& replay, ReplayFlags& flags) {
   replay.Add("--poolfuls", flags.poolfuls, "Stop after this many times the pool's capacity", 0, 1e6);
   replay.Add("--seconds", flags.seconds, "Stop after this long; with neither, the whole trace or 60 poolfuls",
              0, 1e6);
+  replay.Add("--surge", flags.surge, "Multiply the load by this for the middle fifth of the run", 1, 1000);
   replay.Add("--dump", flags.dump, "Print the traffic as a trace, and do not play it");
 }
 
-void AddReplayCommand(Command& bench) {
+}  // namespace
+
+void AddBenchReplayCommand(Command& bench) {
   Command& replay =
       bench.Subcommand("replay", "Measure how long restores wait under load, checking every byte");
   auto& flags = replay.Keep<ReplayFlags>();
@@ -218,9 +225,9 @@ void AddReplayCommand(Command& bench) {
              "kvtarn; sockets, for the best that plain sockets do; or a plug-in's path");
   replay.Add("--clients", flags.clients, "Client processes on this machine", 1, 1000);
   replay.Add("--client-threads", flags.client_threads, "Threads of each; 0 is the client's default", 0, 256);
-  replay.AddSize("--buffers", flags.replay.buffer_budget_bytes,
-                 "The most buffer memory of each; 0 shares out half of what is free");
-  replay.Add("--timeout", flags.replay.timeout, "A restore that takes longer counts as infinite");
+  replay.AddSize("--buffers", flags.replay.buffer_bytes,
+                 "Buffer memory of each; 0 is enough for a pool that keeps up");
+  replay.Add("--timeout", flags.timeout, "A restore that takes longer counts as infinite");
   replay
       .Add("--fault", flags.fault,
            "Kill, pause or slow a server on this machine, by name or role: kill:node@20")
@@ -230,39 +237,8 @@ void AddReplayCommand(Command& bench) {
   AddPartFlags(replay, flags.parts);
   replay.Add("--floor-from", flags.replay.floor_source, "Take the floor from a kvtarn bench floor --listen")
       .Shown("HOST:PORT");
-  replay.Add("--record", flags.record, "Keep every sample here, for kvtarn bench merge").Shown("FILE");
-  replay.Add("--json", flags.json, "Print the result as JSON, with a row for each second");
+  AddResultFlags(replay, flags.result);
   replay.Run([&flags] { return Replay(flags); });
-}
-
-struct MergeFlags {
-  std::vector<std::string> files;
-  bool json = false;
-};
-
-absl::Status Merge(const MergeFlags& flags) {
-  std::vector<bench::Record> parts;
-  for (const std::string& file : flags.files) {
-    const auto bytes = ReadFile(file, size_t{1} << 30);
-    if (!bytes.ok()) return bytes.status();
-    if (!parts.emplace_back().ParseFromString(*bytes) || !parts.back().has_setup()) {
-      return absl::InvalidArgumentError(
-          absl::StrCat(file, " was not written by kvtarn bench replay --record"));
-    }
-  }
-  const auto whole = bench::MergeParts(parts);
-  return whole.ok() ? Conclude(*whole, flags.json) : whole.status();
-}
-
-}  // namespace
-
-void AddBenchReplayCommands(Command& bench) {
-  AddReplayCommand(bench);
-  Command& merge = bench.Subcommand("merge", "Report on a replay that several machines shared");
-  auto& flags = merge.Keep<MergeFlags>();
-  merge.Add("RECORD", flags.files, "What --record wrote on each machine").Required();
-  merge.Add("--json", flags.json, "Print the result as JSON");
-  merge.Run([&flags] { return Merge(flags); });
 }
 
 }  // namespace kvtarn::cli

@@ -33,8 +33,8 @@ Plan MakePlan(Trace trace, uint64_t run, uint32_t clients, uint64_t cache_bytes)
   return plan;
 }
 
-uint64_t BufferBytes(const Script& script, uint64_t budget_bytes) {
-  constexpr double kHoldSeconds = 0.2;  // A generous time for a restore and its check.
+uint64_t BufferBytes(const Script& script, uint64_t least_bytes, uint64_t most_bytes) {
+  constexpr double kHoldSeconds = 0.35;  // A generous time for a restore and its check.
   const auto footprint = [](const Sample& sample) {
     return Arena::Footprint(sample.ids_size(), sample.chunk_bytes());
   };
@@ -46,7 +46,7 @@ uint64_t BufferBytes(const Script& script, uint64_t budget_bytes) {
     most_held = std::max(most_held, held);
     longest = std::max(longest, footprint(sample));
   }
-  return std::max(longest, std::min(most_held, budget_bytes));
+  return std::max(longest, std::clamp(most_held, least_bytes, most_bytes));
 }
 
 }  // namespace kvtarn::bench

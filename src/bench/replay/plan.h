@@ -26,7 +26,7 @@ struct Plan {
 // goes to the next in turn.
 Plan MakePlan(Trace trace, uint64_t run, uint32_t clients, uint64_t cache_bytes);
 
-// Buffer space for the script's busiest moment, within `budget_bytes` if its longest prompt allows.
-uint64_t BufferBytes(const Script& script, uint64_t budget_bytes);
+// Buffer space for the script's busiest moment, within these limits if its longest prompt allows.
+uint64_t BufferBytes(const Script& script, uint64_t least_bytes, uint64_t most_bytes);
 
 }  // namespace kvtarn::bench

@@ -73,11 +73,11 @@ class Run {
   absl::Status PlayScripts() {
     progress_.Show(0, "starting the clients");
     const int clients = static_cast<int>(setup_.clients() / setup_.parts());
-    const uint64_t budget = options_.buffer_budget_bytes > 0 ? options_.buffer_budget_bytes
-                                                             : AvailableMemoryBytes() / 2 / clients;
+    const uint64_t least_bytes = options_.buffer_bytes;
+    const uint64_t most_bytes = least_bytes > 0 ? least_bytes : AvailableMemoryBytes() / 2 / clients;
     Crew crew(clients, [&](const Member& member) {
       const Script& script = plan_.scripts[member.index() * setup_.parts() + options_.part];
-      const Prefaulted buffers(BufferBytes(script, budget));
+      const Prefaulted buffers(BufferBytes(script, least_bytes, most_bytes));
       const auto store = subject_.open(tape_, buffers.bytes());
       const Instant start = member.AwaitStart();
       const Record record = Play(script, MakeStage(*store, buffers, start));
@@ -101,13 +101,17 @@ class Run {
   }
 
   void Watch(Crew& crew, Instant start) {
-    const Instant give_up = start + FromSeconds(setup_.seconds()) + 2 * options_.timeout + 2min;
+    const Instant give_up = start + FromSeconds(setup_.seconds()) + 2 * timeout_ + 2min;
     CpuMeter cpu(subject_.servers);
     uint32_t next_second = 0;
     for (bool ended = false; !ended && Now() < give_up;) {
       const Instant tick = Now() + 200ms;
       ended = crew.AwaitEnd(Now() < WarmedUp(start) ? std::min(tick, WarmedUp(start)) : tick);
       if (Now() >= WarmedUp(start)) cpu.Read(record_);
+      for (const Server& server : subject_.servers) {
+        uint64_t& most = (*record_.mutable_most_resident_bytes())[server.role];
+        most = std::max(most, ResidentBytes(server.pid));
+      }
       const double seconds = ToSeconds(Now() - start);
       if (options_.part == 0 && subject_.fill && seconds >= next_second) {
         next_second = static_cast<uint32_t>(seconds) + 1;
@@ -135,7 +139,7 @@ class Run {
     });
     if (absl::Status ready = crew.AwaitReady(kGettingReady); !ready.ok()) return ready;
     crew.Start(Now());
-    crew.AwaitEnd(Now() + 2 * options_.timeout + 2min);
+    crew.AwaitEnd(Now() + 2 * timeout_ + 2min);
     return Collect(crew);
   }
 
@@ -155,7 +159,7 @@ class Run {
   Instant WarmedUp(Instant start) const { return start + FromSeconds(setup_.seconds() * kWarmUpShare); }
 
   Stage MakeStage(Store& store, const Prefaulted& buffers, Instant start) const {
-    return {store, tape_, buffers.bytes(), *tally_, start, WarmedUp(start), options_.timeout};
+    return {store, tape_, buffers.bytes(), *tally_, start, WarmedUp(start), timeout_};
   }
 
   const Plan& plan_;
@@ -163,6 +167,7 @@ class Run {
   const Subject& subject_;
   const ReplayOptions& options_;
   const Setup& setup_;
+  const Duration timeout_ = FromSeconds(setup_.timeout_s());
   Shared<Tally> tally_;
   Progress progress_;
   Record record_;

@@ -24,9 +24,8 @@ struct Subject {
 
 struct ReplayOptions {
   Setup setup;
-  uint32_t part = 0;  // This machine plays the clients whose number leaves this remainder.
-  Duration timeout = 5s;
-  uint64_t buffer_budget_bytes = 0;  // For each client. Zero shares out half of the free memory.
+  uint32_t part = 0;          // This machine plays the clients whose number leaves this remainder.
+  uint64_t buffer_bytes = 0;  // For each client. Zero fits them to the trace, within half of the free memory.
   std::string floor_source;
   std::optional<Fault> fault;
 };

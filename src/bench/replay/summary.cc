@@ -121,6 +121,9 @@ class Summary {
     if (!record_.fill().empty()) report["fill"] = Fill();
     AddCpu(report);
     if (!record_.fault().empty()) report["fault"] = FaultCost();
+    if (setup_.surge() > 1) report["surge"] = SurgeCost();
+    report["most_resident_bytes"] = std::map<std::string, uint64_t>(record_.most_resident_bytes().begin(),
+                                                                    record_.most_resident_bytes().end());
     report["harness"] = Harness();
     report["counters"] =
         std::map<std::string, uint64_t>(record_.counters().begin(), record_.counters().end());
@@ -265,6 +268,39 @@ class Summary {
             {"misses_of_saved_data", Lost(after)}};
   }
 
+  // Of the restores that succeeded and the Puts that stored, by when they ended.
+  double GoodGbitPerS(double from_s, double until_s) const {
+    const auto within = [&](double seconds) { return seconds >= from_s && seconds < until_s; };
+    const double bytes = Total(all_, [&](const Sample& sample) {
+      return (within(sample.ended_s()) && !Failed(sample) ? RestoredBytes(sample) : 0) +
+             (within(sample.published_s()) ? StoredBytes(sample) : 0);
+    });
+    return Ratio(bytes * 8 / kGB, until_s - from_s);
+  }
+
+  // The pool has recovered once no restore waits over twice as long as the longest before the surge.
+  Report SurgeCost() const {
+    const double from_s = setup_.seconds() * kSurgeFrom;
+    const double until_s = setup_.seconds() * kSurgeUntil;
+    const Samples before = Arriving(all_, warm_up_s_ / 2, from_s - setup_.timeout_s() / 10);
+    const Samples during = Arriving(all_, from_s, until_s);
+    const double normal_ms = 2 * Percentile(Each(before, WaitMs), 1);
+    const Samples slow = Where(all_, [&](const Sample& sample) { return WaitMs(sample) > normal_ms; });
+    const double recovered_s = std::max(until_s, Percentile(Each(slow, &Sample::arrival_s), 1));
+    const auto call_ms = [](const Sample& s) {
+      return std::max(s.ended_s() - s.arrival_s(), s.published_s() - s.ended_s() - ToSeconds(kPublishDelay)) *
+             1e3;
+    };
+    return {{"offered_gbit_per_s", Figure(Ratio(Total(during, PromptBytes) * 8 / kGB, until_s - from_s))},
+            {"goodput_gbit_per_s", Figure(GoodGbitPerS(from_s, until_s))},
+            {"restores", during.size()},
+            {"errors", Count(during, Failed)},
+            {"longest_call_ms", Figure(Percentile(Each(all_, call_ms), 1))},
+            {"p99_before_ms", Figure(P99Ms(before))},
+            {"recovery_s", Figure(recovered_s - until_s)},
+            {"p99_from_2_s_after_ms", Figure(P99Ms(Arriving(all_, until_s + 2, kInfinite)))}};
+  }
+
   // Whether the harness, or anything else on the machine, got in the way.
   Report Harness() const {
     const auto late_ms = [](const Sample& sample) { return (sample.began_s() - sample.arrival_s()) * 1e3; };
@@ -315,30 +351,13 @@ void Merge(const Record& from, Record& into) {
   for (const auto& [role, seconds] : from.cpu_s()) (*sums.mutable_cpu_s())[role] += seconds;
   for (const auto& [name, count] : from.counters()) (*sums.mutable_counters())[name] += count;
   sums.set_buffer_bytes(into.buffer_bytes() + from.buffer_bytes());
+  for (const auto& [role, bytes] : into.most_resident_bytes()) {
+    if (from.most_resident_bytes().contains(role))
+      (*sums.mutable_most_resident_bytes())[role] = std::max(bytes, from.most_resident_bytes().at(role));
+  }
   sums.set_cores(into.cores() + from.cores());
   into.MergeFrom(from);
   into.MergeFrom(sums);
-}
-
-absl::StatusOr<Record> MergeParts(std::span<const Record> parts) {
-  Record whole;
-  for (const Record& part : parts) {
-    if (part.setup().SerializeAsString() != parts.front().setup().SerializeAsString()) {
-      return absl::InvalidArgumentError("these records are from different runs");
-    }
-    Merge(part, whole);
-  }
-  const bool consistent = std::ranges::all_of(whole.samples(), [](const Sample& sample) {
-    return uint64_t{sample.restored()} + sample.puts_size() == static_cast<uint64_t>(sample.ids_size()) &&
-           sample.stopped_by() <= static_cast<uint32_t>(StopReason::kSize);
-  });
-  if (!consistent) return absl::InvalidArgumentError("a record is damaged");
-  const std::set<uint32_t> distinct(whole.parts().begin(), whole.parts().end());
-  if (distinct.size() != parts.size() || distinct.size() != whole.setup().parts()) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("the run had ", whole.setup().parts(), " parts; give the record of each, once"));
-  }
-  return whole;
 }
 
 Report Summarize(const Record& record) { return Summary(record).Whole(); }

@@ -98,6 +98,15 @@ void Pace(Trace& trace, double gbit_per_s) {
   for (Request& request : trace) request.arrival = FromSeconds(ToSeconds(request.arrival) * stretch);
 }
 
+void Surge(Trace& trace, double factor) {
+  const double seconds = ToSeconds(trace.back().arrival) / SurgeStretch(factor);
+  const double squeezed_s = seconds * (kSurgeUntil - kSurgeFrom) * factor;
+  for (Request& request : trace) {
+    const double within_s = std::clamp(ToSeconds(request.arrival) - seconds * kSurgeFrom, 0.0, squeezed_s);
+    request.arrival -= FromSeconds(within_s * (1 - 1 / factor));
+  }
+}
+
 void Shorten(Trace& trace, double most_bytes, Duration longest) {
   double bytes = 0;
   const auto last = std::ranges::find_if(trace, [&](const Request& request) {

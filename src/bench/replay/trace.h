@@ -34,6 +34,15 @@ uint64_t OfferedBytes(const Trace& trace);
 // Stretches or squeezes time, so that the trace offers this load on average.
 void Pace(Trace& trace, double gbit_per_s);
 
+// A surge lasts for this part of a run.
+inline constexpr double kSurgeFrom = 0.4;
+inline constexpr double kSurgeUntil = 0.6;
+
+// Squeezes the middle of the trace, so that the load there is `factor` times what it is before and after.
+void Surge(Trace& trace, double factor);
+// How many times longer the trace was before that.
+inline double SurgeStretch(double factor) { return 1 + (factor - 1) * (kSurgeUntil - kSurgeFrom); }
+
 // Drops the requests after the one that reaches either limit.
 void Shorten(Trace& trace, double most_bytes, Duration longest);
 

@@ -1,0 +1,54 @@
+#include "bench/part.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <set>
+
+#include "bench/replay/summary.h"
+#include "bench/storm/storm.h"
+
+namespace kvtarn::bench {
+namespace {
+
+std::string Identity(const Part& part) {
+  return absl::StrCat(part.run(), "/", part.count(), part.replay().setup().SerializeAsString(), "/",
+                      part.storm().setup().SerializeAsString());
+}
+
+bool Sound(const Sample& sample) {
+  return uint64_t{sample.restored()} + sample.puts_size() == static_cast<uint64_t>(sample.ids_size()) &&
+         sample.stopped_by() <= static_cast<uint32_t>(StopReason::kSize);
+}
+
+}  // namespace
+
+absl::StatusOr<Part> MergeParts(std::span<const Part> parts) {
+  Part whole;
+  std::set<uint32_t> indexes;
+  for (const Part& part : parts) {
+    if (Identity(part) != Identity(parts.front())) {
+      return absl::InvalidArgumentError("these records are from different runs, or their flags differed");
+    }
+    if (!std::ranges::all_of(part.replay().samples(), Sound))
+      return absl::InvalidArgumentError("a record is damaged");
+    indexes.insert(part.index());
+    if (part.has_replay()) Merge(part.replay(), *whole.mutable_replay());
+    if (part.has_storm()) whole.mutable_storm()->MergeFrom(part.storm());
+  }
+  if (indexes.size() != parts.size() || indexes.size() != parts.front().count()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the run had ", parts.front().count(), " parts; give the record of each, once"));
+  }
+  return whole;
+}
+
+absl::Status Conclude(const Part& part, bool as_json) {
+  const Report report = part.has_storm() ? Summarize(part.storm()) : Summarize(part.replay());
+  PrintReport(report, as_json);
+  if (report.value("wrong_chunks", 0) > 0) return absl::DataLossError("wrong bytes were restored");
+  if (!report.value("promises_kept", true))
+    return absl::DataLossError("a chunk had two winners, or wrong bytes");
+  return absl::OkStatus();
+}
+
+}  // namespace kvtarn::bench
