@@ -18,6 +18,8 @@ struct Timing {
   Duration write_stall = 2s;
   // How long a node waits for the verdict on a sealed replica before it asks, and then between asks.
   Duration verdict_wait = 500ms;
+  // A leader stops handing out a fan-out copy that it has not named for this long.
+  Duration fan_out_idle = 2s;
 
   // Nodes send a heartbeat to every metadata server this often, and are absent after this much silence.
   Duration node_heartbeat = 250ms;

@@ -9,6 +9,7 @@ namespace {
 // A replica is given up after this many broken connections or refusals, or at once if it is missing or bad.
 constexpr int kMaxFailures = 3;
 constexpr int kMaxRestarts = 4;
+constexpr int kMaxRedirections = 3;
 
 }  // namespace
 
@@ -50,15 +51,35 @@ void ChunkRead::Begin(const wire::Object& object) {
   if (!object_) buffer_ = buffer_for_(object.size_bytes());
   if (SizeOf(buffer_) != object.size_bytes()) return Fail(StopReason::kSize);
   object_ = object;
-  wanted_ = {{0, object.size_bytes()}};
+  Rewind();
+}
+
+void ChunkRead::Rewind() {
+  wanted_ = {{0, object_->size_bytes()}};
   sum_ = {};
   for (Source& source : sources_) source.bytes_given = 0;
+}
+
+void ChunkRead::LeaveRelay(Source& source) {
+  source.failures = kMaxFailures;
+  if (relays_left_++ < kMaxRedirections) failed_relay_ = ReplicaId{source.location.replica()};
+}
+
+void ChunkRead::Redirected(const wire::LookupAnswer* answer) {
+  failed_relay_ = {};
+  if (outcome_ || answer == nullptr || answer->locations().empty()) return;
+  Source* first = FindSource(ReplicaId{answer->locations(0).replica()});
+  if (first == nullptr) return;
+  KVTARN_REACHED("client_redirected_from_a_relay");
+  // A new copy starts at the first byte, and a reader that waited further on would take it for stalled.
+  if (first->location.relay() && stripes_out_ == 0) Rewind();
+  std::rotate(sources_.data(), first, first + 1);
 }
 
 bool ChunkRead::Usable(const Source& source) { return source.listed && source.failures < kMaxFailures; }
 
 const wire::Location* ChunkRead::NextSource(Instant now) const {
-  if (outcome_ || wanted_.empty()) return nullptr;
+  if (outcome_ || wanted_.empty() || failed_relay_ != ReplicaId{}) return nullptr;
   const Source* best = nullptr;
   for (const Source& source : sources_) {
     if (!Usable(source) || now < source.rest_until) continue;
@@ -70,8 +91,9 @@ const wire::Location* ChunkRead::NextSource(Instant now) const {
 
 std::pair<ChunkRead::Stripe, ReadPart> ChunkRead::TakeStripe(const wire::Location& source,
                                                              uint64_t target_bytes) {
-  // Equal stripes, and no sliver at the end.
+  // Equal stripes, and no sliver at the end. A relay gets its bytes in order, so it is read in order.
   Range& range = wanted_.back();
+  if (source.relay()) target_bytes = range.length;
   const uint64_t stripes = std::max<uint64_t>(1, (range.length + target_bytes / 2) / target_bytes);
   const uint64_t blocks = (range.length / stripes + kBlockBytes - 1) / kBlockBytes;
   const Stripe stripe{ReplicaId{source.replica()}, range.offset,
@@ -88,6 +110,7 @@ std::pair<ChunkRead::Stripe, ReadPart> ChunkRead::TakeStripe(const wire::Locatio
   part.request.set_length(stripe.length);
   part.request.set_depth(depth_);
   part.request.set_relay(source.relay());
+  part.request.set_local(source.local());
   return {stripe, std::move(part)};
 }
 
@@ -111,14 +134,16 @@ void ChunkRead::Finish(Instant now, const Stripe& stripe, const PartResult& resu
 
 void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) {
   if (source.failures >= kMaxFailures) return;
-  if (status == wire::NO_REPLICA || status == wire::DAMAGED) {
-    if (status == wire::NO_REPLICA && !source.location.relay()) ++context_.counters.missing_replicas;
+  if (source.location.relay()) {
+    LeaveRelay(source);
+  } else if (status == wire::NO_REPLICA || status == wire::DAMAGED) {
+    if (status == wire::NO_REPLICA) ++context_.counters.missing_replicas;
     source.failures = kMaxFailures;
     last_failure_ = status == wire::DAMAGED ? StopReason::kCorrupt : StopReason::kMiss;
     Complain(now, source, false);
   } else {
     if (now < source.rest_until) return;  // Stripes that fail together count once.
-    source.failures += source.location.relay() ? kMaxFailures : 1;
+    ++source.failures;
     source.rest_until = now + context_.random.Jitter(context_.settings.timing.resend / 10 * source.failures);
     last_failure_ = status == wire::BUSY ? StopReason::kOverloaded : StopReason::kUnavailable;
   }
@@ -139,6 +164,10 @@ void ChunkRead::Verify(Instant now) {
   // If several replicas gave bytes, any may be at fault: their nodes recheck, and the next try tells.
   for (Source& source : sources_) {
     if (source.bytes_given == 0) continue;
+    if (source.location.relay()) {
+      LeaveRelay(source);
+      continue;
+    }
     const bool alone = source.bytes_given == object_->size_bytes();
     Complain(now, source, alone && source.stored_sum == sum_);
     if (alone) source.failures = kMaxFailures;
@@ -147,7 +176,6 @@ void ChunkRead::Verify(Instant now) {
 }
 
 void ChunkRead::Complain(Instant now, const Source& source, bool wrong_object) {
-  if (source.location.relay()) return;
   if (now < source.lease_until) ++context_.counters.guards_fired_under_lease;
   wire::Complaint& complaint = *context_.questions.ToLeaderOf(key_.key).add_complaints();
   ToWire(key_.key, complaint.mutable_key());
@@ -161,6 +189,7 @@ void ChunkRead::Reconsider() {
 }
 
 bool ChunkRead::WantsLookup() const {
+  if (failed_relay_ != ReplicaId{}) return true;
   return object_ && !outcome_ && !looked_since_failure_ && std::ranges::none_of(sources_, Usable);
 }
 

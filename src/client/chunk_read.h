@@ -37,8 +37,12 @@ class ChunkRead {
 
   // Whether a stripe that is slow at `node` could be had from a node in better standing.
   bool HasAlternativeTo(Instant now, const Address& node) const;
-  // Every replica that it knows of has failed, and only a new lookup can help.
+  // Every replica that it knows of has failed, and only a new lookup can help; or a relay has.
   bool WantsLookup() const;
+  // A relay's readers are too many to fall on the replicas. Each reports it in a lookup, and reads nothing
+  // until it has been Redirected by the answer, which is null unless it was a hit.
+  ReplicaId failed_relay() const { return failed_relay_; }
+  void Redirected(const wire::LookupAnswer* answer);
   // When a replica that is being rested may be asked again.
   Instant RestedAt(Instant now) const;
 
@@ -67,7 +71,9 @@ class ChunkRead {
   static bool Usable(const Source& source);
   Source* FindSource(ReplicaId replica);
   void Begin(const wire::Object& object);
+  void Rewind();
   void Blame(Instant now, Source& source, wire::TransferStatus status);
+  void LeaveRelay(Source& source);
   void Verify(Instant now);
   void Complain(Instant now, const Source& source, bool wrong_object);
   void Reconsider();
@@ -85,6 +91,8 @@ class ChunkRead {
   Checksum sum_;
 
   int restarts_ = 0;
+  int relays_left_ = 0;
+  ReplicaId failed_relay_{};
   bool looked_since_failure_ = false;
   StopReason last_failure_ = StopReason::kUnavailable;
   std::optional<StopReason> lost_;  // Why the leader no longer offers this object.

@@ -71,23 +71,27 @@ Instant RestoreCall::KeepLeased(Instant now) {
 }
 
 void RestoreCall::LookUp(Instant now, Chunk& chunk) {
-  const auto write = [this, &chunk](uint64_t tag, wire::Message& batch) {
+  const ReplicaId failed_relay = chunk.read.failed_relay();
+  const auto write = [this, &chunk, failed_relay](uint64_t tag, wire::Message& batch) {
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(tag);
     ToWire(chunk.read.key(), lookup.mutable_key());
     lookup.set_term_us(ToMicros(timing().restore_lease));
-    lookup.set_will_read(!chunk.read.found());
+    lookup.set_will_read(!chunk.read.found() || failed_relay != ReplicaId{});
+    lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
   };
-  const auto listen = [this, &chunk](Instant, Answer answer) {
+  const auto listen = [this, &chunk, failed_relay](Instant, Answer answer) {
     context_.questions.Withdraw(chunk.lookup);
-    if (const StopReason outcome = OutcomeOf(chunk.read.key(), answer); outcome == StopReason::kNone) {
+    const StopReason outcome = OutcomeOf(chunk.read.key(), answer);
+    const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
+    if (hit != nullptr) {
       // The lease counts from before we asked (R5), which was half a term before the renewal is due.
-      chunk.read.Found(*std::get<const wire::LookupAnswer*>(answer),
-                       chunk.renew_at + timing().restore_lease / 2);
+      chunk.read.Found(*hit, chunk.renew_at + timing().restore_lease / 2);
     } else {
       chunk.read.NotFound(outcome);
     }
+    if (failed_relay != ReplicaId{}) chunk.read.Redirected(hit);
     Wake();
   };
   chunk.renew_at = now + timing().restore_lease / 2;
@@ -101,8 +105,12 @@ void RestoreCall::Watch(Instant now, Stream& stream) {
   if (transfer.cancelled) return;
   transfer.Observe(now, context_.mover);
   const Duration stalled = now - transfer.advanced_at;
-  const bool slow = stream.relayed ? stalled > timing().claim_term
-                                   : context_.health.Slow(transfer.bytes_moved, now - transfer.started_at);
+  // A relay is as slow as the slowest link above it, and a replica would be slower still.
+  if (stream.relayed && stalled > timing().claim_term) {
+    stream.relay_stalled = true;
+    return transfer.Cancel(context_.mover);
+  }
+  const bool slow = !stream.relayed && context_.health.Slow(transfer.bytes_moved, now - transfer.started_at);
   for (const auto& [index, stripe] : stream.stripes) {
     ChunkRead& read = chunks_[index].read;
     if (slow && read.HasAlternativeTo(now, transfer.node)) {
@@ -164,10 +172,12 @@ void RestoreCall::Finish(Instant now, std::list<Stream>::iterator stream,
   uint64_t bytes = 0;
   for (size_t i = 0; i < results.size(); ++i) {
     const auto& [index, stripe] = stream->stripes[i];
-    chunks_[index].read.Finish(now, stripe, results[i], transfer.cancelled);
+    chunks_[index].read.Finish(now, stripe, results[i], transfer.cancelled && !stream->relay_stalled);
     bytes += results[i].bytes;
   }
-  if (results.back().status == wire::OK) {
+  if (stream->relayed) {
+    // Neither its pace nor its breaking says anything about its node.
+  } else if (results.back().status == wire::OK) {
     context_.health.NoteFinished(bytes, now - transfer.started_at);
   } else if (results.back().status == wire::BROKEN && !transfer.cancelled) {
     ++context_.counters.broken_transfers;

@@ -29,6 +29,7 @@ class RestoreCall final : public Call {
     WatchedTransfer transfer;
     std::vector<std::pair<size_t, ChunkRead::Stripe>> stripes;  // By chunk.
     bool relayed = false;
+    bool relay_stalled = false;
   };
 
   void Expire(StopReason why) override;

@@ -15,6 +15,7 @@ struct MetaConfig {
   uint32_t shards = 64;
   uint32_t replicas = 2;
   Timing timing;
+  bool no_fan_out = false;
 };
 
 }  // namespace kvtarn::meta

@@ -10,12 +10,13 @@ bool HasMap(const wire::Heartbeat& heartbeat, const PoolRecord& record) {
 }  // namespace
 
 MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd)
-    : replicator_(
-          config, random, etcd, outbox(),
-          [this, &random, timing = config.timing](const PoolRecord& record, ShardLog& log) -> Replicated& {
-            return shards_.emplace(record.shards.size(), record.default_replicas, timing, random, log,
-                                   outbox());
-          }) {}
+    : replicator_(config, random, etcd, outbox(),
+                  [this, &random, config](const PoolRecord& record, ShardLog& log) -> Replicated& {
+                    shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
+                                    outbox());
+                    if (config.no_fan_out) shards_->DisableFanOut();
+                    return *shards_;
+                  }) {}
 
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (outcome()) return;

@@ -27,6 +27,8 @@ Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& ti
 
 Shards::~Shards() = default;
 
+void Shards::DisableFanOut() { commons_->fan_out = false; }
+
 void Shards::Receive(Instant now, const Address& from, const wire::Message& message) {
   commons_->now = now;
   Prefetch(message);

@@ -22,6 +22,9 @@ class Shards : public Replicated {
          Outbox& outbox);
   ~Shards() override;
 
+  // For comparison: readers then go to an object's replicas, however many they are.
+  void DisableFanOut();
+
   // Acts on the items of clients and nodes, heartbeats included, and on Explain. Ignores the rest. A client's
   // request for a shard that this server does not lead is deferred.
   void Receive(Instant now, const Address& from, const wire::Message& message);

@@ -5,7 +5,9 @@
 namespace kvtarn::node {
 namespace {
 
-constexpr size_t kMostCopies = 512;
+constexpr size_t kMostCopies = 1024;
+
+bool IsFanOut(const wire::CopyOrder& order) { return order.purpose() == wire::CopyOrder::FAN_OUT; }
 
 }  // namespace
 
@@ -13,7 +15,8 @@ void Copier::Begin(Instant now, const wire::CopyOrder& order) {
   const ReplicaId id{order.replica()};
   if (copies_.contains(id) || table_.Find(id) != nullptr) return;  // A repeat.
   std::unique_ptr<Reservation> reservation = copies_.size() < kMostCopies ? Reserve(now, order) : nullptr;
-  if (!reservation) return Decline(order);
+  if (!reservation) return Decline(now, order);
+  if (IsFanOut(order)) relays_.Ordered(now, id);
   copies_[id] = {
       .order = order, .reservation = std::move(reservation), .next_report = now + timing_.claim_term / 4};
 }
@@ -22,7 +25,8 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
   const ReplicaId id{order.replica()};
   if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
     if (order.tier() != wire::MEMORY) return nullptr;
-    const bool fan_out = order.purpose() == wire::CopyOrder::FAN_OUT;
+    const bool fan_out = IsFanOut(order);
+    if (fan_out && !relays_.HasRoomFor(order.object().size_bytes())) return nullptr;
     auto reservation = intake_.Begin(now, id, Object::From(order.object()),
                                      fan_out ? Urgency::kFanOut : Urgency::kBackground, {});
     if (reservation) reservation->replica().cold = !fan_out && order.source().tier() == wire::SSD;
@@ -49,8 +53,10 @@ Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
   return fit ? source : nullptr;
 }
 
-void Copier::Decline(const wire::CopyOrder& order) {
-  if (table_.Find(ReplicaId{order.replica()}) == nullptr) Report(order, wire::CopyProgress::FAILED);
+void Copier::Decline(Instant now, const wire::CopyOrder& order) {
+  if (table_.Find(ReplicaId{order.replica()}) != nullptr) return;
+  if (IsFanOut(order)) relays_.Ordered(now, ReplicaId{order.replica()});
+  Report(order, wire::CopyProgress::FAILED);
 }
 
 void Copier::Poll(Instant now) {
@@ -63,7 +69,7 @@ bool Copier::Step(Instant now, Copy& copy) {
   const ReplicaId id{copy.order.replica()};
   if (!copy.reservation) {
     const Replica* replica = table_.Find(id);
-    if (replica == nullptr || replica->state != ReplicaState::kSealed) return false;
+    if (replica == nullptr || replica->state != ReplicaState::kSealed || IsFanOut(copy.order)) return false;
     if (!TicketHolds(copy.order)) {
       inquiries_.Add(now, id);
       return false;
@@ -132,8 +138,8 @@ void Copier::Fetch(Copy& copy) {
   part.request.set_replica(order.source().replica());
   part.request.set_length(order.object().size_bytes());
   part.request.set_relay(order.source().relay());
-  part.request.set_background(order.purpose() != wire::CopyOrder::FAN_OUT);
-  if (order.purpose() == wire::CopyOrder::FAN_OUT) {
+  part.request.set_background(!IsFanOut(order));
+  if (IsFanOut(order)) {
     // Relayed bytes are unverified, which is safe since every reader verifies them for itself.
     part.on_bytes = [this, replica = &copy.reservation->replica()](uint64_t bytes, const Checksum& sum) {
       replica->payload_sum = sum;
@@ -174,7 +180,7 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
 }
 
 void Copier::Report(const wire::CopyOrder& order, wire::CopyProgress::State state) {
-  if (!TicketHolds(order)) return;
+  if (IsFanOut(order) || !TicketHolds(order)) return;
   auto& progress = attachments_.Tell(FromWire(order.object().key()), &wire::Message::add_copy_progress);
   progress.set_replica(order.replica());
   progress.set_state(state);

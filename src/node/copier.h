@@ -1,6 +1,6 @@
 // The one way to make a copy: fetch an object from the replica that the leader names, verify it, and have
-// the leader publish it. Repair, draining and fan-out differ only in how urgent they are, and demotion and
-// promotion only in that the source is in this node's other tier.
+// the leader publish it. Repair and draining fetch from another node, and demotion and promotion from this
+// node's other tier. A fan-out copy is fetched the same way, but is left to Relays and never published.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -8,7 +8,7 @@
 #include "node/attachments.h"
 #include "node/inquiries.h"
 #include "node/intake.h"
-#include "node/reading.h"
+#include "node/relays.h"
 #include "node/ssd/ssd_tier.h"
 #include "peer/mover.h"
 
@@ -31,7 +31,7 @@ class Copier {
 
   // For an order whose scope has been accepted.
   void Begin(Instant now, const wire::CopyOrder& order);
-  void Decline(const wire::CopyOrder& order);
+  void Decline(Instant now, const wire::CopyOrder& order);
   void Poll(Instant now);
 
   uint64_t bytes_received() const { return bytes_received_; }

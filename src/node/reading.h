@@ -1,8 +1,6 @@
 // The one read path. Whatever holds the bytes, they come as slices that become ready.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
 #include <memory>
 
@@ -34,26 +32,5 @@ class Reading {
 std::unique_ptr<Reading> RefuseRead(wire::TransferStatus status);
 // The range must lie within a sealed replica.
 std::unique_ptr<Reading> ReadMemory(Pin pin, uint64_t offset, uint64_t length);
-
-// Reads of copies that are still arriving, or whose order has yet to reach this node.
-class Relays {
- public:
-  // A read fails once it has had nothing to hand out for `patience`.
-  Relays(ReplicaTable& table, Duration patience) : table_(table), patience_(patience) {}
-
-  std::unique_ptr<Reading> Open(Instant now, const wire::Read& request, Wake wake);
-  // More of the replica is readable, or it has been dropped.
-  void Changed(ReplicaId id);
-  // Wakes them all, to look at the time.
-  void Tick();
-
- private:
-  class Relay;
-
-  ReplicaTable& table_;
-  Duration patience_;
-  absl::btree_map<std::pair<ReplicaId, uint64_t>, Wake> readers_;
-  uint64_t opened_ = 0;
-};
 
 }  // namespace kvtarn::node

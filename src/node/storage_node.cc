@@ -23,7 +23,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       attachments_(table_, outbox()),
       intake_(table_, wire::MEMORY, config_.timing),
       inquiries_(table_, attachments_, config_.timing),
-      relays_(table_, config_.timing.claim_term),
+      relays_(table_, config_.timing),
       evictor_(table_, attachments_, config_.timing,
                [this](const Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
       ssd_(table_, attachments_, evictor_, disk, config_.ssd, config_.timing,
@@ -49,7 +49,7 @@ void StorageNode::Receive(Instant now, const Address& from, const wire::Message&
   for (const auto& order : message.copy_orders()) {
     if (!attachments_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
     const bool adds = order.purpose() != wire::CopyOrder::CHANGE_TIER;
-    drainer_.draining() && adds ? copier_.Decline(order) : copier_.Begin(now, order);
+    drainer_.draining() && adds ? copier_.Decline(now, order) : copier_.Begin(now, order);
   }
   for (const auto& verdict : message.verdicts()) {
     if (attachments_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
@@ -166,7 +166,7 @@ Instant StorageNode::Poll(Instant now) {
     inquiries_.Tick(now);
     ssd_.Tick(now);
     evictor_.Tick(now, ssd_.store().takes_writes());
-    relays_.Tick();
+    relays_.Tick(now);
   }
   const Instant ssd_due = ssd_.Poll(now, drainer_.draining());
   copier_.Poll(now);

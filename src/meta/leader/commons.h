@@ -22,6 +22,7 @@ struct Commons {
   Fleet fleet{timing};
   Placement placement{fleet, random};
   Counters counters{};
+  bool fan_out = true;
   uint32_t repairs = 0;  // In progress.
   Instant now{};         // Of the event being handled.
 };

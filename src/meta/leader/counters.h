@@ -42,6 +42,8 @@ namespace kvtarn::meta {
   X(complaints_under_lease) /* A guard fired (R4): the reader's replica was listed and leased. */ \
   X(repairs)                                                                                      \
   X(tier_changes)                                                                                 \
+  X(fan_out_copies)                                                                               \
+  X(fan_out_reads) /* Readers sent to a fan-out copy. */                                          \
   X(copies_failed)                                                                                \
   X(attachments_opened)                                                                           \
   X(attachments_dropped)                                                                          \

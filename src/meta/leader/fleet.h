@@ -41,6 +41,9 @@ struct Node {
   Duration silence{};
   uint32_t unattached_shards = 0;
   wire::NodeStats stats;
+  // These belong to FanOut.
+  Duration hot_load{};
+  Instant hot_load_at{};
 };
 
 class Fleet {

@@ -5,6 +5,7 @@
 #include "meta/leader/claims.h"
 #include "meta/leader/confirmations.h"
 #include "meta/leader/copies.h"
+#include "meta/leader/fan_out.h"
 #include "meta/leader/inventories.h"
 #include "meta/leader/repairs.h"
 #include "meta/leader/sweeper.h"
@@ -18,8 +19,8 @@ struct Leader {
 
   // Acts on the timers that are due, and returns when the next one is.
   Instant Poll() {
-    return std::min(
-        {claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll()});
+    return std::min({claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll(),
+                     fan_out.Poll()});
   }
 
   // Chores walk the index, so the server lets only one leader at a time take a step of them.
@@ -39,6 +40,7 @@ struct Leader {
   Repairs repairs{tenure, attachments, removals, copies};
   Inventories inventories{tenure, attachments, removals, claims};
   Sweeper sweeper{tenure, attachments, removals};
+  FanOut fan_out{tenure, attachments};
   absl::btree_map<ReplicaId, Instant> rechecks;  // Until when further complaints are ignored.
 };
 

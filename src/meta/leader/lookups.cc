@@ -12,6 +12,7 @@ struct Candidate {
   uint64_t rank;  // The lowest is the best.
   const Replica* replica;
   const Node* node;
+  bool local;
 };
 
 using Candidates = absl::InlinedVector<Candidate, 4>;
@@ -26,7 +27,7 @@ Candidates Rank(const Leader& leader, const Record& record, const std::string& l
     const bool local = !local_node.empty() && node.name == local_node;
     const uint64_t rank = uint64_t{!node.connected} << 63 | uint64_t{replica.tier == Tier::kSsd} << 62 |
                           uint64_t{!local} << 61 | leader.tenure.commons().random.Next() >> 3;
-    candidates.push_back({rank, &replica, &node});
+    candidates.push_back({rank, &replica, &node, local});
   }
   std::ranges::sort(candidates, {}, &Candidate::rank);
   return candidates;
@@ -35,9 +36,11 @@ Candidates Rank(const Leader& leader, const Record& record, const std::string& l
 // One replica from each node: a reader that turns away from a node gains nothing from its other tier.
 void AddLocations(const Candidates& candidates, wire::LookupAnswer& answer) {
   absl::InlinedVector<const Node*, kMaxLocations> named;
-  for (const auto& [rank, replica, node] : candidates) {
+  for (const auto& [rank, replica, node, local] : candidates) {
     if (std::ranges::find(named, node) != named.end()) continue;
-    ToWire(*replica, node->address, answer.add_locations());
+    wire::Location* location = answer.add_locations();
+    ToWire(*replica, node->address, location);
+    location->set_local(local);
     named.push_back(node);
     if (named.size() == kMaxLocations) return;
   }
@@ -73,6 +76,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   answer.set_outcome(wire::LookupAnswer::HIT);
   ToWire(record->object, answer.mutable_object());
   AddLocations(candidates, answer);
+  if (request.will_read()) leader.fan_out.Direct(*record, request, answer);
 }
 
 }  // namespace kvtarn::meta

@@ -118,8 +118,28 @@ TEST_F(CopierTest, ARelaysReadersLearnAtOnceThatItHasFailed) {
   wakes_ = 0;
   EndTransfer({});
   EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(reading->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(OpenRelay(1)->Next(now_).status, wire::NO_REPLICA);
   EXPECT_EQ(Stats().stale_reads(), 0);
+}
+
+TEST_F(CopierTest, AFanOutCopyStaysWhileItIsReadAndThenGoesUnasked) {
+  Order(1, wire::CopyOrder::FAN_OUT);
+  Pass(timing_.claim_term / 2);
+  EndTransfer(Arrive(1));
+  for (int i = 0; i < 3; ++i) {
+    Pass(timing_.fan_out_idle);
+    EXPECT_TRUE(Holds(1));
+  }
+  Pass(2 * timing_.fan_out_idle);
+  EXPECT_EQ(Stats().memory_used_bytes(), 0);
+  EXPECT_EQ(sent_.copy_progress_size() + sent_.verdict_requests_size(), 0);
+}
+
+TEST_F(CopierTest, FanOutCopiesTakeHalfTheMemoryAtMost) {
+  for (uint64_t n = 1; n <= 3; ++n) Order(n, wire::CopyOrder::FAN_OUT);
+  EXPECT_EQ(Stats().memory_used_bytes(), kMemoryBytes / 2);
+  EXPECT_EQ(OpenRelay(3)->Next(now_).status, wire::NO_REPLICA);
 }
 
 TEST_F(CopierTest, ARelayThatNeverComesIsNotAwaitedForEver) {

@@ -1,0 +1,223 @@
+#include "meta/leader/fan_out.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cmath>
+
+#include "base/probe.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// A copy displaces cached objects, so none is made to save a reader less than this.
+constexpr Duration kTolerableWait = 100ms;
+// What one object may take of a link whose speed the operator has not stated: half of 10 Gbit/s.
+constexpr double kAssumedBytesPerSecond = 625e6;
+// How long past demand goes on counting.
+constexpr Duration kMemory = 1s;
+constexpr int kChildrenPerSource = 2;
+constexpr size_t kMaxTrees = 4096;
+
+Duration TimeToSend(const Node& node, const Object& object) {
+  const auto stated = static_cast<double>(node.stats.link_bytes_per_s());
+  return Duration(
+      static_cast<int64_t>(object.size_bytes * 1e9 / (stated > 0 ? stated : kAssumedBytesPerSecond)));
+}
+
+// The sending time that this server has lately given the node for hot objects.
+Duration LoadOf(Node& node, Instant now) {
+  if (now > node.hot_load_at) {
+    const double kept = std::exp(-ToSeconds(now - std::exchange(node.hot_load_at, now)) / ToSeconds(kMemory));
+    node.hot_load = std::chrono::duration_cast<Duration>(node.hot_load * kept);
+  }
+  return node.hot_load;
+}
+
+void Charge(Node& node, const Object& object, Instant now) {
+  node.hot_load = LoadOf(node, now) + TimeToSend(node, object);
+}
+
+}  // namespace
+
+void FanOut::Direct(const Record& record, const wire::Lookup& request, wire::LookupAnswer& answer) {
+  if (answer.locations(0).local()) return;
+  const Object& object = record.object;
+  auto found = trees_.find(object.id);
+  Demand& demand = found != trees_.end() ? found->second.demand : demands_[object.key.low % demands_.size()];
+  if (demand.object != object.id) {
+    if (demand.busy_until > tenure_.now()) return;
+    demand = {.object = object.id};
+  }
+  Alternate(demand, record, answer);
+  const bool swamped = Count(demand, record) && tenure_.commons().fan_out;
+  if (found == trees_.end()) {
+    if (!swamped || trees_.size() >= kMaxTrees) return;
+    KVTARN_REACHED("fan_out_began");
+    found = trees_.emplace(object.id, Tree{std::exchange(demand, {})}).first;
+  }
+
+  Tree& tree = found->second;
+  if (request.failed_relay() != 0) Prune(tree, ReplicaId{request.failed_relay()});
+  Refresh(tree, record);
+  // The readers of a branch that has broken come back together, however long after the storm began.
+  if (tree.sources.empty() || (!swamped && request.failed_relay() == 0)) return;
+
+  const std::optional<NodeId> local = tenure_.fleet().Find(request.local_node());
+  const std::optional<size_t> at_home = local ? SourceAt(tree, object, *local) : std::nullopt;
+  const size_t chosen = at_home ? *at_home : SourceAnywhere(tree, object);
+  Source& source = tree.sources[chosen];
+  source.used = tenure_.now();
+  if (!at_home) Charge(NodeOf(source), object, tenure_.now());
+  tenure_.counters().fan_out_reads += source.is_copy();
+
+  auto& locations = *answer.mutable_locations();
+  if (std::ranges::count(locations, Raw(source.replica.id), &wire::Location::replica) == 0) {
+    Describe(source, locations.Add());
+  }
+  const auto first = std::find_if(locations.pointer_begin(), locations.pointer_end(),
+                                  [&](auto* each) { return each->replica() == Raw(source.replica.id); });
+  (*first)->set_local(at_home.has_value());
+  std::rotate(locations.pointer_begin(), first, first + 1);
+}
+
+bool FanOut::Count(Demand& demand, const Record& record) {
+  const Instant now = tenure_.now();
+  Duration transfer{};
+  for (const Replica& replica : record.replicas) {
+    if (!attachments_.IsVisible(replica.slot)) continue;
+    transfer = std::max(transfer, TimeToSend(attachments_.NodeOf(replica.slot), record.object));
+  }
+  const auto visible = [&](const Replica& replica) { return attachments_.IsVisible(replica.slot); };
+  const Duration share = transfer / CountHolders(record.replicas, visible);
+  // One reader for each replica is never too many, however slow the links.
+  const Duration tolerable = std::max(kTolerableWait, transfer - share / 2);
+  const Duration wait = std::max(demand.busy_until, now) - now;
+  demand.busy_until = now + std::min(wait + share, tolerable + std::max(share, kMemory));
+  return wait > tolerable;
+}
+
+// Readers whose transfers overlap take turns between the replicas, which chance alone does not ensure.
+void FanOut::Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const {
+  if (demand.busy_until > tenure_.now() && answer.locations_size() > 1 &&
+      answer.locations(0).replica() == Raw(demand.last_choice) &&
+      answer.locations(0).tier() == answer.locations(1).tier() &&
+      attachments_.IsReachable(record.Find(ReplicaId{answer.locations(1).replica()})->slot)) {
+    answer.mutable_locations()->SwapElements(0, 1);
+  }
+  demand.last_choice = ReplicaId{answer.locations(0).replica()};
+}
+
+// Leaves the sources that can be read now: the best replica of each holder, and the copies.
+void FanOut::Refresh(Tree& tree, const Record& record) const {
+  const auto is_best = [&](const Replica& replica) {
+    const auto better = [&](const Replica& other) {
+      return other.slot == replica.slot && other.tier < replica.tier;
+    };
+    return record.Find(replica.id) != nullptr && std::ranges::none_of(record.replicas, better);
+  };
+  std::erase_if(tree.sources, [&](const Source& source) {
+    const Slot slot = source.replica.slot;
+    return !attachments_.IsReachable(slot) || attachments_.IdOf(slot) != source.attachment ||
+           (!source.is_copy() && !is_best(source.replica));
+  });
+  for (const Replica& replica : record.replicas) {
+    const auto is_it = [&](const Source& source) { return source.replica.id == replica.id; };
+    if (!attachments_.IsReachable(replica.slot) || !is_best(replica)) continue;
+    if (std::ranges::any_of(tree.sources, is_it)) continue;
+    // It has a reader already, or there would be no tree.
+    tree.sources.insert(tree.sources.begin(), {replica, attachments_.IdOf(replica.slot), {}, 1});
+  }
+}
+
+// A copy never changes its source, so all below a failed one fail too. The fault may as well be its parent's.
+void FanOut::Prune(Tree& tree, ReplicaId failed) {
+  const auto id_of = [](const Source& source) { return source.replica.id; };
+  const auto top = std::ranges::find(tree.sources, failed, id_of);
+  if (top == tree.sources.end()) return;
+  KVTARN_REACHED("fan_out_branch_failed");
+  const ReplicaId parent = top->parent;
+  absl::flat_hash_set<ReplicaId> branch{failed};
+  for (Source& source : tree.sources) {
+    if (branch.contains(source.parent)) branch.insert(source.replica.id);
+    if (source.replica.id == parent) --source.children;
+  }
+  std::erase_if(tree.sources, [&](const Source& source) {
+    return source.is_copy() && (source.replica.id == parent || branch.contains(source.replica.id));
+  });
+}
+
+std::optional<size_t> FanOut::SourceAt(Tree& tree, const Object& object, NodeId local) {
+  for (size_t i = 0; i < tree.sources.size(); ++i) {
+    if (attachments_.NodeIdOf(tree.sources[i].replica.slot) == local) return i;
+  }
+  return CanCopyTo(local, object) ? std::optional(Grow(tree, object, local)) : std::nullopt;
+}
+
+// A further copy helps only on a node that is far less busy than those that have one. So a long prompt, whose
+// replicas cover the pool already, gets few.
+size_t FanOut::SourceAnywhere(Tree& tree, const Object& object) {
+  const size_t best = LeastBusy(tree);
+  Node& node = NodeOf(tree.sources[best]);
+  const Duration excess = LoadOf(node, tenure_.now()) - std::max(kTolerableWait, TimeToSend(node, object));
+  if (excess <= 0s) return best;
+  // No holder passes this test, being at least as busy as the best.
+  const auto target = tenure_.commons().placement.Choose(object.size_bytes, {}, [&](NodeId id) {
+    return 2 * LoadOf(tenure_.fleet()[id], tenure_.now()) < excess && CanCopyTo(id, object);
+  });
+  return target ? Grow(tree, object, *target) : best;
+}
+
+size_t FanOut::Grow(Tree& tree, const Object& object, NodeId target) {
+  const auto has_room = [](const Source& source) { return source.children < kChildrenPerSource; };
+  const auto roomy = std::ranges::find_if(tree.sources, has_room);
+  Source& parent = roomy != tree.sources.end() ? *roomy : tree.sources[LeastBusy(tree)];
+  ++parent.children;
+  parent.used = tenure_.now();
+  Charge(NodeOf(parent), object, tenure_.now());
+
+  const Slot slot = *attachments_.OpenOf(target);
+  const Replica copy{tenure_.commons().random.NewId<ReplicaId>(), slot};
+  auto& order = attachments_.Tell<wire::CopyOrder>(slot);
+  ToWire(object, order.mutable_object());
+  Describe(parent, order.mutable_source());
+  order.set_replica(Raw(copy.id));
+  order.set_purpose(wire::CopyOrder::FAN_OUT);
+  ++tenure_.counters().fan_out_copies;
+
+  tree.sources.push_back({copy, attachments_.IdOf(slot), parent.replica.id});
+  return tree.sources.size() - 1;
+}
+
+size_t FanOut::LeastBusy(const Tree& tree) const {
+  const auto load = [&](const Source& source) { return LoadOf(NodeOf(source), tenure_.now()); };
+  return std::ranges::min_element(tree.sources, {}, load) - tree.sources.begin();
+}
+
+bool FanOut::CanCopyTo(NodeId id, const Object& object) const {
+  const Node& node = tenure_.fleet()[id];
+  return node.takes_replicas() && attachments_.OpenOf(id) &&
+         object.size_bytes <= node.stats.memory_bytes() / 2;
+}
+
+void FanOut::Describe(const Source& source, wire::Location* out) const {
+  ToWire(source.replica, NodeOf(source).address, out);
+  out->set_relay(source.is_copy());
+}
+
+Instant FanOut::Poll() {
+  if (trees_.empty()) return kNever;
+  const Instant now = tenure_.now();
+  if (now < next_sweep_) return next_sweep_;
+  const Duration idle = tenure_.timing().fan_out_idle;
+  for (auto it = trees_.begin(); it != trees_.end();) {
+    Tree& tree = it->second;
+    std::erase_if(tree.sources,
+                  [&](const Source& source) { return source.is_copy() && now - source.used >= idle; });
+    // It outlasts its copies, since their readers may take long to find that one has failed.
+    it = now - tree.demand.busy_until >= tenure_.timing().max_lease ? trees_.erase(it) : std::next(it);
+  }
+  return next_sweep_ = now + idle / 8;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,77 @@
+// Spreads the readers of an object that is wanted faster than its replicas can send it.
+//
+// The leader sees the demand in its lookups. While there is too much, it sends a reader through a node that
+// has no copy, the reader's own if it has one, and orders that node to fetch one and pass it on as it comes.
+// Each copy feeds two more, so they grow as a binary tree, and no link carries the object much over twice.
+//
+// The copies are not replicas. They are in no log, under no lease, and count for nothing but speed: a new
+// leader knows none of them, and their nodes drop them when the reading stops.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <vector>
+
+#include "meta/leader/attachments.h"
+
+namespace kvtarn::meta {
+
+class FanOut {
+ public:
+  FanOut(Tenure& tenure, Attachments& attachments) : tenure_(tenure), attachments_(attachments) {}
+
+  // Counts a reader that is about to read and, if need be, puts a better location first in its answer, which
+  // already lists the replicas.
+  void Direct(const Record& record, const wire::Lookup& request, wire::LookupAnswer& answer);
+
+  // Forgets the copies that no reader has been sent to lately.
+  Instant Poll();
+
+ private:
+  // Until when an object's replicas would be busy if they served all its readers by themselves.
+  struct Demand {
+    ObjectId object{};
+    Instant busy_until{};
+    ReplicaId last_choice{};
+  };
+  // A replica, or a copy.
+  struct Source {
+    Replica replica;
+    AttachmentId attachment{};
+    ReplicaId parent{};  // None for a replica.
+    int children = 0;
+    Instant used{};
+
+    bool is_copy() const { return parent != ReplicaId{}; }
+  };
+  struct Tree {
+    Demand demand;
+    std::vector<Source> sources;  // Each comes after its parent.
+  };
+
+  // Returns whether the replicas are swamped.
+  bool Count(Demand& demand, const Record& record);
+  void Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const;
+  void Refresh(Tree& tree, const Record& record) const;
+  static void Prune(Tree& tree, ReplicaId failed);
+
+  // Each returns an index into the tree's sources.
+  std::optional<size_t> SourceAt(Tree& tree, const Object& object, NodeId local);
+  size_t SourceAnywhere(Tree& tree, const Object& object);
+  size_t Grow(Tree& tree, const Object& object, NodeId target);
+  size_t LeastBusy(const Tree& tree) const;
+
+  bool CanCopyTo(NodeId node, const Object& object) const;
+  Node& NodeOf(const Source& source) const { return attachments_.NodeOf(source.replica.slot); }
+  void Describe(const Source& source, wire::Location* out) const;
+
+  Tenure& tenure_;
+  Attachments& attachments_;
+  // Objects without a tree share these. One keeps its place only while it is busy.
+  std::array<Demand, 512> demands_{};
+  absl::btree_map<ObjectId, Tree> trees_;
+  Instant next_sweep_{};
+};
+
+}  // namespace kvtarn::meta
