@@ -79,6 +79,8 @@ void AddBenchCommands(Command& kvtarn) {
   AddBenchReplayCommand(bench);
   AddBenchStormCommand(bench);
   AddMergeCommand(bench);
+  AddBenchReplayCommands(bench);
+  AddBenchFanoutCommand(bench);
 }
 
 }  // namespace kvtarn::cli

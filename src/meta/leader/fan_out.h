@@ -31,9 +31,9 @@ class FanOut {
  private:
   // Until when an object's replicas would be busy if they served all its readers by themselves.
   struct Demand {
-    ObjectId object{};
-    Instant busy_until{};
-    ReplicaId last_choice{};
+    ObjectId object;
+    Instant busy_until;
+    ReplicaId last_choice;
   };
   // A replica, or a copy.
   struct Source {

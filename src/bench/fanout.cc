@@ -1,0 +1,327 @@
+#include "bench/fanout.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "bench/crew.h"
+#include "bench/fanout.pb.h"
+#include "bench/stats.h"
+#include "bench/tape.h"
+#include "net/clock.h"
+
+namespace kvtarn::bench {
+namespace {
+
+constexpr Duration kQuietSpell = 2s;
+constexpr int kLoneRuns = 3;
+constexpr uint32_t kOtherChunks = 64;
+constexpr uint64_t kOtherChunkBytes = 1'000'000;
+constexpr uint64_t kTapeSpreadBytes = 8 << 20;
+constexpr Duration kLongestWaitForSpace = 15s;
+
+struct Prompt {
+  std::vector<uint64_t> ids;
+  std::vector<std::string> keys;
+  uint64_t chunk_bytes = 0;
+
+  uint64_t bytes() const { return ids.size() * chunk_bytes; }
+};
+
+// Lends out equal buffers, making a borrower wait if they are all out.
+class Buffers {
+ public:
+  Buffers(uint64_t count, uint64_t bytes) : memory_(count * bytes) {
+    for (uint64_t i = 0; i < count; ++i) free_.push_back(memory_.bytes().subspan(i * bytes, bytes));
+  }
+
+  std::span<std::byte> Take() {
+    std::unique_lock lock(mutex_);
+    returned_.wait(lock, [&] { return !free_.empty(); });
+    const auto buffer = free_.back();
+    free_.pop_back();
+    return buffer;
+  }
+
+  void Return(std::span<std::byte> buffer) {
+    const std::lock_guard lock(mutex_);
+    free_.push_back(buffer);
+    returned_.notify_one();
+  }
+
+ private:
+  Prefaulted memory_;
+  std::mutex mutex_;
+  std::condition_variable returned_;
+  std::vector<std::span<std::byte>> free_;
+};
+
+class Storm {
+ public:
+  Storm(const Pool& pool, const FanoutOptions& options)
+      : pool_(pool),
+        options_(options),
+        tape_(kTapeSpreadBytes, std::max(options.chunk_bytes, kOtherChunkBytes)),
+        hot_(MakePrompt(0, options.chunks, options.chunk_bytes)) {
+    for (uint32_t reader = options.part; reader < options.readers; reader += options.parts) ++readers_here_;
+    const uint64_t budget = options.buffer_bytes > 0 ? options.buffer_bytes : AvailableMemoryBytes() / 3;
+    buffers_ =
+        static_cast<uint32_t>(std::clamp<uint64_t>(budget / hot_.bytes(), 1, std::max(readers_here_, 1u)));
+    processes_ = std::min({readers_here_, buffers_, static_cast<uint32_t>(Cores())});
+  }
+
+  absl::StatusOr<Report> Run();
+
+ private:
+  Prompt MakePrompt(uint64_t name, uint32_t chunks, uint64_t chunk_bytes) const {
+    Prompt prompt{.chunk_bytes = chunk_bytes};
+    for (uint32_t i = 0; i < chunks; ++i) {
+      prompt.ids.push_back(Mix(options_.run_id + (name << 32) + i));
+      prompt.keys.push_back(absl::StrCat("fanout/", prompt.ids.back()));
+    }
+    return prompt;
+  }
+  Prompt LonePrompt() const { return MakePrompt(1, options_.chunks, options_.chunk_bytes); }
+  Prompt OtherPrompt(uint64_t n) const { return MakePrompt(2 + Mix(n) % kOtherChunks, 1, kOtherChunkBytes); }
+  std::string KeyOfPart(uint32_t part) const {
+    return absl::StrCat("fanout/", options_.run_id, "/part/", part);
+  }
+
+  std::unique_ptr<Client> Connect(int threads, std::string local_node = "") const;
+  absl::Status Publish(Client& client, const Prompt& prompt) const;
+  double Restore(Client& client, const Prompt& prompt, std::span<std::byte> memory, Instant arrival,
+                 FanoutSamples& samples) const;
+
+  absl::Status Prepare(Client& client, FanoutSamples& samples) const;
+  std::string Read(const Member& member) const;
+  FanoutSamples StandBy(Client& client, Instant start, const std::stop_token& stop) const;
+  absl::Status Gather(Client& client, FanoutSamples& samples) const;
+  Report Summarize(const FanoutSamples& samples) const;
+  void AddPoolFigures(const launch::Survey& before, Report& report) const;
+
+  const Pool& pool_;
+  const FanoutOptions& options_;
+  const Tape tape_;
+  const Prompt hot_;
+  uint32_t readers_here_ = 0;
+  uint32_t buffers_;
+  uint32_t processes_;
+};
+
+// A running server has its connections to the metadata servers already.
+std::unique_ptr<Client> Storm::Connect(int threads, std::string local_node) const {
+  ClientOptions client_options = pool_.client_options();
+  client_options.replicas = options_.replicas;
+  client_options.timeout = options_.timeout;
+  client_options.threads = threads;
+  client_options.local_node = std::move(local_node);
+  auto client = std::make_unique<Client>(client_options);
+  client->Lookup(MakePrompt(2 + kOtherChunks, 32, 1).keys, {.past_gaps = true});
+  return client;
+}
+
+absl::Status Storm::Publish(Client& client, const Prompt& prompt) const {
+  for (size_t i = 0; i < prompt.ids.size(); ++i) {
+    const PutResult result = client.Put(prompt.keys[i], tape_.Chunk(prompt.ids[i], prompt.chunk_bytes));
+    if (result == PutResult::kStored || result == PutResult::kExists) continue;
+    return absl::UnavailableError(
+        absl::StrCat("the pool did not take the prompt: ", std::string(ToString(result))));
+  }
+  return absl::OkStatus();
+}
+
+// Returns the wait. The check that follows is no part of it.
+double Storm::Restore(Client& client, const Prompt& prompt, std::span<std::byte> memory, Instant arrival,
+                      FanoutSamples& samples) const {
+  std::vector<Buffer> buffers;
+  for (size_t i = 0; i < prompt.ids.size(); ++i) {
+    buffers.push_back({memory.subspan(i * prompt.chunk_bytes, prompt.chunk_bytes)});
+  }
+  const size_t count = client.Restore(prompt.keys, buffers).count;
+  const double wait_ms = count == buffers.size() ? ToMillis(Now() - arrival) : kInfinite;
+  for (size_t i = 0; i < count; ++i) {
+    if (!tape_.CheckAndSpoil(prompt.ids[i], buffers[i].front())) samples.add_wrong_chunks(prompt.ids[i]);
+  }
+  return wait_ms;
+}
+
+absl::Status Storm::Prepare(Client& client, FanoutSamples& samples) const {
+  const Prompt lone = LonePrompt();
+  if (absl::Status status = Publish(client, lone); !status.ok()) return status;
+  const Prefaulted memory(lone.bytes());
+  for (int run = 0; run < kLoneRuns; ++run) {
+    samples.add_lone_ms(Restore(client, lone, memory.bytes(), Now(), samples));
+  }
+  for (const std::string& key : lone.keys) client.Remove(key);
+
+  absl::Status status = Publish(client, hot_);
+  for (uint32_t i = 0; i < kOtherChunks && status.ok(); ++i) {
+    status = Publish(client, MakePrompt(2 + i, 1, kOtherChunkBytes));
+  }
+  return status;
+}
+
+// One process's readers, each with a thread and a client of its own.
+std::string Storm::Read(const Member& member) const {
+  std::vector<std::pair<uint32_t, std::unique_ptr<Client>>> readers;
+  const auto& nodes = options_.local_nodes;
+  for (uint32_t i = member.index(); i < readers_here_; i += processes_) {
+    readers.emplace_back(i * options_.parts + options_.part,
+                         Connect(1, nodes.empty() ? "" : nodes[i % nodes.size()]));
+  }
+  Buffers buffers((buffers_ + processes_ - 1 - member.index()) / processes_, hot_.bytes());
+  std::vector<FanoutSamples> samples(readers.size());
+  const Instant first_arrival = member.AwaitStart() + kQuietSpell;
+
+  std::vector<std::jthread> threads;
+  for (size_t i = 0; i < readers.size(); ++i) {
+    threads.emplace_back([&, i] {
+      const Duration delay = options_.window * readers[i].first / options_.readers;
+      std::this_thread::sleep_until(first_arrival + delay);
+      const auto memory = buffers.Take();
+      const double wait_ms = Restore(*readers[i].second, hot_, memory, first_arrival + delay, samples[i]);
+      buffers.Return(memory);
+      samples[i].add_reader_ms(wait_ms);
+      samples[i].add_finished_ms(ToMillis(delay) + wait_ms);
+    });
+  }
+  threads.clear();
+  std::string result;
+  for (const FanoutSamples& each : samples) result += each.SerializeAsString();
+  return result;
+}
+
+FanoutSamples Storm::StandBy(Client& client, Instant start, const std::stop_token& stop) const {
+  FanoutSamples samples;
+  if (options_.other_reads_per_s == 0) return samples;
+  const Prefaulted memory(kOtherChunkBytes);
+  Instant end = kNever;  // The reads that fell due before it are still made.
+  for (uint64_t n = options_.part;; n += options_.parts) {
+    const Instant arrival = start + FromSeconds(static_cast<double>(n) / options_.other_reads_per_s);
+    while (Now() < arrival && !stop.stop_requested()) {
+      std::this_thread::sleep_until(std::min(arrival, Now() + 20ms));
+    }
+    if (stop.stop_requested()) end = std::min(end, Now());
+    if (arrival > end) return samples;
+    const double wait_ms = Restore(client, OtherPrompt(n), memory.bytes(), arrival, samples);
+    arrival < start + kQuietSpell ? samples.add_other_quiet_ms(wait_ms) : samples.add_other_storm_ms(wait_ms);
+  }
+}
+
+absl::Status Storm::Gather(Client& client, FanoutSamples& samples) const {
+  const Instant deadline = Now() + options_.window + 2 * options_.timeout;
+  if (options_.part != 0) {
+    const std::string bytes = samples.SerializeAsString();
+    while (!bytes.empty() && Now() < deadline) {
+      const PutResult result = client.Put(KeyOfPart(options_.part), std::as_bytes(std::span(bytes)));
+      if (result == PutResult::kStored || result == PutResult::kExists) break;
+      std::this_thread::sleep_for(100ms);
+    }
+    return absl::OkStatus();
+  }
+  for (uint32_t part = 1; part < std::min(options_.parts, options_.readers); ++part) {
+    auto bytes = client.Get(KeyOfPart(part));
+    for (; !bytes && Now() < deadline; bytes = client.Get(KeyOfPart(part))) std::this_thread::sleep_for(50ms);
+    FanoutSamples theirs;
+    if (!bytes || !theirs.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
+      return absl::DeadlineExceededError(absl::StrCat("part ", part, " never reported; is it running?"));
+    }
+    samples.MergeFrom(theirs);
+  }
+  return absl::OkStatus();
+}
+
+Report Storm::Summarize(const FanoutSamples& samples) const {
+  const auto values = [](const auto& field) { return std::vector<double>(field.begin(), field.end()); };
+  const std::vector<double> waits = values(samples.reader_ms());
+  const double lone_ms = Percentile(values(samples.lone_ms()), 0.5);
+  return {{"readers", waits.size()},
+          {"failed_readers", std::ranges::count(waits, kInfinite)},
+          {"wrong_chunks", samples.wrong_chunks_size()},
+          {"prompt_bytes", hot_.bytes()},
+          {"lone_reader_ms", Figure(lone_ms)},
+          {"slowest_reader_x_lone", Figure(Ratio(Percentile(waits, 1), lone_ms))},
+          {"reader_ms", Percentiles(waits)},
+          {"last_finished_ms", Figure(Percentile(values(samples.finished_ms()), 1))},
+          {"other_quiet_ms", Percentiles(values(samples.other_quiet_ms()))},
+          {"other_storm_ms", Percentiles(values(samples.other_storm_ms()))},
+          {"buffers_here", buffers_}};
+}
+
+void Storm::AddPoolFigures(const launch::Survey& before, Report& report) const {
+  const Instant ended = Now();
+  const launch::Survey after = pool_.Survey();
+  double total_sent = 0;
+  double most_sent = 0;
+  for (const wire::NodeStatus& node : after.nodes) {
+    const auto earlier = std::ranges::find(before.nodes, node.name(), &wire::NodeStatus::name);
+    if (!node.up() || earlier == before.nodes.end()) continue;
+    const auto sent = static_cast<double>(node.stats().payload_bytes_sent()) -
+                      static_cast<double>(earlier->stats().payload_bytes_sent());
+    total_sent += sent;
+    most_sent = std::max(most_sent, sent);
+  }
+  const auto copies = [](const launch::Survey& survey) {
+    int64_t total = 0;
+    for (const auto& meta : survey.meta) {
+      if (meta.status.counters().contains("fan_out_copies"))
+        total += meta.status.counters().at("fan_out_copies");
+    }
+    return total;
+  };
+  report["nodes"] = after.nodes.size();
+  report["busiest_node_share"] = Figure(Ratio(most_sent, total_sent));
+  report["extra_copies"] = copies(after) - copies(before);
+
+  const auto held = [&] { return Total(pool_.Survey(), &wire::NodeStats::reserved_bytes) > 0; };
+  while (held() && Now() - ended < kLongestWaitForSpace) std::this_thread::sleep_for(100ms);
+  report["space_back_s"] = Figure(held() ? kInfinite : ToSeconds(Now() - ended));
+}
+
+absl::StatusOr<Report> Storm::Run() {
+  Crew crew(static_cast<int>(processes_), [this](const Member& member) { return Read(member); });
+  if (absl::Status ready = crew.AwaitReady(5min); !ready.ok()) return ready;
+  const std::unique_ptr<Client> client = Connect(0);
+  FanoutSamples samples;
+  launch::Survey before;
+  if (options_.part == 0) {
+    if (absl::Status prepared = Prepare(*client, samples); !prepared.ok()) return prepared;
+    before = pool_.Survey();
+  }
+
+  const auto start = SharedStart(options_.start_at);
+  if (!start.ok()) return start.status();
+  crew.Start(*start);
+  FanoutSamples others;
+  {
+    const std::jthread bystander(
+        [&](const std::stop_token& stop) { others = StandBy(*client, *start, stop); });
+    const std::jthread saboteur([&](const std::stop_token& stop) {
+      if (options_.fault) options_.fault->Inflict(*start + kQuietSpell, stop);
+    });
+    // Readers who share a buffer go one after another.
+    const uint32_t turns = (readers_here_ + buffers_ - 1) / buffers_ + 1;
+    crew.AwaitEnd(*start + kQuietSpell + options_.window + options_.timeout * turns);
+  }
+  samples.MergeFrom(others);
+  for (int i = 0; i < crew.size(); ++i) {
+    const std::optional<std::string> result = crew.Result(i);
+    if (!result || !samples.MergeFromString(*result)) return absl::AbortedError("a reader's process failed");
+  }
+
+  if (absl::Status gathered = Gather(*client, samples); !gathered.ok()) return gathered;
+  Report report = Summarize(samples);
+  if (options_.part != 0) return report;
+  AddPoolFigures(before, report);
+  for (const std::string& key : hot_.keys) client->Remove(key);
+  return report;
+}
+
+}  // namespace
+
+absl::StatusOr<Report> RunFanout(const Pool& pool, const FanoutOptions& options) {
+  return Storm(pool, options).Run();
+}
+
+}  // namespace kvtarn::bench
