@@ -79,7 +79,6 @@ void AddBenchCommands(Command& kvtarn) {
   AddBenchReplayCommand(bench);
   AddBenchStormCommand(bench);
   AddMergeCommand(bench);
-  AddBenchReplayCommands(bench);
   AddBenchFanoutCommand(bench);
 }
 

@@ -15,7 +15,6 @@ namespace kvtarn::cli {
 void AddBenchReplayCommand(Command& bench);
 void AddBenchStormCommand(Command& bench);
 void AddBenchFanoutCommand(Command& bench);
-void AddBenchReplayCommands(Command& bench);
 
 // A pool that exists, or else the one to start.
 struct BenchPoolFlags {
