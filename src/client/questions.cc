@@ -71,10 +71,13 @@ void Questions::Disconnected(Instant now, const Address& peer) {
 
 Instant Questions::Poll(Instant now) {
   bool gave_up = false;
+  // One draw for all, so that questions which left in one frame are sent again in one.
+  const Instant next_check = now + random_.Jitter(timing_.resend);
   while (!schedule_.empty() && schedule_.begin()->first <= now) {
     const Tag tag = schedule_.begin()->second;
     Question& question = *open_.at(tag);
     Check(now, tag, question);
+    CheckAt(tag, question, next_check);
     if (Refusing(question.sent_to) && now - question.asked_at > 4 * timing_.copy_silence) {
       Deliver(now, Raw(tag), NoAnswer::kUnreachable);
       gave_up = true;
@@ -112,7 +115,6 @@ void Questions::Check(Instant now, Tag tag, Question& question) {
     question.writer(Raw(tag), outbox_.To(leader));
     question.resend_at = now + timing_.resend * std::min(++question.sends, 4);
   }
-  CheckAt(tag, question, now + random_.Jitter(timing_.resend));
 }
 
 Epoch Questions::EpochOf(const Key& key) const {

@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "net/clock.h"
+#include "net/turnstile.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -23,6 +24,15 @@ constexpr Duration kSendTimeout = 5s;
 constexpr size_t kMaxUnsentBytes = 64 << 20;
 // While a peer that called us leaves this much unread, we read no more of its requests.
 constexpr size_t kPushBackBytes = 1 << 20;
+// Frames that have piled up on one connection are taken in one turn, up to this many. With one a turn, a busy
+// server would fall ever further behind an idle peer.
+constexpr int kFramesPerTurn = 16;
+
+// Whether the frame brings new work from a client, as opposed to keeping the pool or a Put under way going.
+bool CanWait(const wire::Message& batch) {
+  return batch.lookups_size() > 0 || batch.has_map_request() ||
+         !std::ranges::all_of(batch.claims(), &wire::Claim::renewal);
+}
 
 struct Link {
   Address peer;
@@ -80,6 +90,7 @@ class ActorLoop::Impl {
       const Instant wake = actor_->Poll(Now());
       for (const auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
       WakeBy(wake);
+      turnstile_.EndTurn();
     });
   }
 
@@ -155,7 +166,7 @@ class ActorLoop::Impl {
     link->open = true;
     link->abort_at = kNever;
     StartSending(link);
-    while (true) {
+    for (int taken = 0;;) {
       wire::Message batch;
       const bool received = co_await link->stream->ReadFrame(batch, wire::kMaxFrameBytes);
       if (!received) co_return;
@@ -163,8 +174,11 @@ class ActorLoop::Impl {
         KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
         co_return;
       }
+      if (taken == 0 && CanWait(batch)) co_await turnstile_.Pass();
       actor_->Receive(Now(), link->peer, batch);
       ScheduleTurnEnd();
+      if (++taken < kFramesPerTurn && link->stream->HasInput()) continue;
+      taken = 0;
       co_await Yield();
       while (link->peer.front() == kInboundMark && link->unsent.size() > kPushBackBytes) co_await Sleep(1ms);
     }
@@ -204,6 +218,7 @@ class ActorLoop::Impl {
   Instant timer_due_ = kNever;
   Actor* actor_ = nullptr;
   bool turn_end_scheduled_ = false;
+  Turnstile turnstile_;
   uint64_t accepted_ = 0;
   absl::flat_hash_map<Address, LinkPtr> links_;
   absl::flat_hash_map<Address, Instant> recently_failed_;
