@@ -66,7 +66,9 @@ class Lease:
 
     def check(self, pool) -> None:
         """Compares the leader's deadline with both bounds."""
-        asked, answer, answered = ask_leader(pool, self.key, f"explain {{ {key_field(self.key)} }}", "explanation")
+        asked, answer, answered = ask_leader(
+            pool, self.key, f"explain {{ {key_field(self.key)} }}", "explanation"
+        )
         left = answer.get("leased_for_us", 0) / 1e6
         assert answered + left >= self.holds_until, "the lease was cut short"
         assert left == 0 or asked + left <= self.ends_by, "the lease was stretched"
@@ -76,7 +78,9 @@ def flood(client, prefix: str, poolfuls: int) -> None:
     """Stores that much, trying again whenever a failover refuses a Put."""
     keys = (f"{prefix}-{i}" for i in itertools.count())
     for _ in range(poolfuls * POOLFUL):
-        wait_until(lambda: client.put(next(keys), bytes(OBJECT_BYTES)).value == "stored", "a Put to be stored")
+        wait_until(
+            lambda: client.put(next(keys), bytes(OBJECT_BYTES)).value == "stored", "a Put to be stored"
+        )
 
 
 def save_through_trouble(client, key: str, data: bytes) -> None:
@@ -213,7 +217,7 @@ def test_moving_the_wall_clock_changes_nothing(make_pool, tmp_path, monkeypatch,
     flood(client, "later", 2)
     assert missing(client, objects) == list(objects)
     pool.wait_healthy()
-    logged = datetime.datetime.fromisoformat(dict(pool.logs())[old_leader][-1].split()[0])
+    logged = datetime.datetime.fromisoformat(dict(pool.logs())[old_leader][-1].split()[0].removeprefix("time="))
     assert round((logged - datetime.datetime.now(datetime.UTC)) / datetime.timedelta(hours=1)) == hours
 
 
@@ -224,7 +228,9 @@ def test_the_pool_serves_while_etcd_hangs_and_fails_over_when_it_returns(pool):
         with pool.paused(*pool.names("etcd")):
             wait_until(lambda: "etcd is out of reach" in pool.run("status").stdout, "status to notice")
             during = save(client, "during", 200, KIB)
-            with pool.paused(pool.busiest_leader()):  # Its peers must not give up an epoch that they cannot replace.
+            with pool.paused(
+                pool.busiest_leader()
+            ):  # Its peers must not give up an epoch that they cannot replace.
                 time.sleep(1)
             during |= save(client, "later", 200, KIB)
             pool.kill(pool.busiest_leader())
