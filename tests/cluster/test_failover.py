@@ -6,6 +6,7 @@ import datetime
 import itertools
 import json
 import signal
+import subprocess
 import time
 import urllib.request
 from dataclasses import dataclass
@@ -190,21 +191,19 @@ def test_repeated_failovers_neither_stretch_a_lease_nor_cut_it_short(make_pool):
 
 @pytest.mark.parametrize("hours", [+6, -6])
 def test_moving_the_wall_clock_changes_nothing(make_pool, tmp_path, monkeypatch, hours):
-    offset = tmp_path / "offset"
-    offset.write_text("+0")
+    library, source = tmp_path / "shifted_clock.so", Path(__file__).with_name("shifted_clock.cc")
+    subprocess.run(["g++", "-shared", "-fPIC", "-o", library, source], check=True)
     pool = make_pool(**TINY, up=False)
     with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))))
-        patch.setenv("FAKETIME_TIMESTAMP_FILE", str(offset))
-        patch.setenv("FAKETIME_NO_CACHE", "1")
-        patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        patch.setenv("LD_PRELOAD", str(library))
+        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+        patch.setenv("SHIFTED_CLOCK", str(tmp_path / "shift"))
         pool.up()
     client = pool.client()
     objects = save(client, "leased", 1, OBJECT_BYTES)
     lease = Lease.take(pool, *objects)
 
-    (tmp_path / "next").write_text(f"{hours:+}h")
-    (tmp_path / "next").rename(offset)
+    (tmp_path / "shift").symlink_to(str(hours * 3600))
     lease.check(pool)
     with pool.paused(old_leader := name_of_leader(pool, lease.key)):  # Only a timeout can replace it.
         flood(client, "flood", 2)
@@ -217,7 +216,9 @@ def test_moving_the_wall_clock_changes_nothing(make_pool, tmp_path, monkeypatch,
     flood(client, "later", 2)
     assert missing(client, objects) == list(objects)
     pool.wait_healthy()
-    logged = datetime.datetime.fromisoformat(dict(pool.logs())[old_leader][-1].split()[0].removeprefix("time="))
+    logged = datetime.datetime.fromisoformat(
+        dict(pool.logs())[old_leader][-1].split()[0].removeprefix("time=")
+    )
     assert round((logged - datetime.datetime.now(datetime.UTC)) / datetime.timedelta(hours=1)) == hours
 
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "wire/frame.h"
 
 namespace kvtarn::meta {
 
@@ -141,6 +142,7 @@ bool Copies::Advance(Instant now) {
 
 bool Copies::Flush(Instant now, bool heartbeat) {
   bool more = false;
+  int64_t budget_bytes = wire::kMaxFrameBytes / 4;
   for (uint32_t i = 0; i < copies_.size(); ++i) {
     Copy& copy = copies_[i];
     if (copy.leader) {
@@ -152,7 +154,7 @@ bool Copies::Flush(Instant now, bool heartbeat) {
         more |= copy.leader->AddSnapshotPart(now, *index_);
       }
       if (heartbeat) copy.leader->Nudge();
-      copy.leader->Send();
+      copy.leader->Send(budget_bytes);
     } else if (copy.backup && (copy.backup->ack_due() || (heartbeat && !copy.listed))) {
       const Incarnation leader = record_.shards[i].leader;
       if (!peers_.Gone(leader)) copy.backup->Acknowledge(*peers_.FrameTo(leader).add_acks());
@@ -161,7 +163,7 @@ bool Copies::Flush(Instant now, bool heartbeat) {
   for (auto& [joiner, ack] : std::exchange(dismissals_, {})) {
     if (!peers_.Gone(joiner)) *peers_.FrameTo(joiner).add_dismissals() = std::move(ack);
   }
-  return more;
+  return more || budget_bytes <= 0;
 }
 
 bool Copies::WantsEtcdRead() const {

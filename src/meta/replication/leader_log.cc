@@ -64,13 +64,15 @@ bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
   return has_room();
 }
 
-void LeaderLog::Send() {
+void LeaderLog::Send(int64_t& budget_bytes) {
   for (Follower& follower : followers_) {
     if (follower.standing == Standing::kCopying && follower.joined_at == 0) continue;
     if (follower.sent == last() || peers_.Gone(follower.id)) continue;
     if (follower.sent == follower.acked) follower.waiting_since = peers_.awake();
-    while (follower.sent < last() && tail_.Bytes(follower.acked, follower.sent) < kMaxBytesInFlight) {
+    while (budget_bytes > 0 && follower.sent < last() &&
+           tail_.Bytes(follower.acked, follower.sent) < kMaxBytesInFlight) {
       SendBatch(follower, ++follower.sent);
+      budget_bytes -= static_cast<int64_t>(tail_.Bytes(follower.sent - 1, follower.sent));
     }
   }
 }

@@ -48,7 +48,8 @@ class LeaderLog {
   bool Seal();
   // After Seal. Returns whether a joiner has room for yet another part.
   bool AddSnapshotPart(Instant now, Replicated& index);
-  void Send();
+  // Stops when the budget is spent.
+  void Send(int64_t& budget_bytes);
   // Each heartbeat: prompts followers whose acknowledgement is late, and gives up joiners that are stuck.
   void Nudge();
   // Returns false if the sender is not one of the followers.

@@ -8,6 +8,9 @@ namespace {
 // One broken connection may be an accident. When the next attempt fails too, nobody is listening.
 constexpr int kFailuresOfTheDead = 2;
 
+// An echo that is this many heartbeats old took more than two of them to come back.
+constexpr uint64_t kBeatsOfTheSlow = 3;
+
 }  // namespace
 
 void Peers::AdvanceClock(Instant now) {
@@ -20,7 +23,9 @@ void Peers::Track(const PoolRecord& record) {
   for (const ServerRecord& server : record.servers) {
     if (server.id == self_) continue;
     Peer& peer =
-        peers_.try_emplace(server.id, Peer{.address = server.address, .echoed_at = awake_}).first->second;
+        peers_
+            .try_emplace(server.id, Peer{.address = server.address, .echoed_at = awake_, .prompt_at = awake_})
+            .first->second;
     peer.holds_copies =
         std::ranges::any_of(record.shards, [&](const auto& shard) { return shard.Has(server.id); });
   }
@@ -39,7 +44,10 @@ bool Peers::Hear(const wire::Replication& frame) {
   peer.stopping |= frame.stopping();
   peer.record_version = std::max(peer.record_version, frame.record_version());
   if (frame.echo() > peer.echo && frame.echo() <= beat_) {
-    if (peer.echo != 0 && Silent(it->first)) Shun(it->first);
+    const bool prompt = beat_ - frame.echo() < kBeatsOfTheSlow;
+    const bool was_silent = Silent(it->first);
+    if (peer.echo != 0 && (was_silent || (prompt && Slow(it->first)))) Shun(it->first);
+    if (prompt) peer.prompt_at = awake_;
     peer.echo = frame.echo();
     peer.echoed_at = awake_;
     peer.failed_connections = 0;
@@ -104,7 +112,14 @@ bool Peers::Silent(Incarnation id) const {
          awake_ - peer.echoed_at > timing_.copy_silence;
 }
 
-bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()); }
+bool Peers::Slow(Incarnation id) const {
+  if (id == self_ || awake_ - Of(id).prompt_at < 10 * timing_.copy_silence) return false;
+  return std::ranges::any_of(peers_, [&](const auto& other) {
+    return other.second.echo != 0 && awake_ - other.second.prompt_at < timing_.copy_silence / 2;
+  });
+}
+
+bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()) || Slow(id); }
 
 bool Peers::isolated() const {
   int lately_lost = 0;
@@ -118,7 +133,7 @@ bool Peers::isolated() const {
 
 void Peers::Shun(Incarnation id) {
   const auto it = peers_.find(id);
-  if (it == peers_.end() || Shunned(id)) return;
+  if (it == peers_.end() || awake_ < it->second.shunned_until) return;
   Peer& peer = it->second;
   const Duration unit = timing_.copy_silence;
   const bool relapse = awake_ - peer.shunned_until < 16 * unit;

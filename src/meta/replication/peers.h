@@ -49,6 +49,8 @@ class Peers {
   // A peer that has only just appeared is neither of these.
   bool Responsive(Incarnation id) const;
   bool Silent(Incarnation id) const;
+  // It has been slow to answer for a long time, and since another peer is prompt, the fault is not here.
+  bool Slow(Incarnation id) const;
   // Whether to go on without it. A server that hears nobody suspects itself first, and waits twice as long,
   // so that the other side of a partition gets to etcd before it.
   bool Failed(Incarnation id) const;
@@ -56,7 +58,7 @@ class Peers {
 
   // It was silent or slow. It gets no new copy for a while, and for longer each time if it goes on.
   void Shun(Incarnation id);
-  bool Shunned(Incarnation id) const { return awake_ < Of(id).shunned_until; }
+  bool Shunned(Incarnation id) const { return awake_ < Of(id).shunned_until || Slow(id); }
 
   bool Stopping(Incarnation id) const { return Of(id).stopping; }
   bool EtcdLost(Incarnation id) const { return Of(id).etcd_lost; }
@@ -72,6 +74,7 @@ class Peers {
     uint64_t beat = 0;
     uint64_t echo = 0;
     Duration echoed_at{};
+    Duration prompt_at{};
     int failed_connections = 0;  // Since it last echoed.
     uint64_t record_version = 0;
     uint64_t record_version_sent = 0;

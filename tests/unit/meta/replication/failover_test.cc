@@ -67,6 +67,27 @@ TEST(Failover, TheLargerSideOfAPartitionKeepsEveryShard) {
   }
 }
 
+TEST(Failover, AServerIsLeftOutForAsLongAsItIsSlow) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  pool[0].extra_delay = 120ms;
+  pool.Run(2s);
+  EXPECT_EQ(pool.Holds(0), 12);
+  pool.Run(2s);
+  EXPECT_EQ(pool.RunUntil([&] { return pool.Holds(0) > 0; }), Duration::max());
+  pool.Heal();
+  EXPECT_TRUE(pool.Settle());
+}
+
+TEST(Failover, ServersThatAreAllFarApartKeepTheirCopies) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  const std::string before = pool.etcd_value;
+  for (int server = 0; server < 3; ++server) pool[server].extra_delay = 60ms;
+  pool.Run(10s);
+  EXPECT_EQ(pool.etcd_value, before);
+}
+
 TEST(Failover, ServersThatWerePausedTogetherBlameNobody) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
