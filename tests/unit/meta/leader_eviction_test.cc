@@ -125,9 +125,9 @@ TEST_F(LeaderTest, ASpareGoesAloneAndOnlyIfItHasATwin) {
   EXPECT_EQ(Evict(1, replicas[0], Proposal(0s, /*spare=*/true)).outcome(), Verdict::KEEP);
 
   wire::Message message;
-  wire::CopyRequest& request = About(node, 1, message.add_copy_requests());
-  request.set_source(replicas[0].replica());
-  request.set_tier(wire::SSD);
+  wire::Eviction& request = About(node, 1, message.add_evictions());
+  request.set_replica(replicas[0].replica());
+  request.set_demotion(wire::Eviction::WANTED);
   nodes_[node].copies = false;
   SendFromNode(node, message);
   EXPECT_EQ(Evict(1, replicas[1]).outcome(), Verdict::KEEP) << "it would take the copy's source with it";
@@ -147,9 +147,9 @@ TEST_F(LeaderTest, ACopyOfAnObjectThatHasGoneIsFreed) {
   AddNodes({"a"});
   const auto replicas = Put(1, 1);
   wire::Message message;
-  wire::CopyRequest& request = About("a", 1, message.add_copy_requests());
-  request.set_source(replicas[0].replica());
-  request.set_tier(wire::SSD);
+  wire::Eviction& request = About("a", 1, message.add_evictions());
+  request.set_replica(replicas[0].replica());
+  request.set_demotion(wire::Eviction::WANTED);
   nodes_["a"].copies = false;
   SendFromNode("a", message);
   Remove(1);
