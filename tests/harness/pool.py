@@ -145,18 +145,25 @@ class Pool:
         finally:
             self.resume(*names)
 
+    def add_node(self, name: str, *flags: object, listen: str = "", folder: Path | None = None) -> subprocess.Popen:
+        """Starts a node outside pool.json, and waits until it has joined. `folder` is for its --ssd."""
+        (self.dir / name).mkdir(exist_ok=True)
+        where = ["--listen", listen or free_address(), "--address", self.address, "--dir", folder or self.dir / name]
+        sizes = ["--memory", self.settings["memory"], "--ssd-writes-per-day", 0]
+        with open(self.dir / name / "log", "a") as log:
+            self._children.append(start("node", "--name", name, *where, *sizes, *flags, stdout=log, stderr=log))
+
+        def joined() -> bool:
+            return any(n["name"] == name and n["up"] and not n["unattached_shards"] for n in self.status()["nodes"])
+
+        wait_until(joined, f"{name} to join")
+        return self._children[-1]
+
     def add_valved_node(self, name: str, *flags: object) -> Valve:
-        """Starts a node, outside pool.json, that clients and other nodes reach only through the valve."""
+        """Adds a node that clients and other nodes reach only through the valve."""
         listen = free_address()
         self._valves.append(valve := Valve(listen))
-        (self.dir / name).mkdir(exist_ok=True)
-        with open(self.dir / name / "log", "a") as log:
-            where = ["--listen", listen, "--advertise", valve.address, "--address", self.address]
-            memory = ["--memory", self.settings["memory"]]
-            self._children.append(
-                start("node", "--name", name, *where, *memory, *flags, stdout=log, stderr=log)
-            )
-        wait_until(lambda: any(node["name"] == name for node in self.status()["nodes"]), f"{name} to join")
+        self.add_node(name, "--advertise", valve.address, *flags, listen=listen)
         self.wait_healthy()
         return valve
 

@@ -1,0 +1,230 @@
+"""A bad disk costs misses and leaves a log line. It never costs a wrong byte, a hang or the node."""
+
+import contextlib
+import os
+import random
+import resource
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import KIB, MIB, free_address, missing, run, save, wait_until
+
+NODE = "store-a"
+SIZE = 300 * KIB
+
+
+@pytest.fixture
+def lone(make_pool):
+    """One node, so that no second replica hides what its disk does."""
+    return make_pool(meta=1, nodes=1, replicas=1, memory="8MiB", ssd="64MiB")
+
+
+def save_on_ssd(client, prefix: str, count: int) -> dict[str, bytes]:
+    objects = save(client, prefix, count, SIZE)
+    save(client, f"{prefix}-filler", 10, MIB)
+    return objects
+
+
+def disk_files(folder: Path) -> list[Path]:
+    return [path for path in folder.iterdir() if path.name.startswith(("pool", "catalogue", "segment"))]
+
+
+def wait_for_log(folder: Path, words: str) -> None:
+    wait_until(lambda: words in (folder / "log").read_text(), f"'{words}' in the log")
+
+
+def heal(client, objects: dict[str, bytes]) -> None:
+    """No key stays poisoned: whatever misses can be written again."""
+    for key, data in objects.items():
+        wait_until(lambda k=key, d=data: client.put(k, d) and client.get(k) == d, f"{key} to be whole again")
+
+
+def overwrite(path: Path, offset: int, data: bytes) -> None:
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(data)
+
+
+def flip_payload_bits(folder: Path) -> None:
+    for offset in range(1000, 10 * MIB, MIB):
+        with open(folder / "segment-0000", "rb") as file:
+            file.seek(offset)
+            overwrite(folder / "segment-0000", offset, bytes([file.read(1)[0] ^ 4]))
+
+
+def garble_catalogue(folder: Path) -> None:
+    for path in folder.glob("catalogue*"):
+        path.write_bytes(random.Random(1).randbytes(path.stat().st_size))
+
+
+def wipe(folder: Path) -> None:
+    for path in disk_files(folder):
+        path.unlink()
+
+
+DAMAGES = {  # What is done, what the log then says, and how many of 60 objects must survive it.
+    "bit_flipped": (flip_payload_bits, "no longer matches its checksum", 50),
+    "torn": (lambda folder: os.truncate(folder / "segment-0000", 10 * MIB + 1), "shorter than", 25),
+    "garbled": (garble_catalogue, "catalogue is damaged", 0),
+    "wiped": (wipe, "starting empty", 0),
+}
+
+
+@pytest.mark.parametrize("name", DAMAGES)
+def test_a_disk_damaged_while_its_node_was_down(lone, name):
+    damage, words, survivors = DAMAGES[name]
+    client, folder = lone.client(), lone[NODE].dir
+    objects = save_on_ssd(client, "old", 60)
+    lone.kill(NODE)
+    (folder / "log").write_text("")
+    damage(folder)
+    lone.restart(NODE)
+    wait_for_log(folder, "SSD is open")
+    lone.wait_healthy()
+
+    assert 0 < len(missing(client, objects)) <= 60 - survivors
+    wait_for_log(folder, words)
+    heal(client, objects)
+    assert not missing(client, save_on_ssd(client, "new", 30))
+
+
+@pytest.mark.parametrize("rolled_back", ["catalogue*", "segment*", "[cs]*"])
+def test_a_disk_rolled_back_in_whole_or_in_part(lone, rolled_back, tmp_path):
+    client, folder = lone.client(), lone[NODE].dir
+    objects = save_on_ssd(client, "old", 100)
+    (snapshot := tmp_path / "snapshot").mkdir()
+    with lone.paused(NODE):
+        for path in folder.glob(rolled_back):
+            shutil.copy(path, snapshot)
+    lone.wait_healthy()
+    objects |= save_on_ssd(client, "new", 250)  # These take the old ones' space.
+
+    lone.kill(NODE)
+    for path in list(folder.glob(rolled_back)):
+        path.unlink()
+    for path in snapshot.iterdir():
+        shutil.move(path, folder)
+    (folder / "log").write_text("")
+    lone.restart(NODE)
+    wait_for_log(folder, "SSD is open")
+    lone.wait_healthy()
+
+    assert missing(client, objects)
+    heal(client, objects)
+    shutil.rmtree(snapshot)
+
+
+def test_a_node_whose_reads_fail_goes_on_from_memory_and_the_pool_repairs(make_pool):
+    pool = make_pool(nodes=3, memory="8MiB", ssd="128MiB")
+    client, folder = pool.client(), pool[NODE].dir
+    objects = save(client, "old", 150, SIZE)
+    os.truncate(folder / "segment-0000", 0)
+    resource.prlimit(pool[NODE].pid, resource.RLIMIT_FSIZE, (MIB, MIB))  # So that no write lengthens it.
+
+    def read_all_until_failed() -> bool:
+        assert not missing(client, objects)
+        return "SSD has failed" in (folder / "log").read_text()
+
+    wait_until(read_all_until_failed, "the disk to be given up")
+    pool.wait_healthy()
+    assert [node["ssd_bytes"] > 0 for node in pool.status()["nodes"]] == [False, True, True]
+    assert not missing(client, save(client, "new", 10, SIZE))
+
+
+def test_a_node_whose_writes_fail_goes_on_from_memory(lone):
+    client = lone.client()
+    objects = save_on_ssd(client, "old", 20)
+    resource.prlimit(lone[NODE].pid, resource.RLIMIT_FSIZE, (MIB, MIB))
+    batches = iter(range(10_000))
+
+    def write_until_failed() -> bool:
+        key = f"new-{next(batches)}"
+        client.put(key, bytes(MIB))
+        return "SSD has failed" in (lone[NODE].dir / "log").read_text()
+
+    wait_until(write_until_failed, "the disk to be given up")
+    heal(client, objects)
+
+
+def test_a_folder_in_use_or_of_another_pool_is_refused_untouched(lone, make_pool):
+    client, folder = lone.client(), lone[NODE].dir
+    objects = save_on_ssd(client, "old", 10)
+
+    def intrude(pool) -> str:
+        where = ["--listen", free_address(), "--address", pool.address, "--dir", folder]
+        return run("node", "--name", "intruder", *where, "--memory", "8MiB", "--ssd", "16MiB", code=3).stderr
+
+    assert "in use by another node" in intrude(lone)
+    lone.kill(NODE)
+    before = {path: path.read_bytes() for path in folder.iterdir()}
+    assert "belongs to another pool" in intrude(make_pool(meta=1, nodes=1, replicas=1))
+    assert {path: path.read_bytes() for path in folder.iterdir()} == before
+
+    lone.restart(NODE)
+    wait_until(lambda: not missing(client, objects), "the rightful node to serve")
+
+
+@contextlib.contextmanager
+def own_file_system(pool, tmp_path: Path, size: int):
+    """Restarts the node with its SSD files on a small ext4 of their own, and yields where that is."""
+    image, mounted = tmp_path / "image", tmp_path / "mounted"
+    mounted.mkdir()
+    image.touch()
+    os.truncate(image, size)
+    script = f"mkfs.ext4 -q -m 0 {image} && mount -o loop {image} {mounted}"
+    if subprocess.run(script, shell=True, capture_output=True).returncode != 0:
+        pytest.skip("needs the right to mount a loop device")
+    pool.kill(NODE)
+    node = None
+    try:
+        node = pool.add_node(NODE, "--ssd", "64MiB", listen=pool[NODE].listen, folder=mounted)
+        yield mounted
+        assert node.poll() is None
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", mounted], capture_output=True)
+        if node:
+            node.kill()
+            node.wait()
+        subprocess.run(["umount", "--lazy", mounted], check=True)
+        image.unlink()
+
+
+def put_all(client, prefix: str, count: int) -> None:
+    """Refusals are allowed, but must end."""
+    for i in range(count):
+        wait_until(lambda i=i: client.put(f"{prefix}-{i}", bytes(SIZE)).value == "stored", "a Put to succeed")
+
+
+def test_a_full_disk(lone, tmp_path):
+    with own_file_system(lone, tmp_path, 56 * MIB) as mounted:
+        wait_for_log(lone[NODE].dir, "too full")
+        client = lone.client()
+        objects = save_on_ssd(client, "old", 20)
+        with contextlib.suppress(OSError), open(mounted / "hog", "wb", buffering=0) as hog:
+            while True:
+                hog.write(bytes(KIB))
+        put_all(client, "new", 100)
+        wait_for_log(lone[NODE].dir, "SSD is full")
+        missing(client, objects)
+
+        (mounted / "hog").unlink()
+        written = lone.total("ssd_bytes_written")
+        batches = iter(range(10_000))
+        wait_until(
+            lambda: put_all(client, f"more{next(batches)}", 10) or lone.total("ssd_bytes_written") > written + 64 * MIB,
+            "the disk to be used again",
+        )
+
+
+def test_a_disk_that_stops_answering(lone, tmp_path):
+    with own_file_system(lone, tmp_path, 128 * MIB) as mounted:
+        client = lone.client()
+        objects = save_on_ssd(client, "old", 20)
+        subprocess.run(["fsfreeze", "--freeze", mounted], check=True)
+        put_all(client, "new", 100)
+        wait_for_log(lone[NODE].dir, "SSD is slow")
+        missing(client, objects)
+        wait_for_log(lone[NODE].dir, "SSD has failed")
+        heal(client, objects)

@@ -1,0 +1,95 @@
+"""Nodes come and go, and the objects stay: repair, racks, draining and joining."""
+
+import itertools
+import time
+
+from harness import KIB, MIB, missing, payload, repeatedly, save, wait_until
+
+SIZE = 256 * KIB
+
+
+def holders_of(pool, key: str) -> set[str]:
+    lines = pool.run("explain", key).stdout.splitlines()
+    return {line.split()[3] for line in lines if line.split()[0] == "replica"}
+
+
+def node_status(pool, name: str) -> dict:
+    return next(node for node in pool.status()["nodes"] if node["name"] == name)
+
+
+def wait_for_repair(pool) -> None:
+    wait_until(lambda: pool.status()["under_replicated"] > 0, "the loss to be noticed")
+    wait_until(lambda: pool.status()["under_replicated"] == 0, "the repair", timeout=120)
+
+
+def test_killing_a_node_under_load_loses_nothing_and_is_repaired(make_pool):
+    pool = make_pool(memory="16MiB", ssd="512MiB")
+    client = pool.client()
+    old = save(client, "old", 400, SIZE)
+    saved, numbers = dict(old), itertools.count()
+
+    def write():
+        key = f"new-{next(numbers)}"
+        if len(saved) < 1500 and client.put(key, payload(key, SIZE)).value == "stored":
+            saved[key] = payload(key, SIZE)
+        time.sleep(0.02)
+
+    def read():
+        assert not missing(client, old)
+
+    with repeatedly(write, write, read):
+        wait_until(lambda: len(saved) > 450, "some writes")
+        pool.kill("store-b")
+        wait_for_repair(pool)
+    assert not missing(client, saved)
+
+    pool.kill("store-c")  # Only true second replicas survive this.
+    assert not missing(client, saved)
+
+
+def test_replicas_stay_in_different_racks_through_a_repair(make_pool):
+    pool = make_pool(nodes=2, memory="8MiB")
+    pool.kill("store-a", "store-b")
+    nodes = {name: pool.add_node(name, "--rack", name[0], "--ssd", "128MiB") for name in ("x1", "x2", "y1", "y2")}
+    objects = save(pool.client(), "object", 100, SIZE)
+
+    def racks() -> set[str]:
+        return {"".join(sorted(name[0] for name in holders_of(pool, key))) for key in objects}
+
+    assert racks() == {"xy"}
+    nodes["x1"].kill()
+    wait_for_repair(pool)
+    assert racks() == {"xy"}
+    assert not missing(pool.client(), objects)
+
+
+def test_a_drain_moves_everything_off_even_what_is_always_leased(make_pool):
+    pool = make_pool(nodes=3, replicas=1, memory="16MiB", ssd="256MiB")
+    client = pool.client()
+    objects = save(client, "cold", 400, SIZE) | (hot := save(client, "hot", 30, SIZE))
+    assert node_status(pool, "store-a")["ssd_used_bytes"] > 0
+
+    def read():
+        assert client.lookup(list(hot)) == len(hot)
+        assert not missing(client, hot)
+
+    with repeatedly(read):
+        pool.run("drain", "store-a")
+    assert node_status(pool, "store-a")["replicas"] == 0
+    pool.kill("store-a")
+    assert not missing(client, objects)
+
+
+def test_a_new_node_takes_its_share_without_being_flooded(make_pool):
+    pool = make_pool(replicas=1, memory="8MiB", ssd="32MiB")
+    client = pool.client()
+    save(client, "old", 1600, 128 * KIB)
+    pool.run("add", "node")
+    pool.wait_healthy()
+    newcomer = pool.names("node")[-1]
+    assert node_status(pool, newcomer)["replicas"] == 0
+
+    save(client, "first", 400, 128 * KIB)
+    assert 0.15 < node_status(pool, newcomer)["payload_bytes_received"] / (400 * 128 * KIB) < 0.6
+    save(client, "rest", 2000, 128 * KIB)
+    assert node_status(pool, newcomer)["ssd_used_bytes"] > 28 * MIB

@@ -1,0 +1,143 @@
+"""The SSD tier of a healthy pool: demotion, promotion, eviction, the budget, and restarts."""
+
+import itertools
+import time
+from pathlib import Path
+
+from harness import KIB, MIB, missing, payload, repeatedly, save, wait_until
+
+
+def tiers_of(pool, key: str) -> list[str]:
+    lines = pool.run("explain", key, code=None).stdout.lower().splitlines()
+    return sorted(line.split()[1] for line in lines if line.split()[0] == "replica")
+
+
+def test_leaving_memory_loses_no_replica(make_pool):
+    pool = make_pool(memory="16MiB", ssd="256MiB")
+    client = pool.client()
+    objects = {}
+    for size in (1, 4097, 256 * KIB, 512 * KIB + 1, 3 * MIB - 1):
+        objects |= save(client, f"odd{size}", 4, size)
+    objects |= save(client, "filler", 200, MIB)
+
+    assert [tiers_of(pool, key) for key in list(objects)[:20]] == [["ssd", "ssd"]] * 20
+    assert not missing(client, objects)
+    assert pool.total("ssd_reads") >= 150
+    assert pool.total("evictions") == 0
+    assert pool.status()["under_replicated"] == 0
+
+
+def test_what_is_read_again_is_promoted_and_what_is_read_once_is_not(make_pool):
+    pool = make_pool(nodes=1, replicas=1, memory="16MiB", ssd="128MiB")
+    client = pool.client()
+    hot, once = save(client, "hot", 1, MIB), save(client, "once", 1, MIB)
+    save(client, "filler", 40, MIB)
+    assert not missing(client, once)
+
+    wait_until(lambda: not missing(client, hot) and "memory" in tiers_of(pool, "hot-0"), "a promotion")
+    ssd_reads = pool.total("ssd_reads")
+    assert not missing(client, hot)
+    assert pool.total("ssd_reads") == ssd_reads
+    assert tiers_of(pool, "once-0") == ["ssd"]
+
+
+def test_a_full_ssd_evicts_its_coldest_and_both_tiers_count_as_capacity(make_pool):
+    pool = make_pool(nodes=2, memory="16MiB", ssd="64MiB")
+    client = pool.client()
+    hot = save(client, "hot", 4, 256 * KIB)
+    objects = {}
+    for batch in range(40):
+        objects |= save(client, f"cold{batch}", 25, 256 * KIB)
+        assert not missing(client, hot)
+
+    gone = set(missing(client, objects))
+    assert gone >= set(list(objects)[:600])
+    assert gone.isdisjoint(list(objects)[-280:]), "the pool holds 320"
+    assert pool.status()["under_replicated"] == 0
+
+
+def test_the_write_budget_is_kept_and_spent_on_what_was_read(make_pool):
+    budget = ["--ssd-writes-per-day=0.001"]  # So all there is to spend is the bucket: a sixteenth of the SSD.
+    pool = make_pool(nodes=2, memory="8MiB", ssd="512MiB", node_flag=budget)
+    client = pool.client()
+    save(client, "early", 400, 256 * KIB)
+    read, unread = save(client, "read", 8, 256 * KIB), save(client, "unread", 8, 256 * KIB)
+    time.sleep(0.5)  # A node takes a lookup right after a Put for part of it.
+    assert not missing(client, read)
+    time.sleep(0.5)  # The leases.
+    save(client, "late", 100, 256 * KIB)
+
+    assert not missing(client, read)
+    assert len(missing(client, unread)) == len(unread)
+    assert pool.total("ssd_bytes_written") <= 2 * 32 * MIB
+    assert pool.status()["under_replicated"] == 0
+
+
+def test_what_was_on_ssd_survives_every_process_being_killed_in_mid_write(make_pool):
+    pool = make_pool(memory="16MiB", ssd="1GiB")
+    client = pool.client()
+    on_ssd = save(client, "old", 100, 700 * KIB)
+    save(client, "filler", 150, MIB)
+    assert all(tiers_of(pool, key) == ["ssd", "ssd"] for key in on_ssd)
+
+    late, numbers, writer = {}, itertools.count(), pool.client(timeout=1)
+
+    def write():
+        key = f"late-{next(numbers)}"
+        if len(late) < 800:
+            late[key] = payload(key, 700 * KIB)
+            writer.put(key, late[key])
+
+    with repeatedly(write, write, write):
+        wait_until(lambda: len(late) > 150, "some writes")
+        pool.kill(*pool.names())
+
+    pool.up()
+    pool.wait_healthy()
+    client = pool.client()
+    assert not missing(client, on_ssd)
+    missing(client, late)
+    save(client, "after", 100, MIB)
+    assert not missing(client, on_ssd)
+
+
+def test_a_removed_key_does_not_come_back_with_a_restart(make_pool):
+    pool = make_pool(nodes=1, replicas=1, memory="8MiB", ssd="128MiB")
+    client = pool.client()
+    removed, kept = save(client, "removed", 10, 256 * KIB), save(client, "kept", 10, 256 * KIB)
+    save(client, "filler", 20, MIB)
+    pool.pause("store-a")
+    for key in removed:
+        client.remove(key)
+    pool.kill("store-a")
+    pool.restart("store-a")
+    wait_until(lambda: not missing(client, kept), "the node to be back")
+    assert missing(client, removed) == list(removed)
+
+
+def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make_pool):
+    memory = 32 * MIB
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory=memory, ssd="1GiB")
+    client = pool.client()
+    large = save(client, "large", 64, 4 * MIB)
+    with repeatedly(*[lambda: missing(client, large)] * 8):
+        time.sleep(1)
+    for batch in range(200):
+        keys = [f"tiny-{batch}-{i}" for i in range(1000)]
+        client.publish(keys, [key.encode() for key in keys])
+    assert 100_000 < pool.status()["objects"] < 190_000
+
+    def peak_bytes() -> int:
+        status = Path(f"/proc/{pool['store-a'].pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) * KIB
+
+    peaks = [peak_bytes()]
+    pool.kill("store-a")
+    pool.restart("store-a")
+    wait_until(lambda: client.get("tiny-150-0") == b"tiny-150-0", "the node to serve again")
+    pool.wait_healthy()
+    assert pool.status()["objects"] > 100_000
+    peaks.append(peak_bytes())
+    print("MiB over the donation:", [(peak - memory) // MIB for peak in peaks])
+    if not any(f"lib{name}san" in Path(f"/proc/{pool['store-a'].pid}/maps").read_text() for name in "at"):
+        assert max(peaks) <= memory * 1.03 + 128 * MIB
