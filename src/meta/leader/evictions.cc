@@ -85,7 +85,8 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     if (!leader.copies.ChangeTier(record.object, proposed)) proposal.KeepBriefly();
     return;
   }
-  const auto goes = [&](const Replica& replica) { return !alone || !other(replica); };
+  const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE;
+  const auto goes = [&](const Replica& replica) { return !(alone || lost) || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
     return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);
   });
@@ -94,8 +95,8 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     ++counters.evictions_declined_busy;
     return proposal.KeepBriefly();
   }
-  counters.evictions += !alone;
-  leader.removals.Drop(record, Cause::kEvicted, goes);
+  counters.evictions += !alone && !lost;
+  leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes);
 }
 
 }  // namespace

@@ -96,7 +96,15 @@ bool Repairs::Start(const Job& job) {
 
   const NodeId source_node = attachments_.NodeIdOf(source->slot);
   const auto suits = [&](NodeId node) { return node != source_node && attachments_.OpenOf(node); };
-  const auto target = tenure_.commons().placement.Choose(record->object.size_bytes, holders, suits);
+  // On a full node a repair saves one object at the cost of another, so a node with room comes first.
+  const auto has_room = [&](NodeId node) {
+    const auto shares_rack = [&](NodeId holder) { return fleet[holder].rack == fleet[node].rack; };
+    return fleet[node].stats.eviction_age_us() == 0 && suits(node) &&
+           (fleet[node].rack.empty() || std::ranges::none_of(holders, shares_rack));
+  };
+  Placement& placement = tenure_.commons().placement;
+  auto target = placement.Choose(record->object.size_bytes, holders, has_room);
+  if (!target) target = placement.Choose(record->object.size_bytes, holders, suits);
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
     if (job.leaving != ReplicaId{})

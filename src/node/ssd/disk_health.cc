@@ -21,7 +21,7 @@ DiskHealth::Operation DiskHealth::Begin() {
 
 void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status) {
   began_.erase(operation);
-  int& errors = kind == Kind::kRead ? read_errors_ : write_errors_;
+  int& errors = errors_[static_cast<size_t>(kind)];
   // Wrong bytes say nothing of the device: a disk that was rolled back is full of them.
   if (status.ok() || absl::IsDataLoss(status)) {
     errors = 0;
@@ -31,9 +31,12 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
   const bool resting = awake_ < rest_until_;
   KVTARN_LOG(kError, full ? "SSD is full; replicas leave memory without being kept" : "SSD operation failed",
              {"error", std::string(status.message())});
-  if (kind == Kind::kWrite) rest_until_ = awake_ + timing_.claim_term;
-  // The writes that were in flight together count as one.
-  if (full || (kind == Kind::kWrite && resting)) return;
+  if (kind != Kind::kRead) {
+    rest_until_ = awake_ + timing_.claim_term;
+    full_ = full;
+    // The writes that were in flight together count as one.
+    if (full || resting) return;
+  }
   if (++errors >= kFatalErrors) failure_.Update(status);
 }
 

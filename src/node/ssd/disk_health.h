@@ -4,6 +4,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/status/status.h>
 
+#include <array>
+
 #include "base/timing.h"
 
 namespace kvtarn::node {
@@ -11,7 +13,7 @@ namespace kvtarn::node {
 // Time counts only while Tick is being called, so a process that was paused does not blame its disk.
 class DiskHealth {
  public:
-  enum class Kind { kRead, kWrite };
+  enum class Kind { kRead, kWrite, kErase };
   enum class Operation : uint64_t {};
 
   explicit DiskHealth(const Timing& timing) : timing_(timing) {}
@@ -23,6 +25,8 @@ class DiskHealth {
 
   // False while the disk lags, and for a moment after an error. Then Puts must not wait for it.
   bool takes_writes() const { return failure_.ok() && !lagging_ && awake_ >= rest_until_; }
+  // Whether that is the fault of the device, and not for want of room on it.
+  bool ailing() const { return !takes_writes() && (lagging_ || !full_); }
   // Once not OK, for good.
   const absl::Status& failure() const { return failure_; }
 
@@ -36,8 +40,8 @@ class DiskHealth {
   bool lagging_ = false;
   Duration wary_until_{};
   Duration rest_until_{};
-  int read_errors_ = 0;  // In a row.
-  int write_errors_ = 0;
+  bool full_ = false;  // Why it last rested.
+  std::array<int, 3> errors_{};  // In a row, for each kind.
   absl::Status failure_;
 };
 

@@ -132,7 +132,7 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
 void SsdStore::Erase(ReplicaId id) {
   if (KVTARN_MUTANT("ssd_entry_outlives_space")) return table_.Uncatalogued(id);
   disk_->Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
-    health_.End(operation, DiskHealth::Kind::kWrite, status);
+    health_.End(operation, DiskHealth::Kind::kErase, status);
     status.ok() ? table_.Uncatalogued(id) : erase_again_.push_back(id);
   });
 }

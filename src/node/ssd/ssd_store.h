@@ -35,6 +35,7 @@ class SsdStore {
   bool opening() const { return state_ == State::kOpening; }
   bool usable() const { return state_ == State::kOpen; }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
+  bool ailing() const { return usable() && health_.ailing(); }
 
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.

@@ -28,7 +28,8 @@ SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_
       promoter_(table, attachments, timing) {}
 
 wire::Eviction::Demotion SsdTier::DemotionOf(const Replica& replica, Instant now) const {
-  if (!Takes(replica.object.size_bytes) || replica.damaged) return wire::Eviction::NONE;
+  if (store_.ailing() || replica.damaged) return wire::Eviction::UNABLE;
+  if (!Takes(replica.object.size_bytes)) return wire::Eviction::NONE;
   const WriteBudget budget = Budget(now);
   if (budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
   KVTARN_REACHED("demotion_not_admitted");
