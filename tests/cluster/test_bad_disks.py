@@ -213,7 +213,10 @@ def test_a_full_disk(lone, tmp_path):
         written = lone.total("ssd_bytes_written")
         batches = iter(range(10_000))
         wait_until(
-            lambda: put_all(client, f"more{next(batches)}", 10) or lone.total("ssd_bytes_written") > written + 64 * MIB,
+            lambda: (
+                put_all(client, f"more{next(batches)}", 10)
+                or lone.total("ssd_bytes_written") > written + 64 * MIB
+            ),
             "the disk to be used again",
         )
 

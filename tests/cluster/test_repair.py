@@ -50,7 +50,9 @@ def test_killing_a_node_under_load_loses_nothing_and_is_repaired(make_pool):
 def test_replicas_stay_in_different_racks_through_a_repair(make_pool):
     pool = make_pool(nodes=2, memory="8MiB")
     pool.kill("store-a", "store-b")
-    nodes = {name: pool.add_node(name, "--rack", name[0], "--ssd", "128MiB") for name in ("x1", "x2", "y1", "y2")}
+    nodes = {
+        name: pool.add_node(name, "--rack", name[0], "--ssd", "128MiB") for name in ("x1", "x2", "y1", "y2")
+    }
     objects = save(pool.client(), "object", 100, SIZE)
 
     def racks() -> set[str]:

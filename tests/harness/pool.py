@@ -145,16 +145,29 @@ class Pool:
         finally:
             self.resume(*names)
 
-    def add_node(self, name: str, *flags: object, listen: str = "", folder: Path | None = None) -> subprocess.Popen:
+    def add_node(
+        self, name: str, *flags: object, listen: str = "", folder: Path | None = None
+    ) -> subprocess.Popen:
         """Starts a node outside pool.json, and waits until it has joined. `folder` is for its --ssd."""
         (self.dir / name).mkdir(exist_ok=True)
-        where = ["--listen", listen or free_address(), "--address", self.address, "--dir", folder or self.dir / name]
+        where = [
+            "--listen",
+            listen or free_address(),
+            "--address",
+            self.address,
+            "--dir",
+            folder or self.dir / name,
+        ]
         sizes = ["--memory", self.settings["memory"], "--ssd-writes-per-day", 0]
         with open(self.dir / name / "log", "a") as log:
-            self._children.append(start("node", "--name", name, *where, *sizes, *flags, stdout=log, stderr=log))
+            self._children.append(
+                start("node", "--name", name, *where, *sizes, *flags, stdout=log, stderr=log)
+            )
 
         def joined() -> bool:
-            return any(n["name"] == name and n["up"] and not n["unattached_shards"] for n in self.status()["nodes"])
+            return any(
+                n["name"] == name and n["up"] and not n["unattached_shards"] for n in self.status()["nodes"]
+            )
 
         wait_until(joined, f"{name} to join")
         return self._children[-1]

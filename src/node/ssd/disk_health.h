@@ -40,7 +40,7 @@ class DiskHealth {
   bool lagging_ = false;
   Duration wary_until_{};
   Duration rest_until_{};
-  bool full_ = false;  // Why it last rested.
+  bool full_ = false;            // Why it last rested.
   std::array<int, 3> errors_{};  // In a row, for each kind.
   absl::Status failure_;
 };

@@ -34,7 +34,9 @@ class NodeTest : public testing::Test {
   static constexpr uint32_t kMemoryBytes = 64'000;
   static constexpr uint32_t kQuarter = kMemoryBytes / 4;
 
-  NodeTest() {
+  // A node with a disk stays unattached until the test has opened that.
+  explicit NodeTest(Disk* disk = nullptr)
+      : node_({.name = "node", .address = "node:1", .meta_servers = {"even:1"}}, memory_, mover_, disk) {
     Deliver(0, MapOf(1));
     incarnation_ = sent_.heartbeat().incarnation();
     for (const uint32_t shard : {0, 1}) {
@@ -197,7 +199,7 @@ class NodeTest : public testing::Test {
   Instant now_ = Instant() + 1h;
   std::vector<std::byte> memory_{kMemoryBytes};
   HandMover mover_;
-  StorageNode node_{{.name = "node", .address = "node:1", .meta_servers = {"even:1"}}, memory_, mover_};
+  StorageNode node_;
   uint64_t incarnation_ = 0;
   uint64_t epoch_ = 1;
   uint64_t attachments_[2] = {};

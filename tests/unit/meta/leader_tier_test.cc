@@ -1,0 +1,105 @@
+// The leader's side of demotion and promotion.
+#include <gmock/gmock.h>
+
+#include "unit/meta/leader_fixture.h"
+
+namespace kvtarn::meta {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class TierTest : public LeaderTest {
+ protected:
+  TierTest() {
+    AddNodes({"a", "b"});
+    for (const wire::Target& replica : Put(1)) in_memory_[replica.node()] = replica;
+    Pass(1s);
+  }
+
+  void Propose(const std::string& node, uint64_t replica, wire::Eviction::Demotion demotion,
+               bool spare = false) {
+    wire::Message message;
+    auto& eviction = About(node, 1, message.add_evictions());
+    eviction.set_replica(replica);
+    eviction.set_idle_us(ToMicros(1s));
+    eviction.set_demotion(demotion);
+    eviction.set_spare(spare);
+    SendFromNode(node, message);
+  }
+  void Propose(const std::string& node, wire::Eviction::Demotion demotion, bool spare = false) {
+    Propose(node, in_memory_[node].replica(), demotion, spare);
+  }
+
+  std::vector<wire::Tier> TiersOf(const std::string& node) {
+    std::vector<wire::Tier> tiers;
+    for (const auto& [id, replica] : nodes_[node].published) tiers.push_back(replica.tier());
+    std::ranges::sort(tiers);
+    return tiers;
+  }
+
+  std::map<std::string, wire::Target> in_memory_;
+};
+
+TEST_F(TierTest, OneNodeDemotesAndTheOtherMatchesIt) {
+  Propose("a", wire::Eviction::WANTED);
+  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY, wire::SSD));
+  Propose("a", wire::Eviction::NONE, true);
+  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::SSD));
+  Propose("b", wire::Eviction::TO_MATCH);
+  EXPECT_THAT(TiersOf("b"), ElementsAre(wire::MEMORY, wire::SSD));
+}
+
+TEST_F(TierTest, WithNothingToMatchBothReplicasGo) {
+  Propose("b", wire::Eviction::TO_MATCH);
+  EXPECT_THAT(TiersOf("a"), IsEmpty());
+  EXPECT_THAT(TiersOf("b"), IsEmpty());
+}
+
+TEST_F(TierTest, WhatIsReadElsewhereIsNotDemoted) {
+  Lookup(1);
+  Pass(100ms);
+  Propose("a", wire::Eviction::WANTED);
+  EXPECT_THAT(nodes_["a"].orders, IsEmpty());
+  EXPECT_EQ(nodes_["a"].verdicts.back().outcome(), wire::Verdict::KEEP);
+}
+
+TEST_F(TierTest, ABadDiskCostsOnlyItsOwnReplica) {
+  nodes_["a"].copies = false;
+  Propose("a", wire::Eviction::UNABLE);
+  EXPECT_THAT(TiersOf("a"), IsEmpty());
+  EXPECT_THAT(TiersOf("b"), SizeIs(1));
+}
+
+TEST_F(TierTest, ASpareOnSsdLeavesAHotObjectButOutlastsItsLease) {
+  Propose("a", wire::Eviction::WANTED);
+  Lookup(1, 1s);
+  Propose("a", nodes_["a"].orders.back().replica(), wire::Eviction::NONE, true);
+  Pass(900ms);
+  Lookup(1, 5s);
+  EXPECT_THAT(TiersOf("a"), SizeIs(2));
+  Pass(300ms);
+  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY));
+}
+
+TEST_F(TierTest, ARemovedKeyIsNotBroughtBackByADemotionThatWasUnderWay) {
+  PlayedNode& node = nodes_["a"];
+  node.copies = false;
+  Propose("a", wire::Eviction::WANTED);
+  wire::Inventory::Replica durable = node.published.begin()->second;
+  durable.set_id(node.orders.back().replica());
+  durable.set_tier(wire::SSD);
+  node.silent = true;
+  Remove(1);
+
+  node.published = {{durable.id(), durable}};
+  node.silent = false;
+  Restart("a", true);
+  Pass(1s);
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+  EXPECT_THAT(TiersOf("a"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace kvtarn::meta

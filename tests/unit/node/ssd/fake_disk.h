@@ -1,0 +1,103 @@
+// A Disk in memory, which does nothing until it is told to.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "base/check.h"
+#include "node/ssd/disk.h"
+
+namespace kvtarn::node {
+
+class FakeDisk final : public Disk {
+ public:
+  explicit FakeDisk(uint64_t capacity_bytes) : bytes(capacity_bytes) {}
+
+  // Carries out all that has been asked so far.
+  void Finish(Instant now) {
+    for (const auto& operation : std::exchange(pending, {})) operation(now);
+  }
+
+  void Open(PoolId, Opened opened) override {
+    pending.push_back([this, opened](Instant now) { opened(now, DiskContents{bytes.size(), catalogue}); });
+  }
+
+  void Store(CatalogueEntry entry, ConstPieces payload, Done done) override {
+    KVTARN_CHECK(std::ranges::none_of(catalogue, [&](const auto& other) { return Overlap(entry, other); }));
+    Enqueue(done, [this, entry, payload] {
+      if (PayloadSum(payload) != entry.payload_sum) return absl::DataLossError("bad source");
+      Copy(payload, PiecesOf(entry.extents, entry.object.size_bytes));
+      catalogue.push_back(entry);
+      return absl::OkStatus();
+    });
+  }
+
+  void Load(CatalogueEntry entry, Pieces into, Done done) override {
+    Enqueue(done, [this, entry, into] {
+      const ConstPieces stored = AsConst(PiecesOf(entry.extents, entry.object.size_bytes));
+      Copy(stored, into);
+      return PayloadSum(stored) == entry.payload_sum ? absl::OkStatus() : absl::DataLossError("bad bytes");
+    });
+  }
+
+  void Erase(ReplicaId replica, Done done) override {
+    Enqueue(done, [this, replica] {
+      std::erase_if(catalogue, [&](const CatalogueEntry& entry) { return entry.replica == replica; });
+      return absl::OkStatus();
+    });
+  }
+
+  // Hands out one extent at a time: at once, unless other work is pending.
+  std::unique_ptr<DiskRead> Read(Extents extents, uint64_t offset, uint64_t length,
+                                 std::function<void()>) override {
+    struct Read final : DiskRead {
+      Read(FakeDisk& owner, const Pieces& range) : disk(owner), left(range.begin(), range.end()) {}
+      absl::StatusOr<std::span<const std::byte>> Next() override {
+        if (!disk.error.ok()) return disk.error;
+        if (!disk.pending.empty()) return std::span<const std::byte>();
+        const std::span<const std::byte> next = left.front();
+        left.pop_front();
+        return next;
+      }
+      FakeDisk& disk;
+      std::deque<std::span<std::byte>> left;
+    };
+    return std::make_unique<Read>(*this, Slice(PiecesOf(extents, offset + length), offset, length));
+  }
+
+  std::vector<std::byte> bytes;
+  std::vector<CatalogueEntry> catalogue;
+  std::vector<std::function<void(Instant)>> pending;
+  absl::Status error;  // If set, how everything but Open ends.
+
+ private:
+  static bool Overlap(const CatalogueEntry& one, const CatalogueEntry& other) {
+    return std::ranges::any_of(one.extents, [&](const Extent& a) {
+      return std::ranges::any_of(other.extents, [&](const Extent& b) {
+        return a.offset < b.offset + b.length && b.offset < a.offset + a.length;
+      });
+    });
+  }
+
+  static void Copy(const ConstPieces& from, const Pieces& to) {
+    uint64_t offset = 0;
+    for (const auto piece : to) {
+      auto out = piece.begin();
+      for (const auto part : Slice(from, offset, piece.size())) out = std::ranges::copy(part, out).out;
+      offset += piece.size();
+    }
+  }
+
+  Pieces PiecesOf(const Extents& extents, uint64_t size_bytes) {
+    Pieces pieces;
+    for (const Extent& extent : extents)
+      pieces.push_back(std::span(bytes).subspan(extent.offset, extent.length));
+    return Slice(pieces, 0, size_bytes);
+  }
+
+  void Enqueue(const Done& done, const std::function<absl::Status()>& act) {
+    pending.push_back([this, done, act](Instant now) { done(now, error.ok() ? act() : error); });
+  }
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,264 @@
+// A node with an SSD, with the test playing its leaders and turning the disk's crank.
+#include <gmock/gmock.h>
+
+#include "unit/node/node_fixture.h"
+#include "unit/node/ssd/fake_disk.h"
+
+namespace kvtarn::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct WithDisk {
+  static constexpr uint64_t kSlotBytes = 4 * kSectorBytes;  // Holds a quarter of the memory.
+  FakeDisk disk_{2 * kSlotBytes};
+};
+
+// The copy of object n in the other tier is replica n + 100, then n + 200.
+class SsdStartTest : public WithDisk, public NodeTest {
+ protected:
+  SsdStartTest() : NodeTest(&disk_) {}
+
+  void Crank() {
+    disk_.Finish(now_);
+    Poll();
+  }
+
+  void OpenDisk() {
+    Crank();
+    for (const uint32_t shard : {0, 1}) AskInventory(shard, 1);
+  }
+
+  void AttachAll() {
+    for (const uint32_t shard : {0, 1}) Attach(shard);
+    TakeSent();
+  }
+
+  void RuleOn(uint64_t replica, wire::Verdict::Outcome outcome) {
+    wire::Message message = VerdictOn(replica % 100, outcome);
+    message.mutable_verdicts(0)->set_replica(replica);
+    Deliver(replica, message);
+  }
+
+  void OrderCopyOf(uint64_t source, wire::Tier tier) {
+    wire::Message message;
+    auto& order = *message.add_copy_orders();
+    *order.mutable_scope() = ScopeOf(source);
+    *order.mutable_object() = ObjectOf(source % 100, kQuarter);
+    order.mutable_source()->set_replica(source);
+    order.set_replica(source + 100);
+    order.set_tier(tier);
+    order.set_purpose(wire::CopyOrder::CHANGE_TIER);
+    Deliver(source, message);
+  }
+
+  void PutOnSsd(uint64_t n) {
+    Put(n);
+    OrderCopyOf(n, wire::SSD);
+    Crank();
+    RuleOn(n + 100, wire::Verdict::PUBLISHED);
+    Rule(n, wire::Verdict::FREE);
+    TakeSent();
+  }
+
+  std::unique_ptr<Reading> OpenReplica(uint64_t replica) {
+    wire::Read read = ReadOf(replica % 100);
+    read.set_replica(replica);
+    return Open(read);
+  }
+  bool Serves(uint64_t replica) { return AllAre(OpenReplica(replica)->Next(now_).bytes, replica % 100); }
+
+  bool ReportedSealed() {
+    const wire::Message sent = TakeSent();
+    return std::ranges::count(sent.copy_progress(), wire::CopyProgress::SEALED, &wire::CopyProgress::state) >
+           0;
+  }
+};
+
+class SsdTest : public SsdStartTest {
+ protected:
+  SsdTest() {
+    OpenDisk();
+    AttachAll();
+  }
+};
+
+TEST_F(SsdStartTest, OffersItsCatalogueButServesNothingUntilThatIsChecked) {
+  const auto entry = [&](uint64_t replica, Extent extent) {
+    return CatalogueEntry{ReplicaId{replica}, Object::From(ObjectOf(replica % 100, kQuarter)), {}, {extent}};
+  };
+  Fill({disk_.bytes}, 2);
+  disk_.catalogue = {entry(104, {0, kSlotBytes}),             // Overlapped by a newer entry.
+                     entry(106, {kSlotBytes, kSectorBytes}),  // Too short for its object.
+                     entry(108, {~uint64_t{0} - kSectorBytes + 1, kSlotBytes}),
+                     entry(110, {kSlotBytes + 1, kSlotBytes}), entry(102, {0, kSlotBytes})};
+  AskInventory(0, 1);
+  EXPECT_THAT(TakeSent().inventories(), IsEmpty());
+
+  OpenDisk();
+  const wire::Inventory inventory = TakeSent().inventories(0);
+  ASSERT_EQ(inventory.replicas_size(), 1);
+  EXPECT_EQ(inventory.replicas(0).id(), 102);
+  EXPECT_EQ(inventory.replicas(0).tier(), wire::SSD);
+  EXPECT_EQ(OpenReplica(102)->Next(now_).status, wire::BUSY);
+
+  AttachAll();
+  EXPECT_TRUE(Serves(102));
+  Crank();
+  EXPECT_EQ(disk_.catalogue.size(), 1);
+}
+
+TEST_F(SsdStartTest, GoesOnWithoutADiskThatNeverOpens) {
+  Pass(31s);
+  for (const uint32_t shard : {0, 1}) AskInventory(shard, 1);
+  AttachAll();
+  Put(1);
+  Crank();
+  EXPECT_TRUE(Holds(1));
+  EXPECT_EQ(Stats().ssd_bytes(), 0);
+}
+
+TEST_F(SsdTest, ADemotionIsDurableBeforeItIsSealedAndPublishedBeforeItsSourceGoes) {
+  FillNode();
+  const auto waiting = Begin(5);
+  Pass(timing_.resend);
+  const wire::Eviction proposal = TakeSent().evictions(0);
+  EXPECT_EQ(proposal.replica(), 1);
+  EXPECT_EQ(proposal.demotion(), wire::Eviction::WANTED);
+
+  OrderCopyOf(1, wire::SSD);
+  Pass(500ms);
+  EXPECT_FALSE(ReportedSealed());
+  Crank();
+  EXPECT_TRUE(ReportedSealed());
+
+  RuleOn(101, wire::Verdict::PUBLISHED);
+  const wire::Eviction spare = TakeSent().evictions(0);
+  EXPECT_EQ(spare.replica(), 1);
+  EXPECT_TRUE(spare.spare());
+  Rule(1, wire::Verdict::FREE);
+  EXPECT_EQ(waiting->state(), Reservation::State::kOpen);
+  EXPECT_TRUE(Serves(101));
+}
+
+TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
+  PutOnSsd(1);
+  PutOnSsd(2);
+  auto reading = OpenReplica(101);
+  Put(3);
+  OrderCopyOf(3, wire::SSD);
+  EXPECT_THAT(TakeProposals(), ElementsAre(102));
+
+  RuleOn(101, wire::Verdict::FREE);
+  EXPECT_THAT(disk_.pending, IsEmpty());
+  EXPECT_TRUE(AllAre(reading->Next(now_).bytes, 1));
+  reading.reset();
+  Poll();
+  EXPECT_EQ(disk_.pending.size(), 1);  // The erasure alone.
+  RuleOn(101, wire::Verdict::RECHECK);
+  EXPECT_THAT(TakeSent().replica_reports(), IsEmpty());
+
+  Crank();
+  RuleOn(101, wire::Verdict::RECHECK);
+  EXPECT_EQ(TakeSent().replica_reports(0).state(), wire::ReplicaReport::MISSING);
+  Crank();
+  EXPECT_TRUE(ReportedSealed());
+}
+
+TEST_F(SsdTest, ACopyThatIsCancelledOnTheDiskKeepsBothEndsPinnedAndLeavesNoEntry) {
+  Put(1);
+  OrderCopyOf(1, wire::SSD);
+  RuleOn(101, wire::Verdict::FREE);
+  Rule(1, wire::Verdict::FREE);
+  EXPECT_EQ(Stats().memory_used_bytes(), kQuarter);
+  Crank();
+  Crank();
+  EXPECT_FALSE(ReportedSealed());
+  EXPECT_THAT(disk_.catalogue, IsEmpty());
+  EXPECT_EQ(Stats().replicas(), 0);
+}
+
+TEST_F(SsdTest, TheSecondReadPromotesAndTheReplicaOnSsdThenGoesFirstAsASpare) {
+  PutOnSsd(1);
+  EXPECT_TRUE(Serves(101));
+  Poll();
+  EXPECT_THAT(TakeSent().copy_requests(), IsEmpty());
+  EXPECT_TRUE(Serves(101));
+  Poll();
+  EXPECT_EQ(TakeSent().copy_requests(0).source(), 101);
+
+  PutOnSsd(2);
+  Pass(1s);
+  OrderCopyOf(101, wire::MEMORY);
+  Crank();
+  EXPECT_TRUE(Serves(101));
+  RuleOn(201, wire::Verdict::PUBLISHED);
+  EXPECT_TRUE(Serves(201));
+
+  Put(3);
+  OrderCopyOf(3, wire::SSD);
+  const wire::Eviction proposal = TakeSent().evictions(0);
+  EXPECT_EQ(proposal.replica(), 101);
+  EXPECT_TRUE(proposal.spare());
+}
+
+TEST_F(SsdTest, BadBytesAreNotPromotedAndAreReported) {
+  PutOnSsd(1);
+  disk_.bytes[7] ^= std::byte{1};
+  OrderCopyOf(101, wire::MEMORY);
+  Crank();
+  const wire::Message sent = TakeSent();
+  EXPECT_EQ(sent.copy_progress(0).state(), wire::CopyProgress::FAILED);
+  EXPECT_EQ(sent.replica_reports(0).state(), wire::ReplicaReport::DAMAGED);
+  EXPECT_EQ(OpenReplica(101)->Next(now_).status, wire::DAMAGED);
+}
+
+TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
+  PutOnSsd(9);
+  FillNode();
+  OrderCopyOf(1, wire::SSD);
+  const auto reading = OpenReplica(109);
+  EXPECT_THAT(reading->Next(now_).bytes, IsEmpty());
+  Pass(4s);
+  EXPECT_GT(wakes_, 0);
+  EXPECT_EQ(reading->Next(now_).status, wire::BUSY);
+
+  TakeSent();
+  const auto waiting = Begin(5);
+  Pass(timing_.resend);
+  EXPECT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::UNABLE);
+
+  Pass(30s);
+  EXPECT_EQ(Stats().ssd_bytes(), 0);
+  EXPECT_NE(TakeSent().heartbeat().incarnation(), incarnation_);
+  EXPECT_EQ(OpenReplica(109)->Next(now_).status, wire::NO_REPLICA);
+  Crank();  // It wakes up after all.
+  EXPECT_FALSE(ReportedSealed());
+  EXPECT_TRUE(Holds(1));
+}
+
+TEST_F(SsdTest, APausedProcessDoesNotBlameItsDisk) {
+  Put(1);
+  OrderCopyOf(1, wire::SSD);
+  now_ += 1h;
+  Pass(timing_.resend);
+  EXPECT_GT(Stats().ssd_bytes(), 0);
+}
+
+TEST_F(SsdTest, AFullDiskIsRestedButAFailingOneIsGivenUp) {
+  Put(1);
+  for (const bool full : {true, false}) {
+    disk_.error = full ? absl::ResourceExhaustedError("full") : absl::UnavailableError("broken");
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      OrderCopyOf(1, wire::SSD);
+      Crank();
+      Pass(timing_.claim_term + timing_.resend);
+    }
+    EXPECT_EQ(Stats().ssd_bytes() > 0, full);
+  }
+  EXPECT_TRUE(Holds(1));
+}
+
+}  // namespace
+}  // namespace kvtarn::node
