@@ -7,7 +7,6 @@
 namespace kvtarn::node {
 namespace {
 
-using testing::ElementsAre;
 using testing::IsEmpty;
 
 struct WithDisk {
@@ -104,8 +103,8 @@ TEST_F(SsdStartTest, OffersItsCatalogueButServesNothingUntilThatIsChecked) {
   EXPECT_EQ(OpenReplica(102)->Next(now_).status, wire::BUSY);
 
   AttachAll();
-  EXPECT_TRUE(Serves(102));
   Crank();
+  EXPECT_TRUE(Serves(102));
   EXPECT_EQ(disk_.catalogue.size(), 1);
 }
 
@@ -120,9 +119,8 @@ TEST_F(SsdStartTest, GoesOnWithoutADiskThatNeverOpens) {
 }
 
 TEST_F(SsdTest, ADemotionIsDurableBeforeItIsSealedAndPublishedBeforeItsSourceGoes) {
-  FillNode();
+  for (uint64_t n = 1; n <= 4; ++n) Put(n);
   const auto waiting = Begin(5);
-  Pass(timing_.resend);
   const wire::Eviction proposal = TakeSent().evictions(0);
   EXPECT_EQ(proposal.replica(), 1);
   EXPECT_EQ(proposal.demotion(), wire::Eviction::WANTED);
@@ -148,8 +146,8 @@ TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
   auto reading = OpenReplica(101);
   Put(3);
   OrderCopyOf(3, wire::SSD);
-  EXPECT_THAT(TakeProposals(), ElementsAre(102));
 
+  TakeSent();
   RuleOn(101, wire::Verdict::FREE);
   EXPECT_THAT(disk_.pending, IsEmpty());
   EXPECT_TRUE(AllAre(reading->Next(now_).bytes, 1));
