@@ -131,8 +131,9 @@ std::string Headline(const Survey& survey) {
     ssd_used += node.stats().ssd_used_bytes();
   }
   if (survey.leaderless_shards == survey.shards) return "The pool is DOWN.\n";
-  return absl::StrCat("The pool is ", survey.ready() ? "ready" : "NOT READY", ": ",
-                      Count(survey.objects, "object"),
+  const bool serves_all = survey.leaderless_shards + survey.rebuilding_shards == 0;
+  const char* state = survey.ready() ? "ready" : serves_all ? "serving, but DEGRADED" : "PARTLY DOWN";
+  return absl::StrCat("The pool is ", state, ": ", Count(survey.objects, "object"),
                       memory > 0 ? ", memory " + Fill(memory_used, memory) : "",
                       ssd > 0 ? ", SSD " + Fill(ssd_used, ssd) : "", ".\n");
 }
