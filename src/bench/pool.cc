@@ -58,6 +58,7 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(const launch::PoolSpec& spec) 
   if (!file.ok()) return file.status();
   pool->address_ = file->address();
   pool->token_ = spec.token;
+  if (spec.nodes == 0) return pool;
   if (absl::Status status = pool->Inspect(); !status.ok()) return status;
   return pool;
 }

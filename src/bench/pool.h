@@ -25,6 +25,7 @@ class Pool {
   ~Pool();
 
   ClientOptions client_options() const;
+  const std::string& dir() const { return dir_; }
   const std::vector<Server>& servers() const { return servers_; }
   // Memory and SSD of the nodes that were up at first.
   uint64_t capacity_bytes() const { return capacity_bytes_; }

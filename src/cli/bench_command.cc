@@ -80,6 +80,7 @@ void AddBenchCommands(Command& kvtarn) {
   AddBenchStormCommand(bench);
   AddMergeCommand(bench);
   AddBenchFanoutCommand(bench);
+  AddBenchMetaCommand(bench);
 }
 
 }  // namespace kvtarn::cli

@@ -15,6 +15,7 @@ namespace kvtarn::cli {
 void AddBenchReplayCommand(Command& bench);
 void AddBenchStormCommand(Command& bench);
 void AddBenchFanoutCommand(Command& bench);
+void AddBenchMetaCommand(Command& bench);
 
 // A pool that exists, or else the one to start.
 struct BenchPoolFlags {

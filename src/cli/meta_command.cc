@@ -40,6 +40,7 @@ void AddMetaCommand(Command& kvtarn) {
   command.Add("--replicas", config.replicas, "For a new pool: how many replicas a Put makes by default", 1,
               3);
   command.Add("--no-fan-out", config.no_fan_out, "Make no extra copies of a hot prompt; for comparison");
+  command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
   command.Footer("SIGTERM hands this server's shards to the others before it exits.");
   command.Run([&flags] { return Serve(flags); });
 }

@@ -139,7 +139,7 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
 
 }  // namespace
 
-absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
+absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience) {
   const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
   if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
@@ -151,7 +151,13 @@ absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Ident
   survey.map = NewestMap(survey);
   NameServers(survey.map, survey);
   CountShards(survey.map, survey);
-  AskNodes(identity, patience, survey);
+  return survey;
+}
+
+absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
+                                  Duration patience) {
+  absl::StatusOr<Survey> survey = SurveyMeta(addresses, identity, patience);
+  if (survey.ok()) AskNodes(identity, patience, *survey);
   return survey;
 }
 

@@ -40,5 +40,8 @@ struct Survey {
 // address or a refused credential: a pool that is wholly out of reach is a survey with nothing up.
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
+// The same without the nodes.
+absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
+                                  Duration patience = 1s);
 
 }  // namespace kvtarn::launch

@@ -16,6 +16,7 @@ struct MetaConfig {
   uint32_t replicas = 2;
   Timing timing;
   bool no_fan_out = false;
+  bool keep_leaders = false;  // Never hand a shard over merely to even the load.
 };
 
 }  // namespace kvtarn::meta

@@ -118,6 +118,7 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
 
   each_in_scope(message.inventories(), [](Leader& leader, Slot slot, const wire::Inventory& item) {
     leader.inventories.Receive(slot, item);
+    if (!item.replicas().empty()) leader.repairs.HoldOff();
   });
   each(message.replica_reports(), Report);
   each(message.copy_progress(), [&](Leader& leader, Slot slot, const wire::CopyProgress& item) {

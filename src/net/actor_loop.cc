@@ -146,7 +146,8 @@ class ActorLoop::Impl {
 
   Task<void> RunOutbound(LinkPtr link) {
     if (recently_failed_.contains(link->peer)) co_await Sleep(kRedialPause);
-    const absl::Status dialled = co_await Dial(*link->stream, link->peer, identity_);
+    const Address server = link->peer.substr(0, link->peer.find('/'));
+    const absl::Status dialled = co_await Dial(*link->stream, server, identity_);
     if (!absl::IsUnavailable(dialled)) NoteHandshake(dialled);
     if (dialled.ok()) co_await ReceiveAll(link);
     recently_failed_[link->peer] = Now();

@@ -13,7 +13,7 @@
 namespace kvtarn::net {
 
 // A connection is opened when the actor first sends to an address, and again after it fails. What cannot be
-// sent is dropped, and the actor hears Disconnected.
+// sent is dropped, and the actor hears Disconnected. HOST:PORT/LABEL is one more connection to HOST:PORT.
 class ActorLoop {
  public:
   explicit ActorLoop(Identity identity);

@@ -21,6 +21,7 @@ class Roster {
   // Time without etcd does not count against a challenged server, which could not have answered.
   void EtcdFailed();
 
+  const MetaConfig& config() const { return config_; }
   bool enrolled() const { return enrolled_; }
   // Why this server must stop, once it must. OK if it has been retired.
   const std::optional<absl::Status>& dismissal() const { return dismissal_; }

@@ -188,8 +188,8 @@ bool Steward::Usable(Incarnation id) const { return std::ranges::count(usable_, 
 
 bool Steward::DeservesLead(Incarnation id) const {
   const int mine = load_.at(self_).leads;
-  return Usable(id) && !peers_.HearsFewerNodes(id) && mine > load_.at(id).leads &&
-         mine >= static_cast<int>(next_.shards.size() / usable_.size());
+  return !roster_.config().keep_leaders && Usable(id) && !peers_.HearsFewerNodes(id) &&
+         mine > load_.at(id).leads && mine >= static_cast<int>(next_.shards.size() / usable_.size());
 }
 
 Incarnation Steward::FewestLeads(const std::vector<Incarnation>& candidates) const {

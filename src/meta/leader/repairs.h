@@ -22,6 +22,9 @@ class Repairs {
   // Whether the object has all the holders it wants without the attachment, none of them draining or absent.
   bool CanSpare(const Record& record, Slot slot) const;
 
+  // An inventory has brought replicas, so the next ones may bring those that their objects lack.
+  void HoldOff() { next_search_ = tenure_.now() + tenure_.timing().claim_term; }
+
   // When Step next has something to do.
   Instant due() const;
   // Searches a little further for objects that are short of replicas, and starts what copies it may.

@@ -1,0 +1,293 @@
+#include "bench/meta/meta_bench.h"
+
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <thread>
+
+#include "bench/crew.h"
+#include "bench/meta/cut_off.h"
+#include "bench/meta/stand_ins.h"
+#include "bench/pool.h"
+#include "launch/local_pool.h"
+#include "net/actor_loop.h"
+#include "net/clock.h"
+
+namespace kvtarn::bench {
+namespace {
+
+constexpr int kMaxDrivers = 16;
+// How long a server stays dead, paused or cut off.
+constexpr Duration kOutage = 3s;
+constexpr Duration kPatience = 900s;
+
+struct Panel {
+  std::atomic<Stage> stage = Stage::kLoading;
+  Gauges gauges[2 * kMaxDrivers];
+};
+
+void Drive(const Member& member, const Part& part, bool plays_nodes) {
+  net::RaiseFileLimit();
+  prctl(PR_SET_TIMERSLACK, 1);  // The default makes every arrival 50 us late.
+  if (plays_nodes) part.ledger.Preload(part.index, part.count);
+  member.AwaitStart();
+  const std::unique_ptr<Actor> actor = plays_nodes ? MakeStandInNodes(part) : MakeStandInClients(part);
+  net::ActorLoop({.name_space = plays_nodes ? "" : "bench"}).Run(*actor);
+}
+
+uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name) {
+  const auto& counters = server.status.counters();
+  return counters.contains(name) ? counters.at(name) : 0;
+}
+
+class MetaBench {
+ public:
+  explicit MetaBench(const MetaBenchOptions& options) : options_(options), ledger_(options) {}
+
+  absl::StatusOr<Report> Run() {
+    if (absl::Status status = StartServers(); !status.ok()) return status;
+    if (absl::Status status = Load(); !status.ok()) return status;
+    panel_->stage = Stage::kRunning;
+    Pass(options_.leases > 0 ? Timing().max_lease : 1s, "warming up");
+    Measure();
+    for (const std::string& fault : options_.faults) {
+      if (absl::Status status = Suffer(fault); !status.ok()) return status;
+    }
+    if (absl::Status status = Audit(); !status.ok()) return status;
+    return report_;
+  }
+
+ private:
+  absl::Status StartServers() {
+    if (std::ranges::count(options_.faults, "cut") > 0) {
+      if (absl::Status status = EnterPrivateNetwork(); !status.ok()) return status;
+    }
+    launch::PoolSpec spec{.meta = options_.meta, .nodes = 0, .meta_flags = options_.meta_flags};
+    if (options_.all_leaders_on_one) {
+      spec.meta = 1;
+      spec.meta_flags.push_back("--keep-leaders");
+    }
+    auto pool = Pool::Start(spec);
+    if (!pool.ok()) return pool.status();
+    pool_ = *std::move(pool);
+    absl::StatusOr<launch::PoolFile> file = launch::LoadPoolFile(pool_->dir());
+    for (int servers = spec.meta; servers < options_.meta && file.ok(); ++servers) {
+      file = launch::AddServer(pool_->dir(), launch::Role::kMeta, {.bound = true});
+    }
+    if (!file.ok()) return file.status();
+    file_ = *file;
+    return Await("starting", [&] { return IsSettled(Survey()); });
+  }
+
+  absl::Status Load() {
+    const int by_cores = std::clamp(Cores() / 4, 1, kMaxDrivers);
+    const uint32_t drivers =
+        std::min<uint32_t>(options_.drivers > 0 ? options_.drivers : by_cores, options_.nodes);
+    const std::vector<Address> seeds = net::ParseAddressList(file_.address()).value();
+    gauges_ = std::span(panel_->gauges).first(2 * drivers);
+    crew_.emplace(2 * drivers, [&](const Member& member) {
+      const auto index = static_cast<uint32_t>(member.index());
+      Drive(member, {options_, seeds, ledger_, panel_->stage, gauges_[index], index / 2, drivers}, index % 2);
+      return std::string();
+    });
+    if (absl::Status status = crew_->AwaitReady(kPatience); !status.ok()) return status;
+    const Instant began = Now();
+    crew_->Start(began);
+    const absl::Status loaded = Await("loading", [&] {
+      const launch::Survey survey = Survey();
+      return IsSettled(survey) && survey.objects == options_.objects && survey.under_replicated == 0;
+    });
+    load_s_ = ToSeconds(Now() - began);
+    return loaded;
+  }
+
+  void Measure() {
+    const std::vector<double> cpu_before = ServerCpuSeconds();
+    const GaugeReading before = Read();
+    Pass(FromSeconds(options_.seconds), "measuring");
+    const GaugeReading steady = Read().Since(before);
+    const uint64_t live_leases = LiveLeases();
+    const std::vector<double> cpu_after = ServerCpuSeconds();
+    double cores = 0;
+    for (size_t i = 0; i < cpu_after.size(); ++i) cores = std::max(cores, cpu_after[i] - cpu_before[i]);
+
+    const launch::Survey survey = Survey();
+    const auto records = [](const auto& server) { return CounterOf(server, "records_held"); };
+    const launch::Survey::Meta& fullest = *std::ranges::max_element(survey.meta, {}, records);
+    const auto rss_bytes = static_cast<double>(ResidentBytes(file_.Find(fullest.name)->id.pid));
+    report_ = {{"objects", survey.objects},
+               {"lookups_per_s", Figure(steady.Rate(kLookups))},
+               {"puts_per_s", Figure(steady.Rate(kPuts))},
+               {"evictions_per_s", Figure(steady.Rate(kEvictions))},
+               {"lookup_p50_ms", Figure(steady.PercentileMs(kLookupWait, 0.5))},
+               {"lookup_p99_ms", Figure(steady.PercentileMs(kLookupWait, 0.99))},
+               {"lookup_p999_ms", Figure(steady.PercentileMs(kLookupWait, 0.999))},
+               {"put_p99_ms", Figure(steady.PercentileMs(kPutWait, 0.99))},
+               {"hit_rate", Figure(Ratio(steady.Rate(kHits), steady.Rate(kLookups)))},
+               {"evictions_declined_per_s", Figure(steady.Rate(kEvictionsDeclined))},
+               {"rss_bytes_per_object", Figure(Ratio(rss_bytes, static_cast<double>(records(fullest))))},
+               {"busiest_server_cores", Figure(cores / options_.seconds)},
+               {"live_leases", live_leases},
+               {"failover_ms", 0},
+               {"load_s", Figure(load_s_)},
+               {"nodes", options_.nodes},
+               {"meta", options_.meta}};
+  }
+
+  absl::Status Suffer(const std::string& fault) {
+    const launch::Survey survey = Survey();
+    const auto leads = [](const auto& server) { return server.status.leads_size(); };
+    const launch::Survey::Meta& busiest = *std::ranges::max_element(survey.meta, {}, leads);
+    std::vector<std::string> victims = {busiest.name};
+    if (fault == "lose-all") {
+      victims.clear();
+      for (const launch::Survey::Meta& server : survey.meta) victims.push_back(server.name);
+    }
+
+    const uint64_t live_leases = LiveLeases();
+    const GaugeReading before = Read();
+    for (const std::string& victim : victims) {
+      if (absl::Status status = Strike(fault, victim); !status.ok()) return status;
+    }
+    if (fault != "lose-all") Pass(kOutage, fault);
+    const GaugeReading struck = Read();
+    const Instant healed = Now();
+    for (const std::string& victim : victims) {
+      if (absl::Status status = Heal(fault, victim); !status.ok()) return status;
+    }
+    const auto settled = [&] { return IsSettled(Survey()); };
+    if (absl::Status status = Await("recovering", settled); !status.ok()) return status;
+    const double recovered_s = ToSeconds(Now() - healed);
+    const GaugeReading recovery = Read().Since(struck);
+    // Every lease that was live at the fault is tested, and every call that it held up ends.
+    Pass(healed + Timing().max_lease - kOutage - Now(), "testing the leases");
+    const GaugeReading whole = Read().Since(before);
+
+    Report& entry = report_[absl::StrCat("fault_", ++faults_, "_", fault)];
+    entry = {{"shards_led", fault == "lose-all" ? survey.shards : leads(busiest)},
+             {"live_leases", live_leases},
+             {"longest_lookup_ms", Figure(whole.PercentileMs(kLookupWait, 1))},
+             {"longest_put_ms", Figure(whole.PercentileMs(kPutWait, 1))},
+             {"longest_eviction_ms", Figure(whole.PercentileMs(kEvictionWait, 1))},
+             {"puts_refused", whole[kPutsRefused]},
+             {"recovered_s", Figure(recovered_s)},
+             {"recovery_lookup_p99_ms", Figure(recovery.PercentileMs(kLookupWait, 0.99))}};
+    if (fault == "lose-all") return absl::OkStatus();
+    failover_ms_ =
+        std::max({failover_ms_, whole.PercentileMs(kLookupWait, 1), whole.PercentileMs(kPutWait, 1)});
+    fewest_leases_ = std::min(fewest_leases_, live_leases);
+    report_["failover_ms"] = Figure(failover_ms_);
+    report_["live_leases"] = fewest_leases_;
+    return absl::OkStatus();
+  }
+
+  absl::Status Strike(const std::string& fault, const std::string& server) {
+    const launch::ProcessId& process = file_.Find(server)->id;
+    if (fault == "cut") return CutOff(process.pid);
+    launch::Signal(process, fault == "pause" ? SIGSTOP : SIGKILL);
+    return absl::OkStatus();
+  }
+
+  absl::Status Heal(const std::string& fault, const std::string& server) {
+    if (fault == "cut") return Reconnect();
+    if (fault == "pause") {
+      launch::Signal(file_.Find(server)->id, SIGCONT);
+      return absl::OkStatus();
+    }
+    const absl::StatusOr<launch::PoolFile> file = launch::Restart(pool_->dir(), server, {.bound = true});
+    if (file.ok()) file_ = *file;
+    return file.status();
+  }
+
+  // An object is lost if a lookup has missed it with no eviction to explain that, or if the servers' count
+  // falls short of the ledger's, which covers the objects that nobody looked up.
+  absl::Status Audit() {
+    panel_->stage = Stage::kAuditing;
+    const auto idle = [&] {
+      return std::ranges::none_of(gauges_, [](const Gauges& g) { return g.busy.load(); });
+    };
+    if (absl::Status status = Await("auditing", idle); !status.ok()) return status;
+    launch::Survey survey;
+    if (absl::Status status = Await("auditing", [&] { return IsSettled(survey = Survey()); }); !status.ok()) {
+      return status;
+    }
+    const Ledger::Audit audit = ledger_.TakeAudit();
+    const GaugeReading total = Read();
+    Millis overstay = 0;
+    for (const Gauges& gauges : gauges_) overstay = std::max<Millis>(overstay, gauges.overstay);
+    report_["lost_objects"] = std::max(audit.lost, audit.kept - std::min(audit.kept, survey.objects));
+    report_["lease_violations"] = total[kLeaseViolations];
+    report_["wrong_answers"] = total[kWrongAnswers];
+    report_["objects_audited"] = total[kAudited];
+    report_["leases_tested"] = total[kLeasesTested];
+    report_["longest_lease_overstay_ms"] = overstay;
+    return absl::OkStatus();
+  }
+
+  launch::Survey Survey() const { return launch::SurveyMeta(file_.address(), {}).value_or(launch::Survey()); }
+
+  bool IsSettled(const launch::Survey& survey) const {
+    return survey.ready() &&
+           std::ranges::count(survey.meta, true, &launch::Survey::Meta::up) == options_.meta &&
+           std::ranges::all_of(survey.meta, [&](const launch::Survey::Meta& server) {
+             const int leads = server.status.leads_size();
+             const auto share = static_cast<int>(survey.shards) / options_.meta;
+             return server.status.in_sync() > 0 && (options_.all_leaders_on_one || leads >= share - 1);
+           });
+  }
+
+  GaugeReading Read() const { return GaugeReading(gauges_, Now()); }
+
+  uint64_t LiveLeases() const {
+    uint64_t live = 0;
+    for (const Gauges& gauges : gauges_) live += gauges.LeasesLiveAt(ledger_.ToMillis(Now()));
+    return live;
+  }
+
+  std::vector<double> ServerCpuSeconds() const {
+    std::vector<double> seconds;
+    for (const launch::Process& process : file_.processes) {
+      if (process.role == launch::Role::kMeta) seconds.push_back(CpuSeconds(process.id.pid).value_or(0));
+    }
+    return seconds;
+  }
+
+  void Pass(Duration duration, std::string_view activity) {
+    for (const Instant began = Now(); Now() - began < duration;) {
+      progress_.Show(ToSeconds(Now() - began) / ToSeconds(duration), activity);
+      std::this_thread::sleep_for(std::min<Duration>(100ms, began + duration - Now()));
+    }
+  }
+
+  absl::Status Await(const std::string& activity, const std::function<bool()>& done) {
+    for (const Instant began = Now(); !done(); std::this_thread::sleep_for(250ms)) {
+      progress_.Show(0, activity);
+      if (Now() - began > kPatience)
+        return absl::DeadlineExceededError(absl::StrCat(activity, " took too long"));
+      for (int i = 0; crew_ && i < crew_->size(); ++i) {
+        if (ResidentBytes(crew_->pid(i)) == 0) return absl::InternalError("a driver process has died");
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  const MetaBenchOptions& options_;
+  Ledger ledger_;
+  Shared<Panel> panel_;
+  std::span<Gauges> gauges_;
+  std::unique_ptr<Pool> pool_;
+  launch::PoolFile file_;
+  std::optional<Crew> crew_;
+  Progress progress_;
+  Report report_;
+  double load_s_ = 0;
+  int faults_ = 0;
+  double failover_ms_ = 0;
+  uint64_t fewest_leases_ = ~uint64_t{0};
+};
+
+}  // namespace
+
+absl::StatusOr<Report> RunMetaBench(const MetaBenchOptions& options) { return MetaBench(options).Run(); }
+
+}  // namespace kvtarn::bench
