@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kQuietSpell = 2s;
 constexpr int kLoneRuns = 3;
+// Enough that a slow read of the bystander's seldom holds up its next.
+constexpr int kBystanderLanes = 32;
 constexpr uint32_t kOtherChunks = 64;
 constexpr uint64_t kOtherChunkBytes = 1'000'000;
 constexpr uint64_t kTapeSpreadBytes = 8 << 20;
@@ -95,7 +97,7 @@ class Storm {
 
   absl::Status Prepare(Client& client, FanoutSamples& samples) const;
   std::string Read(const Member& member) const;
-  FanoutSamples StandBy(Client& client, Instant start, const std::stop_token& stop) const;
+  FanoutSamples StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const;
   absl::Status Gather(Client& client, FanoutSamples& samples) const;
   Report Summarize(const FanoutSamples& samples) const;
   void AddPoolFigures(const launch::Survey& before, Report& report) const;
@@ -192,12 +194,12 @@ std::string Storm::Read(const Member& member) const {
   return result;
 }
 
-FanoutSamples Storm::StandBy(Client& client, Instant start, const std::stop_token& stop) const {
+FanoutSamples Storm::StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const {
   FanoutSamples samples;
   if (options_.other_reads_per_s == 0) return samples;
   const Prefaulted memory(kOtherChunkBytes);
   Instant end = kNever;  // The reads that fell due before it are still made.
-  for (uint64_t n = options_.part;; n += options_.parts) {
+  for (uint64_t n = lane * options_.parts + options_.part;; n += kBystanderLanes * options_.parts) {
     const Instant arrival = start + FromSeconds(static_cast<double>(n) / options_.other_reads_per_s);
     while (Now() < arrival && !stop.stop_requested()) {
       std::this_thread::sleep_until(std::min(arrival, Now() + 20ms));
@@ -293,18 +295,22 @@ absl::StatusOr<Report> Storm::Run() {
   const auto start = SharedStart(options_.start_at);
   if (!start.ok()) return start.status();
   crew.Start(*start);
-  FanoutSamples others;
+  std::vector<FanoutSamples> others(kBystanderLanes);
   {
-    const std::jthread bystander(
-        [&](const std::stop_token& stop) { others = StandBy(*client, *start, stop); });
+    std::vector<std::jthread> bystander;
+    for (int lane = 0; lane < kBystanderLanes; ++lane) {
+      bystander.emplace_back(
+          [&, lane](const std::stop_token& stop) { others[lane] = StandBy(*client, lane, *start, stop); });
+    }
     const std::jthread saboteur([&](const std::stop_token& stop) {
       if (options_.fault) options_.fault->Inflict(*start + kQuietSpell, stop);
     });
     // Readers who share a buffer go one after another.
     const uint32_t turns = (readers_here_ + buffers_ - 1) / buffers_ + 1;
     crew.AwaitEnd(*start + kQuietSpell + options_.window + options_.timeout * turns);
+    for (std::jthread& lane : bystander) lane.request_stop();
   }
-  samples.MergeFrom(others);
+  for (const FanoutSamples& lane : others) samples.MergeFrom(lane);
   for (int i = 0; i < crew.size(); ++i) {
     const std::optional<std::string> result = crew.Result(i);
     if (!result || !samples.MergeFromString(*result)) return absl::AbortedError("a reader's process failed");

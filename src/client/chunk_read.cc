@@ -62,6 +62,7 @@ void ChunkRead::Rewind() {
 
 void ChunkRead::LeaveRelay(Source& source) {
   source.failures = kMaxFailures;
+  ++context_.counters.relays_failed;
   if (relays_left_++ < kMaxRedirections) failed_relay_ = ReplicaId{source.location.replica()};
 }
 

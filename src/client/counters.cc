@@ -14,6 +14,7 @@ std::map<std::string, uint64_t> Counters::ByName() const {
       {"guards_fired_under_lease", guards_fired_under_lease},
       {"slow_transfers_moved", slow_transfers_moved},
       {"broken_transfers", broken_transfers},
+      {"relays_failed", relays_failed},
   };
   named["restores_complete"] = restores[0];
   for (size_t i = 1; i < restores.size(); ++i) {

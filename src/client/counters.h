@@ -27,6 +27,7 @@ struct Counters {
   Counter guards_fired_under_lease = 0;
   Counter slow_transfers_moved = 0;
   Counter broken_transfers = 0;
+  Counter relays_failed = 0;
 
   std::map<std::string, uint64_t> ByName() const;
 };

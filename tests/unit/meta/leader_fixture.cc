@@ -138,6 +138,7 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
 
   for (const wire::CopyOrder& order : message.copy_orders()) {
     node.orders.push_back(order);
+    if (order.purpose() == wire::CopyOrder::FAN_OUT) continue;
     wire::Inventory::Replica& replica = node.sealed[order.replica()];
     replica.set_id(order.replica());
     replica.set_tier(order.tier());
@@ -187,7 +188,7 @@ wire::ClaimAnswer LeaderTest::Claim(uint64_t key, uint64_t writer, uint32_t repl
   wire::Claim& claim = *message.add_claims();
   *claim.mutable_key() = KeyOf(key);
   claim.set_attempt(writer);
-  claim.set_size_bytes(100);
+  claim.set_size_bytes(object_bytes_);
   claim.set_replicas(replicas);
   claim.set_renewal(renewal);
   return *Send("writer-" + std::to_string(writer), message).claim_answers().rbegin();

@@ -74,6 +74,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   std::set<std::string> Readable(uint64_t key);
 
   Timing timing_;
+  uint32_t object_bytes_ = 100;
   Instant now_ = Instant{} + 100s;
   std::map<std::string, PlayedNode> nodes_;
   std::map<Address, wire::Message> heard_;  // By clients, and not yet returned by Send.

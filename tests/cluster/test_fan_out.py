@@ -1,0 +1,69 @@
+"""A crowd of readers after one prompt."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import MIB, missing, payload, save, wait_until
+
+# So that the crowd outruns the replicas on any machine.
+SLOW_LINKS = ["--max-rate=8MiB", "--threads=1"]
+
+
+def storm(pool, *flags) -> dict:
+    crowd = ["--readers=200", "--chunk-bytes=1MiB", "--buffers=200MiB", "--other-reads=2", "--json"]
+    report = json.loads(pool.run("bench", "fanout", *crowd, *flags).stdout)
+    assert (report["readers"], report["failed_readers"], report["wrong_chunks"]) == (200, 0, 0)
+    return report
+
+
+def test_no_node_sends_a_fifth_of_a_hot_chunk_and_the_copies_go(make_pool):
+    pool = make_pool(nodes=16, memory="32MiB", node_flag=SLOW_LINKS)
+    assert storm(pool)["busiest_node_share"] <= 0.2
+    wait_until(lambda: pool.total("reserved_bytes") == 0, "the copies to go")
+
+
+def test_without_fan_out_the_replicas_send_it_all(make_pool):
+    pool = make_pool(nodes=16, memory="32MiB", meta_flag=["--no-fan-out"])
+    report = storm(pool, "--other-reads=0")
+    assert report["extra_copies"] == 0
+    assert report["busiest_node_share"] >= 0.5
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_losing_a_node_in_the_middle_of_the_tree_costs_only_time(make_pool, fault):
+    pool = make_pool(nodes=12, memory="64MiB", node_flag=SLOW_LINKS)
+    data = payload("hot", 24 * MIB)
+    assert pool.client().put("hot", data).value == "stored"
+    others = [node["name"] for node in pool.status()["nodes"] if node["memory_used_bytes"] == 0]
+    readers = [pool.client(local_node=name, timeout=120, threads=1) for name in others]
+
+    def busiest_relay() -> str | None:
+        nodes = [node for node in pool.status()["nodes"] if node["name"] in others]
+        busiest = max(nodes, key=lambda node: node["payload_bytes_sent"])
+        return busiest["name"] if busiest["payload_bytes_sent"] > 2 * MIB else None
+
+    with ThreadPoolExecutor(len(readers)) as threads:
+        results = [threads.submit(reader.get, "hot") for reader in readers]
+        victim = wait_until(busiest_relay, "a node to relay")
+        getattr(pool, fault)(victim)
+        assert all(result.result() == data for result in results)
+    assert sum(reader.counters()["relays_failed"] for reader in readers) > 1, "it had nobody below it"
+
+
+def test_a_storm_on_a_full_pool_reads_right_and_leaves_the_replicas_sound(make_pool):
+    pool = make_pool(nodes=8, memory="16MiB", node_flag=["--max-rate=64MiB", "--threads=1"])
+    client = pool.client()
+    objects = save(client, "old", 80, MIB)
+    hot = save(client, "hot", 4, MIB)
+    readers = [pool.client(local_node=name, threads=1) for name in pool.names("node")]
+
+    def restore(reader) -> bool:
+        buffers = [bytearray(MIB) for _ in hot]
+        return reader.restore(list(hot), buffers).count == len(hot) and buffers == list(hot.values())
+
+    with ThreadPoolExecutor(64) as threads:
+        assert all(threads.map(restore, readers * 16))
+    wait_until(lambda: pool.total("reserved_bytes") == 0, "the copies to go")
+    assert len(missing(client, objects)) < len(objects)
+    assert pool.status()["under_replicated"] == 0
