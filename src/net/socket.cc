@@ -86,6 +86,10 @@ void PreferCubic(const Fd& socket) {
   }
 }
 
+void LimitReceiveBuffers(const Fd& listener, int bytes) {
+  setsockopt(listener.get(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
+}
+
 void RaiseFileLimit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

@@ -42,6 +42,8 @@ class Fd {
 // A listening TCP socket. Port 0 picks a free one.
 absl::StatusOr<Fd> Listen(std::string_view address);
 uint16_t LocalPort(const Fd& socket);
+// Bounds what each of the listener's connections may receive ahead of being read.
+void LimitReceiveBuffers(const Fd& listener, int bytes);
 
 // Before connecting or accepting: swaps BBR, whose pacing costs a bulk stream a third of its speed, for CUBIC
 // if the host allows it. Any other choice of the host's stands.

@@ -113,6 +113,8 @@ Task<bool> Stream::Connect(std::string address) {
   for (const auto& endpoint : endpoints) {
     Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
     PreferCubic(socket);
+    // A writer judges its progress by what the kernel takes, so the kernel must not take seconds' worth.
+    SetOption(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 512 << 10);
     if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) continue;
     if (!Adopt(std::move(socket))) co_return false;
     const bool ready = co_await Wait(asio::posix::descriptor_base::wait_write);

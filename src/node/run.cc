@@ -14,6 +14,7 @@ namespace kvtarn::node {
 namespace {
 
 constexpr size_t kConnectionsToOtherNodes = 256;
+constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
 constexpr Duration kTimeToFinishTransfers = 3s;
 
 // None if the node has no SSD, or a bad one. A folder that is in use is an error.
@@ -37,6 +38,11 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener,
   const auto arena = Arena::Map(options.memory_bytes);
   if (!arena.ok()) return arena.status();
 
+  // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
+  // link needs the kernel's own tuning more.
+  if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
+    net::LimitReceiveBuffers(listener, 128 << 10);
+  }
   Link link(options.max_bytes_per_s);
   net::Workers workers(options.threads);
   net::ActorLoop loop(options.identity);

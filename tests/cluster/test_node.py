@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, MIB, missing, payload, save, wait_until
+from harness import BINARY, MIB, payload, save, wait_until
 
 DONATED = 256 * MIB
 ALLOWED = DONATED * 1.03 + 128 * MIB
@@ -22,6 +22,11 @@ unsanitized = pytest.mark.skipif("san" in BINARY.parent.name, reason="a sanitize
 
 def peak_memory(pid: int) -> int:
     return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
+def wait_for_a_read(pool) -> None:
+    """The pool's first lookup has been renewed, so its reader is well under way."""
+    wait_until(lambda: pool.status()["meta"][0]["counters"]["lookup_hits"] > 1, "a read to be under way")
 
 
 @unsanitized
@@ -67,8 +72,7 @@ def test_a_stalled_reader_is_cut_off_so_that_its_space_comes_back(make_pool, tmp
     save(client, "key", 1, 200 * MIB)
     with open(tmp_path / "out", "wb") as out:
         reader = pool.start("get", "key-0", stdout=out)
-    # The node counts a transfer's bytes when it ends, but the leader counts the lookup at once.
-    wait_until(lambda: pool.status()["meta"][0]["counters"]["lookup_hits"] > 1, "the read to be under way")
+    wait_for_a_read(pool)
     reader.send_signal(signal.SIGSTOP)
     assert client.remove("key-0")
     wait_until(lambda: pool.total("memory_used_bytes") == 0, "the pins to go")
@@ -79,10 +83,8 @@ def test_a_node_that_is_told_to_stop_finishes_its_transfers(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, node_flag=["--max-rate=1MiB"])
     client, data = pool.client(), payload("key", 2 * MIB)
     assert client.put("key", data).value == "stored"
-    assert not missing(client, save(client, "warm", 1, 1))
-    lookups = client.counters()["lookups"]
     with ThreadPoolExecutor(1) as threads:
         result = threads.submit(client.get, "key")
-        wait_until(lambda: client.counters()["lookups"] > lookups + 1, "the lease to be renewed in mid-read")
+        wait_for_a_read(pool)
         pool.kill(*pool.names("node"), number=signal.SIGTERM)
         assert result.result() == data
