@@ -13,9 +13,9 @@ struct Timing {
   Duration restore_lease = 250ms;
 
   // A claim or a copy ticket lapses this long after it was granted or last renewed.
-  Duration claim_term = 60s;
+  Duration claim_term = 1s;
   // A node cancels a reservation whose bytes have not advanced for this long.
-  Duration write_stall = 120s;
+  Duration write_stall = 2s;
   // How long a node waits for the verdict on a sealed replica before it asks, and then between asks.
   Duration verdict_wait = 500ms;
   // A leader stops handing out a fan-out copy that it has not named for this long.

@@ -139,6 +139,14 @@ void Copier::Fetch(Copy& copy) {
   part.request.set_length(order.object().size_bytes());
   part.request.set_relay(order.source().relay());
   part.request.set_background(!IsFanOut(order));
+  if (IsFanOut(order)) {
+    // Relayed bytes are unverified, which is safe since every reader verifies them for itself.
+    part.on_bytes = [this, replica = &copy.reservation->replica()](uint64_t bytes, const Checksum& sum) {
+      replica->payload_sum = sum;
+      replica->readable_bytes = static_cast<uint32_t>(bytes);
+      relays_.Changed(replica->id);
+    };
+  }
 
   Transfer transfer{.node = order.source().node()};
   transfer.reads.push_back(std::move(part));
