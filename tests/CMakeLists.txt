@@ -10,3 +10,5 @@ foreach(part IN LISTS folders)
   target_link_libraries(${part}_test PRIVATE kvtarn_${part} GTest::gmock GTest::gtest_main)
   add_test(NAME ${part} COMMAND ${part}_test)
 endforeach()
+
+add_subdirectory(sim)

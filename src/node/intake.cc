@@ -58,6 +58,8 @@ void Intake::Tick(Instant now) {
     // A claim is renewed only while its bytes advance, so a longer wait would be for nothing.
     if (reservation->state() == Reservation::State::kWaiting && idle >= timing_.claim_term) {
       KVTARN_REACHED("write_found_no_space");
+      if (Replica* source = table_.Find(reservation->replica().twin))
+        source->found_no_ssd_space = source->tier == wire::MEMORY;
       KVTARN_LOG(kWarn, "refused a write: nothing could be evicted in time",
                  {"size_bytes", reservation->replica().object.size_bytes});
       Cancel(reservation->replica());

@@ -10,7 +10,6 @@ Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succe
   // A copy with no SetGrace entry was inherited from a leader that died before its first round. That leader
   // may have been rebuilding, so this one must.
   if (succession == Succession::kInherited && index.grace_until()) return;
-  if (succession == Succession::kInherited) KVTARN_REACHED("inherited_before_first_round");
   const bool needs_grace = succession != Succession::kFirst && !KVTARN_MUTANT("no_rebuild_grace");
   Commit(SetGrace{needs_grace ? now() + timing().grace : kLongAgo});
 }

@@ -10,7 +10,8 @@ constexpr uint64_t kWindowBytes = 32 << 20;
 }  // namespace
 
 void Promoter::Add(ReplicaId id) {
-  if (waiting_.size() < kMostWaiting) waiting_.push_back(id);
+  if (waiting_.size() < kMostWaiting && !asked_.contains(id) && std::ranges::count(waiting_, id) == 0)
+    waiting_.push_back(id);
 }
 
 void Promoter::Poll(Instant now) {

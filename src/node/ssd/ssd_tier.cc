@@ -29,6 +29,8 @@ SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_
 
 wire::Eviction::Demotion SsdTier::DemotionOf(const Replica& replica, Instant now) const {
   if (store_.ailing() || replica.damaged) return wire::Eviction::UNABLE;
+  // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
+  if (replica.found_no_ssd_space) return wire::Eviction::NONE;
   if (!Takes(replica.object.size_bytes)) return wire::Eviction::NONE;
   const WriteBudget budget = Budget(now);
   if (budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
@@ -73,6 +75,7 @@ void SsdTier::Freeing(const Replica& replica) {
 }
 
 void SsdTier::ReadBegins(Replica& replica, Instant now) {
+  replica.found_no_ssd_space = false;
   // One read proves little, and promoting it would double the disk's work in the middle of a restore.
   if (!std::exchange(replica.was_read, true) || replica.tier != wire::SSD) return;
   const ExtentAllocator& memory = table_.memory();

@@ -1,0 +1,70 @@
+#include "sim/absences.h"
+
+namespace kvtarn::sim {
+
+Absences::Absences(Scheduler& scheduler, Network& network, EtcdCluster& etcd, const Settings& settings)
+    : scheduler_(scheduler), network_(network), etcd_(etcd), settings_(settings), shards_(settings.shards) {
+  network.on_received.push_back([this](const Packet& packet) { Received(packet); });
+  network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });
+  etcd.on_changed.push_back([this](const meta::PoolRecord&) { FollowEtcd(); });
+}
+
+void Absences::Received(const Packet& packet) {
+  if (!packet.message->has_heartbeat() || packet.from_life != packet.from.life()) return;
+  for (Shard& shard : shards_) {
+    if (shard.leader == &packet.to) Judge(shard, packet.from.index());
+  }
+  heard_at_[{packet.to.index(), packet.from.index()}] = scheduler_.now();
+}
+
+void Absences::Sent(const Packet& packet) {
+  for (const auto& attached : packet.message->attacheds()) {
+    Shard& shard = shards_[attached.scope().shard()];
+    Judge(shard, packet.to.index());
+    Epoch& attached_in = shard.nodes[packet.to.index()].attached_in;
+    attached_in = std::max(attached_in, Epoch{attached.scope().epoch()});
+  }
+  for (const auto& inventory : packet.message->inventories()) {
+    shards_[inventory.scope().shard()].nodes[packet.from.index()].inventories.push_back(scheduler_.now());
+  }
+}
+
+void Absences::FollowEtcd() {
+  const meta::PoolRecord& record = etcd_.record();
+  for (size_t i = 0; i < shards_.size(); ++i) {
+    Shard& shard = shards_[i];
+    for (const auto& [node, standing] : shard.nodes) Judge(shard, node);
+    const meta::ServerRecord* leader = record.Server(record.shards[i].leader);
+    shard.leader = leader != nullptr ? network_.Find(leader->address) : nullptr;
+    if (shard.leader != nullptr) shard.leader_started_at = shard.leader->started_at();
+    if (record.shards[i].emptied_in > shard.emptied_in) {
+      shard.emptied_in = record.shards[i].emptied_in;
+      shard.emptied_at = scheduler_.now();
+    }
+  }
+}
+
+void Absences::Judge(Shard& shard, size_t node) {
+  const Time now = scheduler_.now();
+  const Duration grace = settings_.timing.grace - settings_.timing.grace / 100;  // On the fastest clock.
+  Standing& standing = shard.nodes[node];
+  if (standing.attached_in < shard.emptied_in && now - shard.emptied_at >= grace)
+    standing.written_off_at = now;
+  if (shard.leader == nullptr) return;
+  const Time heard_at = std::max(heard_at_[{shard.leader->index(), node}], shard.leader_started_at);
+  if (now - heard_at >= grace) standing.written_off_at = now;
+}
+
+bool Absences::WrittenOffSince(const Key& key, const Process& node, Time since) {
+  Shard& shard = shards_[IndexOf(key)];
+  Judge(shard, node.index());
+  return shard.nodes[node.index()].written_off_at >= since;
+}
+
+Time Absences::FirstInventorySince(const Key& key, const Process& node, Time since) {
+  const std::vector<Time>& inventories = shards_[IndexOf(key)].nodes[node.index()].inventories;
+  const auto first = std::ranges::lower_bound(inventories, since);
+  return first == inventories.end() ? kNotYet : *first;
+}
+
+}  // namespace kvtarn::sim

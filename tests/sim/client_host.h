@@ -1,0 +1,64 @@
+// A client's process. It makes calls with real buffers, and checks each result as a caller would want it
+// checked.
+#pragma once
+
+#include "client/client_actor.h"
+#include "sim/mover.h"
+
+namespace kvtarn::sim {
+
+// A caller's key, and how long it expects the object to be.
+struct Item {
+  HashedKey key;
+  uint32_t size_bytes;
+};
+
+class ClientHost final : public Process {
+ public:
+  using Items = std::vector<Item>;
+
+  ClientHost(Stage& stage, const Address& address);
+
+  // `done` comes as an event of its own, or never if the process dies.
+  CallId Lookup(Items items, Duration timeout, std::function<void(ReadResult)> done);
+  // A size of zero stands for whatever size the object has.
+  CallId Restore(Items items, Duration timeout, std::function<void(ReadResult)> done, bool past_gaps = false);
+  CallId Publish(Items items, Duration timeout, std::function<void(std::vector<PutResult>)> done);
+  CallId Remove(const Key& key, Duration timeout, std::function<void(bool)> done);
+  CallId Clear(NamespaceId name_space, Duration timeout, std::function<void(bool)> done);
+  void Cancel(CallId call);
+
+  bool idle() const { return calls_.empty(); }
+  const client::Counters& counters() const { return *counters_; }
+
+  // These count from its next start.
+  client::Settings settings;
+
+ private:
+  struct Call {
+    Time began_at;
+    Instant deadline;
+    std::deque<std::vector<std::byte>> buffers;
+  };
+
+  Actor& Boot() override;
+  void Destroy() override;
+
+  CallId Begin(Duration timeout, std::function<void(client::CallStart, Call&)> begin);
+  void End(CallId id, std::function<void()> report);
+  void WatchDeadline(CallId id);
+  Pieces Scatter(std::span<std::byte> memory);
+  void CheckRead(const Items& items, const Call& call, const ReadResult& result);
+  void CheckBytes(const Item& item, const std::vector<std::byte>& bytes);
+  void CheckPut(const PutFacts& put, Time began_at);
+
+  Stage& stage_;
+  SimMover mover_{stage_, *this};
+  std::optional<Random> random_;
+  std::optional<client::Counters> counters_;
+  std::optional<client::ClientActor> client_;
+  uint64_t last_call_ = 0;
+  std::map<CallId, Call> calls_;
+};
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,141 @@
+#include "sim/disk.h"
+
+#include "sim/bytes.h"
+
+namespace kvtarn::sim {
+namespace {
+
+absl::Status DiskError() { return absl::InternalError("input/output error"); }
+
+}  // namespace
+
+// Reads into one staging buffer, a part at a time.
+class SimDisk::Stream final : public node::DiskRead {
+ public:
+  Stream(SimDisk& disk, ConstPieces range, std::function<void()> wake)
+      : disk_(disk), state_(std::make_shared<State>(State{std::move(range), std::move(wake)})) {}
+
+  absl::StatusOr<std::span<const std::byte>> Next() override {
+    if (state_->failed) return DiskError();
+    if (std::exchange(state_->ready, false)) return state_->staging;
+    if (!std::exchange(state_->reading, true)) {
+      disk_.Step([&dice = disk_.stage_.scheduler, weak = std::weak_ptr(state_)](Instant, bool fails) {
+        if (const auto state = weak.lock()) state->Fill(dice, fails);
+      });
+    }
+    return std::span<const std::byte>();
+  }
+
+ private:
+  struct State {
+    void Fill(Scheduler& dice, bool fails) {
+      const uint64_t left = SizeOf(unread);
+      staging = Gather(Slice(unread, 0, dice.Chance(0.6) ? left : dice.Between(1, left)));
+      unread = Slice(unread, staging.size(), left);
+      failed = fails;
+      ready = true;
+      reading = false;
+      wake();
+    }
+
+    ConstPieces unread;
+    std::function<void()> wake;
+    std::vector<std::byte> staging;
+    bool reading = false;
+    bool ready = false;
+    bool failed = false;
+  };
+
+  SimDisk& disk_;
+  std::shared_ptr<State> state_;
+};
+
+void SimDisk::Step(std::function<void(Instant, bool)> step) {
+  const bool fails = stage_.scheduler.Chance(sickness_);
+  if (fails && hangs_) return;
+  owner_.PostAfter(stage_.scheduler.Spread(20us, stage_.settings.disk_latency),
+                   [fails, step = std::move(step)](Instant now) { step(now, fails); });
+}
+
+Pieces SimDisk::At(const node::Extents& extents, uint64_t size_bytes) {
+  Pieces pieces;
+  for (const node::Extent& extent : extents)
+    pieces.push_back(std::span(now_.bytes).subspan(extent.offset, extent.length));
+  return Slice(pieces, 0, size_bytes);
+}
+
+void SimDisk::Open(PoolId, Opened opened) {
+  Step([this, opened](Instant now, bool fails) {
+    fails ? opened(now, DiskError()) : opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue});
+  });
+}
+
+void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) {
+  stage_.ledger.replica(Raw(entry.replica)).lost |= sick();
+  Step([=, this](Instant now, bool write_fails) {
+    CopyInto(At(entry.extents, entry.object.size_bytes), 0, Gather(payload));
+    if (write_fails) return done(now, DiskError());
+    if (PayloadSum(payload) != entry.payload_sum) return done(now, absl::DataLossError("wrong sum"));
+    Step([=, this](Instant then, bool fails) {
+      if (!fails || stage_.scheduler.Chance(0.5)) now_.catalogue.push_back(entry);
+      done(then, fails ? DiskError() : absl::OkStatus());
+    });
+  });
+}
+
+void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    if (fails) return done(now, DiskError());
+    const ConstPieces payload = AsConst(At(entry.extents, entry.object.size_bytes));
+    CopyInto(into, 0, Gather(payload));
+    done(now, PayloadSum(payload) == entry.payload_sum ? absl::OkStatus() : absl::DataLossError("wrong sum"));
+  });
+}
+
+void SimDisk::Erase(ReplicaId replica, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    if (!fails) std::erase_if(now_.catalogue, [&](const auto& entry) { return entry.replica == replica; });
+    done(now, fails ? DiskError() : absl::OkStatus());
+  });
+}
+
+std::unique_ptr<node::DiskRead> SimDisk::Read(node::Extents extents, uint64_t offset, uint64_t length,
+                                              std::function<void()> wake) {
+  return std::make_unique<Stream>(*this, AsConst(Slice(At(extents, offset + length), offset, length)),
+                                  std::move(wake));
+}
+
+void SimDisk::LoseAll() {
+  for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).lost = true;
+}
+
+void SimDisk::RollBack(bool bytes_too) {
+  stage_.scheduler.Trace(owner_.name(), bytes_too ? " gets an old disk" : " gets an old catalogue");
+  LoseAll();
+  now_.catalogue = old_.catalogue;
+  if (bytes_too) return void(now_.bytes = old_.bytes);
+  LoseAll();
+  for (const auto& entry : now_.catalogue) stage_.ledger.object(Raw(entry.object.id)).garbled = true;
+}
+
+void SimDisk::Wipe() {
+  stage_.scheduler.Trace(owner_.name(), " gets an empty disk");
+  LoseAll();
+  now_.catalogue.clear();
+}
+
+void SimDisk::Damage(ReplicaId replica) {
+  const auto entry = std::ranges::find(now_.catalogue, replica, &node::CatalogueEntry::replica);
+  if (entry == now_.catalogue.end()) return;
+  const uint64_t offset = stage_.scheduler.random().Below(entry->object.size_bytes);
+  Slice(At(entry->extents, entry->object.size_bytes), offset, 1).front()[0] ^= std::byte{0x10};
+}
+
+void SimDisk::Sicken(double share, bool hangs) {
+  stage_.scheduler.Trace(owner_.name(), hangs ? "'s disk begins to hang" : "'s disk begins to fail");
+  sickness_ = share;
+  hangs_ = hangs;
+  LoseAll();
+}
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,54 @@
+// A node's simulated SSD. It outlives the process, and each operation takes several steps, so a crash can
+// fall between any two.
+#pragma once
+
+#include "node/ssd/disk.h"
+#include "sim/stage.h"
+
+namespace kvtarn::sim {
+
+class SimDisk final : public node::Disk {
+ public:
+  SimDisk(Stage& stage, Process& owner)
+      : stage_(stage), owner_(owner), now_{std::vector<std::byte>(stage.settings.ssd_bytes)}, old_(now_) {}
+
+  void Open(PoolId pool, Opened opened) override;
+  void Store(node::CatalogueEntry entry, ConstPieces payload, Done done) override;
+  void Load(node::CatalogueEntry entry, Pieces into, Done done) override;
+  void Erase(ReplicaId replica, Done done) override;
+  std::unique_ptr<node::DiskRead> Read(node::Extents extents, uint64_t offset, uint64_t length,
+                                       std::function<void()> wake) override;
+
+  // These are for a node that is down. RollBack returns to the last image, whole or only its catalogue.
+  void TakeImage() { old_ = now_; }
+  void RollBack(bool bytes_too);
+  void Wipe();
+
+  void Damage(ReplicaId replica);
+  // From now until the node restarts, this share of operations fail, or never end.
+  void Sicken(double share, bool hangs);
+  void Cure() { sickness_ = 0; }
+  bool sick() const { return sickness_ > 0; }
+
+ private:
+  class Stream;
+
+  struct Contents {
+    std::vector<std::byte> bytes;
+    std::vector<node::CatalogueEntry> catalogue;
+  };
+
+  Pieces At(const node::Extents& extents, uint64_t size_bytes);
+  // `step` is told whether it is to fail.
+  void Step(std::function<void(Instant now, bool fails)> step);
+  void LoseAll();
+
+  Stage& stage_;
+  Process& owner_;
+  Contents now_;
+  Contents old_;
+  double sickness_ = 0;
+  bool hangs_ = false;
+};
+
+}  // namespace kvtarn::sim

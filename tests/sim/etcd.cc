@@ -1,0 +1,65 @@
+#include "sim/etcd.h"
+
+namespace kvtarn::sim {
+namespace {
+
+std::string Describe(const meta::PoolRecord& record) {
+  const auto name = [&](Incarnation id) { return record.Server(id) ? record.Server(id)->name : "(gone)"; };
+  std::string text = absl::StrCat("version ", record.version, ":");
+  for (const auto& server : record.servers) {
+    absl::StrAppend(&text, " ", server.name, "=", Raw(server.id), server.retiring ? "(retiring)" : "");
+  }
+  for (const auto& shard : record.shards) {
+    absl::StrAppend(&text, " | epoch ", Raw(shard.epoch), " emptied in ", Raw(shard.emptied_in), " ",
+                    name(shard.leader));
+    for (const Incarnation backup : shard.backups) absl::StrAppend(&text, "+", name(backup));
+  }
+  return text;
+}
+
+}  // namespace
+
+void EtcdCluster::Mend(const Process& server) {
+  if (cuts_[server.index()] > 0) --cuts_[server.index()];
+}
+
+void EtcdCluster::Call(Process& server, Landing landing, meta::Etcd::Done done) {
+  if (cuts_[server.index()] > 0 || scheduler_.Chance(flakiness)) {
+    if (landing && cuts_[server.index()] == 0 && scheduler_.Chance(0.7)) {
+      scheduler_.After(scheduler_.Spread(latency, timeout * 8), std::move(landing));
+    }
+    return server.PostAfter(scheduler_.Spread(latency, timeout),
+                            [done](Instant now) { done(now, std::nullopt); });
+  }
+  const Duration there = scheduler_.Between(latency / 4, latency) + network_.Latency();
+  scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, done] {
+    if (landing) landing();
+    if (server.life() != life) return;
+    std::optional<std::string> value;
+    if (cuts_[server.index()] == 0) value = value_;
+    server.PostAfter(std::min(network_.Latency(), timeout), [done, value](Instant now) { done(now, value); });
+  });
+}
+
+void EtcdCluster::Write(const std::string& value) {
+  const auto parsed = meta::ParseRecord(value);
+  if (!parsed) return scheduler_.Fail("etcd", "a server wrote a record that cannot be read");
+  value_ = value;
+  const meta::PoolRecord before = std::exchange(record_, *parsed);
+  if (scheduler_.tracing()) scheduler_.Trace("etcd holds ", Describe(record_));
+  for (const auto& observer : on_changed) observer(before);
+}
+
+void EtcdClient::Swap(std::string expected, std::string desired, Done done) {
+  EtcdCluster& cluster = cluster_;
+  cluster.scheduler_.Trace(server_.name(), " sends a swap");
+  const EtcdCluster::Landing landing = [&cluster, expected = std::move(expected), desired] {
+    if (cluster.value_ == expected) cluster.Write(desired);
+  };
+  if (cluster.intercept && cluster.intercept(server_, *meta::ParseRecord(desired), landing)) {
+    return server_.PostAfter(cluster.latency, [done](Instant now) { done(now, std::nullopt); });
+  }
+  cluster.Call(server_, landing, std::move(done));
+}
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,184 @@
+#include "sim/history.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "wire/convert.h"
+
+namespace kvtarn::sim {
+namespace {
+
+constexpr size_t kSightingsKept = 4;
+
+}  // namespace
+
+History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledger& ledger,
+                 Absences& absences, Leases& leases, Rounds& rounds)
+    : scheduler_(scheduler),
+      etcd_(etcd),
+      ledger_(ledger),
+      absences_(absences),
+      leases_(leases),
+      rounds_(rounds) {
+  network.on_received.push_back([this](const Packet& packet) { Received(packet); });
+  network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });
+}
+
+void History::Received(const Packet& packet) {
+  const wire::Message& message = *packet.message;
+  const Time now = scheduler_.now();
+  for (const auto& lookup : message.lookups()) {
+    requests_.try_emplace(lookup.tag(), Request{FromWire(lookup.key()), now, FromMicros(lookup.term_us())});
+  }
+  for (const auto& claim : message.claims())
+    requests_.try_emplace(claim.tag(), Request{FromWire(claim.key()), now});
+  for (const auto& publish : message.publishes()) {
+    ObjectFacts& object = ledger_.object(publish.object().id());
+    requests_.try_emplace(publish.tag(), Request{.key = object.key, .arrived_at = now, .object = &object});
+  }
+  for (const auto& remove : message.removes()) {
+    requests_.try_emplace(remove.tag(),
+                          Request{.key = FromWire(remove.key()), .arrived_at = now, .removes = true});
+    keys_[FromWire(remove.key())].removed_at = now;
+  }
+  for (const auto& inventory : message.inventories()) {
+    for (const auto& replica : inventory.replicas()) {
+      ObjectFacts* object = &ledger_.object(replica.object().id());
+      auto& listed = keys_[object->key].listed;
+      if (std::ranges::count(listed, object) == 0) listed.push_back(object);
+    }
+  }
+}
+
+void History::Sent(const Packet& packet) {
+  const wire::Message& message = *packet.message;
+  for (const auto& answer : message.lookup_answers()) {
+    const Request& request = requests_.at(answer.tag());
+    if (answer.outcome() == wire::LookupAnswer::HIT) SawHit(request, answer, packet.to);
+    if (answer.outcome() == wire::LookupAnswer::MISS) Saw(request, nullptr);
+    rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
+  }
+  for (const auto& answer : message.claim_answers()) {
+    const Request& request = requests_.at(answer.tag());
+    if (answer.outcome() == wire::ClaimAnswer::GRANTED) Saw(request, nullptr);
+    if (answer.outcome() == wire::ClaimAnswer::EXISTS) Saw(request, &ledger_.object(answer.object().id()));
+    rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
+  }
+  for (const auto& answer : message.publish_answers()) {
+    if (answer.outcome() == wire::PublishAnswer::STORED) SawStored(requests_.at(answer.tag()));
+  }
+  for (const auto& done : message.dones()) {
+    const auto request = requests_.find(done.tag());
+    if (request != requests_.end() && request->second.removes) Saw(request->second, nullptr);
+  }
+}
+
+void History::SawHit(const Request& request, const wire::LookupAnswer& answer, const Process& reader) {
+  std::vector<ReplicaFacts*> replicas;
+  for (const wire::Location& location : answer.locations()) {
+    if (location.relay()) continue;
+    replicas.push_back(&ledger_.replica(location.replica()));
+    leases_.Granted(*replicas.back(), reader, request.arrived_at, request.term);
+  }
+  Saw(request, &ledger_.object(answer.object().id()), std::move(replicas));
+}
+
+void History::SawStored(const Request& request) {
+  ObjectFacts& object = *request.object;
+  std::vector<ReplicaFacts*> confirmed;
+  absl::flat_hash_set<const Process*> holders;
+  for (ReplicaFacts* replica : object.replicas) {
+    if (replica->confirmed_at != kNotYet && holders.insert(replica->node).second)
+      confirmed.push_back(replica);
+  }
+  if (confirmed.size() < object.wanted_replicas) {
+    scheduler_.Fail("stored", "only ", confirmed.size(), " nodes know of object ", Raw(object.id));
+  }
+  object.stored = true;
+  Saw(request, &object, std::move(confirmed));
+}
+
+void History::Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas) {
+  KeyFacts& key = keys_[request.key];
+  (object == nullptr ? key.vacant_at : key.held_at) = scheduler_.now();
+  if (object != nullptr) CheckShown(request, *object);
+
+  Sighting sighting{request.arrived_at, scheduler_.now(), object, std::move(replicas)};
+  for (const Sighting& earlier : key.sightings) {
+    if (earlier.object != object) Compare(key, earlier, sighting);
+  }
+  // One that names replicas says more than a later one that does not.
+  const auto same = std::ranges::find(key.sightings, object, &Sighting::object);
+  if (same != key.sightings.end()) {
+    if (sighting.from < same->from || (sighting.replicas.empty() && !same->replicas.empty())) return;
+    key.sightings.erase(same);
+  }
+  if (key.sightings.size() == kSightingsKept) key.sightings.erase(key.sightings.begin());
+  key.sightings.push_back(std::move(sighting));
+}
+
+void History::CheckShown(const Request& request, const ObjectFacts& object) {
+  if (object.key != request.key || object.put == nullptr || object.published_at == kNotYet) {
+    return scheduler_.Fail("unpublished", "a leader shows object ", Raw(object.id),
+                           ", which no Put completed");
+  }
+  object.put->shown = true;
+  if (object.put->result == PutResult::kRefused || object.put->result == PutResult::kExists) {
+    scheduler_.Fail("refused", "object ", Raw(object.id), " is shown, and its Put said ",
+                    std::string(ToString(*object.put->result)));
+  }
+  for (const Clear& clear : clears_) {
+    if (clear.name_space == object.key.name_space && object.granted_at < clear.began_at &&
+        clear.ended_at < request.arrived_at) {
+      scheduler_.Fail("cleared", "object ", Raw(object.id), " has outlived a Clear");
+    }
+  }
+}
+
+void History::Compare(const KeyFacts& key, const Sighting& before, const Sighting& after) {
+  const auto name = [](const Sighting& sighting) {
+    return absl::StrCat(sighting.object ? absl::StrCat("object ", Raw(sighting.object->id)) : "nothing",
+                        " (asked at ", ToSeconds(sighting.from), ", answered at ", ToSeconds(sighting.until),
+                        ")");
+  };
+  const bool in_order = before.until <= after.from;
+  if (before.object != nullptr && after.object != nullptr) {
+    if (!MayHaveGone(key, before) && (in_order || !MayHaveGone(key, after))) {
+      scheduler_.Fail("winners", "a key held ", name(before), " and ", name(after));
+    }
+  } else if (in_order && before.object != nullptr && !MayHaveGone(key, before)) {
+    scheduler_.Fail("saved", "a key held ", name(before), ", then for no reason ", name(after));
+  }
+  if (in_order && after.object != nullptr &&
+      std::max(after.object->published_at, after.object->listed_at) < before.from) {
+    scheduler_.Fail("revived", "a key held ", name(before), ", then for no reason ", name(after));
+  }
+}
+
+bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
+  const ObjectFacts& object = *sighting.object;
+  const Time since = sighting.from;
+  if (object.proposed_at >= since || key.removed_at >= since || key.collides) return true;
+  const auto& namespaces = etcd_.record().namespaces;
+  const auto name_space = namespaces.find(object.key.name_space);
+  if (name_space != namespaces.end() && name_space->second.generation != object.generation) return true;
+  // A rebuilt index takes the first object that a node offers for a key, and evicts the others (R11).
+  const auto rival = [&](const ObjectFacts* other) { return other != &object && other->listed_at >= since; };
+  if (absences_.RebuiltSince(object.key, since) && std::ranges::any_of(key.listed, rival)) return true;
+
+  const auto lost = [&](const ReplicaFacts* replica) { return MayHaveLost(*replica, since); };
+  const bool some_lost = std::ranges::any_of(object.replicas, lost);
+  // A replica that is moving goes once it has a successor, which may be the one that was lost.
+  return some_lost && std::ranges::all_of(sighting.replicas, [&](const ReplicaFacts* replica) {
+           return replica->moving || lost(replica);
+         });
+}
+
+bool History::MayHaveLost(const ReplicaFacts& replica, Time since) {
+  const Key& key = replica.object->key;
+  if (replica.lost || absences_.WrittenOffSince(key, *replica.node, since)) return true;
+  // An inventory leaves out a replica whose node has not heard that it is published.
+  const Time inventory = absences_.FirstInventorySince(key, *replica.node, replica.object->granted_at);
+  return inventory != kNotYet && (replica.confirmed_at == kNotYet || inventory <= replica.confirmed_at);
+}
+
+}  // namespace kvtarn::sim

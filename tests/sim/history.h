@@ -1,0 +1,80 @@
+// Holds every answer that a leader sends against the ones before it.
+//
+// An answer says what a key held at some moment between its request's arrival and its own departure. When two
+// answers differ, something must have happened in between that is allowed to change the key. That is the
+// promise that a saved object stays readable, and that a key has one winner.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sim/absences.h"
+#include "sim/leases.h"
+#include "sim/rounds.h"
+
+namespace kvtarn::sim {
+
+class History {
+ public:
+  History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledger& ledger, Absences& absences,
+          Leases& leases, Rounds& rounds);
+
+  // A Clear that began then has been confirmed.
+  void Cleared(NamespaceId name_space, Time began_at) {
+    clears_.push_back({name_space, began_at, scheduler_.now()});
+  }
+  // Two callers' keys have this digest. Each takes the other's object for a bad one, and has it evicted.
+  void ExpectCollisions(const Key& key) { keys_[key].collides = true; }
+  // Whether a leader has said since then that the key holds nothing, or that it holds something.
+  bool SaidVacant(const Key& key, Time since) { return keys_[key].vacant_at >= since; }
+  bool SaidHeld(const Key& key, Time since) { return keys_[key].held_at >= since; }
+
+ private:
+  struct Request {
+    Key key;
+    Time arrived_at{};  // The first time, at any server.
+    Duration term{};
+    ObjectFacts* object = nullptr;  // Of a publish.
+    bool removes = false;
+  };
+  struct Sighting {
+    Time from{};
+    Time until{};
+    ObjectFacts* object = nullptr;        // Null if the key held nothing.
+    std::vector<ReplicaFacts*> replicas;  // Some of those in its record, if the answer named any.
+  };
+  struct KeyFacts {
+    std::vector<Sighting> sightings;   // The latest of each of the last few objects.
+    std::vector<ObjectFacts*> listed;  // By an inventory.
+    Time removed_at = kNotYet;
+    Time vacant_at = kNotYet;
+    Time held_at = kNotYet;
+    bool collides = false;
+  };
+  struct Clear {
+    NamespaceId name_space;
+    Time began_at;
+    Time ended_at;
+  };
+
+  void Received(const Packet& packet);
+  void Sent(const Packet& packet);
+  void SawHit(const Request& request, const wire::LookupAnswer& answer, const Process& reader);
+  void SawStored(const Request& request);
+  void Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas = {});
+  void CheckShown(const Request& request, const ObjectFacts& object);
+  void Compare(const KeyFacts& key, const Sighting& before, const Sighting& after);
+  bool MayHaveGone(const KeyFacts& key, const Sighting& sighting);
+  bool MayHaveLost(const ReplicaFacts& replica, Time since);
+
+  Scheduler& scheduler_;
+  EtcdCluster& etcd_;
+  Ledger& ledger_;
+  Absences& absences_;
+  Leases& leases_;
+  Rounds& rounds_;
+  absl::flat_hash_map<uint64_t, Request> requests_;  // By tag, which each client's life begins at random.
+  absl::node_hash_map<Key, KeyFacts> keys_;
+  std::vector<Clear> clears_;
+};
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,85 @@
+// The truth about every Put, object and replica of a run, which no simulated process can see. The checks in
+// history.h, leases.h and client_host.h hold what the processes say and do against it.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "base/key.h"
+#include "kvtarn/client.h"
+#include "sim/process.h"
+
+namespace kvtarn::sim {
+
+// Earlier than anything in a run.
+inline constexpr Time kNotYet = Time(-1);
+
+struct ObjectFacts;
+
+struct PutFacts {
+  HashedKey key;
+  std::vector<std::byte> bytes;  // They begin with the Put's number, so no two Puts are alike.
+  std::vector<ObjectFacts*> attempts;
+  std::optional<PutResult> result;
+  bool shown = false;  // A leader has told somebody of one of its objects.
+};
+
+struct ReplicaFacts {
+  ReplicaId id{};
+  ObjectFacts* object = nullptr;
+  Process* node = nullptr;  // Null for one that no leader has ordered.
+  bool held = false;        // Sealed, and still there.
+  bool on_ssd = false;
+  Time confirmed_at = kNotYet;  // When its node learned that it is published.
+  Time freed_at = kNotYet;
+  Time leased_until = kNotYet;
+  bool lost = false;    // To a crash or to damage.
+  bool moving = false;  // Its node wants to be rid of it, but not of the object.
+};
+
+struct ObjectFacts {
+  ObjectId id{};
+  Key key;
+  Generation generation{};
+  uint32_t wanted_replicas = 0;
+  Time granted_at{};
+  PutFacts* put = nullptr;  // Once its first byte is sent.
+  std::vector<ReplicaFacts*> replicas;
+  bool stored = false;   // A leader has said so.
+  bool garbled = false;  // Somewhere, on purpose.
+  // The last time that a metadata server received each of these.
+  Time published_at = kNotYet;
+  Time listed_at = kNotYet;    // In an inventory.
+  Time proposed_at = kNotYet;  // For eviction.
+};
+
+class Ledger {
+ public:
+  Ledger(Scheduler& scheduler, Network& network);
+
+  PutFacts& NewPut(const HashedKey& key, uint32_t size_bytes);
+  // The Put whose bytes begin like these, if any.
+  PutFacts* WriterOf(const ConstPieces& bytes);
+
+  ObjectFacts& object(uint64_t id) { return objects_[ObjectId{id}]; }
+  ReplicaFacts& replica(uint64_t id) { return replicas_[ReplicaId{id}]; }
+
+  // A node is handing out these bytes of a replica. It must get them right without the checksum's help (R4).
+  void CheckServed(const Process& node, const wire::Read& request, uint64_t offset,
+                   std::span<const std::byte> bytes);
+
+ private:
+  void Sent(const wire::Message& message, Process& to);
+  void Received(const wire::Message& message);
+  void AddReplica(ObjectFacts& object, uint64_t id, Process* node);
+
+  Scheduler& scheduler_;
+  Network& network_;
+  std::deque<PutFacts> puts_;
+  absl::node_hash_map<ObjectId, ObjectFacts> objects_;
+  absl::node_hash_map<ReplicaId, ReplicaFacts> replicas_;
+};
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,49 @@
+// A metadata server's process.
+#pragma once
+
+#include "meta/meta_server.h"
+#include "sim/stage.h"
+
+namespace kvtarn::sim {
+
+class MetaHost final : public Process {
+ public:
+  MetaHost(Stage& stage, const Address& address)
+      : Process(stage.scheduler, stage.network, address), stage_(stage) {}
+
+  // What SIGTERM does.
+  void Terminate() {
+    Post(life(), [this](Instant now) { server_->Stop(now); });
+  }
+  wire::MetaStatus Status() const { return server_->Status(Now()); }
+
+  // Otherwise a server that exits with an error fails the run.
+  bool may_fail = false;
+
+ private:
+  Actor& Boot() override {
+    const Settings& settings = stage_.settings;
+    random_.emplace(scheduler_.random().Next());
+    return server_.emplace(
+        meta::MetaConfig{name(), name(), settings.shards, settings.replicas, settings.timing}, *random_,
+        etcd_);
+  }
+
+  void Destroy() override { server_.reset(); }
+
+  void AfterTurn() override {
+    const std::optional<absl::Status> outcome = server_->outcome();
+    if (!outcome) return;
+    if (!outcome->ok() && !may_fail) scheduler_.Fail("exit", name(), ": ", outcome->message());
+    scheduler_.After(0s, [this, ending = life()] {
+      if (life() == ending) Kill();
+    });
+  }
+
+  Stage& stage_;
+  EtcdClient etcd_{stage_.etcd, *this};
+  std::optional<Random> random_;
+  std::optional<meta::MetaServer> server_;
+};
+
+}  // namespace kvtarn::sim

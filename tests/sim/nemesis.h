@@ -1,0 +1,66 @@
+// Random faults. Each run draws a few kinds, and strikes both at random times and in ambush: at the moment
+// when some process sends or gets a message on which much depends.
+#pragma once
+
+#include "sim/world.h"
+
+namespace kvtarn::sim {
+
+class Nemesis {
+ public:
+  explicit Nemesis(World& world);
+
+  // How long it needs for its longest faults to play out.
+  Duration length() const { return 1500ms + 3 * longest_ / 2; }
+  void Start();
+  // Faults in progress stay until World::Heal.
+  void Stop() { stopped_ = true; }
+
+ private:
+  // Each undoes itself after a while. Those that do not suit the victim choose their own.
+  using Fault = void (Nemesis::*)(Process& victim);
+  using Bait = bool (*)(const wire::Message& message);
+
+  void Plan();
+  void Spring(const Packet& packet, Process& victim);
+  void Strike(Process& victim);
+  Process& Anyone();
+  Duration Length();
+  void Later(Duration delay, std::function<void()> action);
+  void Sever(Process& from, Process& to, Duration length);
+  void Stop(Process& victim, Duration length);
+
+  void Crash(Process& victim);
+  void Pause(Process& victim);
+  void Isolate(Process& victim);
+  void CutLink(Process& victim);
+  void Partition(Process& victim);
+  void Clog(Process& victim);
+  void ResetConnections(Process& victim);
+  void Storm(Process& victim);
+  void DropKind(Process& victim);
+  void LoseEtcd(Process& victim);
+  void SplitMetas(Process& victim);
+  void DelaySwaps(Process& victim);
+  void CrashMetas(Process& victim);
+  void CutAllPower(Process& victim);
+  void RecoverPool(Process& victim);
+  void Terminate(Process& victim);
+  void Retire(Process& victim);
+  void Drain(Process& victim);
+  void Damage(Process& victim);
+  void Sicken(Process& victim);
+  void Crawl(Process& victim);
+
+  World& world_;
+  Scheduler& dice_;
+  std::vector<Fault> faults_;  // Each as often as it should be drawn.
+  Duration gap_;
+  Duration longest_;
+  Bait bait_ = nullptr;
+  bool ambush_etcd_ = false;
+  meta::PoolRecord backup_;
+  bool stopped_ = false;
+};
+
+}  // namespace kvtarn::sim

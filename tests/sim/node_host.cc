@@ -1,0 +1,106 @@
+#include "sim/node_host.h"
+
+#include "sim/bytes.h"
+#include "sim/flow.h"
+
+namespace kvtarn::sim {
+
+NodeHost::NodeHost(Stage& stage, const Address& address)
+    : Process(stage.scheduler, stage.network, address), stage_(stage), memory_(stage.settings.memory_bytes) {}
+
+Actor& NodeHost::Boot() {
+  std::ranges::fill(memory_, std::byte{0xee});
+  node::NodeConfig config{.name = name(),
+                          .address = name(),
+                          .rack = absl::StrCat("rack", index() % 2),
+                          .meta_servers = stage_.MetaAddresses(),
+                          .link_bytes_per_s = stage_.settings.link_bytes_per_s,
+                          .timing = stage_.settings.timing,
+                          .seed = scheduler_.random().Next()};
+  config.ssd.drive_writes_per_day = stage_.settings.drive_writes_per_day;
+  return node_.emplace(config, memory_, mover_, stage_.settings.ssd_bytes > 0 ? &disk_ : nullptr);
+}
+
+void NodeHost::Destroy() {
+  while (!serving.empty()) serving.back()->HangUp();
+  mover_.Abandon();
+  node_.reset();
+  disk_.Cure();
+  for (ReplicaFacts* replica : std::exchange(held_, {})) {
+    replica->held = false;
+    replica->lost |= !replica->on_ssd;
+  }
+}
+
+void NodeHost::AfterTurn() {
+  node::ReplicaTable& table = node_->table();
+  std::erase_if(held_, [&](ReplicaFacts* facts) {
+    const node::Replica* replica = table.Find(facts->id);
+    facts->held = replica != nullptr && replica->state >= node::ReplicaState::kSealed;
+    // A disk that fails loses its replicas, and its space is never used again.
+    if (!facts->held && !(facts->on_ssd && disk_.sick())) stage_.leases.Freed(*facts);
+    if (facts->held && replica->state == node::ReplicaState::kPublished && facts->confirmed_at == kNotYet) {
+      facts->confirmed_at = scheduler_.now();
+    }
+    return !facts->held;
+  });
+  if (held_.size() == table.size()) return;
+
+  for (auto* replica = table.FirstAfter({}); replica != nullptr; replica = table.FirstAfter(replica->id)) {
+    ReplicaFacts& facts = stage_.ledger.replica(Raw(replica->id));
+    if (facts.held || replica->state < node::ReplicaState::kSealed) continue;
+    if (facts.node != this) return scheduler_.Fail("stray", name(), " holds replica ", Raw(replica->id));
+    facts.held = true;
+    facts.freed_at = kNotYet;  // A disk can bring one back.
+    facts.on_ssd = replica->tier == wire::SSD;
+    facts.lost |= facts.on_ssd && disk_.sick();
+    if (replica->state == node::ReplicaState::kPublished && facts.confirmed_at == kNotYet) {
+      facts.confirmed_at = scheduler_.now();
+    }
+    held_.push_back(&facts);
+  }
+}
+
+bool NodeHost::Tidy() {
+  node::ReplicaTable& table = node_->table();
+  uint64_t used_bytes = 0;
+  for (const ReplicaFacts* facts : held_) {
+    const node::Replica* replica = table.Find(facts->id);
+    if (replica == nullptr || replica->state != node::ReplicaState::kPublished || replica->pins > 0)
+      return false;
+    if (replica->tier == wire::MEMORY) used_bytes += table.memory().Footprint(replica->object.size_bytes);
+  }
+  const wire::NodeStats stats = Stats();
+  return table.size() == held_.size() && stats.reserved_bytes() == 0 &&
+         stats.memory_used_bytes() == used_bytes;
+}
+
+void NodeHost::Scrub() {
+  for (const ReplicaFacts* facts : held_) {
+    node::Replica* replica = node_->table().Find(facts->id);
+    if (replica == nullptr || replica->state < node::ReplicaState::kSealed || facts->on_ssd ||
+        facts->object->garbled)
+      continue;
+    const node::Pin pin(node_->table(), *replica);
+    if (Gather(AsConst(pin.bytes(0, replica->object.size_bytes))) != facts->object->put->bytes) {
+      scheduler_.Fail("overwritten", name(), " holds other bytes for replica ", Raw(facts->id));
+    }
+  }
+}
+
+void NodeHost::SetDraining(bool draining) {
+  scheduler_.Trace(name(), draining ? " is drained" : " is no longer drained");
+  Post(life(), [this, draining](Instant) { node_->SetDraining(draining); });
+}
+
+void NodeHost::Damage(ReplicaFacts& facts) {
+  node::Replica* replica = node_->table().Find(facts.id);
+  if (replica == nullptr || facts.lost) return;
+  scheduler_.Trace(name(), " damages replica ", Raw(facts.id));
+  facts.lost = facts.object->garbled = true;
+  if (facts.on_ssd) return disk_.Damage(facts.id);
+  const node::Pin pin(node_->table(), *replica);
+  pin.bytes(scheduler_.random().Below(replica->object.size_bytes), 1).front()[0] ^= std::byte{0x10};
+}
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,47 @@
+// A storage node's process, with real memory.
+#pragma once
+
+#include "node/storage_node.h"
+#include "sim/disk.h"
+#include "sim/mover.h"
+
+namespace kvtarn::sim {
+
+class NodeHost final : public Process {
+ public:
+  NodeHost(Stage& stage, const Address& address);
+
+  node::StorageNode& node() { return *node_; }
+  SimDisk& disk() { return disk_; }
+  wire::NodeStats Stats() const { return node_->Status(Now()).stats(); }
+  const std::vector<ReplicaFacts*>& held() const { return held_; }
+  // Whether all of its used space belongs to published replicas that nobody is using.
+  bool Tidy();
+
+  // Compares each replica in memory with what its writer sent.
+  void Scrub();
+
+  void SetDraining(bool draining);
+  // Flips a bit of a replica that it holds.
+  void Damage(ReplicaFacts& replica);
+
+  // The flows that it is serving, which end with it.
+  std::vector<std::shared_ptr<Flow>> serving;
+  // Payload moves in steps of at most this size, with this pause before each.
+  uint64_t step_bytes = UINT32_MAX;
+  Duration step_pause{};
+
+ private:
+  Actor& Boot() override;
+  void Destroy() override;
+  void AfterTurn() override;
+
+  Stage& stage_;
+  std::vector<std::byte> memory_;
+  SimMover mover_{stage_, *this};
+  SimDisk disk_{stage_, *this};
+  std::optional<node::StorageNode> node_;
+  std::vector<ReplicaFacts*> held_;  // Sealed or published, as of the last turn.
+};
+
+}  // namespace kvtarn::sim

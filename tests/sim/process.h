@@ -1,0 +1,85 @@
+// One simulated process with its own clock. It stands in for net/actor_loop.h.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/ids.h"
+#include "sim/scheduler.h"
+#include "wire/actor.h"
+
+namespace kvtarn::sim {
+
+class Network;
+
+class Process {
+ public:
+  using Event = std::function<void(Instant now)>;
+  // Counts starts and crashes. Whatever was meant for an earlier life is dropped.
+  enum class Life : uint32_t {};
+
+  // The name is also its address.
+  Process(Scheduler& scheduler, Network& network, std::string name);
+  virtual ~Process() = default;
+
+  // Each of these does nothing to a process for which it makes no sense.
+  void Start();
+  // A killed process's connections are reset. One that loses power just falls silent.
+  void Kill() { Stop(false); }
+  void CutPower() { Stop(true); }
+  void Pause();
+  // A pause that its clock does not notice, as when a virtual machine is suspended.
+  void Freeze();
+  void Resume();
+
+  // Runs the event as part of a turn: now, or when the process resumes.
+  void Post(Life life, Event event);
+  void PostAfter(Duration delay, Event event);
+
+  Instant Now() const;
+  // How long its clock takes to count off `duration`.
+  Duration TrueLength(Duration duration) const;
+
+  const std::string& name() const { return name_; }
+  size_t index() const { return index_; }
+  Life life() const { return life_; }
+  bool up() const { return actor_ != nullptr; }
+  bool running() const { return up() && !paused_; }
+  bool powered() const { return powered_; }
+  Time started_at() const { return started_at_; }
+  Time resumed_at() const { return resumed_at_; }
+  Actor& actor() { return *actor_; }
+
+ protected:
+  virtual Actor& Boot() = 0;
+  virtual void Destroy() = 0;
+  virtual void AfterTurn() {}
+
+  Scheduler& scheduler_;
+  Network& network_;
+
+ private:
+  void Stop(bool power_cut);
+  void EndTurn();
+  void WakeAt(Time time);
+
+  std::string name_;
+  size_t index_;
+  Actor* actor_ = nullptr;
+  Life life_{};
+  bool powered_ = true;
+  bool paused_ = false;
+  Time started_at_{};
+  Time resumed_at_{};
+  std::deque<Event> backlog_;
+  Time wake_at_ = Time::max();
+  uint32_t busy_turns_ = 0;
+
+  // Its clock read `clock_origin_` at `clock_set_at_`.
+  Instant clock_origin_;
+  Time clock_set_at_{};
+  double clock_rate_;
+  bool frozen_ = false;
+};
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,79 @@
+#include "sim/run.h"
+
+#include "sim/nemesis.h"
+#include "sim/workload.h"
+
+namespace kvtarn::sim {
+namespace {
+
+// The slowest ways back, end to end: a server that is shunned for the longest time, a challenge that goes
+// unanswered, a node that is given up and a shard that is rebuilt. Stragglers take up to 3 s to die out.
+Duration RecoveryBound(const Timing& timing) {
+  return 3s + (16 + 10 + 8) * timing.copy_silence + timing.node_absent + 2 * timing.grace;
+}
+
+// Tries until it succeeds.
+void Require(World& world, const std::string& what, const std::function<bool()>& attempt) {
+  const auto supervised = [&] {
+    for (MetaHost& server : world.metas)
+      server.Start();  // It may have been told to stop before the faults ended.
+    return attempt();
+  };
+  if (!world.Await(RecoveryBound(world.settings.timing), supervised)) world.scheduler.Fail("liveness", what);
+}
+
+}  // namespace
+
+void CheckRecovery(World& world, const std::vector<Item>& items) {
+  world.Heal();
+  ClientHost& client = world.clients.front();
+  Require(world, "the pool does not become ready", [&] { return world.Ready(); });
+  for (const Item& item : items) {
+    Require(world, absl::StrCat("key ", item.key.key.high, " can be neither read nor written"), [&] {
+      return world.Get(client, item, 1s) == StopReason::kNone ||
+             world.Put(client, item, 1s) == PutResult::kStored;
+    });
+  }
+  Require(world, "objects stay short of replicas",
+          [&] { return world.Ready() && world.UnderReplicated() == 0; });
+  Require(world, "space stays reserved or pinned",
+          [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
+
+  // It fits only on a node from which everything else has been evicted.
+  Item giant = world.NewItem();
+  giant.size_bytes = world.nodes.front().Stats().memory_bytes();
+  Require(world, "a node cannot be emptied", [&] {
+    giant.key = world.NewItem().key;
+    return world.Put(client, giant, 1s) == PutResult::kStored;
+  });
+}
+
+RunResult Run(uint64_t seed, const RunOptions& options) {
+  World world(seed, Settings::Draw(seed), options.tracing);
+  Scheduler& scheduler = world.scheduler;
+  world.network.digest_messages = options.digest_messages;
+  world.etcd.latency = scheduler.Spread(300us, 10ms);
+  world.etcd.timeout = scheduler.Between(50ms, 400ms);
+  Workload workload(world);
+  Nemesis nemesis(world);
+
+  for (Process* process : world.network.processes()) {
+    scheduler.After(scheduler.Spread(1us, 30ms), [process] { process->Start(); });
+  }
+  // Most runs get to a full pool before the trouble starts.
+  if (scheduler.Chance(0.9)) world.Await(2s, [&] { return world.Ready(); });
+  workload.Start();
+  scheduler.RunFor(scheduler.Between(0ms, 400ms));
+  nemesis.Start();
+  world.RunFor(nemesis.length());
+  nemesis.Stop();
+  workload.Stop();
+
+  // Reading every key would take longer than the rest of the run.
+  std::vector<Item> items = workload.items();
+  items.resize(std::min<size_t>(items.size(), 6));
+  CheckRecovery(world, items);
+  return {scheduler.failure(), scheduler.digest(), scheduler.events(), scheduler.now()};
+}
+
+}  // namespace kvtarn::sim

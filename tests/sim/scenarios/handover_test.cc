@@ -1,0 +1,242 @@
+// Executions that broke earlier drafts of R9 and R10, and their kin.
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+using Handover = Scenario;
+
+// Long enough for a challenge through etcd to go unanswered, twice over.
+constexpr Duration kLongSilence = 25 * Timing().copy_silence;
+
+bool HasEntries(const Packet& packet) {
+  return std::ranges::any_of(packet.message->replication().batches(),
+                             [](auto& batch) { return !batch.entries().empty(); });
+}
+
+TEST_F(Handover, OutsidersWaitWhileTheOldSetServesWithoutEtcd) {
+  Boot({.metas = 5});
+  const Item item = Saved();
+  const Epoch epoch = shard().epoch;
+  const Processes members = {&leader(), &backup(0), &backup(1)};
+  const Processes outsiders = MetasBut(members);
+  for (const Process* member : members) world().etcd.Cut(*member);
+  Separate(members, outsiders);
+  Separate({&client()}, outsiders);
+
+  RunFor(kLongSilence);
+  Restart({outsiders[0]});
+  RunFor(kLongSilence);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  Saved();
+  ASSERT_EQ(shard().epoch, epoch);
+
+  // A restart fences the rest of the old set, which still cannot reach etcd.
+  world().etcd.Mend(*members[1]);
+  Restart({members[1]});
+  ASSERT_TRUE(RunUntil([&] { return shard().emptied_in > epoch; }));
+  Separate({&client()}, {members[1]});
+  EXPECT_NE(Lookup(item), StopReason::kNone);
+}
+
+TEST_F(Handover, LoneLeaderReadsEtcdUntilItsJoinerIsListed) {
+  Boot({});
+  const Item item = Saved();
+  MetaHost& lone = leader();
+  MetaHost& joiner = backup(0);
+  MetaHost& outsider = backup(1);
+  joiner.Kill();
+  outsider.Kill();
+  ASSERT_TRUE(RunUntil([&] { return shard().backups.empty(); }));
+
+  bool proposed = false;
+  world().etcd.intercept = [&](Process& server, const meta::PoolRecord& desired, const auto&) {
+    proposed |= !desired.shards[0].backups.empty();
+    return &server == &lone;
+  };
+  joiner.Start();
+  ASSERT_TRUE(RunUntil([&] { return proposed; }));
+  world().etcd.Cut(lone);
+  world().etcd.Cut(joiner);
+  Separate({&outsider}, {&lone, &joiner, &client()});
+  outsider.Start();
+  ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &outsider; }));
+
+  EXPECT_NE(Lookup(item), StopReason::kNone);
+  world().etcd.intercept = nullptr;
+}
+
+TEST_F(Handover, SwapThatAddsABackupLandsLate) {
+  Boot({});
+  MetaHost& old_leader = leader();
+  MetaHost& steady = backup(0);
+  MetaHost& joiner = backup(1);
+  joiner.Kill();
+  ASSERT_TRUE(RunUntil([&] { return shard().backups.size() == 1; }));
+
+  EtcdCluster::Landing late;
+  world().etcd.intercept = [&](Process&, const meta::PoolRecord& desired, const auto& landing) {
+    if (!late && desired.shards[0].backups.size() == 2) late = landing;
+    return late != nullptr;
+  };
+  joiner.Start();
+  ASSERT_TRUE(RunUntil([&] { return late != nullptr; }));
+  Separate({&joiner}, {&old_leader});
+  RunFor(4 * kTiming.copy_silence);
+  const Item item = NewItem();
+  const PutResult result = Put(item, 1s);
+
+  old_leader.CutPower();
+  steady.CutPower();
+  late();
+  world().etcd.intercept = nullptr;
+  ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &joiner; }));
+  EXPECT_EQ(Get(item) == StopReason::kNone, result == PutResult::kStored);
+}
+
+TEST_F(Handover, LastPublishReachesOneBackupAndTheOtherTakesOver) {
+  Boot({});
+  MetaHost& dying = leader();
+  MetaHost& uninformed = backup(0);
+  MetaHost& informed = backup(1);
+  const Item item = NewItem();
+  Hold([](const Packet& packet) { return !packet.message->publishes().empty(); });
+  const auto& result = BeginPut(item, 3s);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+
+  Separate({&dying}, {&uninformed});
+  Release();
+  RunFor(2ms);
+  dying.CutPower();
+  // The writer hears that its publish is rejected, and gets no further.
+  Hold([](const Packet& packet) { return !packet.message->claims().empty(); });
+  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
+  ASSERT_EQ(&leader(), &uninformed);
+  ASSERT_TRUE(Reached("client_cannot_tell_if_published"));
+  EXPECT_EQ(Lookup(item), StopReason::kMiss);
+
+  uninformed.CutPower();
+  ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &informed; }));
+  EXPECT_EQ(Lookup(item), StopReason::kMiss);
+}
+
+TEST_F(Handover, FrozenLeaderThawsAfterItsKeyWasEvictedAndRepublished) {
+  Boot({.nodes = 2, .memory_bytes = 1000});
+  const Item item = Saved();
+  ASSERT_EQ(world().Lookup(client(1), item), StopReason::kNone);
+  MetaHost& frozen = leader();
+  frozen.Freeze();
+  world().etcd.Cut(frozen);
+  Separate({&frozen, &client(1)}, MetasBut({&frozen}));
+
+  RunFor(kTiming.lookup_lease * 2);
+  Saved();
+  ASSERT_EQ(Put(item), PutResult::kStored);
+  frozen.Resume();
+  EXPECT_NE(world().Lookup(client(1), item), StopReason::kNone);
+  EXPECT_EQ(world().Put(client(1), item), PutResult::kRefused);
+}
+
+TEST_F(Handover, BackupThatProposesItselfStopsAcknowledging) {
+  Boot({.metas = 2});
+  const Item item = Saved();
+  MetaHost& old_leader = leader();
+  MetaHost& usurper = backup(0);
+  EtcdCluster::Landing late;
+  world().etcd.intercept = [&](Process&, const auto&, const auto& landing) { return (late = landing), true; };
+  world().etcd.Cut(old_leader);
+  Separate({&old_leader, &client()}, {&usurper});
+  ASSERT_TRUE(RunUntil([&] { return late != nullptr; }));
+
+  // Neither of them learns that the swap has landed, and they hear each other again.
+  world().etcd.Cut(usurper);
+  RunFor(10ms);
+  late();
+  world().etcd.intercept = nullptr;
+  world().network.MendAll();
+  EXPECT_NE(Lookup(item), StopReason::kNone);
+}
+
+TEST_F(Handover, SuccessorOfARebuildingLeaderHonoursOldLeases) {
+  Settings settings{.nodes = 2, .memory_bytes = 1000};
+  settings.timing.lookup_lease = kTiming.max_lease;
+  Boot(settings);
+  const Item item = Saved();
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  const Epoch epoch = shard().epoch;
+  Restart(Metas());
+  ASSERT_TRUE(RunUntil([&] { return shard().emptied_in > epoch; }));
+  RunFor(1s);
+  leader().Kill();
+
+  const Item rival = NewItem();
+  EXPECT_TRUE(world().Await(2 * kTiming.grace, [&] { return Put(rival) == PutResult::kStored; }));
+}
+
+TEST_F(Handover, RepeatedFailoversNeitherCutNorStretchALease) {
+  Settings settings{.nodes = 2, .memory_bytes = 1000};
+  settings.timing.lookup_lease = kTiming.max_lease;
+  Boot(settings);
+  const Item item = Saved();
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  const Time leased_at = world().scheduler.now();
+  const ReplicaFacts& replica = *ReplicasOf(item).front();
+
+  // Each of the servers that saw the grant goes, so the lease travels in snapshots too.
+  for (int failovers = 0; failovers < 5; ++failovers) {
+    Restart({&leader()});
+    RunFor(100ms);
+    ASSERT_TRUE(AwaitReady());
+  }
+  ASSERT_LT(world().scheduler.now() - leased_at, kTiming.max_lease / 2);
+  const Item rival = NewItem();
+  ASSERT_TRUE(world().Await(2 * kTiming.max_lease, [&] { return Put(rival) == PutResult::kStored; }));
+  // The margin, on a slow clock, and one more try by the writer.
+  EXPECT_LT(replica.freed_at - leased_at, Guarded(Guarded(kTiming.max_lease)) + 200ms);
+}
+
+TEST_F(Handover, CopiesThatAreSentAMalformedLogStandDown) {
+  Boot({});
+  const Item item = Saved();
+  MetaHost& dying = leader();
+  const auto garble = [&](Process& victim) {
+    world().network.filter = [&victim](Packet& packet) {
+      if (&packet.to != &victim || !HasEntries(packet)) return true;
+      packet.message->mutable_replication()->mutable_batches(0)->set_entries("\xff\xff");
+      return true;
+    };
+    EXPECT_EQ(Lookup(item), StopReason::kNone);
+    StopHolding();
+  };
+  garble(backup(0));
+  EXPECT_EQ(Lookup(item), StopReason::kNone);
+  ASSERT_TRUE(RunUntil([&] { return Reached("backup_without_a_copy"); }));
+  RunFor(10ms);
+  ASSERT_TRUE(AwaitReady());
+
+  // This one finds out only when it is made leader.
+  garble(backup(0));
+  dying.Kill();
+  EXPECT_TRUE(RunUntil([&] { return Reached("leader_without_a_copy"); }));
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Handover, ServersStopWhenEtcdGoesBack) {
+  Boot({});
+  const Item item = Saved();
+  const meta::PoolRecord old_record = world().etcd.record();
+  Restart({&backup(0)});
+  RunFor(100ms);
+  ASSERT_TRUE(AwaitReady());
+
+  for (MetaHost& server : world().metas) server.may_fail = true;
+  world().etcd.Overwrite(old_record);
+  EXPECT_TRUE(RunUntil([&] { return std::ranges::none_of(world().metas, &Process::up); }));
+  world().Recover(old_record);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim

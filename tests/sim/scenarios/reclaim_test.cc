@@ -1,0 +1,191 @@
+// Executions that broke earlier drafts of the rules for reading, evicting and rebuilding (R4, R7, R8, R11),
+// and their kin.
+#include "node/ssd/disk.h"
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+bool Says(const Packet& packet, wire::Verdict::Outcome outcome) {
+  return std::ranges::count(packet.message->verdicts(), outcome, &wire::Verdict::outcome) > 0;
+}
+
+class Reclaim : public Scenario {
+ protected:
+  // Pushes the item out of memory with others.
+  void Demote(const Item& item) {
+    for (int puts = 0; puts < 20 && !ReplicasOf(item).empty(); ++puts) {
+      Put(world().NewItem());
+      RunFor(10ms);
+    }
+    ASSERT_TRUE(ReplicasOf(item).empty());
+    ASSERT_FALSE(ReplicasOf(item, wire::SSD).empty());
+  }
+};
+
+TEST_F(Reclaim, PowerReturnsAndSomeNodesStartLongAfterTheRebuild) {
+  Boot({.nodes = 4, .replicas = 1, .memory_bytes = 2000, .ssd_bytes = 16 * node::kSectorBytes});
+  std::vector<Item> items;
+  for (int i = 0; i < 24; ++i) items.push_back(Saved());
+  RunFor(1s);
+  std::erase_if(items, [&](const Item& item) { return ReplicasOf(item, wire::SSD).empty(); });
+  ASSERT_GE(items.size(), 12u);
+
+  for (Process* process : world().network.processes()) process->CutPower();
+  for (Process* server : Metas()) server->Start();
+  world().nodes[0].Start();
+  RunFor(3 * kTiming.grace);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Reclaim, OldFreeArrivesAfterDemotionAndPromotion) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 32 * node::kSectorBytes});
+  const Item item = Saved();
+  Hold([&](const Packet& packet) {
+    if (Says(packet, wire::Verdict::FREE)) held_.push_back(packet);
+    return false;
+  });
+  Demote(item);
+  RunFor(1s);
+  ASSERT_TRUE(world().Await(5s, [&] { return Get(item) == StopReason::kNone && !ReplicasOf(item).empty(); }));
+  RunFor(10ms);
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+
+  ASSERT_FALSE(held_.empty());
+  Release();
+  RunFor(10ms);
+  EXPECT_EQ(ReplicasOf(item).size(), 1u);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Reclaim, PromotionIsRequestedAgainAfterItHasHappened) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 32 * node::kSectorBytes});
+  const Item item = Saved();
+  Demote(item);
+  RunFor(1s);
+  Hold([&](const Packet& packet) {
+    if (!packet.message->copy_requests().empty()) held_.push_back(packet);
+    return Says(packet, wire::Verdict::PUBLISHED) &&
+           packet.message->verdicts(0).key().high() == item.key.key.high;
+  });
+  ASSERT_TRUE(world().Await(5s, [&] { return Get(item) == StopReason::kNone && !ReplicasOf(item).empty(); }));
+  RunFor(5ms);
+  world().network.Deliver(held_.front());
+  EXPECT_TRUE(Reached("copy_requested_of_tier_already_held"));
+  Release();
+  RunFor(100ms);
+  EXPECT_EQ(ReplicasOf(item).size(), 1u);
+}
+
+TEST_F(Reclaim, OnlyReplicaIsCorruptAndAlwaysLeased) {
+  Boot({.replicas = 1});
+  const Item item = Saved();
+  ReplicaFacts& replica = *ReplicasOf(item).front();
+  static_cast<NodeHost*>(replica.node)->Damage(replica);
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  EXPECT_EQ(Get(item), StopReason::kCorrupt);
+  EXPECT_TRUE(world().Await(1s, [&] { return Lookup(item) != StopReason::kNone; }));
+  EXPECT_EQ(Put(item), PutResult::kStored);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  EXPECT_TRUE(world().Await(2 * kTiming.lookup_lease,
+                            [&] { return Lookup(item) == StopReason::kNone && !replica.held; }));
+}
+
+TEST_F(Reclaim, LeasedReplicaWhoseNodeMissedTheVerdictMeetsANewAttachment) {
+  Boot({.nodes = 1, .replicas = 1});
+  const Item item = NewItem();
+  Hold([](const Packet& packet) { return Says(packet, wire::Verdict::PUBLISHED); });
+  BeginPut(item);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  ASSERT_EQ(world().Lookup(client(1), item), StopReason::kNone);
+  Restart(Metas());
+  RunFor(kTiming.lookup_lease - 100ms);
+  EXPECT_EQ(ReplicasOf(item).size(), 1u);
+}
+
+TEST_F(Reclaim, FreeFromAnEarlierAttachmentArrivesAfterTheReplicaIsAdoptedAndLeased) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 1000});
+  const Item item = Saved();
+  Hold([](const Packet& packet) { return Says(packet, wire::Verdict::FREE); });
+  ASSERT_EQ(Put(NewItem(), 500ms), PutResult::kRefused);
+  ASSERT_EQ(Lookup(item), StopReason::kMiss);
+  const Packet old_free = held_.front();
+
+  // The node is given up, and returns. Its repeated proposal does not get through.
+  Separate({&world().nodes[0]}, Metas());
+  RunFor(11 * kTiming.grace);
+  Hold([](const Packet& packet) { return !packet.message->evictions().empty(); });
+  world().network.MendAll();
+  ASSERT_TRUE(world().Await(5s, [&] { return Lookup(item) == StopReason::kNone; }));
+  RunFor(10ms);
+  world().network.Deliver(old_free);
+  RunFor(10ms);
+  EXPECT_EQ(ReplicasOf(item).size(), 1u);
+}
+
+TEST_F(Reclaim, ReaderOutlastsItsLeaseAndKeepsItsPin) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 1000});
+  const Item item = Saved();
+  NodeHost& node = world().nodes[0];
+  node.step_bytes = 400;
+  std::optional<StopReason> stopped_by;
+  client(1).Restore({item}, 60s, [&](const ReadResult& result) { stopped_by = result.stopped_by; });
+  ASSERT_TRUE(RunUntil([&] { return node.Stats().payload_bytes_sent() > 0; }));
+  client(1).Freeze();
+  RunFor(2 * kTiming.restore_lease);
+
+  BeginPut(NewItem());
+  RunFor(100ms);
+  EXPECT_TRUE(Reached("free_waits_for_pins"));
+  client(1).Resume();
+  ASSERT_TRUE(RunUntil([&] { return stopped_by.has_value(); }));
+  EXPECT_EQ(stopped_by, StopReason::kNone);
+}
+
+TEST_F(Reclaim, ReadResumesAtAnotherReplicaWhenItsNodeDies) {
+  constexpr uint32_t kBytes = 3 * kBlockBytes;
+  Boot({.nodes = 2, .object_bytes = kBytes, .memory_bytes = kBytes});
+  const Item item = Saved();
+  client().settings.streams = 1;
+  Restart({&client()});
+  for (NodeHost& node : world().nodes) node.step_bytes = kBlockBytes / 2;
+  std::optional<StopReason> stopped_by;
+  client().Restore({item}, 5s, [&](const ReadResult& result) { stopped_by = result.stopped_by; });
+
+  const auto half_way = [](const NodeHost& node) { return node.Stats().payload_bytes_sent() >= kBytes / 2; };
+  ASSERT_TRUE(RunUntil([&] { return std::ranges::any_of(world().nodes, half_way); }));
+  std::ranges::find_if(world().nodes, half_way)->Kill();
+  ASSERT_TRUE(RunUntil([&] { return stopped_by.has_value(); }));
+  EXPECT_EQ(stopped_by, StopReason::kNone);
+  EXPECT_TRUE(Reached("client_resumed_a_broken_stripe"));
+}
+
+TEST_F(Reclaim, LongInventoriesAndSnapshotsSurviveLossAndFailover) {
+  Boot({.nodes = 2, .object_bytes = 8, .memory_bytes = 64'000});
+  ClientHost::Items items(2500);
+  for (Item& item : items) item = world().NewItem();
+  std::vector<PutResult> results;
+  client().Publish(items, 30s, [&](const auto& outcome) { results = outcome; });
+  ASSERT_TRUE(RunUntil([&] { return !results.empty(); }));
+  ASSERT_EQ(std::ranges::count(results, PutResult::kStored), std::ssize(items));
+
+  world().network.weather = {.loss = 0.05, .repetition = 0.3, .straggling = 0.1, .longest_delay = 100ms};
+  Restart(Metas());
+  ASSERT_TRUE(RunUntil([&] { return Reached("inventory_of_several_pages"); }));
+  for (int failovers = 0; failovers < 4; ++failovers) {
+    Restart({&leader()});
+    RunFor(100ms);
+    ASSERT_TRUE(AwaitReady());
+  }
+  world().Heal();
+  std::optional<size_t> found;
+  client().Lookup(items, 5s, [&](const ReadResult& result) { found = result.count; });
+  ASSERT_TRUE(RunUntil([&] { return found.has_value(); }));
+  EXPECT_EQ(found, items.size());
+  EXPECT_EQ(world().UnderReplicated(), 0u);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim

@@ -1,0 +1,63 @@
+#include "sim/settings.h"
+
+#include "node/ssd/disk.h"
+
+namespace kvtarn::sim {
+namespace {
+
+// Long periods are shorter than in production, so that a few seconds hold many of them. The only relations
+// kept are those without which a healthy pool could not work, or that base/timing.h demands.
+Timing DrawTiming(Scheduler& dice) {
+  Timing timing;
+  timing.max_lease = dice.Between(150ms, 700ms);
+  timing.lookup_lease = dice.Between(timing.max_lease / 4, timing.max_lease);
+  timing.restore_lease = dice.Between(30ms, timing.max_lease);
+  timing.grace = Guarded(timing.max_lease) + dice.Spread(1ms, 500ms);
+  timing.claim_term = dice.Between(100ms, 500ms);
+  timing.write_stall = dice.Between(timing.claim_term / 2, 2 * timing.claim_term);
+  timing.verdict_wait = dice.Between(30ms, 300ms);
+  timing.node_heartbeat = dice.Between(60ms, 150ms);
+  timing.node_absent = dice.Between(3 * timing.node_heartbeat, 5 * timing.node_heartbeat);
+  timing.copy_heartbeat = dice.Between(25ms, 50ms);
+  timing.copy_silence = dice.Between(3 * timing.copy_heartbeat, 5 * timing.copy_heartbeat);
+  timing.fan_out_idle = dice.Between(50ms, 400ms);
+  timing.resend = dice.Between(40ms, 120ms);
+  return timing;
+}
+
+}  // namespace
+
+Settings Settings::Draw(uint64_t seed) {
+  Scheduler dice(~seed, false);
+  Settings settings;
+  constexpr std::array<uint32_t, 10> kMetas = {1, 2, 2, 3, 3, 3, 3, 3, 4, 5};
+  settings.metas = dice.Pick(kMetas);
+  settings.nodes = dice.Between(2, 5);
+  settings.clients = dice.Between(2, 4);
+  settings.shards = dice.Between(1, 3);
+  settings.replicas = dice.Between(1, std::min(settings.nodes, 3u));
+  // Only an object of several blocks can be striped, or resumed from another replica. Those runs are slow.
+  settings.object_bytes = dice.Chance(0.004) ? 3 * kBlockBytes : dice.Between(16, 3000);
+  settings.memory_bytes = settings.object_bytes * dice.Between(10, 60) / 10;
+  if (dice.Chance(0.5)) {
+    const uint64_t sectors = (settings.object_bytes + node::kSectorBytes - 1) / node::kSectorBytes;
+    settings.ssd_bytes = dice.Between(1, 8) * sectors * node::kSectorBytes;
+    settings.memory_bytes = settings.object_bytes * dice.Between(10, 35) / 10;
+    settings.disk_latency = dice.Spread(200us, 30ms);
+    if (dice.Chance(0.3)) settings.drive_writes_per_day = 86400.0 / static_cast<double>(dice.Between(1, 8));
+  }
+  if (dice.Chance(0.3)) settings.link_bytes_per_s = settings.object_bytes * dice.Between(2, 50);
+  settings.timing = DrawTiming(dice);
+  return settings;
+}
+
+std::string Settings::Describe() const {
+  const auto ms = [](Duration duration) { return duration / 1ms; };
+  return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", ssd_bytes, " bytes, ",
+                      clients, " clients, ", shards, " shards, ", replicas, " replicas; in ms: max_lease ",
+                      ms(timing.max_lease), ", grace ", ms(timing.grace), ", claim_term ",
+                      ms(timing.claim_term), ", node_absent ", ms(timing.node_absent), ", copy_silence ",
+                      ms(timing.copy_silence), ", resend ", ms(timing.resend));
+}
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,27 @@
+// The shape of one simulated pool. The defaults suit a scenario; a campaign draws everything from its seed.
+#pragma once
+
+#include "base/timing.h"
+#include "sim/scheduler.h"
+
+namespace kvtarn::sim {
+
+struct Settings {
+  static Settings Draw(uint64_t seed);
+  std::string Describe() const;
+
+  uint32_t metas = 3;
+  uint32_t nodes = 3;
+  uint32_t clients = 2;
+  uint32_t shards = 1;
+  uint32_t replicas = 2;
+  uint32_t object_bytes = 1000;  // The largest.
+  uint64_t memory_bytes = 8000;  // Of each node.
+  uint64_t ssd_bytes = 0;
+  Duration disk_latency = 2ms;  // At most.
+  double drive_writes_per_day = 0;
+  uint64_t link_bytes_per_s = 0;
+  Timing timing;
+};
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,119 @@
+#include "sim/workload.h"
+
+namespace kvtarn::sim {
+namespace {
+
+// A payload names its Put in this many bytes.
+constexpr uint32_t kSmallestBytes = 8;
+
+}  // namespace
+
+Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(dice_.Spread(15ms, 150ms)) {
+  const Settings& settings = world.settings;
+  const uint64_t room = settings.nodes * settings.memory_bytes / settings.object_bytes / settings.replicas;
+  const bool one_size = dice_.Chance(0.3);
+  items_.resize(dice_.Between(2, 3 + 3 * room));
+  for (Item& item : items_) {
+    item = world.NewItem(NamespaceId{dice_.Between(1, 2)});
+    if (!one_size) item.size_bytes = dice_.Between(kSmallestBytes, settings.object_bytes);
+  }
+  if (dice_.Chance(0.1)) {
+    twins_.assign(2, world.NewItem());
+    ++twins_[1].key.binding.low;
+    world.history.ExpectCollisions(twins_[0].key.key);
+  }
+
+  // A run leaves out some kinds of call altogether, so that the rest get further.
+  const auto add = [&](Action action, uint64_t most, double chance) {
+    if (dice_.Chance(chance)) actions_.insert(actions_.end(), dice_.Between(1, most), action);
+  };
+  add(&Workload::Serve, 30, 1);
+  add(&Workload::Get, 30, 0.7);
+  add(&Workload::Lookup, 30, 0.7);
+  add(&Workload::Publish, 20, 0.7);
+  add(&Workload::Storm, 5, 0.5);
+  add(&Workload::Remove, 6, 0.4);
+  add(&Workload::Clear, 2, 0.2);
+
+  for (ClientHost& client : world.clients) {
+    client.settings.streams = dice_.Between(1, 4);
+    if (dice_.Chance(0.3))
+      client.settings.replicas = static_cast<int>(dice_.Between(1, std::min(settings.nodes, 3u)));
+    if (dice_.Chance(0.5)) client.settings.local_node = dice_.Pick(world.nodes).name();
+  }
+}
+
+void Workload::Arrive() {
+  if (stopped_) return;
+  ClientHost& client = dice_.Pick(world_.clients);
+  if (client.running()) (this->*dice_.Pick(actions_))(client);
+  // Calls come in bursts.
+  dice_.After(dice_.Between(0s, dice_.Chance(0.4) ? 1ms : 2 * gap_), [this] { Arrive(); });
+}
+
+// Early keys are the hottest. Now and then two callers disagree on a key's size.
+ClientHost::Items Workload::Prompt() {
+  if (!twins_.empty() && dice_.Chance(0.15)) return {dice_.Pick(twins_)};
+  const size_t first = dice_.random().Below(dice_.Between(1, items_.size()));
+  const size_t count = dice_.Chance(0.5) ? 1 : dice_.Between(1, std::min<size_t>(4, items_.size() - first));
+  ClientHost::Items prompt(items_.begin() + static_cast<int>(first),
+                           items_.begin() + static_cast<int>(first + count));
+  if (dice_.Chance(0.1)) std::ranges::reverse(prompt);
+  if (dice_.Chance(0.02)) prompt.push_back(prompt.front());
+  if (dice_.Chance(0.03))
+    prompt.back().size_bytes = dice_.Between(kSmallestBytes, world_.settings.object_bytes);
+  return prompt;
+}
+
+Duration Workload::Timeout() {
+  return dice_.Chance(0.15) ? dice_.Spread(200us, 200ms) : dice_.Between(200ms, 1500ms);
+}
+
+void Workload::MaybeCancel(ClientHost& client, CallId call) {
+  if (dice_.Chance(0.05)) dice_.After(dice_.Spread(50us, 100ms), [&client, call] { client.Cancel(call); });
+}
+
+// The main job: restore what is cached, then publish the rest.
+void Workload::Serve(ClientHost& client) {
+  const ClientHost::Items prompt = Prompt();
+  const auto publish_rest = [this, &client, prompt](const ReadResult& result) {
+    if (result.count == prompt.size() || stopped_) return;
+    client.Publish({prompt.begin() + static_cast<int>(result.count), prompt.end()}, Timeout(), [](auto) {});
+  };
+  MaybeCancel(client, client.Restore(prompt, Timeout(), publish_rest));
+}
+
+void Workload::Get(ClientHost& client) {
+  ClientHost::Items items = Prompt();
+  for (Item& item : items) item.size_bytes = 0;
+  MaybeCancel(client, client.Restore(
+                          items, Timeout(), [](auto) {}, /*past_gaps=*/true));
+}
+
+void Workload::Lookup(ClientHost& client) {
+  MaybeCancel(client, client.Lookup(Prompt(), Timeout(), [](auto) {}));
+}
+
+void Workload::Publish(ClientHost& client) {
+  MaybeCancel(client, client.Publish(Prompt(), Timeout(), [](auto) {}));
+}
+
+// Everybody wants one prompt at once.
+void Workload::Storm(ClientHost&) {
+  const ClientHost::Items prompt = Prompt();
+  const bool writes = dice_.Chance(0.5);
+  for (ClientHost& client : world_.clients) {
+    if (writes) client.Publish(prompt, Timeout(), [](auto) {});
+    for (int i = 0; !writes && i < 3; ++i) client.Restore({prompt.front()}, Timeout(), [](auto) {});
+  }
+}
+
+void Workload::Remove(ClientHost& client) {
+  client.Remove(Prompt().front().key.key, Timeout(), [](bool) {});
+}
+
+void Workload::Clear(ClientHost& client) {
+  client.Clear(NamespaceId{dice_.Between(1, 2)}, Timeout(), [](bool) {});
+}
+
+}  // namespace kvtarn::sim

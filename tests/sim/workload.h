@@ -1,0 +1,43 @@
+// Random traffic on a few keys, so that callers keep meeting each other and the pool stays full.
+#pragma once
+
+#include "sim/world.h"
+
+namespace kvtarn::sim {
+
+class Workload {
+ public:
+  // Before the clients start, because it draws their settings too.
+  explicit Workload(World& world);
+
+  void Start() { Arrive(); }
+  void Stop() { stopped_ = true; }
+  // Those that no other key collides with.
+  const std::vector<Item>& items() const { return items_; }
+
+ private:
+  using Action = void (Workload::*)(ClientHost& client);
+
+  void Arrive();
+  ClientHost::Items Prompt();
+  Duration Timeout();
+  void MaybeCancel(ClientHost& client, CallId call);
+
+  void Serve(ClientHost& client);
+  void Get(ClientHost& client);
+  void Lookup(ClientHost& client);
+  void Publish(ClientHost& client);
+  void Storm(ClientHost& client);
+  void Remove(ClientHost& client);
+  void Clear(ClientHost& client);
+
+  World& world_;
+  Scheduler& dice_;
+  std::vector<Item> items_;
+  std::vector<Item> twins_;      // Two keys with one digest, or none.
+  std::vector<Action> actions_;  // Each as often as it should be drawn.
+  Duration gap_;
+  bool stopped_ = false;
+};
+
+}  // namespace kvtarn::sim

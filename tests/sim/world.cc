@@ -1,0 +1,142 @@
+#include "sim/world.h"
+
+#include "meta/control/recovery.h"
+
+namespace kvtarn::sim {
+
+World::World(uint64_t seed, const Settings& chosen, bool tracing) : Stage(seed, chosen, tracing) {
+  if (tracing) scheduler.Trace("seed ", seed, ": ", settings.Describe());
+  for (const Address& address : MetaAddresses()) metas.emplace_back(*this, address);
+  for (uint32_t i = 0; i < settings.nodes; ++i) nodes.emplace_back(*this, absl::StrCat("node", i));
+  for (uint32_t i = 0; i < settings.clients; ++i) clients.emplace_back(*this, absl::StrCat("client", i));
+}
+
+World::~World() {
+  scheduler.StopTracing();
+  for (Process* process : network.processes()) process->CutPower();
+}
+
+Item World::NewItem(NamespaceId name_space) {
+  Random& random = scheduler.random();
+  return {{{name_space, random.Below(1'000'000), random.Below(1'000'000)}, {random.Next(), random.Next()}},
+          settings.object_bytes};
+}
+
+MetaHost* World::LeaderOf(ShardId shard) {
+  const meta::PoolRecord& record = etcd.record();
+  const meta::ServerRecord* server =
+      record.shards.empty() ? nullptr : record.Server(record.shards[Raw(shard)].leader);
+  return server == nullptr ? nullptr : static_cast<MetaHost*>(network.Find(server->address));
+}
+
+void World::Heal() {
+  scheduler.Trace("all is healed");
+  network.MendAll();
+  network.weather = {};
+  network.filter = nullptr;
+  etcd.MendAll();
+  etcd.flakiness = 0;
+  etcd.intercept = nullptr;
+  for (Process* process : network.processes()) {
+    process->Resume();
+    process->Start();
+  }
+  for (NodeHost& node : nodes) {
+    if (node.disk().sick()) node.Kill();  // Its disk is replaced.
+    node.Start();
+    node.SetDraining(false);
+    node.step_bytes = UINT32_MAX;
+    node.step_pause = {};
+  }
+}
+
+void World::Recover(const meta::PoolRecord& backup) {
+  scheduler.Trace("the pool is recovered");
+  for (MetaHost& server : metas) server.Kill();
+  // Recovery may forget a Clear that the backup lacks, which is not what is being tested.
+  meta::PoolRecord record = backup;
+  record.namespaces = etcd.record().namespaces;
+  etcd.Overwrite(meta::Recovered(record, ++recoveries_ << 26));
+}
+
+void World::Retire(MetaHost& server, MetaHost& through, bool dead) {
+  scheduler.Trace(server.name(), dead ? " is declared dead" : " is retired");
+  auto message = std::make_unique<wire::Message>();
+  message->mutable_retire()->set_server(server.name());
+  message->mutable_retire()->set_dead(dead);
+  network.Send(clients.front(), through.name(), std::move(message));
+}
+
+bool World::Ready() {
+  const auto attached = [](NodeHost& node) {
+    return !node.up() || node.node().Status(node.Now()).unattached_shards() == 0;
+  };
+  if (!std::ranges::all_of(nodes, attached)) return false;
+  const auto nodes_up = std::ranges::count_if(nodes, &Process::up);
+  uint32_t ready = 0;
+  for (const MetaHost& server : metas) {
+    if (!server.running()) continue;
+    const wire::MetaStatus status = server.Status();
+    if (std::ranges::count_if(status.nodes(), &wire::NodeStatus::up) != nodes_up) return false;
+    for (const auto& shard : status.leads()) {
+      ready += LeaderOf(ShardId{shard.id()}) == &server && shard.takes_puts() &&
+               static_cast<uint32_t>(shard.in_sync_size()) >= shard.wanted_copies();
+    }
+  }
+  return ready == settings.shards;
+}
+
+uint64_t World::UnderReplicated() {
+  uint64_t objects = 0;
+  for (const MetaHost& server : metas) {
+    if (!server.running()) continue;
+    const wire::MetaStatus status = server.Status();
+    for (const auto& shard : status.leads()) objects += shard.under_replicated();
+  }
+  return objects;
+}
+
+void World::RunFor(Duration duration) {
+  for (const Time end = scheduler.now() + duration; scheduler.now() < end && scheduler.failure().empty();) {
+    scheduler.RunFor(std::min<Duration>(end - scheduler.now(), 100ms));
+    for (NodeHost& node : nodes) node.Scrub();
+  }
+}
+
+bool World::Await(Duration limit, const std::function<bool()>& condition) {
+  for (const Time end = scheduler.now() + limit; !condition(); scheduler.RunFor(40ms)) {
+    if (scheduler.now() >= end || !scheduler.failure().empty()) return false;
+  }
+  return true;
+}
+
+template <typename Result>
+Result World::Wait(const std::function<void(std::function<void(Result)>)>& call, Duration timeout,
+                   Result otherwise) {
+  const auto result = std::make_shared<std::optional<Result>>();
+  call([result](Result value) { *result = value; });
+  scheduler.RunUntil(2 * timeout, [&] { return result->has_value(); });
+  return result->value_or(otherwise);
+}
+
+PutResult World::Put(ClientHost& client, const Item& item, Duration timeout) {
+  return Wait<PutResult>(
+      [&](auto done) { client.Publish({item}, timeout, [done](auto results) { done(results[0]); }); },
+      timeout, PutResult::kUnknown);
+}
+
+StopReason World::Get(ClientHost& client, const Item& item, Duration timeout) {
+  return Wait<StopReason>(
+      [&](auto done) {
+        client.Restore({{item.key, 0}}, timeout, [done](auto result) { done(result.stopped_by); });
+      },
+      timeout, StopReason::kTimeout);
+}
+
+StopReason World::Lookup(ClientHost& client, const Item& item, Duration timeout) {
+  return Wait<StopReason>(
+      [&](auto done) { client.Lookup({item}, timeout, [done](auto result) { done(result.stopped_by); }); },
+      timeout, StopReason::kTimeout);
+}
+
+}  // namespace kvtarn::sim

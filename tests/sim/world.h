@@ -1,0 +1,51 @@
+// A whole pool on one stage, and the things that a test does to it and asks of it.
+#pragma once
+
+#include "sim/client_host.h"
+#include "sim/meta_host.h"
+#include "sim/node_host.h"
+
+namespace kvtarn::sim {
+
+class World : public Stage {
+ public:
+  // No process has started yet.
+  World(uint64_t seed, const Settings& chosen, bool tracing);
+  ~World();
+
+  Item NewItem(NamespaceId name_space = NamespaceId{1});
+  // As etcd has it. Null if that server is gone.
+  MetaHost* LeaderOf(ShardId shard);
+
+  // Ends every fault: starts and resumes each process, and mends each link.
+  void Heal();
+  // R12: stops every metadata server, and recovers etcd from a backup that held this.
+  void Recover(const meta::PoolRecord& backup);
+  // What `kvtarn retire` does.
+  void Retire(MetaHost& server, MetaHost& through, bool dead);
+
+  // Every shard takes Puts and has all its copies, and every node that is up is attached to each.
+  bool Ready();
+  uint64_t UnderReplicated();
+  void RunFor(Duration duration);
+  // Looks at `condition` now and then. Returns false if `limit` passes first.
+  bool Await(Duration limit, const std::function<bool()>& condition);
+
+  // These run the world until the call ends, or its client dies.
+  PutResult Put(ClientHost& client, const Item& item, Duration timeout = 5s);
+  StopReason Get(ClientHost& client, const Item& item, Duration timeout = 5s);
+  StopReason Lookup(ClientHost& client, const Item& item, Duration timeout = 5s);
+
+  std::deque<MetaHost> metas;
+  std::deque<NodeHost> nodes;
+  std::deque<ClientHost> clients;
+
+ private:
+  template <typename Result>
+  Result Wait(const std::function<void(std::function<void(Result)>)>& call, Duration timeout,
+              Result otherwise);
+
+  uint64_t recoveries_ = 0;
+};
+
+}  // namespace kvtarn::sim
