@@ -32,6 +32,10 @@ foreach(entry IN LISTS entries)
   file(CREATE_LINK ${entry} ${package}/${name} SYMBOLIC)
 endforeach()
 
+# The C++ side of the speed comparison.
+add_executable(restore_loop EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/tests/python/speed/restore_loop.cc)
+target_link_libraries(restore_loop PRIVATE kvtarn_client)
+
 if(KVTARN_SANITIZE)
   find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module Development.Embed)
   add_executable(sanitized_python sanitized_python.cc)

@@ -33,3 +33,14 @@ def make_pool(tmp_path):
 def pool(make_pool) -> Pool:
     """Three metadata servers, and four nodes of 64 MiB."""
     return make_pool()
+
+
+@pytest.fixture(scope="module")
+def shared_pool(tmp_path_factory):
+    """One metadata server and two nodes of 512 MiB, for all the tests of a file."""
+    pool = Pool(tmp_path_factory.mktemp("shared") / "pool", meta=1, nodes=2, memory="512MiB")
+    try:
+        pool.up()
+        yield pool
+    finally:
+        assert not pool.close()

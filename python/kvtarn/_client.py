@@ -51,7 +51,7 @@ class Client:
         return self.publish([key], [data], timeout=timeout)[0]
 
     def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
-        """The object's bytes, or None. When the size is known, restore() is faster and says why it missed."""
+        """The object's bytes, or None. It costs a copy, which restore() does not."""
         return self.start_get(key, timeout=timeout).result()
 
     def lookup(self, keys: Iterable[Key], *, timeout: float | None = None) -> int:

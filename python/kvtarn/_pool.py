@@ -45,13 +45,13 @@ class LocalPool:
         weakref.finalize(client, lambda _pool: None, self)
         return client
 
-    def status(self) -> dict[str, Any]:
+    def status(self) -> Any:
         """What `kvtarn status --json` prints."""
         return json.loads(self.run("status", "--json"))
 
     def processes(self) -> list[dict[str, Any]]:
         """The name, role, pid and addresses of each server."""
-        return self._description()["processes"]
+        return list(self._description()["processes"])
 
     def run(self, command: str, *arguments: str) -> str:
         """Runs a kvtarn command on this pool, such as run("restart", "store-a"), and returns its output."""
@@ -76,7 +76,7 @@ class LocalPool:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _description(self) -> dict[str, Any]:
+    def _description(self) -> Any:
         return json.loads((self.dir / "pool.json").read_text())
 
 

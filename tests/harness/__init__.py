@@ -4,8 +4,9 @@ KVTARN_TEST_BINARY names the program under test, so any build can be tested, a s
 tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
 """
 
+from harness.outages import all_paused, all_stopped
 from harness.payload import KIB, MIB, missing, payload, save
-from harness.pool import Pool, Server
+from harness.pool import PATIENCE_S, Pool, Server
 from harness.program import BINARY, free_address, is_running, repeatedly, run, start, wait_until
 from harness.valve import Valve
 
@@ -13,9 +14,12 @@ __all__ = [
     "BINARY",
     "KIB",
     "MIB",
+    "PATIENCE_S",
     "Pool",
     "Server",
     "Valve",
+    "all_paused",
+    "all_stopped",
     "free_address",
     "is_running",
     "missing",

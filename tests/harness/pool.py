@@ -13,6 +13,7 @@ from pathlib import Path
 from harness.program import free_address, is_running, run, start, wait_until
 from harness.valve import Valve
 
+PATIENCE_S = 30  # For calls that are meant to succeed, however busy the machine is.
 _CRASH = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 
 
@@ -84,7 +85,7 @@ class Pool:
         """A kvtarn.Client, patient enough for a busy machine. It is closed with the pool."""
         import kvtarn
 
-        options = {"timeout": 30, "token": self.settings.get("token"), "threads": 2} | options
+        options = {"timeout": PATIENCE_S, "token": self.settings.get("token"), "threads": 2} | options
         self._clients.append(kvtarn.Client(self.address, **options))
         return self._clients[-1]
 

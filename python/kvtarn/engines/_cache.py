@@ -1,0 +1,174 @@
+"""What the adapters share: their settings, and a view of the pool in which every failure is a miss."""
+
+import dataclasses
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, Self
+
+from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, ReadResult, Rejected
+
+log = logging.getLogger("kvtarn")
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class Settings:
+    """What an operator tells any adapter. docs/engines.md describes each."""
+
+    address: str
+    revision: str
+    tenant: str = ""
+    replicas: int | None = None
+    timeout: float = 5.0
+    lookup_timeout: float = 0.5
+    local_node: str | None = None
+
+    def __post_init__(self) -> None:
+        if not 0 < self.lookup_timeout <= 60:
+            raise ValueError("kvtarn: lookup_timeout must be over 0 and at most 60 seconds")
+
+    @classmethod
+    def parse(cls, given: Mapping[str, Any]) -> Self:
+        fields = dataclasses.fields(cls)
+        names = [field.name for field in fields]
+        if unknown := sorted(given.keys() - names):
+            raise ValueError(f"kvtarn: unknown settings {unknown}; the settings are {names}")
+        if missing := [f.name for f in fields if f.default is dataclasses.MISSING and not given.get(f.name)]:
+            raise ValueError(f"kvtarn: the settings {missing} are required; see docs/engines.md")
+        return cls(**given)
+
+
+class Breaker:
+    """Spares requests the wait for a pool that is not answering.
+
+    After a few silent calls in a row it admits one call a second, until any call is answered.
+    """
+
+    SILENCES = 3
+    PROBE_INTERVAL_S = 1.0
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._silences = 0
+        self._next_probe = 0.0
+
+    def admits(self, now: float) -> bool:
+        with self._lock:
+            if self._silences < self.SILENCES:
+                return True
+            if now < self._next_probe:
+                return False
+            self._next_probe = now + self.PROBE_INTERVAL_S
+            return True
+
+    def record(self, answered: bool, now: float) -> None:
+        with self._lock:
+            if answered and self._silences >= self.SILENCES:
+                log.warning("kvtarn: the pool is answering again")
+            self._silences = 0 if answered else self._silences + 1
+            if self._silences == self.SILENCES:
+                log.warning("kvtarn: the pool is not answering; recomputing until it does")
+            if self._silences >= self.SILENCES:
+                self._next_probe = now + self.PROBE_INTERVAL_S
+
+
+@dataclasses.dataclass(eq=False)
+class Transfer:
+    """A lookup, load or save in flight. It always ends, and never raises."""
+
+    call: Call[Any]
+    size: int
+    _judge: Callable[[Call[Any]], list[bool]]
+    _result: list[bool] | None = None
+
+    def done(self) -> bool:
+        return self.call.done()
+
+    def result(self) -> list[bool]:
+        """Waits, and says for each key whether it was found, loaded or saved."""
+        if self._result is None:
+            succeeded = self._judge(self.call)
+            self._result = succeeded + [False] * (self.size - len(succeeded))
+        return self._result
+
+
+def leading(succeeded: Sequence[bool]) -> int:
+    """How many succeeded before the first that did not."""
+    return succeeded.index(False) if False in succeeded else len(succeeded)
+
+
+class Cache:
+    """One namespace of a pool. Thread-safe. Only the constructor raises."""
+
+    def __init__(self, settings: Settings, namespace: str, completions: Completions | None = None) -> None:
+        # Engines log their configuration, so the token is not part of it.
+        token = os.environ.get("KVTARN_TOKEN")
+        self._client = Client(
+            settings.address,
+            namespace,
+            settings.replicas,
+            settings.timeout,
+            token,
+            local_node=settings.local_node,
+        )
+        self._lookup_timeout = settings.lookup_timeout
+        self._completions = completions
+        self._breaker = Breaker()
+        self._complaints: set[type] = set()
+        log.info("kvtarn: using namespace %s of the pool at %s", namespace, settings.address)
+
+    def lookup(self, keys: Sequence[Key]) -> Transfer:
+        return self._start(self._client.start_lookup, [keys], timeout=self._lookup_timeout)
+
+    def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], *, past_gaps: bool = False) -> Transfer:
+        return self._start(self._client.start_restore, [keys, buffers], past_gaps=past_gaps)
+
+    def save(self, keys: Sequence[Key], buffers: Sequence[Buffer]) -> Transfer:
+        """A key that someone else saved first counts as saved."""
+        return self._start(self._client.start_publish, [keys, buffers])
+
+    def clear(self) -> bool:
+        try:
+            return self._client.clear()
+        except Rejected as error:
+            self._complain(error)
+            return False
+
+    def close(self) -> None:
+        self._client.close()
+
+    def _start(
+        self, start: Callable[..., Call[Any]], columns: list[Sequence[Any]], **options: Any
+    ) -> Transfer:
+        size = len(columns[0])
+        if size > 0 and self._breaker.admits(time.monotonic()):
+            try:
+                # Keys beyond what one call takes are misses.
+                batch = (column[:MAX_KEYS_PER_CALL] for column in columns)
+                return Transfer(start(*batch, completions=self._completions, **options), size, self._judge)
+            except ValueError as error:  # An object too large for the pool, say.
+                self._complain(error)
+        # A call for no keys ends at once, and reaches the engine by the usual route.
+        return Transfer(self._client.start_lookup([], completions=self._completions), size, lambda _: [])
+
+    def _judge(self, call: Call[Any]) -> list[bool]:
+        try:
+            result = call.result()
+        except Rejected as error:
+            self._complain(error)
+            return []
+        if isinstance(result, ReadResult):
+            succeeded = result.found
+            answered = any(succeeded) or result.stopped_by not in ("timeout", "unavailable")
+        else:
+            succeeded = [put.cached for put in result]
+            answered = any(succeeded)
+        self._breaker.record(answered, time.monotonic())
+        return succeeded
+
+    def _complain(self, error: Exception) -> None:
+        if type(error) not in self._complaints:
+            self._complaints.add(type(error))
+            log.error("kvtarn: %s. Such calls count as misses, and are not logged again.", error)

@@ -1,0 +1,127 @@
+"""Any memory, without a copy. tests/engines does the same for PyTorch's tensors."""
+
+import array
+import ctypes
+import gc
+import mmap
+import os
+import re
+import weakref
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import all_paused, wait_until
+from kvtarn import PutResult
+
+SIZE = 8192
+
+
+class DLPackOnly:
+    """Offers its memory as tensor libraries do, without the buffer protocol."""
+
+    def __init__(self, wrapped):
+        self.wrapped = wrapped
+
+    def __dlpack__(self, **options):
+        return self.wrapped.__dlpack__(**options)
+
+    def __dlpack_device__(self):
+        return self.wrapped.__dlpack_device__()
+
+
+KINDS = {
+    "bytearray": lambda: bytearray(SIZE),
+    "slice": lambda: memoryview(bytearray(SIZE + 10))[3:-7],
+    "array": lambda: array.array("I", bytes(SIZE)),
+    "mmap": lambda: mmap.mmap(-1, SIZE),
+    "ctypes": lambda: (ctypes.c_uint16 * (SIZE // 2))(),
+    "float16": lambda: np.zeros((4, 8, SIZE // 64), np.float16),
+    "no format code": lambda: np.zeros(SIZE // 8, "datetime64[s]"),
+    "dlpack": lambda: DLPackOnly(np.zeros((2, SIZE // 8), np.float32)),
+    "pieces": lambda: [bytearray(1), bytearray(), np.zeros(SIZE - 2, np.uint8), bytearray(1)],
+    "160 pieces": lambda: tuple(bytearray(51) for _ in range(159)) + (bytearray(SIZE - 51 * 159),),
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_memory_of_this_kind_is_filled_and_read(client, kind):
+    data, buffer = os.urandom(SIZE), KINDS[kind]()
+    client.put("in", data)
+    assert client.restore(["in"], [buffer]).count == 1
+    assert client.put("out", buffer) is PutResult.STORED
+    assert client.get("out") == data
+
+
+def test_the_rows_of_an_array_are_a_batch(client):
+    rows = np.random.default_rng(0).random((128, 8192))
+    keys, restored = [f"{n}" for n in range(128)], np.zeros_like(rows)
+    assert set(client.publish(keys, rows)) == {PutResult.STORED}
+    assert client.restore(keys, restored).count == 128
+    assert np.array_equal(restored, rows)
+
+
+@pytest.mark.parametrize("wrap", [lambda same: same, DLPackOnly])
+def test_memory_that_would_need_a_copy_is_refused(client, wrap):
+    square = np.zeros((8, 8), np.uint8)
+    for scattered in (square.T, square[:, :4], square[::-1]):
+        with pytest.raises(ValueError, match="contiguous"):
+            client.restore(["key"], [wrap(scattered)])
+    square.flags.writeable = False
+    assert client.put("key", wrap(square)) is PutResult.STORED
+    with pytest.raises(TypeError, match="writable"):
+        client.restore(["key"], [wrap(square)])
+
+
+def peak_memory_growth(action) -> int:
+    def peak():
+        return int(re.search(r"VmHWM:\s+(\d+)", Path("/proc/self/status").read_text())[1]) << 10
+
+    Path("/proc/self/clear_refs").write_text("5")
+    before = peak()
+    action()
+    return peak() - before
+
+
+def test_put_and_restore_make_no_copy(client):
+    size = 96 << 20
+    chunk = np.ones(size, np.uint8)
+    assert peak_memory_growth(lambda: client.put("key", chunk)) < size // 2
+    chunk[:] = 0
+    assert peak_memory_growth(lambda: client.restore(["key"], [chunk])) < size // 2
+    assert chunk.all()
+    assert peak_memory_growth(chunk.copy) > size // 2, "a copy would have been seen"
+    assert client.remove("key")
+
+
+def test_a_call_holds_its_memory_until_it_ends(pool):
+    client = pool.client()
+    with all_paused(pool):
+        resizable, dropped = bytearray(10), np.zeros(10)
+        alive = weakref.ref(dropped)
+        call = client.start_restore(["a", "b"], [resizable, dropped])
+        del dropped
+        gc.collect()
+        assert alive() is not None
+        with pytest.raises(BufferError):
+            resizable.extend(bytes(1 << 20))
+
+        call.cancel()
+        assert call.done() and call.result().count == 0
+        assert alive() is None
+        resizable.extend(bytes(1 << 20))
+
+
+@pytest.mark.parametrize("end", ["cancel", "drop"])
+def test_a_call_that_was_ended_never_touches_its_memory(pool, end):
+    client = pool.client()
+    client.put("key", b"x" * SIZE)
+    buffer = bytearray(SIZE)
+    with pool.paused(*pool.names("node")):
+        call = client.start_restore(["key"], [buffer])
+        client.lookup(["key"])  # By now the restore has heard from the leader too, and waits for a node.
+        if end == "cancel":
+            call.cancel()
+        del call
+    wait_until(lambda: client.get("key"), "the nodes serve again")
+    assert buffer == bytes(SIZE)
