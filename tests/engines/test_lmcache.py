@@ -1,0 +1,99 @@
+"""The connector inside LMCache's own L2 adapter, and under its own benchmark."""
+
+import select
+import uuid
+
+import pytest
+import torch
+from harness import all_paused, all_stopped, wait_until
+from l2_bench import bench, kvtarn_adapter
+from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
+from lmcache.v1.distributed.l2_adapters import create_l2_adapter
+from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
+
+SIZE = 40 << 10
+
+
+class Adapter:
+    """Blocking calls on LMCache's adapter."""
+
+    def __init__(self, config: dict) -> None:
+        self.l2 = create_l2_adapter(NativePluginL2AdapterConfig.from_dict(config))
+
+    def store(self, keys, objects) -> bool:
+        task, ended = self.l2.submit_store_task(keys, objects), {}
+        wait_until(
+            lambda: ended.update(self.l2.pop_completed_store_tasks()) or task in ended, "the store ends"
+        )
+        return ended[task].is_successful()
+
+    def lookup(self, keys) -> list[bool]:
+        return self._bits(
+            self.l2.submit_lookup_and_lock_task(keys, {}), self.l2.query_lookup_and_lock_result, keys
+        )
+
+    def load(self, keys, objects) -> list[bool]:
+        return self._bits(self.l2.submit_load_task(keys, objects), self.l2.query_load_result, keys)
+
+    def _bits(self, task, query, keys) -> list[bool]:
+        answers = []
+        wait_until(lambda: answers.append(query(task)) or answers[-1] is not None, "the task ends")
+        return [answers[-1].test(n) for n in range(len(keys))]
+
+
+@pytest.fixture
+def new_adapter(shared_pool):
+    made = []
+
+    def make(revision: str, **options) -> Adapter:
+        made.append(Adapter(kvtarn_adapter(shared_pool, revision, **options)))
+        return made[-1]
+
+    yield make
+    for adapter in made:
+        adapter.l2.close()
+
+
+def objects(count: int, size: int = SIZE):
+    memory = torch.empty(count * size, dtype=torch.uint8)
+    made = make_memory_objects(memory, count, size, 0)
+    memory.random_()
+    return made
+
+
+@pytest.mark.parametrize(("keys", "size_kib"), [(128, 64), (8, 16384)])
+def test_lmcaches_benchmark_passes_with_verification(shared_pool, keys, size_kib):
+    bench(kvtarn_adapter(shared_pool, revision=uuid.uuid4().hex), keys, size_kib, rounds=2)
+
+
+def test_a_partial_hit_is_reported_key_by_key(new_adapter):
+    writer, reader = new_adapter("partial"), new_adapter("partial")
+    keys, stored, loaded = make_object_keys(4, model_name="a long path/" * 60), objects(4), objects(4)
+    assert writer.store([keys[0], keys[2]], [stored[0], stored[2]])
+    assert reader.lookup(keys) == reader.load(keys, loaded) == [True, False, True, False]
+    assert all(torch.equal(loaded[n].raw_data, stored[n].raw_data) for n in (0, 2))
+
+    assert writer.store(keys, stored), "keys that exist count as stored"
+    assert reader.load(keys[:1], objects(1, SIZE * 2)) == [False]
+    assert new_adapter("other weights").lookup(keys) == [False] * 4
+
+
+def test_a_submit_returns_while_the_pool_is_silent(new_adapter, shared_pool):
+    l2 = new_adapter("silent").l2
+    with all_paused(shared_pool):
+        l2.submit_load_task(make_object_keys(1), into := objects(1))
+        assert not select.select([l2.get_load_event_fd()], [], [], 0)[0]
+    assert select.select([l2.get_load_event_fd()], [], [], 60)[0]
+    del into
+
+
+@pytest.mark.parametrize("outage", [all_paused, all_stopped])
+def test_an_outage_is_a_miss_and_it_reconnects(new_adapter, shared_pool, outage):
+    adapter, keys = new_adapter(outage.__name__, timeout=1), make_object_keys(2)
+    with outage(shared_pool):
+        for _ in range(3):
+            assert not adapter.store(keys, objects(2))
+            assert adapter.lookup(keys) == adapter.load(keys, objects(2)) == [False, False]
+    wait_until(
+        lambda: adapter.store(keys, objects(2)) and all(adapter.load(keys, objects(2))), "it reconnects"
+    )
