@@ -1,0 +1,166 @@
+"""Measures the SSD tier on real pools, and prints one JSON object for each result."""
+
+import argparse
+import contextlib
+import ctypes
+import json
+import mmap
+import os
+import statistics
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import KIB, MIB, Pool, payload, run, wait_until
+
+DISK_QUEUES = ((4, 4 * MIB), (16, 2 * MIB), (32, 512 * KIB))  # Depth and size. The best of them counts.
+
+
+@contextlib.contextmanager
+def started(**settings):
+    with tempfile.TemporaryDirectory(prefix="kvtarn-ssd-") as folder:
+        pool = Pool(Path(folder), **settings)
+        try:
+            pool.up()
+            yield pool
+        finally:
+            problems = pool.close()
+        assert not problems, problems
+
+
+def report(**result) -> None:
+    print(json.dumps(result | {"load_average": round(os.getloadavg()[0], 1)}), flush=True)
+
+
+def disk_gb_per_s(file: Path, size: int, threads: int, block: int) -> float:
+    """Direct reads of the file's first bytes into huge pages, without which a disk seems half as fast."""
+    memory = mmap.mmap(-1, threads * block + 2 * MIB, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    memory.madvise(mmap.MADV_HUGEPAGE)
+    memory.write(bytes(len(memory)))
+    aligned = memoryview(memory)[-ctypes.addressof(ctypes.c_char.from_buffer(memory)) % (2 * MIB) :]
+
+    def read(first: int) -> None:
+        for offset in range(first * block, size, threads * block):
+            os.preadv(fd, [aligned[first * block :][:block]], offset)
+
+    fd = os.open(file, os.O_RDONLY | os.O_DIRECT)
+    began = time.perf_counter()
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(read, range(threads)))
+    os.close(fd)
+    return size / (time.perf_counter() - began) / 1e9
+
+
+def rate(_) -> None:
+    """one client's restores from one SSD, against the disk's own rate and one TCP stream's"""
+    prompt_bytes, prompts = 512 * MIB, 6
+    for chunk in (4 * MIB, 16 * MIB, 32 * MIB):
+        with started(meta=1, nodes=1, replicas=1, memory="256MiB", ssd="4GiB") as pool:
+            client, count = pool.client(threads=0), prompt_bytes // chunk
+            chunks = [payload(str(i), chunk) for i in range(count)]
+            keys = [[f"{prompt}-{i}" for i in range(count)] for prompt in range(prompts + 1)]
+            for prompt in keys:  # The last one only pushes the others out of memory.
+                for key, data in zip(prompt, chunks, strict=True):
+                    assert client.put(key, data).value == "stored"
+            buffers = [bytearray(data[::-1]) for data in chunks]
+            rounds = []
+            for prompt in keys[:-1]:
+                began = time.perf_counter()
+                assert client.restore(prompt, buffers).count == count
+                restore = prompt_bytes / (time.perf_counter() - began) / 1e9
+                segment = pool["store-a"].dir / "segment-0000"
+                disk = max(disk_gb_per_s(segment, prompt_bytes, *shape) for shape in DISK_QUEUES)
+                socket = json.loads(run("bench", "floor", "--json").stdout)["gb_per_s"]
+                rounds.append((restore, disk, socket, restore / min(disk, socket)))
+            assert buffers == chunks and pool.total("memory_reads") == 0
+            names = ("restore_gb_per_s", "disk_gb_per_s", "socket_gb_per_s", "share_of_lower")
+            medians = (round(statistics.median(column), 2) for column in zip(*rounds, strict=True))
+            least = round(min(share for *_, share in rounds), 2)
+            report(
+                what="rate", chunk_bytes=chunk, **dict(zip(names, medians, strict=True)), least_share=least
+            )
+
+
+def restart(_) -> None:
+    """how soon a killed node with 100,000 objects on SSD serves them again"""
+    with started(nodes=1, replicas=1, memory="16MiB", ssd="2GiB") as pool:
+        client, data = pool.client(), payload("restart", 16 * KIB)
+        for batch in range(102):
+            results = client.publish([f"{batch}-{i}" for i in range(1000)], [data] * 1000)
+            assert all(result.value == "stored" for result in results)
+        sample = [f"{batch}-{i}" for batch in range(100) for i in range(0, 1000, 100)]  # From every shard.
+        buffers = [bytearray(len(data)) for _ in sample]
+        for _ in range(2):  # Leaders that hear no node at all are slow to forget one.
+            pool.run("add", "node")
+        for away_s in (0, 0, 20, 20):  # After 20 s the leaders have forgotten it.
+            pool.kill("store-a")
+            time.sleep(away_s)
+            assert away_s == 0 or pool.status()["objects"] == 0
+            began = time.perf_counter()
+            pool.restart("store-a")
+            wait_until(lambda: client.restore(sample, buffers).count == len(sample), "the node to serve")
+            seconds = round(time.perf_counter() - began, 2)
+            report(what="restart", away_s=away_s, serving_after_s=seconds, objects=pool.status()["objects"])
+
+
+def replay(args, *, replicas: int = 2, memory: int, node_flag: tuple[str, ...] = ()) -> dict:
+    with started(
+        replicas=replicas, memory=memory, ssd=4 * args.memory_mib * MIB, node_flag=list(node_flag)
+    ) as pool:
+        flags = ["--replicas", replicas, "--clients", 4, "--client-threads", 2, "--json"]
+        began = time.monotonic()
+        result = json.loads(pool.run("bench", "replay", *args.traffic, *flags, timeout=3600).stdout)
+        seconds = min(time.monotonic() - began, result["setup"]["seconds"])
+        return {
+            name: result[name] for name in ("hit_rate", "hit_rate_largest_tenth", "wrong_chunks", "wait_ms")
+        } | {
+            "traffic": result["setup"]["traffic"],
+            "refused_puts": result["puts"]["refused"],
+            "ssd_bytes_written": (written := pool.total("ssd_bytes_written")),
+            "drive_writes_per_day": round(written / pool.total("ssd_bytes") / seconds * 86400),
+        }
+
+
+def hits(args) -> dict:
+    """the hit rate with a fifth of the pool in memory, and no write budget"""
+    report(what="hits", **(result := replay(args, memory=args.memory_mib * MIB)))
+    return result
+
+
+def admission(args) -> None:
+    """the same with a share of the writes that it would like, under each policy; and with one copy on SSD"""
+    wanted = hits(args)["drive_writes_per_day"]
+
+    def play(case) -> None:
+        share, policy, replicas = case
+        flags = (f"--ssd-writes-per-day={share * wanted}", f"--ssd-admission={policy}")
+        # One replica in half the memory holds what two would that kept a single copy on SSD.
+        memory = args.memory_mib * MIB * replicas // 2
+        result = replay(args, replicas=replicas, memory=memory, node_flag=flags)
+        report(what="admission", budget_share=share, policy=policy, ssd_copies=replicas, **result)
+
+    variants = (("first-come", 2), ("likeliest", 2), ("likeliest", 1))
+    with ThreadPoolExecutor(len(variants)) as threads:
+        list(threads.map(play, [(share, *variant) for share in (0.1, 0.25, 0.5) for variant in variants]))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="tools/measure-ssd", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    for measure in (rate, restart, hits, admission):
+        command = commands.add_parser(measure.__name__, help=measure.__doc__)
+        command.set_defaults(measure=measure)
+        if measure in (hits, admission):
+            command.add_argument(
+                "memory_mib", type=int, help="of each of 4 nodes, which get 4 times as much SSD"
+            )
+            command.add_argument(
+                "traffic", nargs=argparse.REMAINDER, help="arguments for kvtarn bench replay"
+            )
+    args = parser.parse_args()
+    args.measure(args)
+
+
+if __name__ == "__main__":
+    main()
