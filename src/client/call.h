@@ -1,6 +1,7 @@
 // One call of the client's API, as a state machine, and what all calls share.
 #pragma once
 
+#include "client/backlog.h"
 #include "client/counters.h"
 #include "client/node_health.h"
 #include "client/questions.h"
@@ -23,6 +24,8 @@ struct Context {
   Counters& counters;
   Questions questions;
   NodeHealth health;
+  Backlog reading;
+  Backlog writing;
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.
@@ -55,6 +58,7 @@ class Call {
 
   void Wake() { wake_at_ = Instant::min(); }
   void End() { ended_ = true; }
+  Instant deadline() const { return deadline_; }
   const Timing& timing() const { return context_.settings.timing; }
 
   Context& context_;

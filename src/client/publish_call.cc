@@ -1,5 +1,7 @@
 #include "client/publish_call.h"
 
+#include "base/probe.h"
+
 namespace kvtarn::client {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr size_t kStreams = 4;
 // Small objects for one node share a transfer, up to these bounds.
 constexpr uint64_t kStreamBytes = 2 << 20;
 constexpr size_t kMaxCopiesPerStream = 128;
+// Space that is reserved for a slow write has already been taken from the cache, so little may be under way.
+constexpr Duration kLongestBacklog = 300ms;
 
 }  // namespace
 
@@ -24,14 +28,16 @@ void PublishCall::Expire(StopReason /*why*/) {
 }
 
 Instant PublishCall::Advance(Instant now) {
+  held_back_ = false;
   while (streams_.size() < kStreams && StartStream(now)) {
   }
-  bool advancing = false;
+  bool advancing = held_back_;
   for (Stream& stream : streams_) {
     Watch(now, stream);
     advancing |= !stream.transfer.cancelled;
   }
   Instant wake = streams_.empty() ? kNever : now + timing().resend / 2;
+  if (held_back_) wake = now + timing().resend / 10;
   for (size_t i = ended_puts_; i < puts_.size(); ++i) {
     wake = std::min(wake, puts_[i].Poll(now, advancing));
     if (i == ended_puts_ && puts_[i].result()) ++ended_puts_;
@@ -65,6 +71,11 @@ bool PublishCall::StartStream(Instant now) {
     if (!copies.empty() && bytes + put.size_bytes() > kStreamBytes) continue;
     for (const auto& [node, copy] : put.UnsentCopies()) {
       if (!copies.empty() && node != transfer.node) continue;
+      if (copies.empty() && !context_.writing.Admits(now, put.size_bytes(), deadline(), kLongestBacklog)) {
+        KVTARN_REACHED("client_held_back_a_copy");
+        held_back_ = true;
+        return false;
+      }
       transfer.node = node;
       transfer.writes.push_back(put.Take(copy));
       copies.emplace_back(&put, copy);
@@ -73,8 +84,11 @@ bool PublishCall::StartStream(Instant now) {
   }
   if (copies.empty()) return false;
 
-  const auto stream =
-      streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now}, std::move(copies)});
+  const auto stream = streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now},
+                                                             std::move(copies),
+                                                             bytes,
+                                                             context_.writing.MarkAt(now)});
+  context_.writing.Add(bytes);
   stream->transfer.id = context_.mover.Start(
       std::move(transfer), [this, stream](Instant then, const std::vector<PartResult>& results) {
         Finish(then, stream, results);
@@ -89,6 +103,8 @@ void PublishCall::Finish(Instant now, std::list<Stream>::iterator stream,
     put->Finish(now, copy, results[i]);
     context_.counters.bytes_written += results[i].bytes;
   }
+  context_.writing.Remove(stream->bytes);
+  if (results.back().status == wire::OK) context_.writing.NoteDelivered(now, stream->mark, stream->bytes);
   if (results.back().status == wire::BROKEN && !stream->transfer.cancelled) {
     ++context_.counters.broken_transfers;
     context_.health.Suspect(now, stream->transfer.node);

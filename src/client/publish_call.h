@@ -18,6 +18,8 @@ class PublishCall final : public Call {
   struct Stream {
     WatchedTransfer transfer;
     std::vector<std::pair<Put*, Put::Copy>> copies;
+    uint64_t bytes = 0;
+    Backlog::Mark mark;
   };
 
   void Expire(StopReason why) override;
@@ -31,6 +33,7 @@ class PublishCall final : public Call {
   std::deque<Put> puts_;
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;
+  bool held_back_ = false;  // A copy is ready, but the client's backlog has no room for it.
 };
 
 }  // namespace kvtarn::client

@@ -40,9 +40,12 @@ Instant RestoreCall::Advance(Instant now) {
   }
   StartStreams(now);
 
-  if (!streams_.empty()) return std::min(wake, now + timing().resend / 10);
-  if (settled_ == chunks_.size()) Report(now);
-  return wake;
+  if (streams_.empty() && settled_ == chunks_.size()) {
+    Report(now);
+    return kNever;
+  }
+  const bool watching = !streams_.empty() || admission_ == Admission::kHeldBack;
+  return watching ? std::min(wake, now + timing().resend / 10) : wake;
 }
 
 void RestoreCall::DropChunksPastGap() {
@@ -132,6 +135,7 @@ void RestoreCall::StartStreams(Instant now) {
   for (; end < chunks_.size() && (past_gaps_ || chunks_[end].read.found()); ++end) {
     wanted_bytes += chunks_[end].read.wanted_bytes();
   }
+  if (!Admit(now, wanted_bytes)) return;
   const size_t streams = context_.settings.streams;
   const uint64_t stripe_bytes = std::clamp(wanted_bytes / streams, kMinStripeBytes, kMaxStripeBytes);
   for (size_t i = settled_; i < end && streams_.size() < streams;) {
@@ -143,10 +147,35 @@ void RestoreCall::StartStreams(Instant now) {
   }
 }
 
+// A restore that is held back for a third of its time is shed: the caller does better to compute.
+bool RestoreCall::Admit(Instant now, uint64_t wanted_bytes) {
+  if (admission_ != Admission::kAdmitted) {
+    if (wanted_bytes == 0) return false;
+    if (!context_.reading.Admits(now, wanted_bytes, deadline())) {
+      KVTARN_REACHED("client_held_back_a_restore");
+      admission_ = Admission::kHeldBack;
+      if (2 * (now - started_at_) > deadline() - now) Expire(StopReason::kOverloaded);
+      return false;
+    }
+    admission_ = Admission::kAdmitted;
+  }
+  for (const Stream& stream : streams_) {
+    for (const auto& [index, stripe] : stream.stripes) wanted_bytes += stripe.length;
+  }
+  SetBacklog(wanted_bytes);
+  return true;
+}
+
+void RestoreCall::SetBacklog(uint64_t bytes) {
+  context_.reading.Remove(std::exchange(backlog_bytes_, bytes));
+  context_.reading.Add(bytes);
+}
+
 // Takes a stripe of chunk `first`, and as many later small chunks on the same node as make a full load.
 void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes) {
   Transfer transfer{.node = chunks_[first].read.NextSource(now)->node()};
   const auto stream = streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now}});
+  stream->mark = context_.reading.MarkAt(now);
   uint64_t bytes = 0;
   for (size_t i = first; i < end && bytes < stripe_bytes && transfer.reads.size() < kMaxStripesPerStream;
        ++i) {
@@ -178,6 +207,7 @@ void RestoreCall::Finish(Instant now, std::list<Stream>::iterator stream,
   if (stream->relayed) {
     // Neither its pace nor its breaking says anything about its node.
   } else if (results.back().status == wire::OK) {
+    context_.reading.NoteDelivered(now, stream->mark, bytes);
     context_.health.NoteFinished(bytes, now - transfer.started_at);
   } else if (results.back().status == wire::BROKEN && !transfer.cancelled) {
     ++context_.counters.broken_transfers;
@@ -193,6 +223,7 @@ void RestoreCall::Report(Instant now) {
   ReadResult result = Summarise(outcomes);
   ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
   context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  SetBacklog(0);
   End();
   done_(std::move(result));
 }

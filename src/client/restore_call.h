@@ -28,6 +28,7 @@ class RestoreCall final : public Call {
   struct Stream {
     WatchedTransfer transfer;
     std::vector<std::pair<size_t, ChunkRead::Stripe>> stripes;  // By chunk.
+    Backlog::Mark mark;
     bool relayed = false;
     bool relay_stalled = false;
   };
@@ -40,6 +41,8 @@ class RestoreCall final : public Call {
   void LookUp(Instant now, Chunk& chunk);
   void Watch(Instant now, Stream& stream);
   void StartStreams(Instant now);
+  bool Admit(Instant now, uint64_t wanted_bytes);
+  void SetBacklog(uint64_t bytes);
   void StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes);
   void Finish(Instant now, std::list<Stream>::iterator stream, const std::vector<PartResult>& results);
   void Report(Instant now);
@@ -50,6 +53,8 @@ class RestoreCall final : public Call {
   std::vector<Chunk> chunks_;
   size_t settled_ = 0;  // The chunks before this one have their outcome.
   std::list<Stream> streams_;
+  enum class Admission { kUnasked, kHeldBack, kAdmitted } admission_ = Admission::kUnasked;
+  uint64_t backlog_bytes_ = 0;  // This call's part of the client's.
 };
 
 }  // namespace kvtarn::client
