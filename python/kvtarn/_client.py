@@ -26,6 +26,7 @@ class Client:
         *,
         local_node: str | None = None,
         threads: int | None = None,
+        max_connections: int = 256,
     ) -> None:
         """Returns at once: connections are made, and remade, as they are needed.
 
@@ -37,13 +38,21 @@ class Client:
             token: The pool's token, if it has one.
             local_node: The storage node on this machine, if any. Hot chunks are relayed through it.
             threads: How many threads move and verify bytes. By default one for each core, up to eight.
+            max_connections: The most sockets to storage nodes, however many nodes there are.
         """
         if replicas is not None and replicas < 1:
             raise ValueError("replicas must be at least 1, or None for the pool's default")
         self.address = address
         self.namespace = namespace
         self._connection = _native.Connection(
-            address, namespace, replicas or 0, timeout, token or "", local_node or "", threads or 0
+            address,
+            namespace,
+            replicas or 0,
+            timeout,
+            token or "",
+            local_node or "",
+            threads or 0,
+            max_connections,
         )
 
     def put(self, key: Key, data: Buffer, *, timeout: float | None = None) -> PutResult:

@@ -30,6 +30,7 @@ class Connection:
         token: str,
         local_node: str,
         threads: int,
+        max_connections: int,
         /,
     ) -> None: ...
     def lookup(self, call: Call, keys: Iterable[Key], timeout: float | None) -> None: ...

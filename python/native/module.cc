@@ -113,14 +113,15 @@ bool Clear(Connection& connection, Seconds timeout) {
 }
 
 void Connect(Connection* self, std::string address, std::string name_space, int replicas, double timeout,
-             std::string token, std::string local_node, int threads) {
+             std::string token, std::string local_node, int threads, int max_connections) {
   new (self) Connection({.address = std::move(address),
                          .name_space = std::move(name_space),
                          .replicas = replicas,
                          .timeout = ToDuration(timeout),
                          .token = std::move(token),
                          .local_node = std::move(local_node),
-                         .threads = threads});
+                         .threads = threads,
+                         .max_connections = max_connections});
 }
 
 // Python's share of an Inbox. Dropping the last share must not need the GIL, since a client's thread may.

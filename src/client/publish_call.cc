@@ -31,6 +31,9 @@ Instant PublishCall::Advance(Instant now) {
   held_back_ = false;
   while (streams_.size() < kStreams && StartStream(now)) {
   }
+  if (moved_at_ == kNever || !streams_.empty()) moved_at_ = now;
+  // Like a restore, it is shed once it has been held back for a third of its time.
+  if (held_back_ && streams_.empty() && 2 * (now - moved_at_) > deadline() - now) RefuseUnsent();
   bool advancing = held_back_;
   for (Stream& stream : streams_) {
     Watch(now, stream);
@@ -50,6 +53,13 @@ Instant PublishCall::Advance(Instant now) {
     done_(std::move(results));
   }
   return wake;
+}
+
+void PublishCall::RefuseUnsent() {
+  KVTARN_REACHED("client_shed_a_publish");
+  for (Put& put : puts_) {
+    if (!put.UnsentCopies().empty()) put.GiveUp();
+  }
 }
 
 void PublishCall::Watch(Instant now, Stream& stream) {

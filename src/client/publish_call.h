@@ -25,6 +25,7 @@ class PublishCall final : public Call {
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
+  void RefuseUnsent();
   void Watch(Instant now, Stream& stream);
   bool StartStream(Instant now);
   void Finish(Instant now, std::list<Stream>::iterator stream, const std::vector<PartResult>& results);
@@ -33,7 +34,8 @@ class PublishCall final : public Call {
   std::deque<Put> puts_;
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;
-  bool held_back_ = false;  // A copy is ready, but the client's backlog has no room for it.
+  bool held_back_ = false;     // A copy is ready, but the client's backlog has no room for it.
+  Instant moved_at_ = kNever;  // When it began, or last had a stream.
 };
 
 }  // namespace kvtarn::client

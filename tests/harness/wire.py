@@ -1,5 +1,6 @@
-"""Talking to one chosen metadata server, with none of a client's retries. protoc does the encoding."""
+"""Talking to one chosen server, with none of a client's retries. protoc does the encoding."""
 
+import functools
 import hashlib
 import socket
 import struct
@@ -11,8 +12,9 @@ from harness.program import TREE
 _HELLO = bytes([0x08, 1])  # Version 1.
 
 
-def _protoc(action: str, data: bytes) -> bytes:
-    command = ["protoc", f"--{action}=kvtarn.wire.Message", "wire/message.proto"]
+@functools.cache
+def _protoc(action: str, kind: str, data: bytes) -> bytes:
+    command = ["protoc", f"--{action}=kvtarn.wire.{kind}", "wire/message.proto"]
     return subprocess.run(command, cwd=TREE / "src", input=data, capture_output=True, check=True).stdout
 
 
@@ -46,22 +48,23 @@ def shard_of(key: str, shard_count: int) -> int:
 
 
 class Line:
-    """One connection. Messages are written in protobuf's text format."""
+    """One connection. Messages are written in protobuf's text format; a node's `kind` is NodeMessage."""
 
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, kind: str = "Message") -> None:
+        self._kind = kind
         host, _, port = address.rpartition(":")
         self._socket = socket.create_connection((host, int(port)), timeout=60)
         self._send_frame(_HELLO)
         self._receive_frame()
 
     def send(self, message: str) -> None:
-        self._send_frame(_protoc("encode", message.encode()))
+        self._send_frame(_protoc("encode", self._kind, message.encode()))
 
     def receive(self, timeout: float = 60) -> dict:
         """The next message, which is empty if none comes in time."""
         self._socket.settimeout(timeout)
         try:
-            return _parse(iter(_protoc("decode", self._receive_frame()).decode().splitlines()))
+            return _parse(iter(_protoc("decode", self._kind, self._receive_frame()).decode().splitlines()))
         except TimeoutError:
             return {}
 

@@ -278,7 +278,9 @@ class Summary {
     return Ratio(bytes * 8 / kGB, until_s - from_s);
   }
 
-  // The pool has recovered once no restore waits over twice as long as the longest before the surge.
+  // Goodput is taken in the surge's second half: by then the queues have filled, and calls end as fast as
+  // they begin. The pool has recovered once no restore waits over twice as long as the longest before the
+  // surge.
   Report SurgeCost() const {
     const double from_s = setup_.seconds() * kSurgeFrom;
     const double until_s = setup_.seconds() * kSurgeUntil;
@@ -292,7 +294,7 @@ class Summary {
              1e3;
     };
     return {{"offered_gbit_per_s", Figure(Ratio(Total(during, PromptBytes) * 8 / kGB, until_s - from_s))},
-            {"goodput_gbit_per_s", Figure(GoodGbitPerS(from_s, until_s))},
+            {"goodput_gbit_per_s", Figure(GoodGbitPerS((from_s + until_s) / 2, until_s))},
             {"restores", during.size()},
             {"errors", Count(during, Failed)},
             {"longest_call_ms", Figure(Percentile(Each(all_, call_ms), 1))},

@@ -1,0 +1,126 @@
+"""Too much load, and clients that misbehave, cost the others little. With -s, they print figures."""
+
+import contextlib
+import json
+import os
+import resource
+import statistics
+import time
+from pathlib import Path
+
+import pytest
+from harness import MIB, missing, save, wait_until
+from harness.wire import Line, ask, key_field
+
+# The nodes' links are capped so low that they limit the pool on any machine, however busy.
+NODES, NODE_BYTES_PER_S = 2, 30_000_000
+CAPACITY_GBIT_PER_S = NODES * NODE_BYTES_PER_S * 8 / 1e9
+TIMEOUT_S = 2
+SCHEDULING_SLACK_S = 1
+
+
+@pytest.mark.parametrize("distinct_prompts", [16, 10_000], ids=["restores", "publishes"])
+def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, distinct_prompts):
+    pool = make_pool(
+        nodes=NODES,
+        replicas=1,
+        memory="128MiB",
+        node_flag=[f"--max-rate={NODE_BYTES_PER_S}"],
+        meta_flag=["--no-fan-out"],
+    )
+    with open(tmp_path / "trace", "w") as trace:
+        for i in range(1000):
+            ids = [i % distinct_prompts * 4 + chunk for chunk in range(4)]
+            print(json.dumps({"timestamp": i, "hash_ids": ids, "chunk_bytes": 1_500_000}), file=trace)
+    load = ["--load", CAPACITY_GBIT_PER_S / 2, "--surge=6", "--seconds=30", "--timeout", TIMEOUT_S]
+    run = pool.run("bench", "replay", tmp_path / "trace", *load, "--clients=2", "--buffers=256MB", "--json")
+
+    report = json.loads(run.stdout)
+    surge = report["surge"]
+    print(f"capacity {CAPACITY_GBIT_PER_S} Gbit/s:", surge, report["most_resident_bytes"])
+    assert surge["offered_gbit_per_s"] > 2.9 * CAPACITY_GBIT_PER_S
+    assert surge["goodput_gbit_per_s"] > 0.8 * CAPACITY_GBIT_PER_S
+    assert surge["longest_call_ms"] < (TIMEOUT_S + SCHEDULING_SLACK_S) * 1000
+    assert not any(row["errors"] for row in report["series"] if row["second"] >= 18 + 2)
+    assert not [line for _, lines in pool.logs() for line in lines if "absent" in line]
+
+
+def resident_bytes(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * resource.getpagesize()
+
+
+def sockets(pid: int) -> int:
+    count = 0
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            count += os.readlink(descriptor).startswith("socket:")
+    return count
+
+
+def time_gets(client, objects: dict[str, bytes]) -> str:
+    waits = []
+    for key in list(objects) * 50:
+        began = time.perf_counter()
+        data = client.get(key)
+        waits.append((time.perf_counter() - began) * 1000)
+        assert data == objects[key]
+    return f"p50 {statistics.median(waits):.2f} ms, p99 {statistics.quantiles(waits, n=100)[98]:.2f} ms"
+
+
+@pytest.mark.parametrize(("role", "count"), [("node", 15_000), ("meta", 5_000)])
+def test_thousands_of_idle_connections_are_held_and_hinder_nobody(make_pool, role, count):
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if most < count + 1000:
+        pytest.skip(f"a process may open only {most} files here")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    pool = make_pool(meta=1, nodes=1, replicas=1)
+    server, client = pool.servers(role)[0], pool.client()
+    objects = save(client, "key", 8, MIB)
+    alone, resident = time_gets(client, objects), resident_bytes(server.pid)
+
+    with contextlib.ExitStack() as lines:
+        for _ in range(count):
+            lines.enter_context(Line(server.listen))
+        each = (resident_bytes(server.pid) - resident) // count
+        print(
+            f"Gets alone: {alone}; beside {count} connections of {each} bytes: {time_gets(client, objects)}"
+        )
+        assert not missing(pool.client(), objects | save(client, "later", 8, MIB))
+        assert sockets(server.pid) > count
+    wait_until(lambda: sockets(server.pid) < 50, "the server to close its ends")
+
+
+def test_readers_that_stall_hinder_nobody_and_are_cut_off(make_pool):
+    pool = make_pool(meta=1, nodes=1, replicas=1)
+    node, client = pool.servers("node")[0], pool.client()
+    objects = save(client, "key", 8, MIB)
+    save(client, "large", 1, 24 * MIB)
+    alone = time_gets(client, objects)
+    key = key_field("large-0")
+    answer = ask(pool.address, f"lookups {{ {key} term_us: 1000 }}")["lookup_answers"][0]
+    read = f"read {{ {key} replica: {answer['locations'][0]['replica']} length: {24 * MIB} }}"
+
+    with contextlib.ExitStack() as stack:
+        before = sockets(node.pid)
+        lines = [stack.enter_context(Line(node.listen, "NodeMessage")) for _ in range(64)]
+        for line in lines:
+            line.send(read)
+        print(f"Gets alone: {alone}; beside {len(lines)} stalled readers: {time_gets(client, objects)}")
+        wait_until(lambda: sockets(node.pid) < before + 8, "the node to hang up on them")
+        save(client, "larger", 2, 48 * MIB)  # This needs the space that they had pinned.
+
+
+def test_a_client_stays_within_its_sockets_however_many_nodes_it_uses(make_pool):
+    pool = make_pool(meta=1, nodes=24, replicas=2, memory="16MiB", node_flag=["--threads=1"])
+    before = sockets(os.getpid())
+    client = pool.client(max_connections=6)
+    keys = [f"key-{i}" for i in range(200)]
+    buffers = [bytearray(os.urandom(64 << 10)) for _ in keys]
+    most = 0
+    for start in (client.start_publish, client.start_restore):
+        call = start(keys, buffers)
+        while not call.done():
+            most = max(most, sockets(os.getpid()) - before)
+    assert call.result().count == len(keys)
+    assert sum(node["replicas"] > 0 for node in pool.status()["nodes"]) > 12
+    assert 0 < max(most, sockets(os.getpid()) - before) <= 6 + 1
