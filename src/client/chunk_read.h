@@ -48,7 +48,7 @@ class ChunkRead {
 
   const Key& key() const { return key_.key; }
   bool found() const { return object_.has_value(); }
-  bool lost() const { return lost_.has_value(); }
+  std::optional<StopReason> lost() const { return lost_; }
   // kNone once it is verified.
   std::optional<StopReason> outcome() const { return outcome_; }
   uint64_t wanted_bytes() const;

@@ -122,7 +122,7 @@ void RestoreCall::Watch(Instant now, Stream& stream) {
       context_.health.Suspect(now, transfer.node);
       return transfer.Cancel(context_.mover);
     }
-    if (read.lost() && stalled > timing().node_absent / 2) read.Fail(StopReason::kUnavailable);
+    if (read.lost() && stalled > timing().node_absent / 2) read.Fail(*read.lost());
   }
   // A connection can hang by itself, on a node that is well.
   if (stalled > timing().write_stall) transfer.Cancel(context_.mover);

@@ -268,19 +268,20 @@ class Summary {
             {"misses_of_saved_data", Lost(after)}};
   }
 
-  // Of the restores that succeeded and the Puts that stored, by when they ended.
+  // Of the restores that succeeded and the Puts that stored. A call's bytes are spread evenly over its time.
   double GoodGbitPerS(double from_s, double until_s) const {
-    const auto within = [&](double seconds) { return seconds >= from_s && seconds < until_s; };
-    const double bytes = Total(all_, [&](const Sample& sample) {
-      return (within(sample.ended_s()) && !Failed(sample) ? RestoredBytes(sample) : 0) +
-             (within(sample.published_s()) ? StoredBytes(sample) : 0);
+    const auto share = [&](double began_s, double ended_s) {
+      return Ratio(std::max(0.0, std::min(ended_s, until_s) - std::max(began_s, from_s)), ended_s - began_s);
+    };
+    const double bytes = Total(all_, [&](const Sample& s) {
+      return (Failed(s) ? 0 : RestoredBytes(s) * share(s.began_s(), s.ended_s())) +
+             StoredBytes(s) * share(s.ended_s() + ToSeconds(kPublishDelay), s.published_s());
     });
     return Ratio(bytes * 8 / kGB, until_s - from_s);
   }
 
-  // Goodput is taken in the surge's second half: by then the queues have filled, and calls end as fast as
-  // they begin. The pool has recovered once no restore waits over twice as long as the longest before the
-  // surge.
+  // Goodput is taken in the surge's second half, when the queues have filled. The pool has recovered once no
+  // restore waits over twice as long as the longest before the surge.
   Report SurgeCost() const {
     const double from_s = setup_.seconds() * kSurgeFrom;
     const double until_s = setup_.seconds() * kSurgeUntil;
