@@ -8,3 +8,10 @@ code are in [model-checking.md](model-checking.md).
   Each ticket lapsed and was issued again at once, so the nodes took no more Puts. Now a replica whose demotion found
   no space is evicted instead. *Found by* the simulator (`liveness`, 2 of its first 5,000 seeds with SSDs, both with room
   for one object). *Missed by* the unit tests; the models have no tiers.
+- **A storm of 900 writers caused false failovers**, so claims were lost and losers' bytes were sent; see
+  [overload.md](overload.md). *Found by* `kvtarn bench storm`. *Missed by* the unit tests; the simulator does not run the shell.
+- **Under overload no Put finished, and their reservations evicted the cache**; see [overload.md](overload.md). *Found by*
+  `kvtarn bench replay --surge`. *Missed by* every other layer: none had a link that was full.
+- **A reader that was paused while its key was evicted said `unavailable` instead of `miss`**, if the pause was long enough to
+  look like a stall. *Found by* the cluster test of a paused reader, on a busy machine. *Missed by* the simulator, which accepts
+  either.

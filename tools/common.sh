@@ -40,15 +40,19 @@ build() {
   ninja -C "build/$1" -j "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}" "${@:2}" >&2
 }
 
-# Leaves .venv with the tools that the tests and the linter use.
-need_venv() {
+# make_venv FOLDER REQUIREMENTS
+make_venv() {
+  local venv=$1 requirements=$2
   need_packages python3-venv
-  [[ -x .venv/bin/pip ]] || /usr/bin/python3 -m venv .venv
-  if ! cmp -s tools/requirements.txt .venv/requirements.txt; then
-    .venv/bin/pip install --quiet --requirement tools/requirements.txt
-    cp tools/requirements.txt .venv/requirements.txt
+  [[ -x $venv/bin/pip ]] || /usr/bin/python3 -m venv "$venv"
+  if ! cmp -s "$requirements" "$venv/requirements.txt"; then
+    "$venv/bin/pip" install --quiet --requirement "$requirements"
+    cp "$requirements" "$venv/requirements.txt"
   fi
 }
+
+# Leaves .venv with the tools that the tests and the linter use.
+need_venv() { make_venv .venv tools/requirements.txt; }
 
 # build_python_module PRESET
 # Builds that preset's binary and Python package, without installing either. Then "$PYTHON" runs a Python that has

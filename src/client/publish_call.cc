@@ -1,7 +1,5 @@
 #include "client/publish_call.h"
 
-#include "base/probe.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -56,7 +54,6 @@ Instant PublishCall::Advance(Instant now) {
 }
 
 void PublishCall::RefuseUnsent() {
-  KVTARN_REACHED("client_shed_a_publish");
   for (Put& put : puts_) {
     if (!put.UnsentCopies().empty()) put.GiveUp();
   }
@@ -82,7 +79,6 @@ bool PublishCall::StartStream(Instant now) {
     for (const auto& [node, copy] : put.UnsentCopies()) {
       if (!copies.empty() && node != transfer.node) continue;
       if (copies.empty() && !context_.writing.Admits(now, put.size_bytes(), deadline(), kLongestBacklog)) {
-        KVTARN_REACHED("client_held_back_a_copy");
         held_back_ = true;
         return false;
       }

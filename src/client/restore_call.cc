@@ -152,7 +152,6 @@ bool RestoreCall::Admit(Instant now, uint64_t wanted_bytes) {
   if (admission_ != Admission::kAdmitted) {
     if (wanted_bytes == 0) return false;
     if (!context_.reading.Admits(now, wanted_bytes, deadline())) {
-      KVTARN_REACHED("client_held_back_a_restore");
       admission_ = Admission::kHeldBack;
       if (2 * (now - started_at_) > deadline() - now) Expire(StopReason::kOverloaded);
       return false;

@@ -148,15 +148,18 @@ class Summary {
   }
 
   Report SetupReport() const {
-    return {{"store", setup_.store()},
-            {"traffic", setup_.traffic()},
-            {"seed", setup_.seed()},
-            {"seconds", Figure(setup_.seconds())},
-            {"capacity_bytes", setup_.capacity_bytes()},
-            {"replicas", setup_.replicas()},
-            {"clients", setup_.clients()},
-            {"machines", setup_.parts()},
-            {"cores", record_.cores()}};
+    return {
+        {"store", setup_.store()},
+        {"traffic", setup_.traffic()},
+        {"seed", setup_.seed()},
+        {"load_gbit_per_s", Figure(Ratio(Total(all_, PromptBytes) * 8 / kGB,
+                                         setup_.seconds() * SurgeStretch(std::max(setup_.surge(), 1.0))))},
+        {"seconds", Figure(setup_.seconds())},
+        {"capacity_bytes", setup_.capacity_bytes()},
+        {"replicas", setup_.replicas()},
+        {"clients", setup_.clients()},
+        {"machines", setup_.parts()},
+        {"cores", record_.cores()}};
   }
 
   Report FloorReport() const {

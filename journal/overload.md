@@ -1,0 +1,48 @@
+# Busy, not dead; and full, not wasted
+
+Two collapses, both found by the first run of a benchmark. Figures are from one shared 32-core VM, with other work running.
+
+## 900 writers made the metadata servers depose each other
+
+`kvtarn bench storm` kept every promise, but some runs moved 1.25 to 1.4 times the winner's bytes and told writers `unknown`.
+The servers' counters showed why: four storms caused 163 shard failovers, and each failover voids the claims in flight.
+
+Our first guess was that 900 processes had starved the servers of CPU. The scheduler's statistics said no: a server waited for
+a core a tenth of the time, and ran the rest. Three things added up.
+
+1. A turn of the loop served every ready connection, at a system call or two each, and a heartbeat needs several turns.
+2. Each connection gave one frame a turn, so a busy server fell ever further behind an idle peer.
+3. The client jittered each question's resend separately, so a batch of 16 came back as up to 16 frames.
+
+Longer timeouts would have slowed every real failover, so we did not try them. 6c77a90 lets 64 clients through in a turn while
+servers' frames go round, takes up to 16 frames from a connection at once, and draws one jitter for a batch. Four storms then
+caused no failover, moved exactly the winner's bytes, and the median writer was done in 170-360 ms instead of 500-850. (`bench
+meta` later needed more of the same, and the loop now has priority queues.)
+
+## At three times capacity, nothing finished
+
+```sh
+kvtarn bench replay --nodes 4 --memory 500MB --node-flag=--max-rate=200MB --clients 8 --buffers 1GB \
+  --timeout 1 --load 4 --surge 8 --seconds 25 --seed 1
+```
+
+Transfers share a link evenly, so every Put got part of the way and met its deadline. The links were full, and 0.02 of
+0.8 GB/s was stored. Worse, the space reserved for those doomed writes evicted half the cache, so restores began to miss, and
+a miss is one more Put.
+
+| Option | |
+|---|---|
+| The node admits a few writes at a time | A stalled writer holds a place, and a refused write has already been sent. It also does nothing if the client's link is the narrow one. Not built. |
+| A fixed number of streams for each client | The right number differs a hundredfold between links. Not built. |
+| **Each client holds work back unless its backlog, at the pace it has lately seen, would clear in a third of the time left** | Needs no message and no setting, and finds the bottleneck wherever it is. Work held back for a third of its time is shed. |
+
+Goodput in that surge went from 3.9 to 7.5 Gbit/s, about what the same pool gives when offered just its capacity (7.4), and
+the memory stayed at least 88% full. In `tests/cluster/test_overload.py`, where the capacity is known exactly, three times as much
+yields 99-100% of it, for restores and for publishes, and waits are normal again in under a second.
+
+What it does not cover: a client with one call in flight is always admitted. So very many clients against very few nodes can
+still share a link too thinly. In a fleet, where every client is also a node, the ratio stays near one.
+
+A wrong turn in measuring: goodput was first counted by when calls ended, over the whole surge. Calls last up to their
+deadline, so that read 79% of capacity while the nodes' links were storing 98% and wasting one chunk in 500. It is now taken in
+the surge's second half, with each call's bytes spread over its time.
