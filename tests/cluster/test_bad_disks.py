@@ -1,15 +1,19 @@
 """A bad disk costs misses and leaves a log line. It never costs a wrong byte, a hang or the node."""
 
 import contextlib
+import fcntl
+import itertools
 import os
 import random
 import resource
 import shutil
+import signal
+import struct
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, free_address, missing, run, save, wait_until
+from harness import KIB, MIB, free_address, missing, payload, repeatedly, run, save, wait_until
 
 NODE = "store-a"
 SIZE = 300 * KIB
@@ -137,7 +141,7 @@ def test_a_node_whose_writes_fail_goes_on_from_memory(lone):
     client = lone.client()
     objects = save_on_ssd(client, "old", 20)
     resource.prlimit(lone[NODE].pid, resource.RLIMIT_FSIZE, (MIB, MIB))
-    batches = iter(range(10_000))
+    batches = itertools.count()
 
     def write_until_failed() -> bool:
         key = f"new-{next(batches)}"
@@ -166,29 +170,45 @@ def test_a_folder_in_use_or_of_another_pool_is_refused_untouched(lone, make_pool
     wait_until(lambda: not missing(client, objects), "the rightful node to serve")
 
 
-@contextlib.contextmanager
-def own_file_system(pool, tmp_path: Path, size: int):
-    """Restarts the node with its SSD files on a small ext4 of their own, and yields where that is."""
-    image, mounted = tmp_path / "image", tmp_path / "mounted"
-    mounted.mkdir()
-    image.touch()
-    os.truncate(image, size)
-    script = f"mkfs.ext4 -q -m 0 {image} && mount -o loop {image} {mounted}"
-    if subprocess.run(script, shell=True, capture_output=True).returncode != 0:
-        pytest.skip("needs the right to mount a loop device")
-    pool.kill(NODE)
-    node = None
-    try:
-        node = pool.add_node(NODE, "--ssd", "64MiB", listen=pool[NODE].listen, folder=mounted)
-        yield mounted
-        assert node.poll() is None
-    finally:
-        subprocess.run(["fsfreeze", "--unfreeze", mounted], capture_output=True)
-        if node:
-            node.kill()
-            node.wait()
-        subprocess.run(["umount", "--lazy", mounted], check=True)
-        image.unlink()
+class OwnFileSystem:
+    """Runs the pool's node on a small ext4 of its own, which a test can fill, freeze or cut off."""
+
+    def __init__(self, pool, folder: Path, size: int) -> None:
+        self._pool, self._image, self.path, self.node = pool, folder / "image", folder / "mounted", None
+        self.path.mkdir()
+        self._image.touch()
+        os.truncate(self._image, size)
+
+    def __enter__(self):
+        script = f"mkfs.ext4 -q -m 0 {self._image} && mount -o loop {self._image} {self.path}"
+        if subprocess.run(script, shell=True, capture_output=True).returncode != 0:
+            pytest.skip("needs the right to mount a loop device")
+        self._pool.kill(NODE)
+        return self
+
+    def start_node(self, ssd: str = "64MiB") -> None:
+        self.node = self._pool.add_node(NODE, "--ssd", ssd, listen=self._pool[NODE].listen, folder=self.path)
+
+    def cut_power(self) -> None:
+        """What has not reached the device is lost, ext4's own journal included. Then it is mounted again."""
+        shut_down, without_flushing = 0x8004587D, struct.pack("I", 2)
+        folder = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(folder, shut_down, without_flushing)
+        os.close(folder)
+        self.node.kill()
+        self.node.wait()
+        wait_until(
+            lambda: subprocess.run(["umount", self.path], capture_output=True).returncode == 0, "umount"
+        )
+        subprocess.run(["mount", "-o", "loop", self._image, self.path], check=True)
+
+    def __exit__(self, *_) -> None:
+        subprocess.run(["fsfreeze", "--unfreeze", self.path], capture_output=True)
+        if self.node:
+            self.node.kill()
+            self.node.wait()
+        subprocess.run(["umount", "--lazy", self.path], check=True)
+        self._image.unlink()
 
 
 def put_all(client, prefix: str, count: int) -> None:
@@ -198,20 +218,21 @@ def put_all(client, prefix: str, count: int) -> None:
 
 
 def test_a_full_disk(lone, tmp_path):
-    with own_file_system(lone, tmp_path, 56 * MIB) as mounted:
+    with OwnFileSystem(lone, tmp_path, 56 * MIB) as disk:
+        disk.start_node()
         wait_for_log(lone[NODE].dir, "too full")
         client = lone.client()
         objects = save_on_ssd(client, "old", 20)
-        with contextlib.suppress(OSError), open(mounted / "hog", "wb", buffering=0) as hog:
+        with contextlib.suppress(OSError), open(disk.path / "hog", "wb", buffering=0) as hog:
             while True:
                 hog.write(bytes(KIB))
         put_all(client, "new", 100)
         wait_for_log(lone[NODE].dir, "SSD is full")
         missing(client, objects)
 
-        (mounted / "hog").unlink()
+        (disk.path / "hog").unlink()
         written = lone.total("ssd_bytes_written")
-        batches = iter(range(10_000))
+        batches = itertools.count()
         wait_until(
             lambda: (
                 put_all(client, f"more{next(batches)}", 10)
@@ -222,12 +243,44 @@ def test_a_full_disk(lone, tmp_path):
 
 
 def test_a_disk_that_stops_answering(lone, tmp_path):
-    with own_file_system(lone, tmp_path, 128 * MIB) as mounted:
+    with OwnFileSystem(lone, tmp_path, 128 * MIB) as disk:
+        disk.start_node()
         client = lone.client()
         objects = save_on_ssd(client, "old", 20)
-        subprocess.run(["fsfreeze", "--freeze", mounted], check=True)
+        subprocess.run(["fsfreeze", "--freeze", disk.path], check=True)
         put_all(client, "new", 100)
         wait_for_log(lone[NODE].dir, "SSD is slow")
         missing(client, objects)
         wait_for_log(lone[NODE].dir, "SSD has failed")
         heal(client, objects)
+
+
+def test_what_was_published_on_ssd_survives_power_cuts_in_mid_write(lone, tmp_path):
+    size, numbers, written, on_ssd = 100 * KIB, itertools.count(), [], {}
+    writer = lone.client(timeout=1)
+
+    def write():
+        key = f"object-{next(numbers)}"
+        if len(written) < 2000 and writer.put(key, payload(key, size)).value == "stored":
+            written.append(key)
+
+    with OwnFileSystem(lone, tmp_path, 384 * MIB) as disk:
+        disk.start_node("256MiB")
+        for _ in range(3):
+            before = len(written)
+            with repeatedly(*[write] * 4):
+                wait_until(lambda before=before: len(written) > before + 200, "some writes")
+                disk.node.send_signal(signal.SIGSTOP)
+                disk.cut_power()
+            # The leader still knows what it had published.
+            published = [
+                key
+                for key in written[before:]
+                if "ssd of" in lone.run("explain", key, code=None).stdout.lower()
+            ]
+            assert len(published) > 100
+            on_ssd |= {key: payload(key, size) for key in published}
+
+            disk.start_node("256MiB")
+            assert not missing(lone.client(), on_ssd)
+            missing(lone.client(), {key: payload(key, size) for key in written})
