@@ -10,14 +10,21 @@ With a quorum the cure is known: remove, wipe, add as a learner, promote. The qu
 | Option | Why not |
 |---|---|
 | Start all three as they are, then raise the epochs | Epochs are safe, but the election may still go to the wrong disk and undo a `clear`. |
-| `--force-new-cluster` on the disk with the highest revision | It discards the log beyond the commit index that reached the disk, and etcd does not flush for a new commit index alone. So after `kill -9`, the last acknowledged write may be just what it drops. This is from our understanding of etcd's design; we did not reproduce it. |
+| `--force-new-cluster` on the disk with the highest revision | It discards the log beyond the commit index that reached the disk, and etcd does not flush for a new commit index alone. So after `kill -9`, the last acknowledged write may be just what it drops. |
 | Keep our own note of each member's progress, to detect a rollback | The note can be rolled back with the disks. |
 | Parse etcd's write-ahead log ourselves | A private format, and it would not tell us whether etcd can load the disk. |
 | **Rank the disks, and start only the newest with one partner** | Chosen. |
 
 Of two members, the one with the older log cannot win, so Raft itself commits the whole of the newest log. The third then
 rejoins as a learner. To rank the disks, each member is started alone with a 50 s election timeout, until it logs its last
-term and index. `--force-new-cluster` is the last resort, when only one disk is usable.
+term and index.
+
+**A wrong guess.** When only one disk is usable, the first version forced that member to serve alone and added the other two
+to it, expecting at worst to lose the last write. The test for it passed once and then failed; repeated 30 times on a busy
+machine, it failed 16. The forced member's database was ahead of its cut-back log. The new members replayed the log, so the
+swap that raises the epochs, which compares with the value read from the forced member, failed on them alone. etcd reported
+nothing. The pool reused epochs, and clients kept the dead leaders that they knew for those epochs. Now the forced member is
+only read: its keys go into a file, and from there into a new cluster. The same 30 runs pass.
 
 The price is a dependence on one log line of etcd's Raft library. If that line changes, `up` times out and says so; it wipes
 nothing. Recovering etcd takes about a second. The rest of the 14-17 s that a used folder takes is the grace period, which

@@ -1,28 +1,41 @@
-// Starting a local pool's etcd members without trusting their disks (R12).
-//
-// Raft counts on a member to remember what it has acknowledged. One that comes back with an old or empty disk
-// has forgotten, and can elect a member that never had a write over the one that still has it. So a member
-// that has run before votes only in an election that the newest log of all is sure to win.
+// A local pool's etcd members: starting one, asking it things, and replacing it.
 #pragma once
 
+#include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "launch/launcher.h"
 
-namespace kvtarn::launch {
+namespace kvtarn::launch::etcd {
 
-// The path of the etcd program.
-absl::StatusOr<std::string> FindEtcd();
+using Json = nlohmann::json;
 
-std::vector<std::string> EtcdUrls(const PoolFile& pool);
+// How long members that are running get to show that they are a quorum: many election timeouts.
+inline constexpr Duration kQuorumPatience = 10s;
+inline constexpr Duration kStepPatience = 60s;
 
-// Makes the member a new one: stop, remove, wipe, add as a learner, promote. Fails, having changed nothing,
-// unless the others are a quorum.
-absl::Status RejoinEtcd(Launcher& launcher, Process& member);
+absl::StatusOr<std::string> FindProgram();
+std::vector<std::string> Urls(const PoolFile& pool);
+std::string DataOf(const Process& member);
+void Wipe(const Process& member);
 
-// Leaves every member running. If those that run now are no quorum, it stops the metadata servers, starts
-// etcd from its newest disk, and raises every epoch.
-absl::Status BringUpEtcd(Launcher& launcher);
+absl::Status Start(Launcher& launcher, Process& member, const std::vector<std::string>& more = {});
+// The flag that tells a new member who its fellows are.
+std::string InitialCluster(const std::vector<Process*>& members);
 
-}  // namespace kvtarn::launch
+// One request to its JSON gateway. Nothing if that fails.
+std::optional<Json> Call(const Process& member, const std::string& path,
+                         const Json& request = Json::object());
+// Makes a linearizable read, which succeeds only on a voter that is part of a quorum, and brings it up to
+// date.
+bool IsInQuorum(const Process& member);
+// The first member that `find` returns, or null. It is patient only if enough members run to be a quorum.
+absl::StatusOr<const Process*> AwaitQuorum(Launcher& launcher, const std::function<const Process*()>& find);
+
+// Makes the member a new one, whatever is on its disk (R12): stop, remove, wipe, add as a learner, promote.
+// Fails, having changed nothing, unless the others are a quorum.
+absl::Status Rejoin(Launcher& launcher, Process& member);
+
+}  // namespace kvtarn::launch::etcd

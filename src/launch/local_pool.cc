@@ -9,6 +9,7 @@
 #include "base/files.h"
 #include "base/status.h"
 #include "launch/etcd_members.h"
+#include "launch/etcd_recovery.h"
 #include "launch/launcher.h"
 #include "launch/ports.h"
 #include "launch/survey.h"
@@ -79,7 +80,7 @@ std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& se
   add({"--listen", server.listen, "--http", server.http});
   if (!pool.spec.token.empty()) add({"--token-file", pool.token_file()});
   if (server.role == Role::kMeta) {
-    add({"--etcd", absl::StrJoin(EtcdUrls(pool), ","), "--replicas", absl::StrCat(pool.spec.replicas)});
+    add({"--etcd", absl::StrJoin(etcd::Urls(pool), ","), "--replicas", absl::StrCat(pool.spec.replicas)});
     add(pool.spec.meta_flags);
   } else {
     add({"--address", pool.address(), "--memory", absl::StrCat(pool.spec.memory_bytes)});
@@ -117,7 +118,7 @@ std::string Lack(const PoolFile& pool) {
 
 absl::Status StartWhatIsMissing(Launcher& launcher) {
   for (const Process& process : launcher.pool().processes) Signal(process.id, SIGCONT);
-  KVTARN_TRY(BringUpEtcd(launcher));
+  KVTARN_TRY(etcd::BringUp(launcher));
   for (Process& process : launcher.pool().processes) {
     if (!IsRunning(process.id))
       KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
@@ -149,7 +150,7 @@ absl::Status NoSuchProcess(const PoolFile& pool, const std::string& name) {
 }  // namespace
 
 absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options) {
-  KVTARN_TRY(FindEtcd().status());
+  KVTARN_TRY(etcd::FindProgram().status());
   std::error_code error;
   if (fs::create_directories(dir, error); error) {
     return absl::InvalidArgumentError(absl::StrCat("cannot make the folder ", dir, ": ", error.message()));
@@ -171,7 +172,7 @@ absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name
   KVTARN_TRY(launcher.status());
   Process* process = launcher->pool().Find(name);
   if (process == nullptr) return NoSuchProcess(launcher->pool(), name);
-  if (process->role == Role::kEtcd) return Conclude(*launcher, RejoinEtcd(*launcher, *process));
+  if (process->role == Role::kEtcd) return Conclude(*launcher, etcd::Rejoin(*launcher, *process));
   KVTARN_TRY(launcher->Stop({process}, kStopPatience));
   return Conclude(*launcher, StartListening(*launcher, *process));
 }

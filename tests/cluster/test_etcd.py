@@ -135,6 +135,11 @@ def test_recovery_from_the_one_disk_that_is_left(make_pool):
         shutil.rmtree(pool[name].dir / "data")
     pool.up()
     assert len(members(pool["etcd-a"])) == 3
+    with pool.paused(*pool.names("meta")):
+        contents = [
+            call(member, "kv/range", key="AA==", range_end="AA==")["kvs"] for member in pool.servers("etcd")
+        ]
+    assert contents == [contents[0]] * 3
     assert not missing(client, objects)
 
 

@@ -63,7 +63,7 @@ def test_the_debian_package(tmp_path):
     for file in ("status", "info/format"):
         shutil.copy(f"/var/lib/dpkg/{file}", database / file)
     dpkg = ["env", "PATH=/usr/sbin:/usr/bin:/sbin:/bin", "dpkg", f"--root={root}", "--force-not-root"]
-    shell(*dpkg, "--log=/dev/null", "--no-triggers", "--install", package)
+    shell(*dpkg, "--log=/dev/null", "--no-triggers", "--force-script-chrootless", "--install", package)
     use_installation(root / "usr", tmp_path / "consumer")
 
     for unit in ("kvtarn-meta.service", "kvtarn-node.service"):

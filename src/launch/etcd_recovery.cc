@@ -1,0 +1,166 @@
+#include "launch/etcd_recovery.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <filesystem>
+#include <fstream>
+#include <span>
+
+#include "base/files.h"
+#include "base/status.h"
+#include "launch/etcd_members.h"
+#include "meta/control/recovery.h"
+
+namespace kvtarn::launch::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The term and index at which a log ends. Of two logs, Raft calls the greater of these the newer.
+using LogEnd = std::pair<uint64_t, uint64_t>;
+
+// Runs the member, too sleepy to call an election, until it has read its disk and said what it found. etcd
+// has no other way to tell without a quorum. Fails with Aborted if it cannot read the disk.
+absl::StatusOr<LogEnd> InspectDisk(Launcher& launcher, Process& member) {
+  std::error_code no_log;
+  const uint64_t size = fs::file_size(member.log(), no_log);
+  KVTARN_TRY(Start(launcher, member, {"--election-timeout=50000", "--initial-election-tick-advance=false"}));
+  LogEnd end;
+  const absl::Status status = launcher.Await(member.name + " to read its disk", kStepPatience, [&] {
+    std::ifstream log(member.log());
+    log.seekg(no_log ? 0 : size);
+    for (std::string line; std::getline(log, line) && !log.eof();) {
+      const char* report = std::strstr(line.c_str(), "lastindex: ");
+      if (report && std::sscanf(report, "lastindex: %lu, lastterm: %lu", &end.second, &end.first) == 2)
+        return true;
+    }
+    return false;
+  });
+  KVTARN_TRY(launcher.Stop({&member}, 0s));
+  KVTARN_TRY(status);
+  return end;
+}
+
+// The members whose disks hold a log, the newest first.
+absl::StatusOr<std::vector<Process*>> RankDisks(Launcher& launcher) {
+  std::multimap<LogEnd, Process*, std::greater<>> by_end;
+  absl::Status unreadable;
+  for (Process* member : launcher.All(Role::kEtcd)) {
+    if (!fs::exists(DataOf(*member) + "/member/wal")) continue;
+    const absl::StatusOr<LogEnd> end = InspectDisk(launcher, *member);
+    if (!end.ok() && !absl::IsAborted(end.status())) return end.status();
+    if (end.ok()) by_end.emplace(*end, member);
+    unreadable.Update(end.status());
+  }
+  if (by_end.empty() && !unreadable.ok()) {
+    return absl::UnavailableError(
+        absl::StrCat("no etcd disk can be read. To start afresh, with an empty pool, remove ",
+                     launcher.pool().dir, "/etcd-*/data.\n", unreadable.message()));
+  }
+  std::vector<Process*> ranked;
+  for (const auto& [end, member] : by_end) ranked.push_back(member);
+  return ranked;
+}
+
+// Starts `newest` with one older partner, which cannot win an election against it. Returns whether any would
+// do.
+absl::StatusOr<bool> StartWithPartner(Launcher& launcher, Process& newest, std::span<Process* const> older) {
+  for (Process* partner : older) {
+    KVTARN_TRY(Start(launcher, newest));
+    KVTARN_TRY(Start(launcher, *partner));
+    const absl::Status status =
+        launcher.Await("a quorum", kQuorumPatience, [&] { return IsInQuorum(newest); });
+    if (status.ok()) return true;
+    if (!absl::IsAborted(status) && !absl::IsDeadlineExceeded(status)) return status;
+    KVTARN_TRY(launcher.Stop({&newest, partner}, 0s));
+  }
+  return false;
+}
+
+// While it exists, this file is etcd's contents, and the members' disks mean nothing.
+std::string SalvageFile(Launcher& launcher) { return launcher.pool().dir + "/etcd-salvage.json"; }
+
+// Copies every key out of a lone disk. The member is not kept: being forced to serve alone cuts its log back
+// to the last commit that was flushed, and its database may be ahead of that. New members would replay the
+// log, and silently come to hold other values than it does.
+absl::Status Salvage(Launcher& launcher, Process& member) {
+  KVTARN_TRY(Start(launcher, member, {"--force-new-cluster"}));
+  std::optional<Json> all;
+  const absl::Status status = launcher.Await(member.name + " to serve alone", kStepPatience, [&] {
+    all = Call(member, "/v3/kv/range", {{"key", "AA=="}, {"range_end", "AA=="}});
+    return all.has_value();
+  });
+  KVTARN_TRY(launcher.Stop({&member}, 0s));
+  KVTARN_TRY(status);
+  return ReplaceFile(SalvageFile(launcher), all->value("kvs", Json::array()).dump());
+}
+
+// Makes a new cluster, which holds what was salvaged, if anything was.
+absl::Status Bootstrap(Launcher& launcher) {
+  const Json salvaged = Json::parse(ReadFile(SalvageFile(launcher)).value_or("[]"), nullptr, false);
+  if (!salvaged.is_array()) return absl::DataLossError(SalvageFile(launcher) + " is damaged");
+  const std::vector<Process*> members = launcher.All(Role::kEtcd);
+  for (Process* member : members) Wipe(*member);
+  for (Process* member : members) {
+    KVTARN_TRY(Start(launcher, *member, {InitialCluster(members), "--initial-cluster-state=new"}));
+  }
+  const Process& first = *members.front();
+  KVTARN_TRY(launcher.Await("etcd to elect a leader", kStepPatience, [&] { return IsInQuorum(first); }));
+  for (const Json& entry : salvaged) {
+    const Json put = {{"key", entry.value("key", "")}, {"value", entry.value("value", "")}};
+    KVTARN_TRY(launcher.Await("etcd to take a key", kStepPatience,
+                              [&] { return Call(first, "/v3/kv/put", put).has_value(); }));
+  }
+  fs::remove(SalvageFile(launcher));
+  return absl::OkStatus();
+}
+
+// Leaves a quorum running, with the newest contents of those on the ranked disks that can still be served.
+absl::Status StartFromDisks(Launcher& launcher, std::span<Process* const> ranked) {
+  const absl::StatusOr<bool> paired = StartWithPartner(launcher, *ranked.front(), ranked.subspan(1));
+  if (!paired.ok() || *paired) return paired.status();
+  const absl::Status salvaged = Salvage(launcher, *ranked.front());
+  if (absl::IsAborted(salvaged) && ranked.size() > 1) return StartFromDisks(launcher, ranked.subspan(1));
+  KVTARN_TRY(salvaged);
+  return Bootstrap(launcher);
+}
+
+// Leaves a quorum running. Unless the pool is new, its epochs are yet to be raised.
+absl::Status RestoreQuorum(Launcher& launcher) {
+  KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
+  KVTARN_TRY(launcher.Stop(launcher.All(Role::kEtcd), 0s));
+  if (!launcher.pool().was_ever_ready || fs::exists(SalvageFile(launcher))) return Bootstrap(launcher);
+  const absl::StatusOr<std::vector<Process*>> ranked = RankDisks(launcher);
+  KVTARN_TRY(ranked.status());
+  if (ranked->empty()) {
+    launcher.Say("Every etcd disk is empty, so this is a new pool, with nothing in it.");
+    KVTARN_TRY(launcher.Stop(launcher.All(Role::kNode), 0s));
+    return Bootstrap(launcher);
+  }
+  launcher.Say("Recovering etcd from its newest disk. The pool takes Puts once its old leases have run out.");
+  return StartFromDisks(launcher, *ranked);
+}
+
+}  // namespace
+
+absl::Status BringUp(Launcher& launcher) {
+  const std::vector<Process*> members = launcher.All(Role::kEtcd);
+  const absl::StatusOr<const Process*> healthy = AwaitQuorum(launcher, [&]() -> const Process* {
+    const auto found =
+        std::ranges::find_if(members, [](const Process* member) { return IsInQuorum(*member); });
+    return found == members.end() ? nullptr : *found;
+  });
+  KVTARN_TRY(healthy.status());
+  if (*healthy == nullptr || fs::exists(SalvageFile(launcher))) KVTARN_TRY(RestoreQuorum(launcher));
+  // This is also safe, and needed, after a recovery that was cut short with etcd already running.
+  const auto is_running = [](const Process* server) { return IsRunning(server->id); };
+  if (std::ranges::none_of(launcher.All(Role::kMeta), is_running)) {
+    KVTARN_TRY(meta::RecoverPool(Urls(launcher.pool())));
+  }
+  for (Process* member : members) {
+    if (!IsRunning(member->id)) KVTARN_TRY(Rejoin(launcher, *member));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace kvtarn::launch::etcd
