@@ -15,3 +15,9 @@ code are in [model-checking.md](model-checking.md).
 - **A reader that was paused while its key was evicted said `unavailable` instead of `miss`**, if the pause was long enough to
   look like a stall. *Found by* the cluster test of a paused reader, on a busy machine. *Missed by* the simulator, which accepts
   either.
+- **A restarted metadata server led before it had heard the nodes,** and for up to 250 ms called saved chunks unavailable.
+  See [launching-a-pool.md](launching-a-pool.md). *Found by* the rolling restart on real processes, on its first run. *Missed
+  by* the unit tests and the models; there was no simulator yet.
+- **Recovery from one etcd disk left the members holding different values,** so epochs were reused and clients hung on some
+  shards. See [launching-a-pool.md](launching-a-pool.md). *Found by* `tests/cluster/test_etcd.py`, on its second run. No other
+  layer runs a real etcd.

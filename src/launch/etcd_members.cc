@@ -121,7 +121,7 @@ std::string DataOf(const Process& member) { return member.dir + "/data"; }
 absl::Status Start(Launcher& launcher, Process& member, const Flags& more) {
   const absl::StatusOr<std::string> program = FindProgram();
   KVTARN_TRY(program.status());
-  Flags argv = {*etcd, "--name=" + member.name, "--data-dir=" + DataOf(member),
+  Flags argv = {*program, "--name=" + member.name, "--data-dir=" + DataOf(member),
                 "--listen-client-urls=" + Url(member.listen), "--advertise-client-urls=" + Url(member.listen),
                 "--listen-peer-urls=" + Url(member.peer), "--initial-advertise-peer-urls=" + Url(member.peer),
                 "--heartbeat-interval=30", "--election-timeout=300", "--pre-vote=true",
