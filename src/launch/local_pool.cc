@@ -13,6 +13,7 @@
 #include "launch/launcher.h"
 #include "launch/ports.h"
 #include "launch/survey.h"
+#include "net/clock.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -22,6 +23,9 @@ namespace fs = std::filesystem;
 constexpr int kEtcdMembers = 3;
 constexpr Duration kListenPatience = 60s;
 constexpr Duration kReadyPatience = 3min;
+// A pool is first ready while its leaders are still spreading out. They have finished once none moves for so
+// long.
+constexpr Duration kCalm = 150ms;
 // For a server to hand over its shards, or finish its transfers.
 constexpr Duration kStopPatience = 10s;
 
@@ -100,10 +104,11 @@ absl::Status StartListening(Launcher& launcher, Process& server) {
                         [&] { return IsListening(server.listen); });
 }
 
-// What the pool is still waiting for, if anything.
-std::string Lack(const PoolFile& pool) {
+// What the pool is still waiting for, if anything. Also says how far its shard map has come.
+std::string Lack(const PoolFile& pool, uint64_t& map_version) {
   const absl::StatusOr<Survey> survey = TakeSurvey(pool.address(), {.token = pool.spec.token});
   if (!survey.ok()) return std::string(survey.status().message());
+  map_version = survey->map.version();
   for (const Process& process : pool.processes) {
     const auto is_meta = [&](const Survey::Meta& server) { return server.name == process.name && server.up; };
     const auto is_node = [&](const wire::NodeStatus& node) {
@@ -124,9 +129,14 @@ absl::Status StartWhatIsMissing(Launcher& launcher) {
       KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
   }
   std::string lack;
+  uint64_t version = 0;
+  Instant calm_since = Now();
   const absl::Status status = launcher.Await("the pool to be ready", kReadyPatience, [&] {
-    lack = Lack(launcher.pool());
-    return lack.empty();
+    const uint64_t previous = version;
+    lack = Lack(launcher.pool(), version);
+    if (!lack.empty() || version != previous) calm_since = Now();
+    if (lack.empty()) lack = "its shards keep moving";
+    return Now() - calm_since >= kCalm;
   });
   if (absl::IsDeadlineExceeded(status))
     return absl::DeadlineExceededError(absl::StrCat(status.message(), ": ", lack));

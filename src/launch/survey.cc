@@ -12,6 +12,8 @@ namespace kvtarn::launch {
 namespace {
 
 constexpr size_t kMaxAskers = 256;
+constexpr int kMaxRetakes = 5;
+constexpr Duration kRetakePause = 10ms;
 
 template <typename Work>
 void InParallel(size_t count, const Work& work) {
@@ -157,6 +159,15 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
                                   Duration patience) {
   absl::StatusOr<Survey> survey = SurveyMeta(addresses, identity, patience);
+  // The servers answer at slightly different moments, so a shard that is being handed over may seem to have
+  // no leader. That is over in milliseconds.
+  const auto torn = [](const Survey& s) {
+    return s.leaderless_shards > 0 && std::ranges::all_of(s.meta, &Survey::Meta::up);
+  };
+  for (int retake = 0; retake < kMaxRetakes && survey.ok() && torn(*survey); ++retake) {
+    std::this_thread::sleep_for(kRetakePause);
+    survey = SurveyMeta(addresses, identity, patience);
+  }
   if (survey.ok()) AskNodes(identity, patience, *survey);
   return survey;
 }

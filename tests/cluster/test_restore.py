@@ -142,7 +142,7 @@ def test_a_reader_paused_past_its_lease_gets_the_right_bytes_or_a_miss(valved, t
 
     wait_until(write_and_see_it_gone, "the victim's space to be reused")
     reader.send_signal(signal.SIGCONT)
-    assert reader.wait(120) in (0, 1)
+    assert reader.wait(120) in (0, 1), reader.stderr.read()
     assert reader.returncode == 1 or (tmp_path / "got").read_bytes() == file.read_bytes()
 
 
