@@ -112,13 +112,21 @@ bool Replicator::TalkToEtcd(Instant now) {
     roster_.Plan(next);
     keeper_.Propose(std::move(next));
   }
-  if (!keeper_.busy() && keeper_.ReadDue(now, copies_ && copies_->WantsEtcdRead())) keeper_.Read();
+  if (!keeper_.busy() && keeper_.ReadDue(now, EtcdPollInterval())) keeper_.Read();
   if (keeper_.busy() && copies_) copies_->EtcdAsked();
   return planned;
 }
 
+// Peers pass on every change, so while all are heard the poll only has to notice a challenge or a rollback.
+// When one goes quiet, this server must know whether etcd is there before it acts.
+Duration Replicator::EtcdPollInterval() const {
+  if (copies_ && copies_->WantsEtcdRead()) return Duration::zero();
+  return config_.timing.copy_silence * (copies_ && peers_.calm() ? 3 : 1);
+}
+
 void Replicator::Stop(Instant now) {
-  stop_by_ = std::min(stop_by_, now + kHandoverLimit);
+  if (stop_by_ != kNever) return;
+  stop_by_ = now + kHandoverLimit;
   review_due_ = true;
   peers_.BeatNow();
 }

@@ -45,6 +45,7 @@ class Replicator {
   void RecordChanged(Instant now, const PoolRecord& previous);
   void LogChanges(const PoolRecord& previous);
   bool TalkToEtcd(Instant now);
+  Duration EtcdPollInterval() const;
   bool HasHandedOver() const;
 
   const MetaConfig config_;

@@ -49,11 +49,11 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, std::function
   loop.Serve(std::move(listener));
 
   auto running = std::async(std::launch::async, [&] { loop.Run(server); });
-  while (running.wait_for(0s) != std::future_status::ready) {
-    const bool stop = await_stop(50ms);
-    loop.Post([&, stop](Instant now) {
+  for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {
+    stopping = stopping || await_stop(250ms);
+    loop.Post([&, stopping](Instant now) {
       if (server.outcome()) return loop.Stop();
-      if (stop) server.Stop(now);
+      if (stopping) server.Stop(now);
     });
   }
   return *server.outcome();

@@ -30,7 +30,7 @@ Etcd::Done Keeper::BeginCall() {
   return [this, version_when_asked = record_.version](Instant now, std::optional<std::string> value) {
     busy_ = false;
     reachable_ = value.has_value();
-    next_read_ = now + (reachable_ ? timing_.copy_silence : timing_.copy_heartbeat);
+    call_ended_ = now;
     if (!value) {
       ++failed_calls_;
       return;

@@ -34,8 +34,10 @@ class Keeper {
   bool reachable() const { return reachable_; }
   uint64_t failed_calls() const { return failed_calls_; }
 
-  // The rest of the calls that etcd gets are reads: a slow poll, or one at once if `urgent`.
-  bool ReadDue(Instant now, bool urgent) const { return now >= next_read_ || (urgent && reachable_); }
+  // Whether etcd has not been heard for `interval`, or it is time to try again after a failure.
+  bool ReadDue(Instant now, Duration interval) const {
+    return now - call_ended_ >= (reachable_ ? interval : timing_.copy_heartbeat);
+  }
   void Read();
   // Swaps `next` in. If it is no change, does so only to settle an earlier swap that might still land.
   void Propose(PoolRecord next);
@@ -57,7 +59,7 @@ class Keeper {
   bool reachable_ = false;
   bool undecided_ = false;  // A swap from the present version has been sent.
   uint64_t failed_calls_ = 0;
-  Instant next_read_{};
+  Instant call_ended_{};
 };
 
 }  // namespace kvtarn::meta

@@ -131,6 +131,11 @@ bool Peers::isolated() const {
   return lately_lost >= 2;
 }
 
+bool Peers::calm() const {
+  return std::ranges::all_of(
+      peers_, [&](const auto& peer) { return awake_ - peer.second.echoed_at < timing_.copy_silence / 2; });
+}
+
 void Peers::Shun(Incarnation id) {
   const auto it = peers_.find(id);
   if (it == peers_.end() || awake_ < it->second.shunned_until) return;

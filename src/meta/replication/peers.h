@@ -55,6 +55,8 @@ class Peers {
   // so that the other side of a partition gets to etcd before it.
   bool Failed(Incarnation id) const;
   bool isolated() const;
+  // Every peer has been heard lately.
+  bool calm() const;
 
   // It was silent or slow. It gets no new copy for a while, and for longer each time if it goes on.
   void Shun(Incarnation id);
