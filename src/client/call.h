@@ -1,6 +1,7 @@
 // One call of the client's API, as a state machine, and what all calls share.
 #pragma once
 
+#include "base/probe.h"
 #include "client/backlog.h"
 #include "client/counters.h"
 #include "client/node_health.h"
@@ -44,7 +45,7 @@ class Call {
 
   void GiveUp(StopReason why) {
     why_expired_ = why;
-    deadline_ = Instant::min();
+    if (!KVTARN_MUTANT("cancel_ignored")) deadline_ = Instant::min();
     Wake();
   }
 

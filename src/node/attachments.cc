@@ -82,7 +82,7 @@ void Attachments::OnAttached(const Address& from, const wire::Attached& attached
 bool Attachments::Accept(const Address& from, const wire::Scope& scope, const Key& key) {
   const Shard* shard = HearFrom(from, scope);
   if (shard == nullptr || shard != &ShardFor(key)) return false;
-  if (AttachmentId{scope.attachment()} != shard->attachment) {
+  if (AttachmentId{scope.attachment()} != shard->attachment && !KVTARN_MUTANT("old_verdict_obeyed")) {
     KVTARN_REACHED("node_ignored_other_attachment");
     return false;
   }

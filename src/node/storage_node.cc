@@ -81,6 +81,8 @@ void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryR
     if (replica.state < ReplicaState::kSealed) {
       KVTARN_REACHED("write_ended_by_attachment");
       IntakeOf(replica).Cancel(replica);
+    } else if (replica.state == ReplicaState::kSealed && KVTARN_MUTANT("sealed_dropped_at_attachment")) {
+      table_.Drop(replica);
     }
   }
 }

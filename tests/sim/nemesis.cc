@@ -5,6 +5,8 @@ namespace {
 
 using wire::Message;
 
+constexpr size_t kMostKeepsakes = 60;
+
 bool HasVerdict(const Message& message, wire::Verdict::Outcome outcome) {
   return std::ranges::count(message.verdicts(), outcome, &wire::Verdict::outcome) > 0;
 }
@@ -55,7 +57,8 @@ Nemesis::Nemesis(World& world)
     : world_(world),
       dice_(world.scheduler),
       gap_(dice_.Spread(40ms, 700ms)),
-      longest_(dice_.Spread(300ms, 6s)) {
+      longest_(dice_.Spread(300ms, 6s)),
+      keep_(dice_.Pick(kBaits)) {
   const std::pair<Fault, uint64_t> kinds[] = {{&Nemesis::Crash, 10},
                                               {&Nemesis::Pause, 8},
                                               {&Nemesis::Isolate, 6},
@@ -74,6 +77,7 @@ Nemesis::Nemesis(World& world)
                                               {&Nemesis::Drain, 3},
                                               {&Nemesis::Damage, 4},
                                               {&Nemesis::Sicken, 2},
+                                              {&Nemesis::Echo, 6},
                                               {&Nemesis::SplitMetas, 5},
                                               {&Nemesis::DelaySwaps, 4},
                                               {&Nemesis::Crawl, 4}};
@@ -82,7 +86,13 @@ Nemesis::Nemesis(World& world)
       if (dice_.Chance(0.4)) faults_.insert(faults_.end(), dice_.Between(1, most), fault);
     }
   }
-  world.network.on_sent.push_back([this](const Packet& packet) { Spring(packet, packet.from); });
+  world.network.on_sent.push_back([this](const Packet& packet) {
+    Spring(packet, packet.from);
+    if (keepsakes_.size() < kMostKeepsakes && keep_(*packet.message)) {
+      keepsakes_.push_back(packet);
+      if (dice_.Chance(0.3)) keep_ = dice_.Pick(kBaits);
+    }
+  });
   world.network.on_received.push_back([this](const Packet& packet) { Spring(packet, packet.to); });
   world.etcd.on_changed.push_back([this](const meta::PoolRecord& before) {
     if (backup_.version == 0 || dice_.Chance(0.2)) backup_ = before;
@@ -94,11 +104,18 @@ Nemesis::Nemesis(World& world)
 void Nemesis::Start() {
   world_.network.weather = DrawWeather(dice_, 0.15);
   if (dice_.Chance(0.4)) world_.etcd.flakiness = 0.4 * dice_.random().Fraction();
+  if (dice_.Chance(0.25)) unlucky_ = dice_.Pick(kBaits);
+  world_.network.filter = [this](const Packet& packet) {
+    const bool passes = Passes(packet);
+    if (!passes) dice_.Trace("  held");
+    return passes;
+  };
   Plan();
 }
 
 void Nemesis::Plan() {
   Later(dice_.Between(0s, 2 * gap_), [this] {
+    keep_ = dice_.Pick(kBaits);
     if (dice_.Chance(0.5)) dice_.Pick(world_.nodes).disk().TakeImage();
     if (dice_.Chance(0.5)) {
       Strike(Anyone());
@@ -230,19 +247,32 @@ void Nemesis::Storm(Process&) {
   Later(Length(), [this] { world_.network.weather = DrawWeather(dice_, 0.1); });
 }
 
-// One kind of message is lost for a while, or held back and then delivered, while all else flows.
 void Nemesis::DropKind(Process& victim) {
-  const Duration length = Length();
-  world_.network.filter = [this, &victim, bait = dice_.Pick(kBaits), until = dice_.now() + length,
-                           everywhere = dice_.Chance(0.5), delivers = dice_.Chance(0.6)](Packet& packet) {
-    const bool involved = everywhere || &packet.from == &victim || &packet.to == &victim;
-    if (dice_.now() >= until || !involved || !bait(*packet.message)) return true;
-    dice_.Trace("  held");
-    if (delivers)
-      Later(until - dice_.now() + dice_.Spread(1us, 100ms),
+  blocks_.push_back(
+      {dice_.Pick(kBaits), dice_.Chance(0.5) ? &victim : nullptr, dice_.now() + Length(), dice_.Chance(0.6)});
+}
+
+bool Nemesis::Passes(const Packet& packet) {
+  if (unlucky_ != nullptr && unlucky_(*packet.message) && dice_.Chance(0.7)) return false;
+  std::erase_if(blocks_, [&](const Block& block) { return dice_.now() >= block.until; });
+  for (const Block& block : blocks_) {
+    const bool involved = block.at == nullptr || &packet.from == block.at || &packet.to == block.at;
+    if (!involved || !block.kind(*packet.message)) continue;
+    if (block.delivers) {
+      Later(block.until - dice_.now() + dice_.Spread(1us, 100ms),
             [this, packet] { world_.network.Deliver(packet); });
+    }
     return false;
-  };
+  }
+  return true;
+}
+
+// Messages from long ago arrive again.
+void Nemesis::Echo(Process&) {
+  for (const Packet& packet : keepsakes_) {
+    if (dice_.Chance(0.5))
+      Later(dice_.Spread(1us, 300ms), [this, packet] { world_.network.Deliver(packet); });
+  }
 }
 
 void Nemesis::LoseEtcd(Process& victim) {

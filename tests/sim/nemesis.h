@@ -21,7 +21,16 @@ class Nemesis {
   using Fault = void (Nemesis::*)(Process& victim);
   using Bait = bool (*)(const wire::Message& message);
 
+  // One kind of message is lost for a while, or held back and then delivered, while all else flows.
+  struct Block {
+    Bait kind;
+    const Process* at;  // Null for everywhere.
+    Time until;
+    bool delivers;
+  };
+
   void Plan();
+  bool Passes(const Packet& packet);
   void Spring(const Packet& packet, Process& victim);
   void Strike(Process& victim);
   Process& Anyone();
@@ -39,6 +48,7 @@ class Nemesis {
   void ResetConnections(Process& victim);
   void Storm(Process& victim);
   void DropKind(Process& victim);
+  void Echo(Process& victim);
   void LoseEtcd(Process& victim);
   void SplitMetas(Process& victim);
   void DelaySwaps(Process& victim);
@@ -57,6 +67,10 @@ class Nemesis {
   std::vector<Fault> faults_;  // Each as often as it should be drawn.
   Duration gap_;
   Duration longest_;
+  Bait keep_;  // The kind of message that is being kept for an echo.
+  std::vector<Packet> keepsakes_;
+  Bait unlucky_ = nullptr;  // Most messages of this kind are lost, throughout.
+  std::vector<Block> blocks_;
   Bait bait_ = nullptr;
   bool ambush_etcd_ = false;
   meta::PoolRecord backup_;

@@ -39,12 +39,12 @@ void Network::Send(Process& from, const Address& to, std::shared_ptr<wire::Messa
   if (digest_messages && !packet.message->has_meta_status()) {
     scheduler_.Digest(std::hash<std::string>()(to + packet.message->SerializeAsString()));
   }
-  for (const Tap& tap : on_sent) tap(packet);
 
   packet.is_reply = to.size() > receiver->name().size();
   Link& link = packet.is_reply ? LinkOf(*receiver, from) : LinkOf(from, *receiver);
   packet.connection = link.connection;
   packet.to_life = receiver->life();
+  for (const Tap& tap : on_sent) tap(packet);
   if (packet.is_reply && (!link.open || to != NameOfConnection(*receiver, link.connection))) return;
   link.open = true;
 

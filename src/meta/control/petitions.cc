@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/log.h"
+#include "base/probe.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -75,7 +76,8 @@ std::vector<Address> Petitions::Answer() {
     }
   }
   std::erase_if(clearings_, [&](const Clearing& clearing) {
-    const bool done = clearing.recorded_by != 0 && LeadersHave(clearing.recorded_by);
+    const bool done = clearing.recorded_by != 0 &&
+                      (LeadersHave(clearing.recorded_by) || KVTARN_MUTANT("clear_confirmed_early"));
     if (done) outbox_.To(clearing.from).add_dones()->set_tag(clearing.tag);
     return done || peers_.awake() > clearing.expiry;
   });

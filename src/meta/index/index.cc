@@ -39,8 +39,10 @@ bool Index::Apply(Instant now, std::string_view entries) {
     for (const Entry& entry : group) {
       if (const Key* key = KeyOf(entry)) records_.PrefetchRow(*key);
     }
-    for (const Entry& entry : group) {
+    for (Entry& entry : group) {
       if (KVTARN_MUTANT("leases_dropped_at_failover") && std::holds_alternative<Lease>(entry)) continue;
+      if (KVTARN_MUTANT("grace_not_inherited") && std::holds_alternative<SetGrace>(entry))
+        entry = SetGrace{kLongAgo};
       Apply(now, entry);
     }
   }

@@ -35,7 +35,7 @@ void Confirmations::Held(const Key& key, ReplicaId replica) {
   auto& replicas = found->second.replicas;
   const auto confirmed = std::ranges::find(replicas, replica, &Unconfirmed::replica);
   if (confirmed != replicas.end()) replicas.erase(confirmed);
-  if (!replicas.empty()) return;
+  if (!replicas.empty() && !KVTARN_MUTANT("stored_after_one_node")) return;
 
   // This answer needs no round of its own: a node hears of a publish only after one, so the entry is on every
   // in-sync copy, and that stays true whoever leads.

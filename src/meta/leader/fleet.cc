@@ -115,7 +115,7 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
       --heard_;
       KVTARN_LOG(kWarn, "node is absent", {"node", node.name});
     } else if (node.presence == Node::Presence::kAbsent &&
-               node.silence >= timing_.node_absent + timing_.grace) {
+               (node.silence >= timing_.node_absent + timing_.grace || KVTARN_MUTANT("absent_means_gone"))) {
       if (doubtful) KVTARN_REACHED("node_gone_while_most_are_unheard");
       node.presence = Node::Presence::kGone;
       gone.push_back(NodeId{i});

@@ -85,7 +85,7 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
   const Ticket* ticket = leader.claims.Live(key);
   const bool claimed =
       ticket != nullptr && std::ranges::count(ticket->targets, replica, &Ticket::Target::replica) > 0;
-  if (claimed || leader.copies.HasTicket(key, replica) ||
+  if (claimed || KVTARN_MUTANT("tickets_never_die") || leader.copies.HasTicket(key, replica) ||
       leader.removals.FreeAt(replica) > leader.tenure.now()) {
     return tell(wire::Verdict::PENDING);
   }

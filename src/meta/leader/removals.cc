@@ -98,7 +98,7 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
   const bool leased = record.leased_until > tenure_.now() && !KVTARN_MUTANT("early_free");
   if (cause == Cause::kLost) {
     // Its node may yet come back with it, and find the lease still running.
-    if (leased) {
+    if (leased && !KVTARN_MUTANT("deadline_forgotten_with_record")) {
       KVTARN_REACHED("replica_lost_under_lease");
       tenure_.Commit(SetGhost{replica.id, {.key = key, .leased_until = record.leased_until}});
     }

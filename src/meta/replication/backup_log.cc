@@ -5,7 +5,7 @@
 namespace kvtarn::meta {
 
 bool BackupLog::Accept(Instant now, const wire::LogBatch& batch, Replicated& index) {
-  if (resigned_) return true;
+  if (resigned_ && !KVTARN_MUTANT("backup_never_resigns")) return true;
   ack_due_ = true;
   // What was committed is the same on every copy that was in sync.
   if (joined_at_ == 0) matched_ = std::max(matched_, std::min(batch.committed(), tail_.last()));

@@ -20,7 +20,7 @@ namespace kvtarn::sim {
 namespace {
 
 constexpr const char* kUsage =
-    "Usage: sim_campaign [--first SEED] [--seeds COUNT] [--jobs COUNT] [--failures COUNT]\n"
+    "Usage: sim_campaign [--first SEED] [--seeds COUNT] [--jobs COUNT] [--failures COUNT] [--until CHECK]\n"
     "       sim_campaign --trace SEED\n";
 // Every so many seeds, one is run twice and must do exactly the same.
 constexpr uint64_t kReplayEvery = 64;
@@ -33,6 +33,7 @@ struct Options {
   uint64_t seeds = 1000;
   uint64_t jobs = std::thread::hardware_concurrency();
   uint64_t failures = 10;  // After this many it stops.
+  std::string until;       // If set, only this check's failures count toward that.
   std::optional<uint64_t> trace;
 };
 
@@ -41,6 +42,7 @@ struct Tally {
   std::atomic<uint64_t> next_seed;
   std::atomic<uint64_t> passed;
   std::atomic<uint64_t> failed;
+  std::atomic<uint64_t> counted_failures;
   std::atomic<uint64_t> events;
   std::atomic<uint64_t> simulated_ms;
   std::atomic<uint64_t> digest;
@@ -55,6 +57,10 @@ std::optional<Options> Parse(int argc, char** argv) {
                                                        {"--failures", &options.failures}};
   for (int i = 1; i < argc; i += 2) {
     const std::string_view flag = argv[i];
+    if (flag == "--until" && i + 1 < argc) {
+      options.until = argv[i + 1];
+      continue;
+    }
     uint64_t* value = flag == "--trace"      ? &options.trace.emplace()
                       : flags.contains(flag) ? flags.at(flag)
                                              : nullptr;
@@ -64,15 +70,16 @@ std::optional<Options> Parse(int argc, char** argv) {
   return options;
 }
 
-void ReportFailure(Tally& tally, uint64_t seed, const std::string& failure) {
+void ReportFailure(const Options& options, Tally& tally, uint64_t seed, const std::string& failure) {
   ++tally.failed;
+  tally.counted_failures += failure.starts_with(options.until);
   std::printf("seed %" PRIu64 " failed %s\n", seed, failure.c_str());
 }
 
 // Ends by writing how often it reached each branch to `counts`.
 [[noreturn]] void Work(const Options& options, Tally& tally, uint64_t job, int counts) {
-  for (uint64_t seed;
-       tally.failed < options.failures && (seed = tally.next_seed++) - options.first < options.seeds;) {
+  for (uint64_t seed; tally.counted_failures < options.failures &&
+                      (seed = tally.next_seed++) - options.first < options.seeds;) {
     tally.running[job] = seed;
     alarm(kSecondsPerRun);
     const RunOptions run_options{.digest_messages = seed % kReplayEvery == 0};
@@ -80,7 +87,7 @@ void ReportFailure(Tally& tally, uint64_t seed, const std::string& failure) {
     if (run_options.digest_messages && Run(seed, run_options).digest != result.digest) {
       result.failure = "replay: a second run went differently";
     }
-    result.failure.empty() ? void(++tally.passed) : ReportFailure(tally, seed, result.failure);
+    result.failure.empty() ? void(++tally.passed) : ReportFailure(options, tally, seed, result.failure);
     tally.events += result.events;
     tally.simulated_ms += result.simulated / 1ms;
     tally.digest += result.digest;
@@ -115,8 +122,9 @@ int Campaign(const Options& options) {
   for (pid_t pid; (pid = wait(&status)) > 0;) {
     if (status == 0) continue;
     const bool hung = WIFSIGNALED(status) && WTERMSIG(status) == SIGALRM;
-    ReportFailure(tally, tally.running[jobs[pid]], hung ? "hang: an endless loop" : "crash: see above");
-    if (tally.failed < options.failures) launch(jobs[pid]);
+    ReportFailure(options, tally, tally.running[jobs[pid]],
+                  hung ? "hang: an endless loop" : "crash: see above");
+    if (tally.counted_failures < options.failures) launch(jobs[pid]);
   }
 
   PrintBranches(counts);

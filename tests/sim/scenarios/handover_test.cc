@@ -143,8 +143,12 @@ TEST_F(Handover, BackupThatProposesItselfStopsAcknowledging) {
   MetaHost& old_leader = leader();
   MetaHost& usurper = backup(0);
   EtcdCluster::Landing late;
-  world().etcd.intercept = [&](Process&, const auto&, const auto& landing) { return (late = landing), true; };
+  world().etcd.intercept = [&](Process& server, const auto&, const auto& landing) {
+    if (&server == &usurper) late = landing;
+    return true;
+  };
   world().etcd.Cut(old_leader);
+  RunFor(3 * kTiming.copy_silence);  // It gives up on etcd, and so will not propose to be alone.
   Separate({&old_leader, &client()}, {&usurper});
   ASSERT_TRUE(RunUntil([&] { return late != nullptr; }));
 

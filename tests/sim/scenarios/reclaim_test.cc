@@ -105,6 +105,31 @@ TEST_F(Reclaim, LeasedReplicaWhoseNodeMissedTheVerdictMeetsANewAttachment) {
   EXPECT_EQ(ReplicasOf(item).size(), 1u);
 }
 
+TEST_F(Reclaim, LeasedReplicaIsLeftOutOfAnInventoryThatAnOldHeartbeatCaused) {
+  Settings settings{.nodes = 1, .replicas = 1};
+  settings.timing.lookup_lease = kTiming.max_lease;
+  Boot(settings);
+  Hold([&](const Packet& packet) { return packet.message->has_heartbeat() && &packet.to == &leader(); });
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  const Packet old_heartbeat = held_.front();
+  StopHolding();
+  // Two lives ago, so that the leader does not recognise it.
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    Restart({&world().nodes[0]});
+    ASSERT_TRUE(AwaitReady());
+  }
+
+  const Item item = NewItem();
+  Hold([](const Packet& packet) { return Says(packet, wire::Verdict::PUBLISHED); });
+  BeginPut(item, 100ms);
+  RunFor(100ms);
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  world().network.Deliver(old_heartbeat);
+  RunFor(kTiming.max_lease - 100ms);
+  EXPECT_TRUE(Reached("replica_lost_under_lease"));
+  EXPECT_EQ(ReplicasOf(item).size(), 1u);
+}
+
 TEST_F(Reclaim, FreeFromAnEarlierAttachmentArrivesAfterTheReplicaIsAdoptedAndLeased) {
   Boot({.nodes = 1, .replicas = 1, .memory_bytes = 1000});
   const Item item = Saved();
