@@ -21,3 +21,9 @@ code are in [model-checking.md](model-checking.md).
 - **Recovery from one etcd disk left the members holding different values,** so epochs were reused and clients hung on some
   shards. See [launching-a-pool.md](launching-a-pool.md). *Found by* `tests/cluster/test_etcd.py`, on its second run. No other
   layer runs a real etcd.
+- **A leader crashed by inviting its own backup.** One plan removed a backup and recruited the same server. When that
+  swap lost, the server was a follower twice, once with a position that had left the log (cee1dba). *Found by* the
+  replication tests' random faults, beyond their first 60 seeds. *Missed by* their scripted cases.
+- **Balancing stopped for good.** A joiner that was no longer needed when it became ready was neither listed nor let go,
+  and blocked its leader's handovers (02d51e8). *Found by* the same random faults, in a campaign of 3,600 seeds. *Missed by*
+  the scripted cases; the models check only safety.
