@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <asio/co_spawn.hpp>
+#include <asio/defer.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 #include <asio/redirect_error.hpp>
@@ -13,6 +14,7 @@
 #include <cstring>
 
 #include "base/log.h"
+#include "base/trial.h"
 #include "net/clock.h"
 #include "wire/frame.h"
 
@@ -69,6 +71,11 @@ ssize_t Scatter(std::span<const std::span<Byte>> pieces, Call call) {
   return got >= 0 ? got : -errno;
 }
 
+[[gnu::noinline]] std::span<std::byte> ThreadScratch() {
+  thread_local std::vector<std::byte> scratch(KVTARN_TRIAL("scratch", 256) << 10);
+  return scratch;
+}
+
 [[gnu::noinline]] int AcceptNow(int listener) {
   const int fd = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
   return fd >= 0 ? fd : -errno;
@@ -91,7 +98,7 @@ Task<std::vector<asio::ip::tcp::endpoint>> Resolve(asio::io_context& io, HostPor
 
 }  // namespace
 
-Stream::Stream(asio::io_context& io) : io_(io), socket_(io) {}
+Stream::Stream(asio::io_context& io) : io_(io), watch_(io) {}
 
 Stream::Stream(asio::io_context& io, Fd accepted) : Stream(io) { Adopt(std::move(accepted)); }
 
@@ -99,11 +106,9 @@ bool Stream::Adopt(Fd socket) {
   const std::lock_guard lock(adoption_mutex_);
   if (aborted_) return false;
   Tune(socket.get());
-  asio::error_code error;
-  socket_.close(error);
-  socket_.assign(socket.get(), error);
-  if (!error) socket.Release();
-  return !error;
+  Unwatch();
+  socket_ = std::move(socket);
+  return true;
 }
 
 Task<bool> Stream::Connect(std::string address) {
@@ -120,7 +125,7 @@ Task<bool> Stream::Connect(std::string address) {
     const bool ready = co_await Wait(asio::posix::descriptor_base::wait_write);
     int error = 0;
     socklen_t length = sizeof error;
-    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &length);
+    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &length);
     if (ready && error == 0) co_return true;
   }
   co_return false;
@@ -128,8 +133,10 @@ Task<bool> Stream::Connect(std::string address) {
 
 Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
   asio::error_code error;
+  if (!watch_.is_open()) watch_.assign(socket_.get(), error);
+  if (error) co_return false;
   waiting_since_.store(Now(), std::memory_order_relaxed);
-  co_await socket_.async_wait(readiness, asio::redirect_error(asio::use_awaitable, error));
+  co_await watch_.async_wait(readiness, asio::redirect_error(asio::use_awaitable, error));
   waiting_since_.store(kNever, std::memory_order_relaxed);
   co_return !error && !aborted_;
 }
@@ -146,7 +153,7 @@ Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t ma
     if (state == wire::FrameState::kComplete) co_return true;
 
     input_.erase(0, std::exchange(input_begin_, 0));
-    const ssize_t got = AppendNow(socket_.native_handle(), input_, max_bytes);
+    const ssize_t got = AppendNow(socket_.get(), input_, max_bytes);
     if (got > 0) continue;
     if (got != -EAGAIN) co_return false;
     if (input_.empty() && input_.capacity() > 1024) std::string().swap(input_);  // Idle connections are many.
@@ -164,7 +171,7 @@ Task<size_t> Stream::ReadSome(std::span<const std::span<std::byte>> into) {
     co_return count;
   }
   while (!aborted_) {
-    const ssize_t got = ReceiveNow(socket_.native_handle(), into);
+    const ssize_t got = ReceiveNow(socket_.get(), into);
     if (got != -EAGAIN) co_return std::max<ssize_t>(got, 0);
     const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
     if (!ready) break;
@@ -176,7 +183,7 @@ Task<bool> Stream::Skip(uint64_t bytes) {
   const uint64_t buffered = std::min<uint64_t>(bytes, input_.size() - input_begin_);
   input_begin_ += buffered;
   for (bytes -= buffered; bytes > 0 && !aborted_;) {
-    const ssize_t got = DiscardNow(socket_.native_handle(), bytes);
+    const ssize_t got = DiscardNow(socket_.get(), bytes);
     if (got > 0) {
       bytes -= got;
       continue;
@@ -188,6 +195,40 @@ Task<bool> Stream::Skip(uint64_t bytes) {
   co_return bytes == 0;
 }
 
+Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes) {
+  if (HasInput()) {
+    const auto bytes = std::as_bytes(std::span(input_)).subspan(input_begin_);
+    input_begin_ += std::min(max_bytes, bytes.size());
+    co_return bytes.first(std::min(max_bytes, bytes.size()));
+  }
+  while (!aborted_) {
+    std::span<std::byte> scratch = ThreadScratch();
+    scratch = scratch.first(std::min(max_bytes, scratch.size()));
+    const ssize_t got = ReceiveNow(socket_.get(), std::span(&scratch, 1));
+    if (got != -EAGAIN) co_return scratch.first(std::max<ssize_t>(got, 0));
+    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
+    if (!ready) break;
+  }
+  co_return std::span<const std::byte>();
+}
+
+Task<bool> Stream::Lend(Lender& lender, ConstPieces bytes) {
+  const bool flushed = co_await Flush();
+  if (!flushed) co_return false;
+  for (auto rest = Advance(std::span(bytes), 0); !rest.empty();) {
+    if (aborted_) co_return false;
+    const ssize_t sent = lender.SendSome(socket_.get(), rest.front(), rest.size() > 1);
+    if (sent > 0) {
+      rest = Advance(rest, sent);
+      continue;
+    }
+    if (sent != -EAGAIN) co_return false;
+    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_write);
+    if (!ready) co_return false;
+  }
+  co_return true;
+}
+
 void Stream::QueueFrame(const google::protobuf::MessageLite& message) { wire::AppendFrame(message, queued_); }
 
 Task<bool> Stream::Write(ConstPieces bytes) {
@@ -196,7 +237,7 @@ Task<bool> Stream::Write(ConstPieces bytes) {
   std::span<std::span<const std::byte>> rest(bytes);
   while (!rest.empty()) {
     if (aborted_) co_return false;
-    const ssize_t sent = SendNow(socket_.native_handle(), rest);
+    const ssize_t sent = SendNow(socket_.get(), rest);
     if (sent >= 0) {
       rest = Advance(rest, sent);
       continue;
@@ -208,15 +249,13 @@ Task<bool> Stream::Write(ConstPieces bytes) {
   co_return true;
 }
 
-bool Stream::Spoiled() {
-  return aborted_ || HasInput() || AppendNow(socket_.native_handle(), input_, 1) != -EAGAIN;
-}
+bool Stream::Spoiled() { return aborted_ || HasInput() || AppendNow(socket_.get(), input_, 1) != -EAGAIN; }
 
 void Stream::Abort() {
   const std::lock_guard lock(adoption_mutex_);
   aborted_ = true;
   // Unlike closing, this is safe beside another thread's call on the socket, and it wakes a wait.
-  if (socket_.is_open()) ::shutdown(socket_.native_handle(), SHUT_RDWR);
+  if (socket_.get() >= 0) ::shutdown(socket_.get(), SHUT_RDWR);
 }
 
 Task<void> AcceptLoop(asio::io_context& io, Fd listener,
@@ -246,7 +285,11 @@ void Spawn(asio::io_context& io, Task<void> task) {
 
 Task<void> Yield() {
   const auto executor = co_await asio::this_coro::executor;
-  co_await asio::post(executor, asio::use_awaitable);
+  if (!KVTARN_TRIAL("calm", 1)) {
+    co_await asio::post(executor, asio::use_awaitable);
+    co_return;
+  }
+  co_await asio::defer(executor, asio::use_awaitable);  // Unlike a post, this wakes no other thread.
 }
 
 Task<void> Sleep(Duration duration) {

@@ -16,6 +16,7 @@
 
 #include "base/pieces.h"
 #include "base/time.h"
+#include "net/lender.h"
 #include "net/socket.h"
 
 namespace kvtarn::net {
@@ -29,6 +30,7 @@ class Stream {
  public:
   explicit Stream(asio::io_context& io);
   Stream(asio::io_context& io, Fd accepted);
+  ~Stream() { Unwatch(); }
 
   Task<bool> Connect(std::string address);
 
@@ -37,14 +39,22 @@ class Stream {
   // Into pieces of which none is empty: at least one byte, or zero if the connection has ended. Returns on
   // the thread that copied the bytes, so they are in its cache.
   Task<size_t> ReadSome(std::span<const std::span<std::byte>> into);
+  // The same, into memory of the calling thread's, which is only valid until the caller next suspends.
+  Task<std::span<const std::byte>> ReadSome(size_t max_bytes);
   // Discards the next `bytes`, without copying them out of the kernel.
   Task<bool> Skip(uint64_t bytes);
 
   // Adds a frame to those that the next Write or Flush sends first.
   void QueueFrame(const google::protobuf::MessageLite& message);
   Task<bool> Write(ConstPieces bytes);
+  // Write without a copy. Read lender.h for what that obliges the caller to.
+  Task<bool> Lend(Lender& lender, ConstPieces bytes);
   Task<bool> Flush() { return Write({}); }
   size_t queued_bytes() const { return queued_.size(); }
+
+  // Takes the socket off the event loop until an operation next has to wait. Otherwise every packet of a long
+  // transfer wakes an idle thread for nothing. No operation may be waiting.
+  void Unwatch() { watch_.release(); }
 
   // Whether the next read has bytes to start on without waiting.
   bool HasInput() const { return input_begin_ < input_.size(); }
@@ -62,7 +72,8 @@ class Stream {
 
   asio::io_context& io_;
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
-  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> socket_;
+  Fd socket_;
+  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.
   std::atomic<bool> aborted_ = false;
   std::atomic<Instant> waiting_since_ = kNever;
   std::string input_;

@@ -9,7 +9,9 @@
 #include <thread>
 #include <vector>
 
+#include "base/check.h"
 #include "base/units.h"
+#include "net/lender.h"
 
 namespace kvtarn::node {
 namespace {
@@ -52,6 +54,11 @@ absl::StatusOr<std::unique_ptr<Arena>> Arena::Map(uint64_t size_bytes) {
   const auto bytes = mapping.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageBytes, size_bytes);
   Touch(bytes);
   return std::unique_ptr<Arena>(new Arena(mapping, bytes));
+}
+
+void Arena::ReplacePages(std::span<std::byte> bytes) {
+  const auto pages = net::WholePages(bytes);
+  KVTARN_CHECK(madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0 || pages.empty());
 }
 
 Arena::~Arena() { munmap(mapping_.data(), mapping_.size()); }

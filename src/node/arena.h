@@ -19,6 +19,9 @@ class Arena {
 
   std::span<std::byte> bytes() const { return bytes_; }
 
+  // Discards the whole pages among these bytes. Fresh ones appear when they are next written.
+  static void ReplacePages(std::span<std::byte> bytes);
+
  private:
   Arena(std::span<std::byte> mapping, std::span<std::byte> bytes) : mapping_(mapping), bytes_(bytes) {}
 

@@ -1,6 +1,7 @@
 #include "node/connection.h"
 
 #include "base/log.h"
+#include "base/trial.h"
 #include "net/handshake.h"
 #include "peer/payload.h"
 #include "wire/frame.h"
@@ -15,6 +16,9 @@ constexpr size_t kBatchFrames = 64;
 // A connection with work to do lets the others run after this much of it. A request counts as some bytes.
 constexpr uint64_t kTurnBytes = 2 << 20;
 constexpr uint64_t kRequestBytes = 16 << 10;
+// Below this, a copy costs less than a loan and its receipt.
+constexpr uint64_t kLeastLoanBytes = 512 << 10;
+constexpr size_t kMostLoans = 128;
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
 
@@ -38,7 +42,7 @@ net::Task<void> Connection::Serve(const net::Identity& identity) {
   bool healthy = true;
   while (healthy) {
     wire::NodeMessage request;
-    idle_ = !batch_ && !stream_->HasInput();
+    idle_ = !batch_ && !loans_ && !stream_->HasInput();
     healthy = co_await stream_->ReadFrame(request, kMaxNodeFrameBytes);
     idle_ = false;
     if (healthy) healthy = co_await ServeRequest(request);
@@ -52,6 +56,7 @@ net::Task<void> Connection::Serve(const net::Identity& identity) {
     }
   }
   batch_.reset();
+  loans_.reset();
 }
 
 net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
@@ -61,6 +66,10 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   }
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
+  if (request.has_receipt() && loans_) {
+    node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
+    co_return true;
+  }
   if (!request.has_status_request() && !request.has_drain()) co_return false;
 
   wire::NodeMessage answer;
@@ -80,6 +89,12 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
     return node_.Hold(std::move(opened));
   });
 
+  const Pace pace{request.background() ? Priority::kBackground : Priority::kRestore,
+                  request.local() ? nullptr : &link_.outbound};
+  if (slice.lendable && MayLend(request.length())) {
+    co_return co_await Lend(std::move(reading), std::move(slice), pace);
+  }
+
   uint64_t queued_bytes = 0;
   while (slice.status == wire::OK) {
     const uint64_t bytes = SizeOf(slice.bytes);
@@ -88,8 +103,7 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
       if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
       batch_->pieces.insert(batch_->pieces.end(), slice.bytes.begin(), slice.bytes.end());
       batch_->payload_bytes += bytes;
-      batch_->pace = {request.background() ? Priority::kBackground : Priority::kRestore,
-                      request.local() ? nullptr : &link_.outbound};
+      batch_->pace = pace;
       if ((queued_bytes += bytes) == request.length()) {
         batch_->readings.emplace_back(reading.release());
         co_return true;
@@ -103,6 +117,30 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
   if (queued_bytes > 0) co_return false;
   Queue(ReadAnswerFor(slice));
   co_return true;
+}
+
+// A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
+// stored in them later. So they go only to peers that may read everything anyway.
+bool Connection::MayLend(uint64_t bytes) const {
+  return KVTARN_TRIAL("lend", 1) && rights_.unlimited() && bytes >= kLeastLoanBytes &&
+         (!loans_ || loans_->readings.size() < kMostLoans);
+}
+
+net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace) {
+  bool sent = co_await Flush();
+  if (!sent) co_return false;
+  if (!loans_) loans_ = node_.Hold(std::make_unique<Loans>());
+  loans_->readings.emplace_back(reading.release());
+
+  wire::NodeMessage answer = ReadAnswerFor(slice);
+  answer.mutable_read_answer()->set_lent(true);
+  stream_->QueueFrame(answer);
+  uint64_t sent_bytes = 0;
+  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
+  net::Lender lender;
+  sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, pace, &lender);
+  node_.With([&](StorageNode& node, Instant) { node.CountPayload(sent_bytes, 0); });
+  co_return sent;
 }
 
 net::Task<bool> Connection::ServeWrite(const wire::Write& request) {

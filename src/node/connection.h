@@ -48,12 +48,22 @@ class Connection {
     std::vector<std::unique_ptr<Reading>> readings;
   };
 
+  // Readings whose bytes the kernel may still be sending from where they lie.
+  struct Loans {
+    ~Loans() {
+      for (const auto& reading : readings) reading->Expose();
+    }
+    std::vector<std::unique_ptr<Reading>> readings;
+  };
+
   // Each returns whether the connection can go on.
   net::Task<bool> ServeRequest(const wire::NodeMessage& request);
   net::Task<bool> ServeRead(const wire::Read& request);
+  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace);
   net::Task<bool> ServeWrite(const wire::Write& request);
   net::Task<bool> RefuseWrite(const wire::Write& request);
   net::Task<bool> Flush();
+  bool MayLend(uint64_t bytes) const;
   void Queue(const wire::NodeMessage& answer);
 
   SharedNode& node_;
@@ -64,6 +74,7 @@ class Connection {
   net::Signal signal_;
   std::atomic<bool> idle_ = false;
   SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.
+  SharedNode::Held<Loans> loans_;  // Likewise.
   uint64_t turn_bytes_ = 0;
 };
 

@@ -18,8 +18,12 @@ class MemoryReading final : public Reading {
       : pin_(std::move(pin)), offset_(offset), length_(length) {}
 
   Slice Next(Instant) override {
-    return {.bytes = AsConst(pin_.bytes(offset_, length_)), .payload_sum = pin_.replica().payload_sum};
+    return {.bytes = AsConst(pin_.bytes(offset_, length_)),
+            .payload_sum = pin_.replica().payload_sum,
+            .lendable = true};
   }
+
+  void Expose() override { pin_.replica().exposed = true; }
 
  private:
   Pin pin_;

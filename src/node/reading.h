@@ -20,13 +20,16 @@ class Reading {
     wire::TransferStatus status = wire::OK;
     // None yet: call again once woken, which happens within a bounded time and may happen for nothing.
     ConstPieces bytes;
-    Checksum payload_sum;  // Of the whole object. Set with the first bytes.
+    Checksum payload_sum;   // Of the whole object. Set with the first bytes.
+    bool lendable = false;  // The bytes are the whole range, in memory that Expose can make safe.
   };
 
   virtual ~Reading() = default;
 
   // Call until the slices add up to the range.
   virtual Slice Next(Instant now) = 0;
+  // Lendable bytes were lent to the kernel, and nobody can say any more when it will be done with them.
+  virtual void Expose() {}
 };
 
 std::unique_ptr<Reading> RefuseRead(wire::TransferStatus status);

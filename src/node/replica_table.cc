@@ -97,6 +97,9 @@ void ReplicaTable::Drop(Replica& replica) {
 
 void ReplicaTable::Erase(Replica& replica) {
   if (replica.catalogued) return erasable_.push_back(replica.id);
+  if (replica.exposed && !KVTARN_MUTANT("lent_pages_reused")) {
+    for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
+  }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   replicas_.erase(ReplicaId{replica.id});
 }

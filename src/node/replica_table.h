@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -73,6 +74,10 @@ class ReplicaTable {
   Replica* Find(const Key& key, ReplicaId id) const;
   Replica* FirstAfter(ReplicaId id) const;
   std::vector<ReplicaId> InShard(ShardId shard) const;
+  // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
+  void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
+    replace_ = std::move(replace);
+  }
   // Called once, before InShard.
   void SetShardCount(uint32_t shard_count);
 
@@ -93,6 +98,7 @@ class ReplicaTable {
   void Erase(Replica& replica);
 
   std::span<std::byte> memory_;
+  std::function<void(std::span<std::byte>)> replace_;
   ExtentAllocator allocator_;
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
   std::vector<absl::btree_set<ReplicaId>> by_shard_{1};

@@ -71,6 +71,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener,
                    .seed = FreshSeed()},
                   (*arena)->bytes(), loop, mover, disk.get());
   shared = &node;
+  node.With([](StorageNode& logic, Instant) { logic.table().OnExposedSpaceFreed(Arena::ReplacePages); });
   DataServer server(node, link, workers, options.identity, std::move(listener));
   std::jthread actor([&] { loop.Run(node); });
   KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},

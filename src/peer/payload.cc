@@ -1,5 +1,7 @@
 #include "peer/payload.h"
 
+#include "base/stream_copy.h"
+#include "base/trial.h"
 #include "net/clock.h"
 
 namespace kvtarn {
@@ -28,17 +30,20 @@ net::Task<void> AwaitLink(Throttle& throttle, uint64_t bytes) {
 }  // namespace
 
 net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
-                            Pace pace) {
-  const uint64_t slice_bytes = std::min(kSliceBytes, pace.turn_bytes());
+                            Pace pace, net::Lender* lender) {
+  const uint64_t slice_bytes = std::min(lender != nullptr ? 2 * kSliceBytes : kSliceBytes, pace.turn_bytes());
   uint64_t turn_bytes = 0;
   for (auto rest = Advance(std::span(from), 0); !rest.empty();) {
     ConstPieces slice = Front(rest, slice_bytes);
     const uint64_t bytes = SizeOf(slice);
+    if (KVTARN_TRIAL("calm", 1) && bytes >= kBlockBytes) stream.Unwatch();
     if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
     if (summer != nullptr) {
       for (const auto piece : slice) summer->Add(piece);
     }
-    const bool sent = co_await stream.Write(std::move(slice));
+    auto sending =
+        lender != nullptr ? stream.Lend(*lender, std::move(slice)) : stream.Write(std::move(slice));
+    const bool sent = co_await std::move(sending);
     if (!sent) co_return false;
     if (progress) progress(bytes);
     rest = Advance(rest, bytes);
@@ -56,9 +61,21 @@ net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& 
   uint64_t turn_bytes = 0;
   for (auto rest = Advance(std::span(into), 0); !rest.empty();) {
     Pieces slice = Front(rest, slice_bytes);
-    const size_t bytes = co_await stream.ReadSome(slice);
+    size_t bytes = 0;
+    if (KVTARN_TRIAL("bounce", 1)) {
+      std::span<const std::byte> arrived = co_await stream.ReadSome(SizeOf(slice));
+      bytes = arrived.size();
+      summer.Add(arrived);
+      for (const auto piece : Front(std::span(slice), bytes)) {
+        StreamCopy(arrived.first(piece.size()), piece.data());
+        arrived = arrived.subspan(piece.size());
+      }
+    } else {
+      bytes = co_await stream.ReadSome(slice);
+      for (const auto piece : Front(std::span(slice), bytes)) summer.Add(piece);
+    }
     if (bytes == 0) co_return false;
-    for (const auto piece : Front(std::span(slice), bytes)) summer.Add(piece);
+    if (KVTARN_TRIAL("calm", 1) && rest.front().size() > kSliceBytes) stream.Unwatch();
     if (progress) progress(bytes);
     if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
     rest = Advance(rest, bytes);

@@ -15,9 +15,10 @@ inline constexpr uint32_t kMaxNodeFrameBytes = 4096;
 // Told how many more bytes have just been moved.
 using Progress = std::function<void(uint64_t bytes)>;
 
-// Both take turns with the loop's other connections. `summer` may be null when sending.
+// Both take turns with the loop's other connections. `summer` may be null when sending. With a `lender`, the
+// bytes are lent rather than copied.
 net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
-                            Pace pace = {});
+                            Pace pace = {}, net::Lender* lender = nullptr);
 net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
                                Pace pace = {});
 

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "base/log.h"
+#include "base/trial.h"
 #include "net/handshake.h"
 #include "net/workers.h"
 #include "peer/payload.h"
@@ -35,6 +36,7 @@ net::Task<bool> DoReads(Job& job, Throttle* inbound) {
   const bool asked = co_await stream.Flush();
   if (!asked) co_return false;
 
+  bool lent = false;
   for (size_t i = 0; i < job.results.size(); ++i) {
     const ReadPart& part = job.transfer.reads[i];
     PartResult& result = job.results[i];
@@ -45,6 +47,7 @@ net::Task<bool> DoReads(Job& job, Throttle* inbound) {
         result.status = frame.read_answer().status();
       continue;
     }
+    lent |= frame.read_answer().lent();
     result.stored_sum = FromWire(frame.read_answer().payload_sum());
     PayloadSummer summer(part.request.offset(), part.request.length());
     uint64_t arrived = 0;
@@ -59,7 +62,9 @@ net::Task<bool> DoReads(Job& job, Throttle* inbound) {
     if (!received) co_return false;
     result.status = wire::OK;
   }
-  co_return true;
+  frame.mutable_receipt();
+  if (lent) stream.QueueFrame(frame);
+  co_return co_await stream.Flush();
 }
 
 net::Task<bool> DoWrites(Job& job) {
@@ -72,7 +77,10 @@ net::Task<bool> DoWrites(Job& job) {
     *frame.mutable_write() = part.request;
     stream.QueueFrame(frame);
     PayloadSummer summer(0, SizeOf(part.from));
-    const bool sent = co_await SendPayload(stream, part.from, &summer, progress, pace);
+    std::optional<net::Lender> lender;
+    if (KVTARN_TRIAL("lendput", 0) && SizeOf(part.from) >= (1 << 20)) lender.emplace();
+    const bool sent =
+        co_await SendPayload(stream, part.from, &summer, progress, pace, lender ? &*lender : nullptr);
     if (!sent) co_return false;
     job.results[i].bytes = summer.summed_bytes();
     job.results[i].sum = summer.sum();

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "base/trial.h"
+
 namespace kvtarn::meta {
 namespace {
 
 constexpr double kMaxCorrection = 2;
+// So that a node which is one large object behind does not get the next thousand small ones.
+constexpr uint32_t kLeastTurnBytes = 1 << 20;
 constexpr int kDrawsBeforeSearching = 16;
 
 }  // namespace
@@ -23,6 +27,10 @@ std::optional<NodeId> Placement::Choose(uint32_t size_bytes, std::span<const Nod
     const auto shares_rack = [&](NodeId holder) { return fleet_[holder].rack == rack; };
     return (rack.empty() || std::ranges::none_of(holders, shares_rack)) && fits(id);
   };
+  if (KVTARN_TRIAL("turns", 1)) {
+    const auto apart = several_racks_ && !holders.empty() ? NextInTurn(size_bytes, fits_apart) : std::nullopt;
+    return apart ? apart : NextInTurn(size_bytes, fits);
+  }
   if (several_racks_ && !holders.empty()) {
     if (const auto apart = Draw(fits_apart)) return apart;
   }
@@ -44,6 +52,8 @@ void Placement::Reweigh() {
     several_racks_ |= node.rack != *first_rack;
   }
 
+  shares_.resize(fleet_.size());
+  turns_.clear();
   weight_up_to_.clear();
   double total = 0;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
@@ -56,7 +66,28 @@ void Placement::Reweigh() {
         static_cast<double>(node.stats.memory_bytes()) + static_cast<double>(node.stats.ssd_bytes());
     if (node.present()) total += capacity * correction;
     weight_up_to_.push_back(total);
+    if (!node.present() || capacity == 0) continue;
+    Share& share = shares_[i];
+    share.weight = capacity * correction;
+    // A newcomer is owed nothing, and each server fits it in somewhere else.
+    if (share.due < latest_turn_ || share.due == 0)
+      share.due = latest_turn_ + random_.Fraction() * kLeastTurnBytes / share.weight;
+    turns_.emplace(share.due, NodeId{i});
   }
+}
+
+std::optional<NodeId> Placement::NextInTurn(uint32_t size_bytes, absl::FunctionRef<bool(NodeId)> accepts) {
+  const auto turn = std::ranges::find_if(turns_, [&](const auto& each) { return accepts(each.second); });
+  if (turn == turns_.end()) return std::nullopt;
+  const NodeId id = turn->second;
+  turns_.erase(turn);
+  Share& share = shares_[Raw(id)];
+  latest_turn_ = std::max(latest_turn_, share.due);
+  // A little unevenness keeps the order changing, so that no two nodes always hold the same objects.
+  share.due =
+      latest_turn_ + std::max(size_bytes, kLeastTurnBytes) * (0.9 + 0.2 * random_.Fraction()) / share.weight;
+  turns_.emplace(share.due, id);
+  return id;
 }
 
 // Draws by weight until one is accepted. If few would be, it looks at them all, starting anywhere.

@@ -1,10 +1,13 @@
 // Choosing nodes for new replicas.
 //
-// A node is drawn in proportion to its capacity, corrected by how long its replicas last beside the others'.
+// Nodes take turns, so that each gets bytes in proportion to its capacity, corrected by how long its replicas
+// last beside the others'. Turns, unlike dice, stripe each prompt evenly and keep every node's replicas the
+// same age; a prefix lasts only as long as it does on the node that evicts soonest.
 // The correction is bounded, so an empty node fills at a few times its share and is not flooded, and all the
 // leaders, which act on the same stale figures, do not herd.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -29,10 +32,19 @@ class Placement {
   void Reweigh();
   std::optional<NodeId> Draw(absl::FunctionRef<bool(NodeId)> accepts);
 
+  struct Share {
+    double weight = 0;
+    double due = 0;  // When its next turn is, in bytes for each unit of weight.
+  };
+  std::optional<NodeId> NextInTurn(uint32_t size_bytes, absl::FunctionRef<bool(NodeId)> accepts);
+
   const Fleet& fleet_;
   Random& random_;
   uint64_t weighed_version_ = 0;
   std::vector<double> weight_up_to_;  // For each node: its weight plus those of all before it.
+  std::vector<Share> shares_;         // By node.
+  absl::btree_set<std::pair<double, NodeId>> turns_;
+  double latest_turn_ = 0;
   bool several_racks_ = false;
 };
 
