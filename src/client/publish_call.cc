@@ -1,7 +1,5 @@
 #include "client/publish_call.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -29,7 +27,7 @@ void PublishCall::Expire(StopReason /*why*/) {
 
 Instant PublishCall::Advance(Instant now) {
   held_back_ = false;
-  while (std::ssize(streams_) < KVTARN_TRIAL("putstreams", kStreams) && StartStream(now)) {
+  while (streams_.size() < kStreams && StartStream(now)) {
   }
   if (moved_at_ == kNever || !streams_.empty()) moved_at_ = now;
   // Like a restore, it is shed once it has been held back for a third of its time.

@@ -1,7 +1,6 @@
 #include "client/restore_call.h"
 
 #include "base/probe.h"
-#include "base/trial.h"
 #include "client/lookup_call.h"
 #include "wire/convert.h"
 
@@ -137,7 +136,7 @@ void RestoreCall::StartStreams(Instant now) {
     wanted_bytes += chunks_[end].read.wanted_bytes();
   }
   if (!Admit(now, wanted_bytes)) return;
-  const size_t streams = KVTARN_TRIAL("streams", 8);
+  const size_t streams = context_.settings.streams;
   const uint64_t stripe_bytes = std::clamp(wanted_bytes / streams, kMinStripeBytes, kMaxStripeBytes);
   for (size_t i = settled_; i < end && streams_.size() < streams;) {
     if (chunks_[i].read.NextSource(now) == nullptr) {

@@ -5,7 +5,6 @@
 #include <asio/co_spawn.hpp>
 #include <asio/defer.hpp>
 #include <asio/ip/tcp.hpp>
-#include <asio/post.hpp>
 #include <asio/redirect_error.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/use_awaitable.hpp>
@@ -14,7 +13,6 @@
 #include <cstring>
 
 #include "base/log.h"
-#include "base/trial.h"
 #include "net/clock.h"
 #include "wire/frame.h"
 
@@ -22,6 +20,7 @@ namespace kvtarn::net {
 namespace {
 
 constexpr size_t kMaxPiecesPerCall = 256;
+constexpr size_t kScratchBytes = 256 * 1024;  // Well within any level-two cache.
 constexpr size_t kMaxReadAheadBytes = 64 * 1024;
 
 void SetOption(int fd, int level, int option, int value) {
@@ -37,25 +36,20 @@ void Tune(int fd) {
   SetOption(fd, IPPROTO_TCP, TCP_KEEPINTVL, 2);
 }
 
-// One sendmsg or recvmsg over the first of the pieces.
-template <typename Byte, typename Call>
-ssize_t Scatter(std::span<const std::span<Byte>> pieces, Call call) {
+// These return a count, or minus the error. Not inlined: errno belongs to a thread, and a coroutine may not.
+[[gnu::noinline]] ssize_t SendNow(int fd, std::span<const std::span<const std::byte>> pieces) {
   std::array<iovec, kMaxPiecesPerCall> vectors;
-  msghdr header{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
+  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
   for (size_t i = 0; i < header.msg_iovlen; ++i) {
     vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
   }
-  const ssize_t moved = call(&header);
-  return moved >= 0 ? moved : -errno;
+  const ssize_t sent = sendmsg(fd, &header, MSG_NOSIGNAL | MSG_DONTWAIT);
+  return sent >= 0 ? sent : -errno;
 }
 
-// These return a count, or minus the error. Not inlined: errno belongs to a thread, and a coroutine may not.
-[[gnu::noinline]] ssize_t SendNow(int fd, std::span<const std::span<const std::byte>> pieces) {
-  return Scatter(pieces, [&](msghdr* header) { return sendmsg(fd, header, MSG_NOSIGNAL | MSG_DONTWAIT); });
-}
-
-[[gnu::noinline]] ssize_t ReceiveNow(int fd, std::span<const std::span<std::byte>> pieces) {
-  return Scatter(pieces, [&](msghdr* header) { return recvmsg(fd, header, MSG_DONTWAIT); });
+[[gnu::noinline]] ssize_t ReceiveNow(int fd, std::span<std::byte> into) {
+  const ssize_t got = recv(fd, into.data(), into.size(), MSG_DONTWAIT);
+  return got >= 0 ? got : -errno;
 }
 
 [[gnu::noinline]] ssize_t AppendNow(int fd, std::string& input, size_t max_bytes) {
@@ -72,7 +66,7 @@ ssize_t Scatter(std::span<const std::span<Byte>> pieces, Call call) {
 }
 
 [[gnu::noinline]] std::span<std::byte> ThreadScratch() {
-  thread_local std::vector<std::byte> scratch(KVTARN_TRIAL("scratch", 256) << 10);
+  thread_local std::vector<std::byte> scratch(kScratchBytes);
   return scratch;
 }
 
@@ -163,22 +157,6 @@ Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t ma
   co_return false;
 }
 
-Task<size_t> Stream::ReadSome(std::span<const std::span<std::byte>> into) {
-  if (HasInput()) {
-    const size_t count = std::min(into.front().size(), input_.size() - input_begin_);
-    std::memcpy(into.front().data(), input_.data() + input_begin_, count);
-    input_begin_ += count;
-    co_return count;
-  }
-  while (!aborted_) {
-    const ssize_t got = ReceiveNow(socket_.get(), into);
-    if (got != -EAGAIN) co_return std::max<ssize_t>(got, 0);
-    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
-    if (!ready) break;
-  }
-  co_return 0;
-}
-
 Task<bool> Stream::Skip(uint64_t bytes) {
   const uint64_t buffered = std::min<uint64_t>(bytes, input_.size() - input_begin_);
   input_begin_ += buffered;
@@ -204,7 +182,7 @@ Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes) {
   while (!aborted_) {
     std::span<std::byte> scratch = ThreadScratch();
     scratch = scratch.first(std::min(max_bytes, scratch.size()));
-    const ssize_t got = ReceiveNow(socket_.get(), std::span(&scratch, 1));
+    const ssize_t got = ReceiveNow(socket_.get(), scratch);
     if (got != -EAGAIN) co_return scratch.first(std::max<ssize_t>(got, 0));
     const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
     if (!ready) break;
@@ -285,10 +263,6 @@ void Spawn(asio::io_context& io, Task<void> task) {
 
 Task<void> Yield() {
   const auto executor = co_await asio::this_coro::executor;
-  if (!KVTARN_TRIAL("calm", 1)) {
-    co_await asio::post(executor, asio::use_awaitable);
-    co_return;
-  }
   co_await asio::defer(executor, asio::use_awaitable);  // Unlike a post, this wakes no other thread.
 }
 

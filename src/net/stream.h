@@ -36,10 +36,8 @@ class Stream {
 
   // False if the connection ends, or the frame is malformed or longer than `max_bytes`.
   Task<bool> ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes);
-  // Into pieces of which none is empty: at least one byte, or zero if the connection has ended. Returns on
-  // the thread that copied the bytes, so they are in its cache.
-  Task<size_t> ReadSome(std::span<const std::span<std::byte>> into);
-  // The same, into memory of the calling thread's, which is only valid until the caller next suspends.
+  // At least one byte, or none if the connection has ended. They are in a small buffer of the calling
+  // thread's, and so in its cache, and are valid only until the caller next suspends.
   Task<std::span<const std::byte>> ReadSome(size_t max_bytes);
   // Discards the next `bytes`, without copying them out of the kernel.
   Task<bool> Skip(uint64_t bytes);

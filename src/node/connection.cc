@@ -1,7 +1,6 @@
 #include "node/connection.h"
 
 #include "base/log.h"
-#include "base/trial.h"
 #include "net/handshake.h"
 #include "peer/payload.h"
 #include "wire/frame.h"
@@ -16,8 +15,6 @@ constexpr size_t kBatchFrames = 64;
 // A connection with work to do lets the others run after this much of it. A request counts as some bytes.
 constexpr uint64_t kTurnBytes = 2 << 20;
 constexpr uint64_t kRequestBytes = 16 << 10;
-// Below this, a copy costs less than a loan and its receipt.
-constexpr uint64_t kLeastLoanBytes = 512 << 10;
 constexpr size_t kMostLoans = 128;
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
@@ -122,7 +119,7 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
 // A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
 // stored in them later. So they go only to peers that may read everything anyway.
 bool Connection::MayLend(uint64_t bytes) const {
-  return KVTARN_TRIAL("lend", 1) && rights_.unlimited() && bytes >= kLeastLoanBytes &&
+  return rights_.unlimited() && bytes >= net::kLeastLoanBytes &&
          (!loans_ || loans_->readings.size() < kMostLoans);
 }
 

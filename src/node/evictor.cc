@@ -33,7 +33,10 @@ void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) 
   if (!Withdraw(replica.id)) return;
   silent_.erase(attachments_.LeaderOf(replica.object.key));
   const Instant looked_up = now - FromMicros(verdict.idle_us());
-  if (looked_up > replica.last_used + timing_.resend) replica.was_read = true;  // From another node.
+  if (looked_up > replica.last_used + timing_.resend) {  // It was read from another node.
+    replica.was_read = true;
+    recency_.Credit(replica);
+  }
   recency_.Used(replica, looked_up);
   SetAside(replica, now + std::clamp<Duration>(FromMicros(verdict.retry_after_us()), 1ms, timing_.grace));
 }
@@ -126,11 +129,6 @@ void Evictor::Send(const Replica& replica, Instant now) {
   if (!eviction.spare() || replica.tier == wire::MEMORY)
     eviction.set_idle_us(ToMicros(now - replica.last_used));
   if (twin == nullptr && demotion_of_) eviction.set_demotion(demotion_of_(replica, now));
-}
-
-Duration Evictor::Age(Instant now) const {
-  const Replica* coldest = recency_.Coldest();
-  return coldest != nullptr ? now - coldest->last_used : Duration::zero();
 }
 
 }  // namespace kvtarn::node

@@ -39,6 +39,7 @@ class Evictor {
   void Shun(Replica& replica) { recency_.Shun(replica); }
   // Repeats its proposal at once, if it has one: it has become a spare.
   void Demoted(const Replica& replica, Instant now);
+  void Credit(Replica& replica) { recency_.Credit(replica); }
   void Used(Replica& replica, Instant now) { recency_.Used(replica, now); }
   void Kept(Replica& replica, const wire::Verdict& verdict, Instant now);
   // Before the replica is dropped.
@@ -51,7 +52,7 @@ class Evictor {
   void Tick(Instant now, bool await_demotions = true);
 
   // How long the next replica to go has been idle.
-  Duration Age(Instant now) const;
+  Duration Age(Instant now) const { return recency_.Age(now); }
 
  private:
   struct Proposal {

@@ -66,6 +66,7 @@ struct Replica {
   uint32_t readable_bytes = 0;
 
   // These belong to Recency.
+  uint8_t merit = 0;
   uint32_t depth = 0;
   Instant last_used{};
   Instant rank{};

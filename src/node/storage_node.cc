@@ -233,7 +233,10 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
   if (!request.background()) {
     replica->tier == wire::SSD ? counters_.set_ssd_reads(counters_.ssd_reads() + 1)
                                : counters_.set_memory_reads(counters_.memory_reads() + 1);
-    if (request.offset() == 0) ssd_.ReadBegins(*replica, now);
+    if (request.offset() == 0) {
+      ssd_.ReadBegins(*replica, now);
+      EvictorOf(*replica).Credit(*replica);
+    }
     replica->depth = request.depth();
     EvictorOf(*replica).Used(*replica, now);
   }

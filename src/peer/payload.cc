@@ -1,13 +1,12 @@
 #include "peer/payload.h"
 
 #include "base/stream_copy.h"
-#include "base/trial.h"
 #include "net/clock.h"
 
 namespace kvtarn {
 namespace {
 
-// Summed bytes should still be in the cache when they are copied, and the other way round.
+// Summed bytes should still be in the cache when they are sent.
 constexpr uint64_t kSliceBytes = 2 * kBlockBytes;
 
 // The first `bytes` of the pieces.
@@ -31,12 +30,12 @@ net::Task<void> AwaitLink(Throttle& throttle, uint64_t bytes) {
 
 net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
                             Pace pace, net::Lender* lender) {
-  const uint64_t slice_bytes = std::min(lender != nullptr ? 2 * kSliceBytes : kSliceBytes, pace.turn_bytes());
+  const uint64_t slice_bytes = std::min(summer != nullptr ? kSliceBytes : 2 * kSliceBytes, pace.turn_bytes());
   uint64_t turn_bytes = 0;
   for (auto rest = Advance(std::span(from), 0); !rest.empty();) {
     ConstPieces slice = Front(rest, slice_bytes);
     const uint64_t bytes = SizeOf(slice);
-    if (KVTARN_TRIAL("calm", 1) && bytes >= kBlockBytes) stream.Unwatch();
+    if (bytes >= kBlockBytes) stream.Unwatch();
     if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
     if (summer != nullptr) {
       for (const auto piece : slice) summer->Add(piece);
@@ -55,31 +54,26 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
   co_return true;
 }
 
+// The bytes pass through a small buffer, where they are summed, and go on from there past the cache. That is
+// cheaper than having the kernel copy them straight into cold memory.
 net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
                                Pace pace) {
-  const uint64_t slice_bytes = std::min(kSliceBytes, pace.turn_bytes());
+  std::span rest(into);
   uint64_t turn_bytes = 0;
-  for (auto rest = Advance(std::span(into), 0); !rest.empty();) {
-    Pieces slice = Front(rest, slice_bytes);
-    size_t bytes = 0;
-    if (KVTARN_TRIAL("bounce", 1)) {
-      std::span<const std::byte> arrived = co_await stream.ReadSome(SizeOf(slice));
-      bytes = arrived.size();
-      summer.Add(arrived);
-      for (const auto piece : Front(std::span(slice), bytes)) {
-        StreamCopy(arrived.first(piece.size()), piece.data());
-        arrived = arrived.subspan(piece.size());
-      }
-    } else {
-      bytes = co_await stream.ReadSome(slice);
-      for (const auto piece : Front(std::span(slice), bytes)) summer.Add(piece);
-    }
+  for (uint64_t left = SizeOf(into); left > 0;) {
+    std::span<const std::byte> arrived = co_await stream.ReadSome(std::min(left, pace.turn_bytes()));
+    const uint64_t bytes = arrived.size();
     if (bytes == 0) co_return false;
-    if (KVTARN_TRIAL("calm", 1) && rest.front().size() > kSliceBytes) stream.Unwatch();
+    if ((left -= bytes) > kSliceBytes) stream.Unwatch();
+    summer.Add(arrived);
+    for (const auto piece : Front(rest, bytes)) {
+      StreamCopy(arrived.first(piece.size()), piece.data());
+      arrived = arrived.subspan(piece.size());
+    }
+    rest = Advance(rest, bytes);
     if (progress) progress(bytes);
     if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
-    rest = Advance(rest, bytes);
-    if ((turn_bytes += bytes) >= pace.turn_bytes() && !rest.empty()) {
+    if ((turn_bytes += bytes) >= pace.turn_bytes() && left > 0) {
       turn_bytes = 0;
       co_await net::Yield();
     }

@@ -6,7 +6,6 @@
 #include <list>
 
 #include "base/log.h"
-#include "base/trial.h"
 #include "net/handshake.h"
 #include "net/workers.h"
 #include "peer/payload.h"
@@ -77,8 +76,9 @@ net::Task<bool> DoWrites(Job& job) {
     *frame.mutable_write() = part.request;
     stream.QueueFrame(frame);
     PayloadSummer summer(0, SizeOf(part.from));
+    // The node's answer is the receipt. Without one, no seal comes of these bytes: see docs/client.md.
     std::optional<net::Lender> lender;
-    if (KVTARN_TRIAL("lendput", 0) && SizeOf(part.from) >= (1 << 20)) lender.emplace();
+    if (SizeOf(part.from) >= net::kLeastLoanBytes) lender.emplace();
     const bool sent =
         co_await SendPayload(stream, part.from, &summer, progress, pace, lender ? &*lender : nullptr);
     if (!sent) co_return false;

@@ -1,5 +1,6 @@
 """Talking to one chosen server, with none of a client's retries. protoc does the encoding."""
 
+import contextlib
 import functools
 import hashlib
 import socket
@@ -67,6 +68,17 @@ class Line:
             return _parse(iter(_protoc("decode", self._kind, self._receive_frame()).decode().splitlines()))
         except TimeoutError:
             return {}
+
+    def stop_sending(self) -> None:
+        self._socket.shutdown(socket.SHUT_WR)
+
+    def receive_rest(self) -> bytes:
+        """Raw bytes, until the connection ends in any way."""
+        data = b""
+        with contextlib.suppress(ConnectionError):
+            while more := self._socket.recv(1 << 20):
+                data += more
+        return data
 
     def _send_frame(self, body: bytes) -> None:
         self._socket.sendall(struct.pack("<I", len(body)) + body)

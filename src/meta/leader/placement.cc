@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
-
 namespace kvtarn::meta {
 namespace {
 
 constexpr double kMaxCorrection = 2;
 // So that a node which is one large object behind does not get the next thousand small ones.
 constexpr uint32_t kLeastTurnBytes = 1 << 20;
-constexpr int kDrawsBeforeSearching = 16;
 
 }  // namespace
 
@@ -27,14 +24,8 @@ std::optional<NodeId> Placement::Choose(uint32_t size_bytes, std::span<const Nod
     const auto shares_rack = [&](NodeId holder) { return fleet_[holder].rack == rack; };
     return (rack.empty() || std::ranges::none_of(holders, shares_rack)) && fits(id);
   };
-  if (KVTARN_TRIAL("turns", 1)) {
-    const auto apart = several_racks_ && !holders.empty() ? NextInTurn(size_bytes, fits_apart) : std::nullopt;
-    return apart ? apart : NextInTurn(size_bytes, fits);
-  }
-  if (several_racks_ && !holders.empty()) {
-    if (const auto apart = Draw(fits_apart)) return apart;
-  }
-  return Draw(fits);
+  const auto apart = several_racks_ && !holders.empty() ? NextInTurn(size_bytes, fits_apart) : std::nullopt;
+  return apart ? apart : NextInTurn(size_bytes, fits);
 }
 
 void Placement::Reweigh() {
@@ -54,8 +45,6 @@ void Placement::Reweigh() {
 
   shares_.resize(fleet_.size());
   turns_.clear();
-  weight_up_to_.clear();
-  double total = 0;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
     const Node& node = fleet_[NodeId{i}];
     const auto age = static_cast<double>(node.stats.eviction_age_us());
@@ -64,8 +53,6 @@ void Placement::Reweigh() {
                  : std::clamp(age * full_nodes / age_sum, 1 / kMaxCorrection, kMaxCorrection);
     const double capacity =
         static_cast<double>(node.stats.memory_bytes()) + static_cast<double>(node.stats.ssd_bytes());
-    if (node.present()) total += capacity * correction;
-    weight_up_to_.push_back(total);
     if (!node.present() || capacity == 0) continue;
     Share& share = shares_[i];
     share.weight = capacity * correction;
@@ -88,22 +75,6 @@ std::optional<NodeId> Placement::NextInTurn(uint32_t size_bytes, absl::FunctionR
       latest_turn_ + std::max(size_bytes, kLeastTurnBytes) * (0.9 + 0.2 * random_.Fraction()) / share.weight;
   turns_.emplace(share.due, id);
   return id;
-}
-
-// Draws by weight until one is accepted. If few would be, it looks at them all, starting anywhere.
-std::optional<NodeId> Placement::Draw(absl::FunctionRef<bool(NodeId)> accepts) {
-  const auto count = static_cast<uint32_t>(weight_up_to_.size());
-  if (count == 0) return std::nullopt;
-  for (int draw = 0; draw < kDrawsBeforeSearching; ++draw) {
-    const auto drawn = std::ranges::upper_bound(weight_up_to_, random_.Fraction() * weight_up_to_.back());
-    const NodeId id{static_cast<uint32_t>(drawn - weight_up_to_.begin())};
-    if (Raw(id) < count && accepts(id)) return id;
-  }
-  const auto start = static_cast<uint32_t>(random_.Below(count));
-  for (uint32_t i = 0; i < count; ++i) {
-    if (const NodeId id{(start + i) % count}; accepts(id)) return id;
-  }
-  return std::nullopt;
 }
 
 }  // namespace kvtarn::meta

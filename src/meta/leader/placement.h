@@ -29,20 +29,18 @@ class Placement {
                                absl::FunctionRef<bool(NodeId)> suits);
 
  private:
-  void Reweigh();
-  std::optional<NodeId> Draw(absl::FunctionRef<bool(NodeId)> accepts);
-
   struct Share {
     double weight = 0;
     double due = 0;  // When its next turn is, in bytes for each unit of weight.
   };
+
+  void Reweigh();
   std::optional<NodeId> NextInTurn(uint32_t size_bytes, absl::FunctionRef<bool(NodeId)> accepts);
 
   const Fleet& fleet_;
   Random& random_;
   uint64_t weighed_version_ = 0;
-  std::vector<double> weight_up_to_;  // For each node: its weight plus those of all before it.
-  std::vector<Share> shares_;         // By node.
+  std::vector<Share> shares_;  // By node.
   absl::btree_set<std::pair<double, NodeId>> turns_;
   double latest_turn_ = 0;
   bool several_racks_ = false;

@@ -53,6 +53,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
   Replica* source = table_.Find(replica.twin);
   if (source != nullptr) {
     replica.depth = source->depth;
+    replica.merit = source->merit;
     replica.was_read = replica.tier == wire::MEMORY;
   }
   if (replica.tier == wire::SSD) {
