@@ -27,3 +27,10 @@ code are in [model-checking.md](model-checking.md).
 - **Balancing stopped for good.** A joiner that was no longer needed when it became ready was neither listed nor let go,
   and blocked its leader's handovers (02d51e8). *Found by* the same random faults, in a campaign of 3,600 seeds. *Missed by*
   the scripted cases; the models check only safety.
+
+## A node left out of placement for good
+
+Placement in turns divided zero by zero when the only node that reported an eviction age took no replicas just
+then. With dice that spoiled one draw; a turn is remembered, so the node never came up again, and a pool that needed
+every node refused all Puts. Found by the simulator (liveness, 2 seeds in 3,000) before it landed. The unit and
+cluster tests missed it.

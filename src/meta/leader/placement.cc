@@ -49,8 +49,8 @@ void Placement::Reweigh() {
     const Node& node = fleet_[NodeId{i}];
     const auto age = static_cast<double>(node.stats.eviction_age_us());
     const double correction =
-        age == 0 ? kMaxCorrection
-                 : std::clamp(age * full_nodes / age_sum, 1 / kMaxCorrection, kMaxCorrection);
+        age == 0 || age_sum == 0 ? kMaxCorrection
+                                 : std::clamp(age * full_nodes / age_sum, 1 / kMaxCorrection, kMaxCorrection);
     const double capacity =
         static_cast<double>(node.stats.memory_bytes()) + static_cast<double>(node.stats.ssd_bytes());
     if (!node.present() || capacity == 0) continue;
