@@ -112,11 +112,16 @@ def test_a_writer_paused_until_its_space_is_reused_harms_nothing(valved):
         with pool.client() as client:
             objects |= churn(client, f"turn{turn}", 8 * MIB, MIB)
     assert pool.total("memory_used_bytes") > 48 * MIB
+
+    # First the bytes that were already on their way. The writer's own retry could evict what they damage.
+    client = pool.client()
     valve.release()
+    time.sleep(1)
+    assert len(objects) - len(missing(client, objects)) > 48
+    assert client.counters()["checksum_failures"] == 0
+
     writer.send_signal(signal.SIGCONT)
     outcome = writer.communicate(timeout=120)[0].strip()
-
-    client = pool.client()
     assert len(missing(client, objects)) <= len(objects) - 16
     assert client.get("victim") == (file.read_bytes() if outcome == "stored" else None)
     assert outcome in ("stored", "refused")
