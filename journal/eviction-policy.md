@@ -1,0 +1,53 @@
+# What to evict, and where to put it
+
+## The problem
+
+The first runs of `kvtarn bench replay` hit 3 to 5 points under an ideal LRU, and up to 6 under on the largest tenth of the
+prompts, which makes a run invalid. The pool was 98% full, so lost space explained under one point.
+
+## Placement: dice against turns
+
+A prefix is only as good as its first hole, so a prompt lasts as long as it does on whichever node evicts soonest. A node of
+2 GB holds about 100 chunks. Placed at random, the nodes' ages at eviction differ by some 10%, and the least of eight is well
+under the mean. Weighting the dice by age, which the first version already did, cannot help: the figures are a quarter of a
+second old in a cache that turns over in three.
+
+Turns give each node bytes in proportion to its weight, so every prompt is striped evenly and all nodes age together. Mixed
+traffic at 100 Gbit/s, 32 cores of an AMD EPYC, two seeds, 16 s each; points against the ideal LRU, overall and for the largest
+tenth. Both designs are in commit `879db16`, as `KVTARN_TRIAL=turns=0` and `turns=1`.
+
+| | Seed 11 | Seed 12 |
+|---|---|---|
+| Dice | -3.0, -3.0 | -2.8, -5.6 |
+| Turns | -1.5, -2.9 | -1.7, -4.8 |
+
+Turns also fill the pool better at two replicas, where an eviction on one node frees space on another that dice then ignored.
+
+## Beating LRU
+
+A throw-away model of one cache, with the replay's 200 ms publish delay, was played on dumps of the five generated workloads
+and on the Mooncake paper's conversation trace (4 MiB a block). Each policy lets a chunk that has been read stay longer, by a
+bonus given as a share of an unread chunk's stay. Points of byte hit rate against LRU, with a cache of 16 GB unless it says
+otherwise:
+
+| Policy | chat | agent | shared | scan | mix | trace | trace, 80 GB | chat, 32 GB |
+|---|---|---|---|---|---|---|---|---|
+| LRU's own rate | 61.0 | 84.3 | 67.6 | 33.9 | 59.2 | 9.2 | 28.9 | 78.4 |
+| Read at all: +1/4 | +0.5 | +0.2 | +1.3 | +2.2 | +1.4 | +0.3 | +0.4 | 0.0 |
+| Read at all: +1 | -0.9 | -1.0 | +2.9 | +3.9 | +1.9 | +0.6 | +0.9 | -0.6 |
+| The same, remembering evicted keys | -1.4 | -1.1 | +3.8 | +4.7 | +1.5 | +2.0 | +1.8 | -0.7 |
+| **+1/8 a read, up to three**, remembering evicted keys | +0.2 | +0.1 | +1.8 | +2.6 | +1.3 | +0.7 | +0.9 | 0.0 |
+| +1/4 a read, likewise | -0.3 | -0.4 | +3.2 | +3.6 | +1.5 | +1.2 | +1.3 | -0.2 |
+| +1 a read, likewise | -4.3 | -6.0 | +5.6 | +5.0 | +0.3 | +3.3 | +1.9 | -6.3 |
+
+Every strong preference for frequency loses on conversations: a turn that has never been read is as likely to come back as any,
+and a finished conversation has a fine record and no future. The eighth is the most that loses nowhere, so that was built.
+Memory of evicted keys was left out: at this strength it was worth under half a point either way, and the next copy of a key
+lands on another node, so it would have to live at the leaders.
+
+The model added the bonus to a timestamp. That would have been a trap: after an idle hour the stay is an hour, and whatever was
+read in the first busy second would be unevictable for twenty minutes. The node keeps one list for each count of reads instead,
+and compares the discounted idle times of their heads.
+
+The 20 points between LRU and a clairvoyant cache are out of reach of counts and ages. They need what only the engine knows,
+such as whether a conversation has ended.
