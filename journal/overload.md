@@ -38,7 +38,7 @@ a miss is one more Put.
 
 Goodput in that surge went from 3.9 to 7.5 Gbit/s, about what the same pool gives when offered just its capacity (7.4), and
 the memory stayed at least 88% full. In `tests/cluster/test_overload.py`, where the capacity is known exactly, three times as much
-yields 99-100% of it, for restores and for publishes, and waits are normal again in under a second.
+yields 89-100% of it, for restores and for publishes, and waits are normal again in under a second.
 
 What it does not cover: a client with one call in flight is always admitted. So very many clients against very few nodes can
 still share a link too thinly. In a fleet, where every client is also a node, the ratio stays near one.

@@ -9,6 +9,7 @@ import contextlib
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
 import sys
@@ -58,7 +59,8 @@ class Servers(contextlib.ExitStack):
         self.pid_flags = []
 
     def start(self, role, command, variables, **options):
-        options = {"stdout": self.log, "stderr": self.log, **options}
+        # The scheduler may share the cores out by session, and each of kvtarn's servers has its own.
+        options = {"stdout": self.log, "stderr": self.log, "start_new_session": True, **options}
         process = self.enter_context(subprocess.Popen(command, env=os.environ | variables, **options))
         self.callback(process.kill)
         self.pid_flags += ["--pid", f"{role}={process.pid}"]
@@ -154,6 +156,7 @@ COLUMNS = {
     "hits": lambda r: r["hit_rate"]["bytes"],
     "ideal": lambda r: r["hit_rate"]["ideal_lru"],
     "refused": lambda r: r["puts"]["refused_share"],
+    "noise": lambda r: r["harness"]["other_busy_cores"],
     "CPU-s/GB": lambda r: r["cpu_s_per_gb"]["total"],
     "valid": lambda r: "WRONG" if r["wrong_chunks"] else "yes" if r["valid"] else "no",
 }
@@ -183,6 +186,7 @@ def parse_args():
 
 
 def main():
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the servers are stopped.
     args = parse_args()
     complete = True
     print_row(COLUMNS)

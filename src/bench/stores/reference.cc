@@ -1,6 +1,7 @@
 #include "bench/stores/reference.h"
 
 #include <absl/strings/str_cat.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <thread>
@@ -108,6 +109,7 @@ absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64
     listeners.push_back(*std::move(listener));
   }
   reference.crew_ = std::make_unique<Crew>(servers, [&](const Member& member) -> std::string {
+    setsid();  // As a pool's servers do: the scheduler may share the cores out by session.
     const Prefaulted memory(memory_bytes + kSliceBytes + 1);
     std::atomic<uint64_t> written_bytes = 0;
     member.AwaitStart();
