@@ -41,6 +41,7 @@ void AddMetaCommand(Command& kvtarn) {
               3);
   command.Add("--no-fan-out", config.no_fan_out, "Make no extra copies of a hot prompt; for comparison");
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
+  command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);
   command.Footer("SIGTERM hands this server's shards to the others before it exits.");
   command.Run([&flags] { return Serve(flags); });
 }

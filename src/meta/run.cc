@@ -46,7 +46,7 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, std::function
   GatewayEtcd etcd(options.etcd_urls, loop);
   Random random(FreshSeed());
   MetaServer server(options.config, random, etcd);
-  loop.Serve(std::move(listener));
+  loop.Serve(std::move(listener), options.socket_threads);
 
   auto running = std::async(std::launch::async, [&] { loop.Run(server); });
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {

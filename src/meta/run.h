@@ -16,6 +16,7 @@ struct MetaOptions {
   MetaConfig config;
   std::vector<std::string> etcd_urls;
   net::Identity identity;
+  int socket_threads = 0;  // As ActorLoop::Serve takes it.
 };
 
 // Serves until `await_stop`, which waits for at most the time that it is given, returns true; then hands over

@@ -1,14 +1,14 @@
 #include "net/actor_loop.h"
 
-#include "net/handshake.h"
+#include "net/porter.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <asio/dispatch.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
 #include "base/log.h"
 #include "net/clock.h"
-#include "net/turnstile.h"
+#include "net/workers.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -16,53 +16,42 @@ namespace {
 
 // Marks the name of a connection that the peer opened, which cannot be dialled.
 constexpr char kInboundMark = '#';
-constexpr Duration kDialTimeout = 2s;
-constexpr Duration kRedialPause = 25ms;
-constexpr Duration kSweepInterval = 500ms;
-// A peer that takes nothing for this long, or lets this much pile up, loses its connection.
-constexpr Duration kSendTimeout = 5s;
-constexpr size_t kMaxUnsentBytes = 64 << 20;
-// While a peer that called us leaves this much unread, we read no more of its requests.
-constexpr size_t kPushBackBytes = 1 << 20;
-// Frames that have piled up on one connection are taken in one turn, up to this many. With one a turn, a busy
-// server would fall ever further behind an idle peer.
-constexpr int kFramesPerTurn = 16;
-
-// Whether the frame brings new work from a client, as opposed to keeping the pool or a Put under way going.
-bool CanWait(const wire::Message& batch) {
-  return batch.lookups_size() > 0 || batch.has_map_request() ||
-         !std::ranges::all_of(batch.claims(), &wire::Claim::renewal);
-}
-
-struct Link {
-  Address peer;
-  std::shared_ptr<Stream> stream;
-  Instant abort_at = kNever;  // Set while the handshake or a send is under way.
-  bool open = false;
-  bool sending = false;
-  std::string unsent;
-  Rights rights;
-};
+// How long one turn spends on frames of one urgency, beyond the first.
+constexpr Duration kSliceOfTurn = 200us;
+constexpr size_t kParsingBytes = 256 << 10;
 
 }  // namespace
 
 class ActorLoop::Impl {
  public:
-  explicit Impl(Identity identity) : identity_(std::move(identity)) {}
+  explicit Impl(Identity identity) : identity_(std::move(identity)) { AddStation(io_, nullptr); }
 
-  void Serve(Fd listener) {
-    Spawn(io_, AcceptLoop(io_, std::move(listener), [this](std::shared_ptr<Stream> stream) {
-            const Address peer = kInboundMark + std::to_string(++accepted_);
-            Spawn(io_, RunInbound(AddLink(peer, std::move(stream), kHandshakeTimeout)));
+  void Serve(Fd listener, int threads) {
+    if (threads == 0) threads = std::min(UsableCores() / 4, 4);
+    for (int i = 0; i < threads; ++i) {
+      auto workers = std::make_unique<Workers>(1);
+      asio::io_context& io = workers->io();
+      AddStation(io, std::move(workers));
+    }
+    Spawn(io_, AcceptLoop(io_, std::move(listener), [this, threads](Fd socket) {
+            auto line = std::make_shared<Line>();
+            line->peer = kInboundMark + std::to_string(++accepted_);
+            line->porter = threads == 0 ? 0 : 1 + accepted_ % threads;
+            Station& station = *stations_[line->porter];
+            asio::dispatch(station.io, [&station, line, socket = std::move(socket)]() mutable {
+              station.porter.Accept(line, std::move(socket));
+            });
           }));
   }
 
   void Run(Actor& actor) {
     actor_ = &actor;
-    Spawn(io_, Sweep());
-    ScheduleTurnEnd();
+    ScheduleTurn();
     io_.run();
-    for (const auto& [peer, link] : links_) link->stream->Abort();  // Peers should not wait for our exit.
+    for (const auto& station : stations_) {
+      if (station->workers) station->workers->Stop();
+      station->porter.HangUpAll();  // Peers should not wait for our exit.
+    }
   }
 
   void Stop() { io_.stop(); }
@@ -70,7 +59,7 @@ class ActorLoop::Impl {
   void Post(std::function<void(Instant)> event) {
     asio::post(io_, [this, event = std::move(event)] {
       event(Now());
-      ScheduleTurnEnd();
+      ScheduleTurn();
     });
   }
 
@@ -80,18 +69,97 @@ class ActorLoop::Impl {
   }
 
  private:
-  using LinkPtr = std::shared_ptr<Link>;
+  // A porter and the loop that it works on. The first is on the actor's own.
+  struct Station {
+    ~Station() {
+      if (workers) workers->Stop();
+    }
 
-  // Queued behind the events that are already due, so that one turn takes them all.
-  void ScheduleTurnEnd() {
-    if (std::exchange(turn_end_scheduled_, true)) return;
-    asio::post(io_, [this] {
-      turn_end_scheduled_ = false;
-      const Instant wake = actor_->Poll(Now());
-      for (const auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
-      WakeBy(wake);
-      turnstile_.EndTurn();
-    });
+    std::unique_ptr<Workers> workers;
+    asio::io_context& io;
+    Porter porter;
+    Shipment shipment;
+  };
+
+  void AddStation(asio::io_context& io, std::unique_ptr<Workers> workers) {
+    stations_.emplace_back(new Station{std::move(workers), io, Porter(io, identity_, inbox_)});
+  }
+
+  // From any thread. The turn is queued behind the events that are already due, so that it takes them all.
+  void ScheduleTurn() {
+    if (!turn_scheduled_.exchange(true)) asio::post(io_, [this] { TakeTurn(); });
+  }
+
+  void TakeTurn() {
+    turn_scheduled_ = false;
+    inbox_.Collect();
+    Instant now = Now();
+    for (const Urgency urgency : {kReplication, kWorkUnderWay, kNewWork}) {
+      for (const Instant end = now + kSliceOfTurn; inbox_.Has(urgency) && now < end; now = Now()) {
+        Receive(now, inbox_.Take(urgency));
+      }
+      if (inbox_.Has(urgency)) ScheduleTurn();
+    }
+    const Instant wake = actor_->Poll(now);
+    for (const auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
+    Ship();
+    WakeBy(wake);
+  }
+
+  void Receive(Instant now, const Inbox::Arrival& arrival) {
+    Line& line = *arrival.line;
+    if (arrival.ended) {
+      line.known = true;
+      lines_.erase(line.peer);
+      return actor_->Disconnected(now, line.peer);
+    }
+    if (line.hung_up) return;
+    if (!std::exchange(line.known, true)) lines_[line.peer] = arrival.line;
+
+    google::protobuf::Arena arena(parsing_space_.get(), kParsingBytes);
+    wire::Message& batch = *google::protobuf::Arena::CreateMessage<wire::Message>(&arena);
+    if (!batch.ParseFromString(arrival.frame)) {
+      KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
+    } else if (!line.rights.Screen(batch)) {
+      KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+    } else {
+      return actor_->Receive(now, line.peer, batch);
+    }
+    line.hung_up = true;
+    stations_[line.porter]->shipment.parcels.push_back({arrival.line, 0});
+  }
+
+  void Send(const Address& peer, wire::Message& batch) {
+    auto found = lines_.find(peer);
+    if (found == lines_.end()) {
+      if (peer.empty() || peer.front() == kInboundMark) return;
+      found = lines_.emplace(peer, Dial(peer)).first;
+    }
+    const LinePtr& line = found->second;
+    line->rights.SignTickets(batch);
+    Shipment& shipment = stations_[line->porter]->shipment;
+    const size_t before = shipment.frames.size();
+    wire::AppendFrame(batch, shipment.frames);
+    shipment.parcels.push_back({line, shipment.frames.size() - before});
+  }
+
+  LinePtr Dial(const Address& peer) {
+    auto line = std::make_shared<Line>();
+    line->peer = peer;
+    line->known = true;
+    stations_.front()->porter.Dial(line, [this](const absl::Status& outcome) { NoteHandshake(outcome); });
+    return line;
+  }
+
+  // The other threads' shipments go first, since this thread sends its own on the spot.
+  void Ship() {
+    for (auto next = stations_.rbegin(); next != stations_.rend(); ++next) {
+      Station& station = **next;
+      if (station.shipment.parcels.empty()) continue;
+      asio::dispatch(station.io, [&station, shipment = std::exchange(station.shipment, {})] {
+        station.porter.Send(shipment);
+      });
+    }
   }
 
   // An early wake is harmless, so the timer is only ever brought forward.
@@ -102,95 +170,8 @@ class ActorLoop::Impl {
     timer_.async_wait([this](const asio::error_code& cancelled) {
       if (cancelled) return;
       timer_due_ = kNever;
-      ScheduleTurnEnd();
+      ScheduleTurn();
     });
-  }
-
-  void Send(const Address& peer, wire::Message& batch) {
-    LinkPtr link;
-    if (const auto it = links_.find(peer); it != links_.end()) {
-      link = it->second;
-    } else if (!peer.empty() && peer.front() != kInboundMark) {
-      link = AddLink(peer, std::make_shared<Stream>(io_), kDialTimeout);
-      Spawn(io_, RunOutbound(link));
-    } else {
-      return;
-    }
-    if (link->unsent.size() > kMaxUnsentBytes) return link->stream->Abort();
-    link->rights.SignTickets(batch);
-    wire::AppendFrame(batch, link->unsent);
-    StartSending(link);
-  }
-
-  void StartSending(const LinkPtr& link) {
-    if (link->open && !link->unsent.empty() && !std::exchange(link->sending, true)) {
-      Spawn(io_, SendUnsent(link));
-    }
-  }
-
-  Task<void> SendUnsent(LinkPtr link) {
-    while (!link->unsent.empty()) {
-      const std::string frames = std::exchange(link->unsent, {});
-      ConstPieces pieces(1, std::as_bytes(std::span(frames)));
-      link->abort_at = Now() + kSendTimeout;
-      const bool sent = co_await link->stream->Write(std::move(pieces));
-      if (!sent) link->stream->Abort();
-    }
-    link->abort_at = kNever;
-    link->sending = false;
-  }
-
-  LinkPtr AddLink(const Address& peer, std::shared_ptr<Stream> stream, Duration handshake_timeout) {
-    return links_[peer] = std::make_shared<Link>(Link{peer, std::move(stream), Now() + handshake_timeout});
-  }
-
-  Task<void> RunOutbound(LinkPtr link) {
-    if (recently_failed_.contains(link->peer)) co_await Sleep(kRedialPause);
-    const Address server = link->peer.substr(0, link->peer.find('/'));
-    const absl::Status dialled = co_await Dial(*link->stream, server, identity_);
-    if (!absl::IsUnavailable(dialled)) NoteHandshake(dialled);
-    if (dialled.ok()) co_await ReceiveAll(link);
-    recently_failed_[link->peer] = Now();
-    Drop(*link);
-  }
-
-  Task<void> RunInbound(LinkPtr link) {
-    const std::optional<Rights> rights = co_await Admit(*link->stream, identity_);
-    if (rights) {
-      link->rights = *rights;
-      co_await ReceiveAll(link);
-    }
-    Drop(*link);
-  }
-
-  Task<void> ReceiveAll(LinkPtr link) {
-    link->open = true;
-    link->abort_at = kNever;
-    StartSending(link);
-    for (int taken = 0;;) {
-      wire::Message batch;
-      const bool received = co_await link->stream->ReadFrame(batch, wire::kMaxFrameBytes);
-      if (!received) co_return;
-      if (!link->rights.Screen(batch)) {
-        KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
-        co_return;
-      }
-      if (taken == 0 && CanWait(batch)) co_await turnstile_.Pass();
-      actor_->Receive(Now(), link->peer, batch);
-      ScheduleTurnEnd();
-      if (++taken < kFramesPerTurn && link->stream->HasInput()) continue;
-      taken = 0;
-      co_await Yield();
-      while (link->peer.front() == kInboundMark && link->unsent.size() > kPushBackBytes) co_await Sleep(1ms);
-    }
-  }
-
-  void Drop(Link& link) {
-    link.stream->Abort();
-    links_.erase(link.peer);
-    if (!link.open && link.peer.front() == kInboundMark) return;  // The actor never heard of it.
-    actor_->Disconnected(Now(), link.peer);
-    ScheduleTurnEnd();
   }
 
   void NoteHandshake(const absl::Status& outcome) {
@@ -200,36 +181,24 @@ class ActorLoop::Impl {
     rejection_ = rejection;
   }
 
-  Task<void> Sweep() {
-    while (true) {
-      co_await Sleep(kSweepInterval);
-      const Instant now = Now();
-      const std::vector<std::string> tokens = identity_.Tokens();
-      for (const auto& [peer, link] : links_) {
-        if (now >= link->abort_at || link->rights.RevokedBy(tokens)) link->stream->Abort();
-      }
-      absl::erase_if(recently_failed_,
-                     [&](const auto& entry) { return now - entry.second > kSweepInterval; });
-    }
-  }
-
   const Identity identity_;
   asio::io_context io_{1};
   asio::steady_timer timer_{io_};
   Instant timer_due_ = kNever;
   Actor* actor_ = nullptr;
-  bool turn_end_scheduled_ = false;
-  Turnstile turnstile_;
+  std::atomic<bool> turn_scheduled_ = false;
+  Inbox inbox_{[this] { ScheduleTurn(); }};
+  const std::unique_ptr<char[]> parsing_space_ = std::make_unique_for_overwrite<char[]>(kParsingBytes);
   uint64_t accepted_ = 0;
-  absl::flat_hash_map<Address, LinkPtr> links_;
-  absl::flat_hash_map<Address, Instant> recently_failed_;
+  absl::flat_hash_map<Address, LinePtr> lines_;
+  std::vector<std::unique_ptr<Station>> stations_;
   mutable std::mutex rejection_mutex_;
   std::optional<std::string> rejection_;
 };
 
 ActorLoop::ActorLoop(Identity identity) : impl_(std::make_unique<Impl>(std::move(identity))) {}
 ActorLoop::~ActorLoop() = default;
-void ActorLoop::Serve(Fd listener) { impl_->Serve(std::move(listener)); }
+void ActorLoop::Serve(Fd listener, int threads) { impl_->Serve(std::move(listener), threads); }
 void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }
 void ActorLoop::Stop() { impl_->Stop(); }
 void ActorLoop::Post(std::function<void(Instant)> event) { impl_->Post(std::move(event)); }

@@ -1,4 +1,4 @@
-// Runs an Actor on real sockets: one thread, which owns the actor and all its connections.
+// Runs an Actor on real sockets: one thread owns the actor, and gives it the waiting frames in short turns.
 #pragma once
 
 #include <functional>
@@ -19,8 +19,10 @@ class ActorLoop {
   explicit ActorLoop(Identity identity);
   ~ActorLoop();
 
-  // Before Run: also takes connections on this listening socket.
-  void Serve(Fd listener);
+  // Before Run: also takes connections on this listening socket. Their system calls are left to so many more
+  // threads. Zero means one for every four cores, up to four; on a smaller machine the actor's thread makes
+  // them.
+  void Serve(Fd listener, int threads);
 
   // Drives the actor on the calling thread until Stop.
   void Run(Actor& actor);

@@ -227,6 +227,11 @@ Task<bool> Stream::Write(ConstPieces bytes) {
   co_return true;
 }
 
+size_t Stream::WriteNow(std::string_view bytes) {
+  return std::max<ssize_t>(
+      send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT), 0);
+}
+
 bool Stream::Spoiled() { return aborted_ || HasInput() || AppendNow(socket_.get(), input_, 1) != -EAGAIN; }
 
 void Stream::Abort() {
@@ -236,14 +241,13 @@ void Stream::Abort() {
   if (socket_.get() >= 0) ::shutdown(socket_.get(), SHUT_RDWR);
 }
 
-Task<void> AcceptLoop(asio::io_context& io, Fd listener,
-                      std::function<void(std::shared_ptr<Stream>)> accepted) {
+Task<void> AcceptLoop(asio::io_context& io, Fd listener, std::function<void(Fd)> accepted) {
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> socket(io, listener.Release());
   socket.native_non_blocking(true);
   while (true) {
     const int fd = AcceptNow(socket.native_handle());
     if (fd >= 0) {
-      accepted(std::make_shared<Stream>(io, Fd(fd)));
+      accepted(Fd(fd));
       co_await Yield();
     } else if (fd == -EAGAIN) {
       asio::error_code error;

@@ -47,6 +47,9 @@ class Stream {
   Task<bool> Write(ConstPieces bytes);
   // Write without a copy. Read lender.h for what that obliges the caller to.
   Task<bool> Lend(Lender& lender, ConstPieces bytes);
+  // With nothing queued: sends what the socket takes at once, and says how much. A failure shows at the next
+  // Write.
+  size_t WriteNow(std::string_view bytes);
   Task<bool> Flush() { return Write({}); }
   size_t queued_bytes() const { return queued_.size(); }
 
@@ -80,8 +83,7 @@ class Stream {
 };
 
 // Calls `accepted` with each new connection, until the loop stops. Outlasts a shortage of descriptors.
-Task<void> AcceptLoop(asio::io_context& io, Fd listener,
-                      std::function<void(std::shared_ptr<Stream>)> accepted);
+Task<void> AcceptLoop(asio::io_context& io, Fd listener, std::function<void(Fd)> accepted);
 
 // Runs a coroutine to its end on the loop.
 void Spawn(asio::io_context& io, Task<void> task);

@@ -4,14 +4,11 @@
 #include <asio/executor_work_guard.hpp>
 
 namespace kvtarn::net {
-namespace {
 
 int UsableCores() {
   cpu_set_t cores;
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
-
-}  // namespace
 
 Workers::Workers(int threads) {
   if (threads == 0) threads = std::min(UsableCores(), 8);

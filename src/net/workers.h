@@ -9,6 +9,8 @@
 
 namespace kvtarn::net {
 
+int UsableCores();
+
 class Workers {
  public:
   // Zero threads means one for each core, up to eight.

@@ -16,7 +16,8 @@ DataServer::DataServer(SharedNode& node, Link& link, net::Workers& workers, net:
                        net::Fd listener)
     : node_(node), link_(link), identity_(std::move(identity)) {
   asio::io_context& io = workers.io();
-  net::Spawn(io, net::AcceptLoop(io, std::move(listener), [this, &io](std::shared_ptr<net::Stream> stream) {
+  net::Spawn(io, net::AcceptLoop(io, std::move(listener), [this, &io](net::Fd socket) {
+               auto stream = std::make_shared<net::Stream>(io, std::move(socket));
                net::Spawn(io, Serve(std::move(stream)));
              }));
   net::Spawn(io, Watch());

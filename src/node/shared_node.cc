@@ -24,7 +24,7 @@ Instant SharedNode::Poll(Instant) {
   const std::lock_guard lock(mutex_);
   poll_posted_ = false;
   const Instant next = node_.Poll(Now());
-  for (auto& [peer, batch] : node_.outbox().Take()) outbox().To(peer).Swap(batch.get());
+  std::swap(outbox(), node_.outbox());
   return next;
 }
 

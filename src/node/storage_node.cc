@@ -181,10 +181,7 @@ Instant StorageNode::Poll(Instant now) {
   next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
 
   // A frame from a node names it.
-  for (auto& [peer, batch] : outbox().Take()) {
-    batch->set_node(config_.name);
-    outbox().To(peer).Swap(batch.get());
-  }
+  for (const auto& [peer, batch] : outbox().batches()) batch->set_node(config_.name);
   return next;
 }
 

@@ -5,36 +5,10 @@
 // sockets, and the simulator runs the same objects on a network that it makes up.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <memory>
-#include <string>
-#include <utility>
-
 #include "base/time.h"
-#include "wire/message.pb.h"
+#include "wire/outbox.h"
 
 namespace kvtarn {
-
-// HOST:PORT of a server, or the shell's opaque name for a connection that a peer opened.
-using Address = std::string;
-
-class Outbox {
- public:
-  using Batches = absl::btree_map<Address, std::unique_ptr<wire::Message>>;
-
-  // The batch that leaves for `peer` at the end of this turn. It may be lost, repeated or overtaken.
-  wire::Message& To(const Address& peer) {
-    auto& batch = batches_[peer];
-    if (!batch) batch = std::make_unique<wire::Message>();
-    return *batch;
-  }
-
-  Batches Take() { return std::exchange(batches_, {}); }
-
- private:
-  Batches batches_;
-};
 
 class Actor {
  public:

@@ -15,7 +15,8 @@ enum class FrameState { kComplete, kIncomplete, kMalformed };
 
 void AppendFrame(const google::protobuf::MessageLite& message, std::string& output);
 
-// If `input` begins with a complete frame, parses it and takes it off.
+// If `input` begins with a complete frame, takes it off and gives its message, unparsed or parsed.
+FrameState TakeFrame(std::string_view& input, uint32_t max_bytes, std::string_view& message);
 FrameState TakeFrame(std::string_view& input, uint32_t max_bytes, google::protobuf::MessageLite& message);
 
 }  // namespace kvtarn::wire

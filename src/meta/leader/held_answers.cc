@@ -3,18 +3,25 @@
 namespace kvtarn::meta {
 namespace {
 
-// The message takes ownership.
-void Add(wire::Message& to, wire::LookupAnswer* item) { to.mutable_lookup_answers()->AddAllocated(item); }
-void Add(wire::Message& to, wire::ClaimAnswer* item) { to.mutable_claim_answers()->AddAllocated(item); }
-void Add(wire::Message& to, wire::PublishAnswer* item) { to.mutable_publish_answers()->AddAllocated(item); }
-void Add(wire::Message& to, wire::Done* item) { to.mutable_dones()->AddAllocated(item); }
-void Add(wire::Message& to, wire::Verdict* item) { to.mutable_verdicts()->AddAllocated(item); }
-void Add(wire::Message& to, wire::InventoryRequest* item) {
-  to.mutable_inventory_requests()->AddAllocated(item);
+void Add(wire::Message& to, wire::LookupAnswer* item) {
+  to.mutable_lookup_answers()->UnsafeArenaAddAllocated(item);
 }
-void Add(wire::Message& to, wire::Attached* item) { to.mutable_attacheds()->AddAllocated(item); }
-void Add(wire::Message& to, wire::CopyOrder* item) { to.mutable_copy_orders()->AddAllocated(item); }
-void Add(wire::Message& to, wire::Explanation* item) { to.set_allocated_explanation(item); }
+void Add(wire::Message& to, wire::ClaimAnswer* item) {
+  to.mutable_claim_answers()->UnsafeArenaAddAllocated(item);
+}
+void Add(wire::Message& to, wire::PublishAnswer* item) {
+  to.mutable_publish_answers()->UnsafeArenaAddAllocated(item);
+}
+void Add(wire::Message& to, wire::Done* item) { to.mutable_dones()->UnsafeArenaAddAllocated(item); }
+void Add(wire::Message& to, wire::Verdict* item) { to.mutable_verdicts()->UnsafeArenaAddAllocated(item); }
+void Add(wire::Message& to, wire::InventoryRequest* item) {
+  to.mutable_inventory_requests()->UnsafeArenaAddAllocated(item);
+}
+void Add(wire::Message& to, wire::Attached* item) { to.mutable_attacheds()->UnsafeArenaAddAllocated(item); }
+void Add(wire::Message& to, wire::CopyOrder* item) {
+  to.mutable_copy_orders()->UnsafeArenaAddAllocated(item);
+}
+void Add(wire::Message& to, wire::Explanation* item) { *to.mutable_explanation() = *item; }
 
 }  // namespace
 
@@ -27,9 +34,9 @@ void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Re
 // A client takes a deferred publish never to have happened, so it gets no word.
 void HeldAnswers::Redirect(Outbox& outbox) {
   for (const Held& held : std::exchange(held_, {})) {
-    if (const auto* lookup = std::get_if<std::unique_ptr<wire::LookupAnswer>>(&held.item)) {
+    if (const auto* lookup = std::get_if<wire::LookupAnswer*>(&held.item)) {
       Defer(outbox, held.peer, (*lookup)->tag(), wire::Deferral::NOT_LEADER);
-    } else if (const auto* claim = std::get_if<std::unique_ptr<wire::ClaimAnswer>>(&held.item)) {
+    } else if (const auto* claim = std::get_if<wire::ClaimAnswer*>(&held.item)) {
       Defer(outbox, held.peer, (*claim)->tag(), wire::Deferral::NOT_LEADER);
     }
   }
@@ -37,8 +44,9 @@ void HeldAnswers::Redirect(Outbox& outbox) {
 
 void HeldAnswers::Release(Round done, Outbox& outbox) {
   for (; !held_.empty() && held_.front().round <= done; held_.pop_front()) {
+    outbox.Borrow(held_.front().arena);
     wire::Message& message = outbox.To(held_.front().peer);
-    std::visit([&](auto& item) { Add(message, item.release()); }, held_.front().item);
+    std::visit([&](auto* item) { Add(message, item); }, held_.front().item);
   }
 }
 

@@ -18,9 +18,10 @@ class HeldAnswers {
  public:
   // An empty item, to be filled in, that goes to `peer` once `round` is done.
   template <typename Item>
-  Item& Hold(Round round, const Address& peer) {
-    held_.push_back({round, peer, std::make_unique<Item>()});
-    return *std::get<std::unique_ptr<Item>>(held_.back().item);
+  Item& Hold(Round round, const Address& peer, Outbox& outbox) {
+    Item* item = Outbox::Arena::CreateMessage<Item>(outbox.arena().get());
+    held_.push_back({round, peer, outbox.arena(), item});
+    return *item;
   }
 
   void Release(Round done, Outbox& outbox);
@@ -32,11 +33,12 @@ class HeldAnswers {
 
  private:
   template <typename... Items>
-  using OneOf = std::variant<std::unique_ptr<Items>...>;
+  using OneOf = std::variant<Items*...>;
 
   struct Held {
     Round round;
     Address peer;
+    std::shared_ptr<Outbox::Arena> arena;
     OneOf<wire::LookupAnswer, wire::ClaimAnswer, wire::PublishAnswer, wire::Done, wire::Verdict,
           wire::InventoryRequest, wire::Attached, wire::CopyOrder, wire::Explanation>
         item;

@@ -44,7 +44,7 @@ class Tenure {
   // An item to fill in. It is sent after the next round, or never.
   template <typename Item>
   Item& Say(const Address& peer) {
-    return answers_.Hold<Item>(commons_.log.NextRound(shard_), peer);
+    return answers_.Hold<Item>(commons_.log.NextRound(shard_), peer, commons_.outbox);
   }
   template <typename Item>
   Item& Answer(const Caller& caller) {

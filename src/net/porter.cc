@@ -1,0 +1,154 @@
+#include "net/porter.h"
+
+#include "base/log.h"
+#include "net/clock.h"
+#include "net/handshake.h"
+#include "wire/frame.h"
+
+namespace kvtarn::net {
+namespace {
+
+constexpr Duration kDialTimeout = 2s;
+constexpr Duration kRedialPause = 25ms;
+constexpr Duration kSweepInterval = 500ms;
+constexpr size_t kReadBytes = 64 << 10;
+// A peer that takes nothing for this long, or lets this much pile up, loses its connection.
+constexpr Duration kSendTimeout = 5s;
+constexpr size_t kMaxUnsentBytes = 64 << 20;
+// While a peer that called us leaves this much unread, we read no more of its requests.
+constexpr size_t kPushBackBytes = 1 << 20;
+
+}  // namespace
+
+Porter::Porter(asio::io_context& io, const Identity& identity, Inbox& inbox)
+    : io_(io), identity_(identity), inbox_(inbox) {
+  Spawn(io_, Sweep());
+}
+
+void Porter::Accept(LinePtr line, Fd socket) {
+  const auto stream = std::make_shared<Stream>(io_, std::move(socket));
+  Spawn(io_, RunInbound(AddLink({std::move(line), stream, Now() + kHandshakeTimeout, /*inbound=*/true})));
+}
+
+void Porter::Dial(LinePtr line, std::function<void(const absl::Status&)> answered) {
+  const LinkPtr link = AddLink({std::move(line), std::make_shared<Stream>(io_), Now() + kDialTimeout});
+  Spawn(io_, RunOutbound(link, std::move(answered)));
+}
+
+Porter::LinkPtr Porter::AddLink(Link link) {
+  const Line* line = link.line.get();
+  return links_[line] = std::make_shared<Link>(std::move(link));
+}
+
+Task<void> Porter::RunInbound(LinkPtr link) {
+  const std::optional<Rights> rights = co_await Admit(*link->stream, identity_);
+  if (rights) {
+    link->line->rights = *rights;
+    co_await ReceiveAll(link);
+  }
+  Drop(*link);
+}
+
+Task<void> Porter::RunOutbound(LinkPtr link, std::function<void(const absl::Status&)> answered) {
+  const Address& peer = link->line->peer;
+  if (recently_failed_.contains(peer)) co_await Sleep(kRedialPause);
+  const Address server = peer.substr(0, peer.find('/'));
+  const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
+  if (!absl::IsUnavailable(dialled)) answered(dialled);
+  if (dialled.ok()) co_await ReceiveAll(link);
+  recently_failed_[peer] = Now();
+  Drop(*link);
+}
+
+Task<void> Porter::ReceiveAll(LinkPtr link) {
+  link->open = true;
+  link->abort_at = kNever;
+  StartSending(link);
+  std::string partial;
+  while (true) {
+    const std::span<const std::byte> bytes = co_await link->stream->ReadSome(kReadBytes);
+    const std::string_view received(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (bytes.empty() || !Deliver(*link, received, partial)) co_return;
+    if (bytes.size() == kReadBytes) co_await Yield();
+    Duration pause = 500us;
+    while (Inbox::IsFull(*link->line) || (link->inbound && link->unsent.size() > kPushBackBytes)) {
+      co_await Sleep(pause);
+      pause = std::min<Duration>(2 * pause, 16ms);
+    }
+  }
+}
+
+// Hands over the frames that are now complete, and leaves the rest in `partial`.
+bool Porter::Deliver(const Link& link, std::string_view received, std::string& partial) {
+  std::string_view input = partial.empty() ? received : partial.append(received);
+  std::string_view frame;
+  wire::FrameState state;
+  while ((state = wire::TakeFrame(input, wire::kMaxFrameBytes, frame)) == wire::FrameState::kComplete) {
+    inbox_.Add(link.line, frame);
+  }
+  if (state == wire::FrameState::kMalformed) {
+    KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
+    return false;
+  }
+  if (partial.empty() || input.data() != partial.data()) std::string(input).swap(partial);
+  return true;
+}
+
+void Porter::Send(const Shipment& shipment) {
+  std::string_view frames = shipment.frames;
+  for (const auto& [line, size_bytes] : shipment.parcels) {
+    const std::string_view frame = frames.substr(0, size_bytes);
+    frames.remove_prefix(size_bytes);
+    const auto found = links_.find(line.get());
+    if (found == links_.end()) continue;
+    const LinkPtr& link = found->second;
+    if (frame.empty() || link->unsent.size() > kMaxUnsentBytes) {
+      link->stream->Abort();
+      continue;
+    }
+    const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frame) : 0;
+    link->unsent.append(frame.substr(sent));
+    StartSending(link);
+  }
+}
+
+void Porter::StartSending(const LinkPtr& link) {
+  if (link->open && !link->unsent.empty() && !std::exchange(link->sending, true))
+    Spawn(io_, SendUnsent(link));
+}
+
+Task<void> Porter::SendUnsent(LinkPtr link) {
+  while (!link->unsent.empty()) {
+    const std::string frames = std::exchange(link->unsent, {});
+    ConstPieces pieces(1, std::as_bytes(std::span(frames)));
+    link->abort_at = Now() + kSendTimeout;
+    const bool sent = co_await link->stream->Write(std::move(pieces));
+    if (!sent) link->stream->Abort();
+  }
+  link->abort_at = kNever;
+  link->sending = false;
+}
+
+void Porter::Drop(Link& link) {
+  link.stream->Abort();
+  links_.erase(link.line.get());
+  if (link.open || !link.inbound) inbox_.AddEnd(link.line);
+}
+
+void Porter::HangUpAll() {
+  for (const auto& [line, link] : links_) link->stream->Abort();
+}
+
+Task<void> Porter::Sweep() {
+  while (true) {
+    co_await Sleep(kSweepInterval);
+    const Instant now = Now();
+    const std::vector<std::string> tokens = identity_.Tokens();
+    for (const auto& [line, link] : links_) {
+      if (now >= link->abort_at || line->rights.RevokedBy(tokens)) link->stream->Abort();
+    }
+    absl::erase_if(recently_failed_, [&](const auto& entry) { return now - entry.second > kSweepInterval; });
+  }
+}
+
+}  // namespace kvtarn::net

@@ -1,0 +1,71 @@
+// Carries the frames of some of an actor's connections, as bytes, on one event loop. A small frame costs more
+// in system calls than in logic, so a busy actor keeps porters on other threads.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/status.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "net/identity.h"
+#include "net/inbox.h"
+#include "net/stream.h"
+
+namespace kvtarn::net {
+
+// What an actor has for one porter at the end of a turn.
+struct Shipment {
+  struct Parcel {
+    LinePtr line;
+    size_t size_bytes;  // Of its frame, the next in `frames`. Zero means hang up.
+  };
+
+  std::string frames;
+  std::vector<Parcel> parcels;
+};
+
+// Every call must come from the loop's thread.
+class Porter {
+ public:
+  Porter(asio::io_context& io, const Identity& identity, Inbox& inbox);
+
+  // The line's end reaches the inbox, unless the peer is not admitted.
+  void Accept(LinePtr line, Fd socket);
+  // The same, whatever happens. `answered` hears how the server took the handshake, if it did answer.
+  void Dial(LinePtr line, std::function<void(const absl::Status&)> answered);
+
+  void Send(const Shipment& shipment);
+  void HangUpAll();
+
+ private:
+  struct Link {
+    LinePtr line;
+    std::shared_ptr<Stream> stream;
+    Instant abort_at = kNever;  // Set while the handshake or a send is under way.
+    bool inbound = false;
+    bool open = false;
+    bool sending = false;
+    std::string unsent;
+  };
+  using LinkPtr = std::shared_ptr<Link>;
+
+  LinkPtr AddLink(Link link);
+  Task<void> RunInbound(LinkPtr link);
+  Task<void> RunOutbound(LinkPtr link, std::function<void(const absl::Status&)> answered);
+  Task<void> ReceiveAll(LinkPtr link);
+  bool Deliver(const Link& link, std::string_view received, std::string& partial);
+  void StartSending(const LinkPtr& link);
+  Task<void> SendUnsent(LinkPtr link);
+  void Drop(Link& link);
+  Task<void> Sweep();
+
+  asio::io_context& io_;
+  const Identity& identity_;
+  Inbox& inbox_;
+  absl::flat_hash_map<const Line*, LinkPtr> links_;
+  absl::flat_hash_map<Address, Instant> recently_failed_;
+};
+
+}  // namespace kvtarn::net

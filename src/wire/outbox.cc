@@ -1,0 +1,40 @@
+#include "wire/outbox.h"
+
+namespace kvtarn {
+namespace {
+
+google::protobuf::ArenaOptions BlockSizes() {
+  google::protobuf::ArenaOptions options;
+  options.start_block_size = 8 << 10;
+  options.max_block_size = 32 << 10;
+  return options;
+}
+
+}  // namespace
+
+wire::Message& Outbox::To(const Address& peer) {
+  auto& batch = batches_[peer];
+  if (!batch) {
+    wire::Message* made = Arena::CreateMessage<wire::Message>(arena().get());
+    batch = std::shared_ptr<wire::Message>(arenas_, made);
+  }
+  return *batch;
+}
+
+Outbox::Batches Outbox::Take() {
+  arenas_.reset();
+  return std::exchange(batches_, {});
+}
+
+const std::shared_ptr<Outbox::Arena>& Outbox::arena() {
+  if (!arenas_)
+    arenas_ = std::make_shared<std::vector<std::shared_ptr<Arena>>>(1, std::make_shared<Arena>(BlockSizes()));
+  return arenas_->front();
+}
+
+void Outbox::Borrow(const std::shared_ptr<Arena>& earlier) {
+  arena();
+  if (arenas_->back() != earlier) arenas_->push_back(earlier);
+}
+
+}  // namespace kvtarn

@@ -1,0 +1,42 @@
+// What an actor wants sent at the end of its turn. A turn's messages share one arena, since a lookup's answer
+// alone is six objects, and allocating those cost more than deciding it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <google/protobuf/arena.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "wire/message.pb.h"
+
+namespace kvtarn {
+
+// HOST:PORT of a server, or the shell's opaque name for a connection that a peer opened.
+using Address = std::string;
+
+class Outbox {
+ public:
+  using Arena = google::protobuf::Arena;
+  using Batches = absl::btree_map<Address, std::shared_ptr<wire::Message>>;
+
+  // The batch that leaves for `peer` at the end of this turn. It may be lost, repeated or overtaken.
+  wire::Message& To(const Address& peer);
+
+  const Batches& batches() { return batches_; }
+  Batches Take();
+
+  // For items that are made in one turn and sent in a later one. Make the item in this turn's arena, and keep
+  // that; then have the later turn Borrow the arena, and add the item with UnsafeArenaAddAllocated.
+  const std::shared_ptr<Arena>& arena();
+  void Borrow(const std::shared_ptr<Arena>& earlier);
+
+ private:
+  // Every batch keeps these alive. The first is the turn's own.
+  std::shared_ptr<std::vector<std::shared_ptr<Arena>>> arenas_;
+  Batches batches_;
+};
+
+}  // namespace kvtarn
