@@ -31,7 +31,7 @@ class Replicated {
   // to ShardLog::Append is valid. Returns false for bytes that are not; the copy is then discarded.
   virtual bool Apply(Instant learned_at, ShardId shard, std::string_view entries) = 0;
 
-  // Empties the copy, in time that does not depend on its size.
+  // Empties the copy, without visiting its records.
   virtual void Discard(ShardId shard) = 0;
 
   // Appends to `entries` the next part, of bounded size, of a snapshot of a shard that this server leads.

@@ -11,7 +11,6 @@ using Priority = Tenure::Priority;
 
 // Work that grows with the index is done in steps of a small part of this, this far apart.
 constexpr Duration kChoreInterval = 1ms;
-constexpr int kCrumbsPerStep = 16;
 
 }  // namespace
 
@@ -22,7 +21,7 @@ Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& ti
       leaders_(shard_count),
       polls_due_(shard_count, kNever),
       chores_due_(shard_count, kNever) {
-  for (auto& index : indexes_) index = std::make_unique<Index>();
+  for (auto& index : indexes_) index = std::make_unique<Index>(commons_->pages);
 }
 
 Shards::~Shards() = default;
@@ -170,13 +169,10 @@ Instant Shards::Poll(Instant now) {
 }
 
 Instant Shards::DoChores(Instant now) {
-  const Instant due = discarded_.empty() ? std::ranges::min(chores_due_) : now;
+  const Instant due = std::ranges::min(chores_due_);
   if (std::max(due, next_chores_) > now) return std::max(due, next_chores_);
   next_chores_ = now + kChoreInterval;
 
-  for (int i = 0; i < kCrumbsPerStep && !discarded_.empty(); ++i) {
-    if (!discarded_.back()->Crumble()) discarded_.pop_back();
-  }
   for (uint32_t i = 1; i <= commons_->shard_count; ++i) {
     const uint32_t shard = (last_chores_ + i) % commons_->shard_count;
     if (chores_due_[shard] > now) continue;
@@ -214,7 +210,7 @@ bool Shards::Apply(Instant learned_at, ShardId shard, std::string_view entries) 
 
 void Shards::Discard(ShardId shard) {
   StopLeading(commons_->now, shard);
-  discarded_.push_back(std::exchange(indexes_[Raw(shard)], std::make_unique<Index>()));
+  indexes_[Raw(shard)] = std::make_unique<Index>(commons_->pages);
 }
 
 bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) {

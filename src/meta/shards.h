@@ -57,7 +57,6 @@ class Shards : public Replicated {
   std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
   std::vector<Instant> polls_due_;                // By shard.
   std::vector<Instant> chores_due_;               // By shard.
-  std::vector<std::unique_ptr<Index>> discarded_;
   uint64_t generations_version_ = 0;
   uint32_t last_chores_ = 0;  // The shard whose turn it last was.
   Instant next_chores_{};

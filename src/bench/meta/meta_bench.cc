@@ -49,7 +49,7 @@ class MetaBench {
     if (absl::Status status = Load(); !status.ok()) return status;
     panel_->stage = Stage::kRunning;
     Pass(options_.leases > 0 ? Timing().max_lease : 1s, "warming up");
-    Measure();
+    if (absl::Status status = Measure(); !status.ok()) return status;
     for (const std::string& fault : options_.faults) {
       if (absl::Status status = Suffer(fault); !status.ok()) return status;
     }
@@ -101,7 +101,7 @@ class MetaBench {
     return loaded;
   }
 
-  void Measure() {
+  absl::Status Measure() {
     const std::vector<double> cpu_before = ServerCpuSeconds();
     const GaugeReading before = Read();
     Pass(FromSeconds(options_.seconds), "measuring");
@@ -112,6 +112,7 @@ class MetaBench {
     for (size_t i = 0; i < cpu_after.size(); ++i) cores = std::max(cores, cpu_after[i] - cpu_before[i]);
 
     const launch::Survey survey = Survey();
+    if (!survey.ready()) return absl::AbortedError("the metadata servers cannot carry this load here");
     const auto records = [](const auto& server) { return CounterOf(server, "records_held"); };
     const launch::Survey::Meta& fullest = *std::ranges::max_element(survey.meta, {}, records);
     const auto rss_bytes = static_cast<double>(ResidentBytes(file_.Find(fullest.name)->id.pid));
@@ -132,10 +133,12 @@ class MetaBench {
                {"load_s", Figure(load_s_)},
                {"nodes", options_.nodes},
                {"meta", options_.meta}};
+    return absl::OkStatus();
   }
 
   absl::Status Suffer(const std::string& fault) {
     const launch::Survey survey = Survey();
+    if (!survey.ready()) return absl::AbortedError("the metadata servers did not stay ready");
     const auto leads = [](const auto& server) { return server.status.leads_size(); };
     const launch::Survey::Meta& busiest = *std::ranges::max_element(survey.meta, {}, leads);
     std::vector<std::string> victims = {busiest.name};

@@ -84,14 +84,6 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
   return position < records_.end();
 }
 
-bool Index::Crumble() {
-  if (!ghosts_.empty()) {
-    for (int i = 0; i < 64 && !ghosts_.empty(); ++i) ghosts_.erase(std::prev(ghosts_.end()));
-    return true;
-  }
-  return records_.Crumble();
-}
-
 void Index::Do(Instant now, const Lease& entry) {
   const auto position = records_.Locate(entry.key);
   if (!position) return;  // A snapshot has yet to bring it.

@@ -18,6 +18,8 @@ namespace kvtarn::meta {
 
 class Index {
  public:
+  explicit Index(PagePool& pool) : records_(pool) {}
+
   void Apply(Instant now, const Entry& entry);
   // Returns false, having applied a part, if the bytes are not a sequence of entries.
   bool Apply(Instant now, std::string_view entries);
@@ -43,9 +45,6 @@ class Index {
 
   // Nothing until a leader has logged it.
   std::optional<Instant> grace_until() const { return grace_until_; }
-
-  // Frees a little of an index that will not be used again. Returns false once little is left.
-  bool Crumble();
 
  private:
   void Do(Instant now, const Lease& entry);

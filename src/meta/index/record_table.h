@@ -17,6 +17,8 @@ class RecordTable {
  public:
   using Position = uint32_t;
 
+  explicit RecordTable(PagePool& pool) : rows_(pool), extras_(pool), buckets_(pool) {}
+
   uint64_t size() const { return size_; }
   const Spaces& spaces() const { return spaces_; }
 
@@ -37,9 +39,6 @@ class RecordTable {
   // Hints for a Locate that is to come: first the one, then, a memory access later, the other.
   void PrefetchBucket(const Key& key) const;
   void PrefetchRow(const Key& key) const;
-
-  // Frees a little of a table that will not be used again. Returns false once it is all gone.
-  bool Crumble() { return rows_.DropPage() || extras_.DropPage() || buckets_.DropPage(); }
 
  private:
   static constexpr uint32_t kNone = ~uint32_t{0};

@@ -3,6 +3,7 @@
 
 #include "base/random.h"
 #include "base/timing.h"
+#include "meta/index/page_pool.h"
 #include "meta/leader/counters.h"
 #include "meta/leader/fleet.h"
 #include "meta/leader/placement.h"
@@ -19,6 +20,7 @@ struct Commons {
   ShardLog& log;
   Outbox& outbox;
 
+  PagePool pages{};
   Fleet fleet{timing};
   Placement placement{fleet, random};
   Counters counters{};

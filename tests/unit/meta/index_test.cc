@@ -114,7 +114,8 @@ TEST(Index, FollowsAModelThroughItsEncodedLog) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(seed);
     Entries entries(seed, seed * seed * seed * 100);
-    Index index;
+    PagePool pages;
+    Index index(pages);
     Model model;
     Instant now = kStart;
     for (int step = 1; step <= 40'000; ++step, now += 1ms) {
@@ -132,8 +133,9 @@ TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
     Entries entries(seed, 6'000);
-    Index leader;
-    Index joiner;
+    PagePool pages;
+    Index leader(pages);
+    Index joiner(pages);
     Model model;
     const auto change = [&](int count, bool joined) {
       std::string log;
@@ -172,7 +174,8 @@ TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {
 TEST(Index, ACopyCountsALeaseFromWhenItLearnedOfIt) {
   const Record record{.object = {.size_bytes = 1, .wanted_replicas = 1}, .replicas = {{ReplicaId{1}}}};
   const Instant elsewhere = kStart + 500h;
-  Index backup;
+  PagePool pages;
+  Index backup(pages);
   ASSERT_TRUE(backup.Apply(elsewhere, Encoded(kStart, SetRecord{record})));
   EXPECT_LT(backup.Find({})->leased_until, elsewhere);
   ASSERT_TRUE(backup.Apply(elsewhere + 1s, Encoded(kStart, Lease{{}, kStart + 2s + 1ns})));
@@ -184,7 +187,8 @@ TEST(Index, RejectsEveryTruncatedEntryAndSurvivesNoise) {
   Random random(2);
   for (int i = 0; i < 300; ++i) {
     std::string bytes = Encoded(kStart, entries.Next(kStart));
-    Index index;
+    PagePool pages;
+    Index index(pages);
     for (size_t size = 1; size < bytes.size(); ++size)
       ASSERT_FALSE(index.Apply(kStart, bytes.substr(0, size)));
     EXPECT_EQ(index.records().size(), 0);
