@@ -119,6 +119,12 @@ void ClientHost::CheckRead(const Items& items, const Call& call, const ReadResul
       (leading == items.size()) != (result.stopped_by == StopReason::kNone)) {
     return scheduler_.Fail("result", name(), " reports a read that contradicts itself");
   }
+  if (stage_.calm && (result.stopped_by == StopReason::kUnavailable || result.stopped_by == StopReason::kCorrupt)) {
+    scheduler_.Fail("calm", name(), " reports trouble where there is none");
+  }
+  if (stage_.calm && counters_->guards_fired_under_lease > 0) {
+    scheduler_.Fail("calm", name(), " found a leased replica missing or bad");
+  }
   for (size_t i = 0; i < items.size(); ++i) {
     if (result.found[i] && !stage_.history.SaidHeld(items[i].key.key, call.began_at)) {
       scheduler_.Fail("result", name(), " found a key that no leader said was there");
@@ -148,20 +154,21 @@ CallId ClientHost::Publish(Items items, Duration timeout, std::function<void(std
                      [=, this, &call](std::vector<PutResult> results) {
                        for (size_t i = 0; i < puts.size(); ++i) {
                          puts[i]->result = results.at(i);
-                         CheckPut(*puts[i], call.began_at);
+                         CheckPut(*puts[i], call);
                        }
                        End(start.id, [done, results] { done(results); });
                      });
   });
 }
 
-void ClientHost::CheckPut(const PutFacts& put, Time began_at) {
+void ClientHost::CheckPut(const PutFacts& put, const Call& call) {
   const std::string result(ToString(*put.result));
   scheduler_.Trace(name(), " has put ", put.key.key.high, ": ", result);
+  if (stage_.calm && put.result == PutResult::kUnknown && Now() < call.deadline) scheduler_.Fail("calm", name(), " cannot tell what became of a Put");
   const bool stored = std::ranges::any_of(put.attempts, &ObjectFacts::stored);
   if (put.result == PutResult::kStored && !stored)
     scheduler_.Fail("stored", name(), " says so, and no leader did");
-  if (put.result == PutResult::kExists && !stage_.history.SaidHeld(put.key.key, began_at)) {
+  if (put.result == PutResult::kExists && !stage_.history.SaidHeld(put.key.key, call.began_at)) {
     scheduler_.Fail("result", name(), " says that a key exists, and no leader did");
   }
   if ((put.result == PutResult::kRefused || put.result == PutResult::kExists) && put.shown) {

@@ -50,7 +50,7 @@ class ClientHost final : public Process {
   Pieces Scatter(std::span<std::byte> memory);
   void CheckRead(const Items& items, const Call& call, const ReadResult& result);
   void CheckBytes(const Item& item, const std::vector<std::byte>& bytes);
-  void CheckPut(const PutFacts& put, Time began_at);
+  void CheckPut(const PutFacts& put, const Call& call);
 
   Stage& stage_;
   SimMover mover_{stage_, *this};

@@ -28,6 +28,9 @@ class History {
   bool SaidVacant(const Key& key, Time since) { return keys_[key].vacant_at >= since; }
   bool SaidHeld(const Key& key, Time since) { return keys_[key].held_at >= since; }
 
+  // Whether the latest answer about the key was a miss, or named enough replicas, all of which exist.
+  bool LastAnswerWasSound(const Key& key) { return keys_[key].sound; }
+
  private:
   struct Request {
     Key key;
@@ -49,6 +52,7 @@ class History {
     Time vacant_at = kNotYet;
     Time held_at = kNotYet;
     bool collides = false;
+    bool sound = false;
   };
   struct Clear {
     NamespaceId name_space;

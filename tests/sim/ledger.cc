@@ -71,6 +71,8 @@ void Ledger::Received(const wire::Message& message) {
     ReplicaFacts& facts = replica(eviction.replica());
     if (eviction.leaving() || eviction.spare() || eviction.demotion() == wire::Eviction::WANTED) {
       facts.moving = true;
+    } else if (eviction.demotion() == wire::Eviction::UNABLE) {
+      facts.lost = true;
     } else if (facts.object != nullptr) {
       facts.object->proposed_at = now;
     }

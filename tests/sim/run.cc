@@ -28,14 +28,26 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   world.Heal();
   ClientHost& client = world.clients.front();
   Require(world, "the pool does not become ready", [&] { return world.Ready(); });
-  for (const Item& item : items) {
+  const auto replicated = [&] { return world.Ready() && world.UnderReplicated() == 0; };
+  Require(world, "objects stay short of replicas", replicated);
+  // Lookups wait for repairs, because their leases could leave no room for those.
+  Require(world, "the index and the nodes do not come to agree", [&] {
+    const auto sound = [&](const Item& item) { return world.history.LastAnswerWasSound(item.key.key); };
+    return items.empty() || (replicated() && world.LookUpEach(client, items) && std::ranges::all_of(items, sound));
+  });
+  // A backup that has drifted from its leader shows only when it takes over.
+  if (!items.empty() && world.settings.metas > 1 && world.scheduler.Chance(0.3)) {
+    if (MetaHost* leader = world.LeaderOf(ShardId{})) leader->Kill();
+    Require(world, "a failover does not end", [&] { return world.LookUpEach(client, items); });
+  }
+  // Reading every key would take longer than the rest of the run.
+  for (const Item& item : std::span(items).first(std::min<size_t>(items.size(), 6))) {
     Require(world, absl::StrCat("key ", item.key.key.high, " can be neither read nor written"), [&] {
       return world.Get(client, item, 1s) == StopReason::kNone ||
              world.Put(client, item, 1s) == PutResult::kStored;
     });
   }
-  Require(world, "objects stay short of replicas",
-          [&] { return world.Ready() && world.UnderReplicated() == 0; });
+  
   Require(world, "space stays reserved or pinned",
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
 
@@ -61,18 +73,16 @@ RunResult Run(uint64_t seed, const RunOptions& options) {
     scheduler.After(scheduler.Spread(1us, 30ms), [process] { process->Start(); });
   }
   // Most runs get to a full pool before the trouble starts.
-  if (scheduler.Chance(0.9)) world.Await(2s, [&] { return world.Ready(); });
+  world.calm = scheduler.Chance(0.9) && world.Await(2s, [&] { return world.Ready(); });
   workload.Start();
-  scheduler.RunFor(scheduler.Between(0ms, 400ms));
+  scheduler.RunFor(scheduler.Between(0ms, scheduler.Chance(0.05) ? 5s : 400ms));
+  world.calm = false;
   nemesis.Start();
   world.RunFor(nemesis.length());
   nemesis.Stop();
   workload.Stop();
 
-  // Reading every key would take longer than the rest of the run.
-  std::vector<Item> items = workload.items();
-  items.resize(std::min<size_t>(items.size(), 6));
-  CheckRecovery(world, items);
+  CheckRecovery(world, workload.items());
   return {scheduler.failure(), scheduler.digest(), scheduler.events(), scheduler.now()};
 }
 

@@ -15,6 +15,9 @@ struct Stage {
     return addresses;
   }
 
+  // While the pool is ready and nothing has gone wrong, more is asked of it.
+  bool calm = false;
+
   const Settings settings;
   Scheduler scheduler;
   Network network{scheduler};

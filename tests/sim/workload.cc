@@ -53,7 +53,7 @@ void Workload::Arrive() {
 
 // Early keys are the hottest. Now and then two callers disagree on a key's size.
 ClientHost::Items Workload::Prompt() {
-  if (!twins_.empty() && dice_.Chance(0.15)) return {dice_.Pick(twins_)};
+  if (!twins_.empty() && !world_.calm && dice_.Chance(0.15)) return {dice_.Pick(twins_)};
   const size_t first = dice_.random().Below(dice_.Between(1, items_.size()));
   const size_t count = dice_.Chance(0.5) ? 1 : dice_.Between(1, std::min<size_t>(4, items_.size() - first));
   ClientHost::Items prompt(items_.begin() + static_cast<int>(first),
@@ -108,11 +108,12 @@ void Workload::Storm(ClientHost&) {
   }
 }
 
-void Workload::Remove(ClientHost& client) {
+// A Put that meets either of these may not learn its fate.
+void Workload::Remove(ClientHost& client) { if (!world_.calm)
   client.Remove(Prompt().front().key.key, Timeout(), [](bool) {});
 }
 
-void Workload::Clear(ClientHost& client) {
+void Workload::Clear(ClientHost& client) { if (!world_.calm)
   client.Clear(NamespaceId{dice_.Between(1, 2)}, Timeout(), [](bool) {});
 }
 

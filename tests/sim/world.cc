@@ -133,6 +133,14 @@ StopReason World::Get(ClientHost& client, const Item& item, Duration timeout) {
       timeout, StopReason::kTimeout);
 }
 
+bool World::LookUpEach(ClientHost& client, const std::vector<Item>& items) {
+  const Time began_at = scheduler.now();
+  Wait<bool>([&](auto done) { client.Lookup(items, 1s, [done](auto) { done(true); }); }, 1s, false);
+  return std::ranges::all_of(items, [&](const Item& item) {
+    return history.SaidHeld(item.key.key, began_at) || history.SaidVacant(item.key.key, began_at);
+  });
+}
+
 StopReason World::Lookup(ClientHost& client, const Item& item, Duration timeout) {
   return Wait<StopReason>(
       [&](auto done) { client.Lookup({item}, timeout, [done](auto result) { done(result.stopped_by); }); },

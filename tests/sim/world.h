@@ -35,6 +35,8 @@ class World : public Stage {
   PutResult Put(ClientHost& client, const Item& item, Duration timeout = 5s);
   StopReason Get(ClientHost& client, const Item& item, Duration timeout = 5s);
   StopReason Lookup(ClientHost& client, const Item& item, Duration timeout = 5s);
+  // Returns whether each key was answered with a hit or a miss.
+  bool LookUpEach(ClientHost& client, const std::vector<Item>& items);
 
   std::deque<MetaHost> metas;
   std::deque<NodeHost> nodes;
