@@ -34,3 +34,7 @@ Placement in turns divided zero by zero when the only node that reported an evic
 then. With dice that spoiled one draw; a turn is remembered, so the node never came up again, and a pool that needed
 every node refused all Puts. Found by the simulator (liveness, 2 seeds in 3,000) before it landed. The unit and
 cluster tests missed it.
+- **Two repairs waited for each other for ever.** Each needed the memory that the other's source held, and a source
+  could not be evicted. Now a repair protects its source only for half a claim term, by when it has pinned it if it is
+  going to. *Found by* the simulator (`liveness`, 1 of 30,000 seeds, and none of 300,000 before that, in which the check
+  came later in the run, after reads and Puts had broken the tie). *Missed by* the unit and cluster tests.

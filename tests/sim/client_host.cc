@@ -119,7 +119,8 @@ void ClientHost::CheckRead(const Items& items, const Call& call, const ReadResul
       (leading == items.size()) != (result.stopped_by == StopReason::kNone)) {
     return scheduler_.Fail("result", name(), " reports a read that contradicts itself");
   }
-  if (stage_.calm && (result.stopped_by == StopReason::kUnavailable || result.stopped_by == StopReason::kCorrupt)) {
+  if (stage_.calm &&
+      (result.stopped_by == StopReason::kUnavailable || result.stopped_by == StopReason::kCorrupt)) {
     scheduler_.Fail("calm", name(), " reports trouble where there is none");
   }
   if (stage_.calm && counters_->guards_fired_under_lease > 0) {
@@ -164,7 +165,8 @@ CallId ClientHost::Publish(Items items, Duration timeout, std::function<void(std
 void ClientHost::CheckPut(const PutFacts& put, const Call& call) {
   const std::string result(ToString(*put.result));
   scheduler_.Trace(name(), " has put ", put.key.key.high, ": ", result);
-  if (stage_.calm && put.result == PutResult::kUnknown && Now() < call.deadline) scheduler_.Fail("calm", name(), " cannot tell what became of a Put");
+  if (stage_.calm && put.result == PutResult::kUnknown && Now() < call.deadline)
+    scheduler_.Fail("calm", name(), " cannot tell what became of a Put");
   const bool stored = std::ranges::any_of(put.attempts, &ObjectFacts::stored);
   if (put.result == PutResult::kStored && !stored)
     scheduler_.Fail("stored", name(), " says so, and no leader did");

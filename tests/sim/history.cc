@@ -102,7 +102,8 @@ void History::Saw(const Request& request, ObjectFacts* object, std::vector<Repli
   (object == nullptr ? key.vacant_at : key.held_at) = scheduler_.now();
   if (object != nullptr) CheckShown(request, *object);
 
-  key.sound = object == nullptr || (replicas.size() >= object->wanted_replicas && std::ranges::all_of(replicas, &ReplicaFacts::held));
+  key.sound = object == nullptr || (replicas.size() >= object->wanted_replicas &&
+                                    std::ranges::all_of(replicas, &ReplicaFacts::held));
 
   Sighting sighting{request.arrived_at, scheduler_.now(), object, std::move(replicas)};
   for (const Sighting& earlier : key.sightings) {

@@ -78,6 +78,7 @@ Nemesis::Nemesis(World& world)
                                               {&Nemesis::Damage, 4},
                                               {&Nemesis::Sicken, 2},
                                               {&Nemesis::Echo, 6},
+                                              {&Nemesis::Haunt, 6},
                                               {&Nemesis::SplitMetas, 5},
                                               {&Nemesis::DelaySwaps, 4},
                                               {&Nemesis::Crawl, 4}};
@@ -88,6 +89,10 @@ Nemesis::Nemesis(World& world)
   }
   world.network.on_sent.push_back([this](const Packet& packet) {
     Spring(packet, packet.from);
+    if (packet.message->has_heartbeat()) {
+      if (heartbeats_.size() == world_.metas.size()) heartbeats_.clear();
+      heartbeats_.push_back(packet);
+    }
     if (keepsakes_.size() < kMostKeepsakes && keep_(*packet.message)) {
       keepsakes_.push_back(packet);
       if (dice_.Chance(0.3)) keep_ = dice_.Pick(kBaits);
@@ -272,6 +277,19 @@ void Nemesis::Echo(Process&) {
   for (const Packet& packet : keepsakes_) {
     if (dice_.Chance(0.5))
       Later(dice_.Spread(1us, 300ms), [this, packet] { world_.network.Deliver(packet); });
+  }
+}
+
+// Heartbeats arrive from a life of a node that ended before the run. The node gets new attachments, and keeps
+// its memory.
+void Nemesis::Haunt(Process&) {
+  const uint64_t incarnation = dice_.random().Next();
+  for (Packet packet : std::exchange(heartbeats_, {})) {
+    dice_.Trace(packet.to.name(), " hears from an earlier ", packet.from.name());
+    packet.message = std::make_shared<wire::Message>(*packet.message);
+    packet.message->mutable_heartbeat()->set_incarnation(incarnation);
+    packet.from_life = {};
+    world_.network.Deliver(packet);
   }
 }
 

@@ -49,6 +49,7 @@ class Nemesis {
   void Storm(Process& victim);
   void DropKind(Process& victim);
   void Echo(Process& victim);
+  void Haunt(Process& victim);
   void LoseEtcd(Process& victim);
   void SplitMetas(Process& victim);
   void DelaySwaps(Process& victim);
@@ -69,7 +70,8 @@ class Nemesis {
   Duration longest_;
   Bait keep_;  // The kind of message that is being kept for an echo.
   std::vector<Packet> keepsakes_;
-  Bait unlucky_ = nullptr;  // Most messages of this kind are lost, throughout.
+  std::vector<Packet> heartbeats_;  // The latest few.
+  Bait unlucky_ = nullptr;          // Most messages of this kind are lost, throughout.
   std::vector<Block> blocks_;
   Bait bait_ = nullptr;
   bool ambush_etcd_ = false;

@@ -33,7 +33,8 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   // Lookups wait for repairs, because their leases could leave no room for those.
   Require(world, "the index and the nodes do not come to agree", [&] {
     const auto sound = [&](const Item& item) { return world.history.LastAnswerWasSound(item.key.key); };
-    return items.empty() || (replicated() && world.LookUpEach(client, items) && std::ranges::all_of(items, sound));
+    return items.empty() ||
+           (replicated() && world.LookUpEach(client, items) && std::ranges::all_of(items, sound));
   });
   // A backup that has drifted from its leader shows only when it takes over.
   if (!items.empty() && world.settings.metas > 1 && world.scheduler.Chance(0.3)) {
@@ -47,7 +48,7 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
              world.Put(client, item, 1s) == PutResult::kStored;
     });
   }
-  
+
   Require(world, "space stays reserved or pinned",
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
 

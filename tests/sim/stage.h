@@ -6,7 +6,9 @@
 namespace kvtarn::sim {
 
 struct Stage {
-  Stage(uint64_t seed, const Settings& chosen, bool tracing) : settings(chosen), scheduler(seed, tracing) {}
+  Stage(uint64_t seed, const Settings& chosen, bool tracing) : settings(chosen), scheduler(seed, tracing) {
+    etcd.on_changed.push_back([this](const meta::PoolRecord&) { calm = false; });
+  }
   Stage(const Stage&) = delete;
 
   std::vector<Address> MetaAddresses() const {
@@ -15,7 +17,7 @@ struct Stage {
     return addresses;
   }
 
-  // While the pool is ready and nothing has gone wrong, more is asked of it.
+  // While the pool is ready, nothing has gone wrong and no shard has moved, more is asked of it.
   bool calm = false;
 
   const Settings settings;

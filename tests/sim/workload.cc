@@ -109,12 +109,12 @@ void Workload::Storm(ClientHost&) {
 }
 
 // A Put that meets either of these may not learn its fate.
-void Workload::Remove(ClientHost& client) { if (!world_.calm)
-  client.Remove(Prompt().front().key.key, Timeout(), [](bool) {});
+void Workload::Remove(ClientHost& client) {
+  if (!world_.calm) client.Remove(Prompt().front().key.key, Timeout(), [](bool) {});
 }
 
-void Workload::Clear(ClientHost& client) { if (!world_.calm)
-  client.Clear(NamespaceId{dice_.Between(1, 2)}, Timeout(), [](bool) {});
+void Workload::Clear(ClientHost& client) {
+  if (!world_.calm) client.Clear(NamespaceId{dice_.Between(1, 2)}, Timeout(), [](bool) {});
 }
 
 }  // namespace kvtarn::sim

@@ -23,7 +23,8 @@ void CopyTickets::Order(const Object& object, const Replica& source, Slot target
                           .target_node = attachments_.NodeIdOf(target),
                           .target_attachment = attachments_.IdOf(target),
                           .tier = tier,
-                          .purpose = purpose};
+                          .purpose = purpose,
+                          .ordered_at = tenure_.now()};
   Renew(tickets_.emplace(Name{object.key, replica}, ticket).first);
   CountRepair(ticket, +1);
   Send(object, target, replica, ticket);
@@ -91,8 +92,11 @@ bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
 }
 
 bool CopyTickets::IsSource(const Key& key, ReplicaId replica) const {
-  return FindTicket(key, [&](const CopyTicket& ticket) { return ticket.source.id == replica; }) !=
-         tickets_.end();
+  const auto needs = [&](const CopyTicket& ticket) {
+    const bool fresh = tenure_.now() - ticket.ordered_at < tenure_.timing().claim_term / 2;
+    return ticket.source.id == replica && (fresh || ticket.purpose != wire::CopyOrder::REPAIR);
+  };
+  return FindTicket(key, needs) != tickets_.end();
 }
 
 bool CopyTickets::IsRepairing(const Key& key) const {

@@ -36,6 +36,8 @@ class CopyTickets {
   bool Progress(Slot from, const wire::CopyProgress& progress);
 
   bool HasTicket(const Key& key, ReplicaId replica) const { return tickets_.contains({key, replica}); }
+  // Whether a copy needs the replica to stay. A repair does only at first: after that it has either pinned
+  // the source, or is waiting for space that the source of another repair may hold.
   bool IsSource(const Key& key, ReplicaId replica) const;
   bool IsDemoting(const Key& key) const;
   bool IsRepairing(const Key& key) const;
@@ -52,6 +54,7 @@ class CopyTickets {
     AttachmentId target_attachment;
     Tier tier;
     Purpose purpose;
+    Instant ordered_at;
     Instant lapses_at;
   };
   using Name = std::pair<Key, ReplicaId>;  // The replica is the one to be.

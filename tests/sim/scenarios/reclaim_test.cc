@@ -79,6 +79,26 @@ TEST_F(Reclaim, PromotionIsRequestedAgainAfterItHasHappened) {
   EXPECT_EQ(ReplicasOf(item).size(), 1u);
 }
 
+TEST_F(Reclaim, TwoRepairsEachWaitForTheSpaceOfTheOthersSource) {
+  Boot({.nodes = 3, .memory_bytes = 1000});
+  // The first two nodes each get one object, and the third, which had the other replicas, goes for good.
+  NodeHost& third = world().nodes[2];
+  for (const size_t holder : {0, 1}) {
+    world().nodes[1 - holder].Pause();
+    RunFor(2 * kTiming.node_absent);
+    Saved();
+    Restart({&third});
+    world().nodes[1 - holder].Resume();
+    Hold([](const Packet& packet) { return !packet.message->copy_orders().empty(); });
+    ASSERT_TRUE(AwaitReady());
+  }
+  third.Kill();
+  RunFor(2 * kTiming.grace);
+  ASSERT_EQ(world().UnderReplicated(), 2u);
+  StopHolding();
+  EXPECT_TRUE(world().Await(10 * kTiming.claim_term, [&] { return world().UnderReplicated() == 0; }));
+}
+
 TEST_F(Reclaim, OnlyReplicaIsCorruptAndAlwaysLeased) {
   Boot({.replicas = 1});
   const Item item = Saved();
