@@ -3,6 +3,7 @@
 #include "meta/control/gateway.h"
 #include "meta/control/record.h"
 #include "meta/run.h"
+#include "monitor/routes.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -18,7 +19,10 @@ absl::Status Serve(MetaFlags& flags) {
   flags.options.config.name = flags.server.name;
   flags.options.config.address = flags.server.advertise;
   flags.options.identity = flags.server.identity;
-  return meta::RunMeta(flags.options, *std::move(listener), WaitForStopSignal);
+  net::Window<wire::MetaStatus> window;
+  const auto http = ServeHttp(flags.server, monitor::MetaRoutes(window));
+  if (!http.ok()) return http.status();
+  return meta::RunMeta(flags.options, *std::move(listener), window, WaitForStopSignal);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
+#include "monitor/routes.h"
 #include "node/run.h"
 
 namespace kvtarn::cli {
@@ -27,7 +28,10 @@ absl::Status RunNode(NodeFlags& flags) {
   flags.options.address = flags.server.advertise;
   flags.options.identity = flags.server.identity;
   flags.options.meta_servers = *std::move(meta_servers);
-  return node::RunNode(flags.options, *std::move(listener), [] { WaitForStopSignal(); });
+  net::Window<wire::NodeStatus> window;
+  const auto http = ServeHttp(flags.server, monitor::NodeRoutes(window));
+  if (!http.ok()) return http.status();
+  return node::RunNode(flags.options, *std::move(listener), window, [] { WaitForStopSignal(); });
 }
 
 }  // namespace

@@ -96,6 +96,14 @@ absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
   return listener;
 }
 
+absl::StatusOr<std::unique_ptr<monitor::HttpServer>> ServeHttp(const ServerFlags& flags,
+                                                               std::vector<monitor::Route> routes) {
+  if (flags.http.empty()) return nullptr;
+  absl::StatusOr<net::Fd> listener = net::Listen(flags.http);
+  if (!listener.ok()) return absl::UnavailableError(absl::StrCat("--http: ", listener.status().message()));
+  return std::make_unique<monitor::HttpServer>(*std::move(listener), flags.identity, std::move(routes));
+}
+
 void HoldStopSignals() {
   const sigset_t signals = StopSignals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);

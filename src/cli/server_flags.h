@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cli/command.h"
+#include "monitor/http_server.h"
 #include "net/identity.h"
 #include "net/socket.h"
 
@@ -27,6 +28,10 @@ void AddServerFlags(Command& command, ServerFlags& flags);
 // Call this first, before any thread is started. It sets the log level, holds back the stop signals for
 // WaitForStopSignal, fills in `name` and `advertise`, and returns the listening socket.
 absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags);
+
+// Serves the routes at --http for as long as the result lives. It is null if there is no such address.
+absl::StatusOr<std::unique_ptr<monitor::HttpServer>> ServeHttp(const ServerFlags& flags,
+                                                               std::vector<monitor::Route> routes);
 
 // Keeps SIGTERM and SIGINT from ending the process. Threads started afterwards inherit that.
 void HoldStopSignals();

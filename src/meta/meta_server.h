@@ -22,6 +22,7 @@ class MetaServer : public Actor {
 
   // Its version is zero until etcd has answered.
   const PoolRecord& record() const { return replicator_.record(); }
+  std::string Unready() const { return replicator_.Unready(); }
   wire::MetaStatus Status(Instant now) const;
 
  private:

@@ -149,6 +149,19 @@ std::optional<absl::Status> Replicator::outcome() const {
   return std::nullopt;
 }
 
+std::string Replicator::Unready() const {
+  if (stop_by_ != kNever) return "it is stopping";
+  if (!copies_) return "it has not joined the pool";
+  const auto live = [&](Incarnation id) { return record().Server(id) != nullptr; };
+  const auto covered = [&](const ShardRecord& shard) {
+    const size_t copies = live(shard.leader) + std::ranges::count_if(shard.backups, live);
+    return shard.Has(peers_.self()) || copies >= kCopies;
+  };
+  return std::ranges::all_of(record().shards, covered)
+             ? ""
+             : "it is not yet in sync with every shard that needs it";
+}
+
 void Replicator::FillStatus(wire::MetaStatus& status) const {
   status.set_name(config_.name);
   status.set_etcd_reachable(keeper_.reachable());

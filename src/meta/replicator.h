@@ -39,6 +39,8 @@ class Replicator {
 
   bool enrolled() const { return roster_.enrolled(); }
   const PoolRecord& record() const { return keeper_.record(); }
+  // Why it would be a bad time to stop the next server, or nothing.
+  std::string Unready() const;
   void FillStatus(wire::MetaStatus& status) const;
 
  private:

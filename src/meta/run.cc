@@ -38,7 +38,8 @@ absl::Status AwaitEtcd(const std::vector<std::string>& urls,
 
 }  // namespace
 
-absl::Status RunMeta(const MetaOptions& options, net::Fd listener, std::function<bool(Duration)> await_stop) {
+absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<wire::MetaStatus>& window,
+                     std::function<bool(Duration)> await_stop) {
   if (const absl::Status status = AwaitEtcd(options.etcd_urls, await_stop); !status.ok()) {
     return absl::IsCancelled(status) ? absl::OkStatus() : status;
   }
@@ -47,6 +48,8 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, std::function
   Random random(FreshSeed());
   MetaServer server(options.config, random, etcd);
   loop.Serve(std::move(listener), options.socket_threads);
+  const auto open = window.Open(loop, {.unready = [&](Instant) { return server.Unready(); },
+                                       .status = [&](Instant now) { return server.Status(now); }});
 
   auto running = std::async(std::launch::async, [&] { loop.Run(server); });
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {

@@ -9,6 +9,7 @@
 #include "meta/meta_config.h"
 #include "net/identity.h"
 #include "net/socket.h"
+#include "net/window.h"
 
 namespace kvtarn::meta {
 
@@ -21,6 +22,7 @@ struct MetaOptions {
 
 // Serves until `await_stop`, which waits for at most the time that it is given, returns true; then hands over
 // its shards. Also returns if the server is retired, or with an error if it cannot go on.
-absl::Status RunMeta(const MetaOptions& options, net::Fd listener, std::function<bool(Duration)> await_stop);
+absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<wire::MetaStatus>& window,
+                     std::function<bool(Duration)> await_stop);
 
 }  // namespace kvtarn::meta

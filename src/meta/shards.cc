@@ -228,8 +228,8 @@ void Shards::StopLeading(Instant, ShardId shard) {
   polls_due_[Raw(shard)] = chores_due_[Raw(shard)] = kNever;
 }
 
-void Shards::RoundDone(Instant, ShardId shard, Round round) {
-  if (leaders_[Raw(shard)]) leaders_[Raw(shard)]->tenure.RoundDone(round);
+void Shards::RoundDone(Instant now, ShardId shard, Round round) {
+  if (leaders_[Raw(shard)]) leaders_[Raw(shard)]->tenure.RoundDone(now, round);
 }
 
 }  // namespace kvtarn::meta

@@ -228,8 +228,7 @@ Task<bool> Stream::Write(ConstPieces bytes) {
 }
 
 size_t Stream::WriteNow(std::string_view bytes) {
-  return std::max<ssize_t>(
-      send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT), 0);
+  return std::max<ssize_t>(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT), 0);
 }
 
 bool Stream::Spoiled() { return aborted_ || HasInput() || AppendNow(socket_.get(), input_, 1) != -EAGAIN; }

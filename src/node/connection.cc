@@ -79,6 +79,7 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
 }
 
 net::Task<bool> Connection::ServeRead(const wire::Read& request) {
+  const Instant began = Now();
   Reading::Slice slice;
   SharedNode::Held<Reading> reading = node_.With([&](StorageNode& node, Instant now) {
     auto opened = node.OpenRead(now, request, [this] { signal_.Raise(); });
@@ -89,7 +90,7 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
   const Pace pace{request.background() ? Priority::kBackground : Priority::kRestore,
                   request.local() ? nullptr : &link_.outbound};
   if (slice.lendable && MayLend(request.length())) {
-    co_return co_await Lend(std::move(reading), std::move(slice), pace);
+    co_return co_await Lend(std::move(reading), std::move(slice), pace, began);
   }
 
   uint64_t queued_bytes = 0;
@@ -103,6 +104,7 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
       batch_->pace = pace;
       if ((queued_bytes += bytes) == request.length()) {
         batch_->readings.emplace_back(reading.release());
+        if (!request.background()) batch_->reads_began.push_back(began);
         co_return true;
       }
     }
@@ -123,7 +125,8 @@ bool Connection::MayLend(uint64_t bytes) const {
          (!loans_ || loans_->readings.size() < kMostLoans);
 }
 
-net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace) {
+net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace,
+                                 Instant began) {
   bool sent = co_await Flush();
   if (!sent) co_return false;
   if (!loans_) loans_ = node_.Hold(std::make_unique<Loans>());
@@ -136,11 +139,15 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
   const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
   net::Lender lender;
   sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, pace, &lender);
-  node_.With([&](StorageNode& node, Instant) { node.CountPayload(sent_bytes, 0); });
+  node_.With([&](StorageNode& node, Instant now) {
+    node.CountPayload(sent_bytes, 0);
+    if (pace.priority != Priority::kBackground) node.TimeRead(now - began);
+  });
   co_return sent;
 }
 
 net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
+  const Instant began = Now();
   const uint64_t size_bytes = request.object().size_bytes();
   if (size_bytes > kLargestObjectBytes) co_return false;
   if (batch_ && size_bytes >= kBatchBytes) {
@@ -189,8 +196,9 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   turn_bytes_ += size_bytes;
 
   wire::NodeMessage answer;
-  node_.With([&](StorageNode& node, Instant) {
+  node_.With([&](StorageNode& node, Instant now) {
     node.CountPayload(0, uncounted_bytes);
+    if (whole) node.TimeWrite(now - began);
     std::unique_ptr<Reservation> owned(reservation.release());
     if (whole)
       *answer.mutable_write_answer() = node.FinishWrite(std::move(owned), summer.sum(), end.write_end());
@@ -225,8 +233,9 @@ net::Task<bool> Connection::Flush() {
       co_await SendPayload(*stream_, std::move(batch_->pieces), nullptr, progress, batch_->pace);
   turn_bytes_ += sent_bytes;
   // The kernel has its own copy by now, so the pins can go.
-  node_.With([&](StorageNode& node, Instant) {
+  node_.With([&](StorageNode& node, Instant now) {
     const std::unique_ptr<Batch> batch(batch_.release());
+    for (const Instant began : batch->reads_began) node.TimeRead(now - began);
     node.CountPayload(std::min(sent_bytes, batch->payload_bytes), 0);
   });
   co_return sent;

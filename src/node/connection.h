@@ -46,6 +46,7 @@ class Connection {
     uint64_t payload_bytes = 0;
     Pace pace;
     std::vector<std::unique_ptr<Reading>> readings;
+    std::vector<Instant> reads_began;  // Of clients' reads that end in this batch.
   };
 
   // Readings whose bytes the kernel may still be sending from where they lie.
@@ -59,7 +60,7 @@ class Connection {
   // Each returns whether the connection can go on.
   net::Task<bool> ServeRequest(const wire::NodeMessage& request);
   net::Task<bool> ServeRead(const wire::Read& request);
-  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace);
+  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace, Instant began);
   net::Task<bool> ServeWrite(const wire::Write& request);
   net::Task<bool> RefuseWrite(const wire::Write& request);
   net::Task<bool> Flush();

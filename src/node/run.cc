@@ -28,9 +28,19 @@ absl::StatusOr<std::optional<Folder>> LockSsdFolder(const NodeOptions& options) 
   return std::nullopt;
 }
 
+net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
+  const auto status = [&node](Instant) {
+    return node.With([](StorageNode& logic, Instant now) { return logic.Status(now); });
+  };
+  const auto unready = [status](Instant now) {
+    return status(now).unattached_shards() > 0 ? "it is not attached to every shard" : "";
+  };
+  return {unready, status};
+}
+
 }  // namespace
 
-absl::Status RunNode(const NodeOptions& options, net::Fd listener,
+absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
                      const std::function<void()>& wait_for_stop) {
   net::RaiseFileLimit();
   auto folder = LockSsdFolder(options);
@@ -68,6 +78,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener,
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
                    .ssd = options.ssd_policy,
+                   .ssd_failed_at_start = options.ssd_bytes > 0 && !disk,
                    .seed = FreshSeed()},
                   (*arena)->bytes(), loop, mover, disk.get());
   shared = &node;
@@ -77,7 +88,10 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener,
   KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},
              {"memory", FormatSize(options.memory_bytes)}, {"threads", workers.size()});
 
-  wait_for_stop();
+  {
+    const auto open = window.Open(loop, ViewOf(node));
+    wait_for_stop();
+  }
   KVTARN_LOG(kInfo, "node is finishing its transfers");
   server.Finish(kTimeToFinishTransfers);
   loop.Stop();

@@ -9,6 +9,7 @@
 
 #include "net/identity.h"
 #include "net/socket.h"
+#include "net/window.h"
 #include "node/ssd/write_budget.h"
 
 namespace kvtarn::node {
@@ -29,7 +30,7 @@ struct NodeOptions {
 
 // Serves until `wait_for_stop` returns, and then lets the transfers in progress finish. A node that finds
 // its SSD to be another pool's sends itself SIGTERM, and returns why.
-absl::Status RunNode(const NodeOptions& options, net::Fd listener,
+absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
                      const std::function<void()>& wait_for_stop);
 
 }  // namespace kvtarn::node

@@ -138,6 +138,7 @@ void StorageNode::SsdFailed() {
 void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
   if (!sound && !std::exchange(replica.damaged, true)) {
     KVTARN_REACHED("replica_found_damaged");
+    counters_.set_damaged_replicas(counters_.damaged_replicas() + 1);
     KVTARN_LOG(kError, "a replica no longer matches its checksum", {"key", ToString(replica.object.key)},
                {"tier", wire::Tier_Name(replica.tier)});
     inquiries_.Add(now, replica.id);
@@ -318,6 +319,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   if (memory.free_bytes() < memory.capacity_bytes() / 8) {
     stats.set_eviction_age_us(std::max<uint64_t>(1, ToMicros(evictor_.Age(now))));
   }
+  stats.set_ssd_failed(config_.ssd_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
   stats.set_transfers(static_cast<uint32_t>(intake_.size()));
@@ -332,6 +334,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_up(true);
   status.set_draining(drainer_.draining());
   *status.mutable_stats() = Stats(now);
+  *status.mutable_write_latency() = write_latency_;
   // Before the first map there is at least one.
   status.set_unattached_shards(
       leaders_.shard_count() == 0 ? 1 : static_cast<uint32_t>(attachments_.Unattached().size()));

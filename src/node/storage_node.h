@@ -12,6 +12,7 @@
 #include "node/evictor.h"
 #include "node/rechecker.h"
 #include "peer/leaders.h"
+#include "wire/histogram.h"
 
 namespace kvtarn::node {
 
@@ -22,6 +23,7 @@ struct NodeConfig {
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
   SsdPolicy ssd;
+  bool ssd_failed_at_start = false;  // It then has no disk.
   Timing timing;
   uint64_t seed = 0;
 };
@@ -47,6 +49,9 @@ class StorageNode final : public Actor {
   wire::WriteAnswer FinishWrite(std::unique_ptr<Reservation> reservation, const Checksum& received_sum,
                                 const wire::WriteEnd& end);
   void CountPayload(uint64_t bytes_sent, uint64_t bytes_received);
+  // How long a client's request took, which only the shell knows.
+  void TimeRead(Duration took) { Observe(*counters_.mutable_read_latency(), took); }
+  void TimeWrite(Duration took) { Observe(write_latency_, took); }
 
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
@@ -89,6 +94,7 @@ class StorageNode final : public Actor {
   Copier copier_;
 
   wire::NodeStats counters_;
+  wire::Histogram write_latency_;
   Instant next_heartbeat_{};
   Instant next_tick_{};
   bool poll_wanted_ = false;

@@ -10,6 +10,7 @@ namespace kvtarn::meta {
 // Each is reported under its own name.
 #define KVTARN_LEADER_COUNTERS(X)                                                                 \
   X(lookup_hits)                                                                                  \
+  X(lookup_hits_on_ssd)       /* Those of them whose best replica is there. */                    \
   X(lookup_misses_unknown)    /* No such key. */                                                  \
   X(lookup_misses_writing)    /* Claimed, but not yet published. */                               \
   X(lookup_misses_absent)     /* Every replica is on an absent node. */                           \
@@ -54,11 +55,15 @@ struct Counters {
 #define KVTARN_DECLARE(name) uint64_t name = 0;
   KVTARN_LEADER_COUNTERS(KVTARN_DECLARE)
 #undef KVTARN_DECLARE
+  wire::Histogram lookup_latency;
+  wire::Histogram eviction_age;
 
   void Report(wire::MetaStatus& status) const {
 #define KVTARN_REPORT(name) (*status.mutable_counters())[#name] = name;
     KVTARN_LEADER_COUNTERS(KVTARN_REPORT)
 #undef KVTARN_REPORT
+    *status.mutable_lookup_latency() = lookup_latency;
+    *status.mutable_eviction_age() = eviction_age;
   }
 };
 

@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
+#include "wire/histogram.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -95,7 +96,10 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     ++counters.evictions_declined_busy;
     return proposal.KeepBriefly();
   }
-  counters.evictions += !alone && !lost;
+  if (!alone && !lost) {
+    ++counters.evictions;
+    Observe(counters.eviction_age, proposal.idle);
+  }
   leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes);
 }
 

@@ -1,5 +1,7 @@
 #include "meta/leader/held_answers.h"
 
+#include "wire/histogram.h"
+
 namespace kvtarn::meta {
 namespace {
 
@@ -42,8 +44,11 @@ void HeldAnswers::Redirect(Outbox& outbox) {
   }
 }
 
-void HeldAnswers::Release(Round done, Outbox& outbox) {
+void HeldAnswers::Release(Instant now, Round done, Outbox& outbox, wire::Histogram& lookup_latency) {
   for (; !held_.empty() && held_.front().round <= done; held_.pop_front()) {
+    if (std::holds_alternative<wire::LookupAnswer*>(held_.front().item)) {
+      Observe(lookup_latency, now - held_.front().since);
+    }
     outbox.Borrow(held_.front().arena);
     wire::Message& message = outbox.To(held_.front().peer);
     std::visit([&](auto* item) { Add(message, item); }, held_.front().item);

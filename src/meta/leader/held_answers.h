@@ -18,13 +18,14 @@ class HeldAnswers {
  public:
   // An empty item, to be filled in, that goes to `peer` once `round` is done.
   template <typename Item>
-  Item& Hold(Round round, const Address& peer, Outbox& outbox) {
+  Item& Hold(Instant now, Round round, const Address& peer, Outbox& outbox) {
     Item* item = Outbox::Arena::CreateMessage<Item>(outbox.arena().get());
-    held_.push_back({round, peer, outbox.arena(), item});
+    held_.push_back({now, round, peer, outbox.arena(), item});
     return *item;
   }
 
-  void Release(Round done, Outbox& outbox);
+  // Counts into `lookup_latency` how long each answer to a lookup was held.
+  void Release(Instant now, Round done, Outbox& outbox, wire::Histogram& lookup_latency);
 
   // The rounds will never be done. Sends clients to the next leader, where that says nothing of an outcome.
   void Redirect(Outbox& outbox);
@@ -36,6 +37,7 @@ class HeldAnswers {
   using OneOf = std::variant<Items*...>;
 
   struct Held {
+    Instant since;
     Round round;
     Address peer;
     std::shared_ptr<Outbox::Arena> arena;

@@ -71,6 +71,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   }
 
   ++counters.lookup_hits;
+  counters.lookup_hits_on_ssd += candidates.front().replica->tier == Tier::kSsd;
   const Duration term = std::min(FromMicros(request.term_us()), tenure.timing().max_lease);
   tenure.Commit(Lease{key, tenure.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
   answer.set_outcome(wire::LookupAnswer::HIT);

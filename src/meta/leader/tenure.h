@@ -44,7 +44,7 @@ class Tenure {
   // An item to fill in. It is sent after the next round, or never.
   template <typename Item>
   Item& Say(const Address& peer) {
-    return answers_.Hold<Item>(commons_.log.NextRound(shard_), peer, commons_.outbox);
+    return answers_.Hold<Item>(now(), commons_.log.NextRound(shard_), peer, commons_.outbox);
   }
   template <typename Item>
   Item& Answer(const Caller& caller) {
@@ -52,7 +52,9 @@ class Tenure {
     item.set_tag(caller.tag);
     return item;
   }
-  void RoundDone(Round round) { answers_.Release(round, commons_.outbox); }
+  void RoundDone(Instant at, Round round) {
+    answers_.Release(at, round, commons_.outbox, counters().lookup_latency);
+  }
   void End() { answers_.Redirect(commons_.outbox); }
 
   // Work is shed in this order when rounds fall behind.

@@ -34,6 +34,7 @@ class SsdStore {
   // Until this is false, no inventory would be complete.
   bool opening() const { return state_ == State::kOpening; }
   bool usable() const { return state_ == State::kOpen; }
+  bool failed() const { return disk_ != nullptr && state_ == State::kAbsent; }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   bool ailing() const { return usable() && health_.ailing(); }
 

@@ -104,6 +104,7 @@ void SsdTier::Tick(Instant now) {
 }
 
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
+  if (store_.failed()) stats.set_ssd_failed(1);
   if (!store_.usable()) return;
   stats.set_ssd_bytes(table_.space(wire::SSD).capacity_bytes());
   stats.set_ssd_used_bytes(table_.ssd_bytes());

@@ -1,0 +1,126 @@
+#include <map>
+
+#include "monitor/exposition.h"
+#include "monitor/metrics.h"
+
+namespace kvtarn::monitor {
+namespace {
+
+// Hands out each of a server's counters once, so that none is left out or reported twice.
+class Counters {
+ public:
+  explicit Counters(const wire::MetaStatus& status)
+      : left_(status.counters().begin(), status.counters().end()) {}
+
+  // Zero for one that the server does not have yet, because it has not joined the pool.
+  double Take(const std::string& name) {
+    const auto taken = left_.extract(name);
+    return taken ? taken.mapped() : 0;
+  }
+
+  // Those whose names begin so, each labelled with the rest of its name.
+  std::vector<Exposition::Case> TakeAll(const std::string& prefix) {
+    std::vector<Exposition::Case> cases;
+    for (auto it = left_.lower_bound(prefix); it != left_.end() && it->first.starts_with(prefix);) {
+      cases.push_back({it->first.substr(prefix.size()), it->second});
+      it = left_.erase(it);
+    }
+    return cases;
+  }
+
+ private:
+  std::map<std::string, double> left_;
+};
+
+void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
+  double rebuilding = 0, short_of_copies = 0, objects = 0, under_replicated = 0;
+  for (const wire::MetaStatus::Shard& shard : status.leads()) {
+    rebuilding += !shard.takes_puts();
+    short_of_copies += static_cast<uint32_t>(shard.in_sync_size()) < shard.wanted_copies();
+    objects += shard.objects();
+    under_replicated += shard.under_replicated();
+  }
+  out.Gauge("pool_shards", "Shards in the pool.", status.map().shards_size());
+  out.Gauge("led_shards", "Shards that this server leads.", status.leads_size());
+  out.Gauge("in_sync_shards", "Shards of which it has an in-sync copy, led or not.", status.in_sync());
+  out.Gauge("rebuilding_shards", "Led shards that refuse Puts while they are rebuilt.", rebuilding);
+  out.Gauge("short_shards", "Led shards that are short of an in-sync copy.", short_of_copies);
+  out.Gauge("objects", "Objects in the shards that it leads.", objects);
+  out.Gauge("under_replicated_objects", "Those of them that are short of a replica.", under_replicated);
+  out.Gauge("records", "Index records in all its copies, led or not.", counters.Take("records_held"));
+  out.Counter("failovers", "Shards taken over from a leader that failed.", counters.Take("failovers"));
+  out.Gauge("etcd_reachable", "1 if etcd answers.", status.etcd_reachable());
+  out.Counter("etcd_failed_calls", "Calls to etcd that failed.", counters.Take("etcd_failed_calls"));
+  out.Counter("deferred_requests", "Requests turned away: shed under overload, or sent to the wrong server.",
+              "reason", counters.TakeAll("requests_"));
+}
+
+void AddLookups(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
+  const double on_ssd = counters.Take("lookup_hits_on_ssd");
+  out.Counter("lookup_hits", "Lookups that granted a lease, by the tier of the best replica.", "tier",
+              {{"memory", counters.Take("lookup_hits") - on_ssd}, {"ssd", on_ssd}});
+  out.Counter("lookup_misses", "Lookups that found nothing to read.", "reason",
+              counters.TakeAll("lookup_misses_"));
+  out.Histogram("lookup_seconds",
+                "From deciding a lookup until the backups have confirmed it, and it is answered.",
+                status.lookup_latency(), 25us, 10s);
+  out.Gauge("leases", "Objects under a read lease.", counters.Take("live_leases"));
+  out.Counter("complaints", "Readers' reports of a missing or damaged replica.", counters.Take("complaints"));
+  out.Counter("complaints_under_lease", "Those about a replica that was listed and leased: a guard fired.",
+              counters.Take("complaints_under_lease"));
+  out.Counter("fan_out_reads", "Readers sent to an extra copy of a hot object.",
+              counters.Take("fan_out_reads"));
+}
+
+void AddPuts(Counters& counters, Exposition& out) {
+  out.Gauge("claims", "Puts in progress.", counters.Take("live_claims"));
+  out.Counter("refused_claims", "Puts refused.", "reason", counters.TakeAll("claims_refused_"));
+  out.Counter("claim_events", "What became of writers' other claims on keys.", "event",
+              counters.TakeAll("claims_"));
+  out.Counter("publishes", "Objects published.", counters.Take("publishes"));
+  out.Counter("failed_publishes", "Publishes that were not confirmed to their writers.", "reason",
+              counters.TakeAll("publishes_"));
+}
+
+void AddReplicas(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
+  out.Counter("evictions", "Objects evicted.", counters.Take("evictions"));
+  out.Histogram("eviction_age_seconds", "How long evicted objects had been idle.", status.eviction_age(),
+                100ms, 48h);
+  out.Counter("declined_evictions", "Nodes' proposals to evict that were declined.", "reason",
+              counters.TakeAll("evictions_declined_"));
+  out.Counter(
+      "offered_replicas", "Replicas that nodes held and the index did not list.", "outcome",
+      {{"adopted", counters.Take("replicas_adopted")}, {"freed", counters.Take("replicas_not_adopted")}});
+  out.Counter("dropped_replicas", "Replicas taken out of the index.", "reason",
+              counters.TakeAll("replicas_"));
+  out.Gauge("copies", "Copies of replicas in progress.", counters.Take("live_copies"));
+  out.Counter("made_copies", "Copies of replicas, by what they were for.", "purpose",
+              {{"repair", counters.Take("repairs")},
+               {"tier_change", counters.Take("tier_changes")},
+               {"fan_out", counters.Take("fan_out_copies")}});
+  out.Counter("failed_copies", "Copies that failed or lapsed.", counters.Take("copies_failed"));
+}
+
+void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
+  const double up = std::ranges::count_if(status.nodes(), &wire::NodeStatus::up);
+  out.Gauge("nodes", "Nodes as this server hears them. One that is absent is counted for an hour.", "state",
+            {{"up", up}, {"absent", status.nodes_size() - up}});
+  out.Counter("attachment_events", "Attachments of a node to a shard.", "event",
+              counters.TakeAll("attachments_"));
+}
+
+}  // namespace
+
+std::string Metrics(const wire::MetaStatus& status) {
+  Exposition out("kvtarn_meta_");
+  Counters counters(status);
+  AddShards(status, counters, out);
+  AddLookups(status, counters, out);
+  AddPuts(counters, out);
+  AddReplicas(status, counters, out);
+  AddNodes(status, counters, out);
+  out.Counter("other_events", "Counters that have no metric of their own.", "event", counters.TakeAll(""));
+  return out.ToText();
+}
+
+}  // namespace kvtarn::monitor

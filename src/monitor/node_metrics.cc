@@ -1,0 +1,59 @@
+#include "monitor/exposition.h"
+#include "monitor/metrics.h"
+
+namespace kvtarn::monitor {
+namespace {
+
+std::vector<Exposition::Case> ByTier(double memory, double ssd) { return {{"memory", memory}, {"ssd", ssd}}; }
+
+void AddSpace(const wire::NodeStats& stats, Exposition& out) {
+  out.Gauge("capacity_bytes", "Space donated to the pool. An SSD that has failed has none.", "tier",
+            ByTier(stats.memory_bytes(), stats.ssd_bytes()));
+  out.Gauge("used_bytes", "Space in use.", "tier", ByTier(stats.memory_used_bytes(), stats.ssd_used_bytes()));
+  out.Gauge("reserved_bytes", "Space held by writes and copies that are not yet published.",
+            stats.reserved_bytes());
+  out.Gauge("replicas", "Replicas held, in either tier.", stats.replicas());
+  out.Counter("evictions", "Objects that have left this node, for any reason.", stats.evictions());
+  out.Gauge("eviction_age_seconds",
+            "How long the next replica to leave has been idle; 0 while there is room.",
+            stats.eviction_age_us() / 1e6);
+}
+
+void AddTraffic(const wire::NodeStatus& status, Exposition& out) {
+  const wire::NodeStats& stats = status.stats();
+  out.Counter("reads", "Clients' reads. A large object is read in several ranges, and each counts.", "tier",
+              ByTier(stats.memory_reads(), stats.ssd_reads()));
+  out.Histogram("read_seconds", "From a client's read until its last byte is handed to the network.",
+                stats.read_latency(), 25us, 10s);
+  out.Histogram("write_seconds",
+                "From a client's write until its replica is sealed, with any wait for space.",
+                status.write_latency(), 25us, 10s);
+  out.Counter("sent_bytes", "Payload sent, to clients and to other nodes.", stats.payload_bytes_sent());
+  out.Counter("received_bytes", "Payload received, from clients and from other nodes.",
+              stats.payload_bytes_received());
+  out.Gauge("transfers", "Writes and copies into memory that are in progress.", stats.transfers());
+}
+
+void AddHealth(const wire::NodeStatus& status, Exposition& out) {
+  const wire::NodeStats& stats = status.stats();
+  out.Gauge("unattached_shards", "Shards whose leader does not know what this node holds.",
+            status.unattached_shards());
+  out.Gauge("draining", "1 while it is handing its replicas to other nodes.", status.draining());
+  out.Counter("stale_reads", "Reads refused because the replica is not here, as after a lease has run out.",
+              stats.stale_reads());
+  out.Counter("damaged_replicas", "Replicas found not to match their checksums.", stats.damaged_replicas());
+  out.Counter("ssd_written_bytes", "Payload written to the SSD.", stats.ssd_bytes_written());
+  out.Gauge("ssd_failed", "1 if it was given an SSD and has had to go on without.", stats.ssd_failed());
+}
+
+}  // namespace
+
+std::string Metrics(const wire::NodeStatus& status) {
+  Exposition out("kvtarn_node_");
+  AddSpace(status.stats(), out);
+  AddTraffic(status, out);
+  AddHealth(status, out);
+  return out.ToText();
+}
+
+}  // namespace kvtarn::monitor
