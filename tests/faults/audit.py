@@ -1,0 +1,109 @@
+"""Notes how full a pool is until SIGTERM, which must come once faults and load have stopped.
+
+Then it records whether the pool mends itself, reads back what is recent, and empties the pool.
+"""
+
+import argparse
+import json
+import secrets
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+
+import recorder
+from traffic import REPLICAS, prompt
+
+# Seconds. The documents' own bounds are in the comments; the rest is for a busy machine.
+SPACE_RETURNS_S = 10  # An abandoned write's space is free within 5 s.
+HEALTHY_S = 45  # A rebuilt shard takes Puts after 15 s, and repair follows.
+EMPTY_S = 15  # A lease ends within 10.2 s.
+READ_BACK_S = 60
+
+
+def status(binary: str, address: str) -> dict | None:
+    result = subprocess.run(
+        [binary, "status", "--json", "--address", address], capture_output=True, timeout=60
+    )
+    return json.loads(result.stdout) if result.returncode == 0 else None
+
+
+class Audit:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self._options = options
+        self._client = recorder.Recorder(options.address, options.name, options.out)
+
+    def note_fill(self) -> None:
+        nodes = [node for node in (self._status() or {}).get("nodes", []) if node["up"]]
+        tier = (
+            "ssd" if any(node["ssd_bytes"] for node in nodes) else "memory"
+        )  # The one that evicts for good.
+        if capacity := sum(node[f"{tier}_bytes"] for node in nodes):
+            self._client.note(fill=sum(node[f"{tier}_used_bytes"] for node in nodes) / capacity)
+
+    def finish(self) -> None:
+        stopped = time.time()
+        self._expect("a healthy pool", HEALTHY_S, lambda pool: pool["problems"] or not pool["ready"])
+        self._expect("no reserved space", SPACE_RETURNS_S, lambda pool: _held(pool, "reserved_bytes"))
+
+        rate = self._options.prompts
+        for number in range(int((stopped - READ_BACK_S) * rate), int(stopped * rate)):
+            self._client.restore(*prompt(number), past_gaps=True)
+        self._expect_puts()
+
+        began = time.time()
+        unconfirmed = [namespace for namespace in REPLICAS if not self._client.clear(namespace)]
+        self._client.note(audit="clears", seconds=time.time() - began, trouble=unconfirmed)
+        self._expect(
+            "an empty pool", EMPTY_S, lambda pool: _held(pool, "memory_used_bytes", "ssd_used_bytes")
+        )
+
+    def _expect_puts(self) -> None:
+        """Enough new keys to try every shard, once the read-back's leases have left room for them."""
+        time.sleep(recorder.PATIENT_S)
+        began, trouble = time.time(), []
+        for _ in range(300):
+            key = secrets.token_hex(8)
+            if (result := self._client.publish("usual", [key])) != ["stored"]:
+                trouble = [key, *result]
+                break
+        self._client.note(audit="puts", seconds=time.time() - began, trouble=trouble)
+
+    def _expect(self, what: str, seconds: float, trouble_in: Callable[[dict], object]) -> None:
+        began = time.time()
+        while True:
+            asked = time.time()
+            trouble = trouble_in(pool) if (pool := self._status()) else "no status"
+            if not trouble or asked > began + seconds:
+                break
+            time.sleep(0.2)
+        self._client.note(audit=what, seconds=asked - began, trouble=trouble)
+
+    def _status(self) -> dict | None:
+        return status(self._options.binary, self._options.address)
+
+
+def _held(pool: dict, *counters: str) -> list[str]:
+    return [
+        f"{node['name']} {name}={node[name]}" if node["up"] else f"{node['name']} is down"
+        for node in pool["nodes"]
+        for name in counters
+        if node[name] or not node["up"]
+    ]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    recorder.add_arguments(parser)
+    parser.add_argument("--binary", default="kvtarn")
+    audit = Audit(parser.parse_args())
+    over = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: over.set())
+    while not over.wait(1):
+        audit.note_fill()
+    audit.finish()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,97 @@
+"""Runs real pools under load and faults, and checks what their clients saw."""
+
+import argparse
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import checker
+import network
+from cluster import AUDITOR, CLIENTS, NAMES, SERVERS, Cluster, Shape
+from nemesis import Nemesis
+
+SHAPES = {
+    # It turns over in about the length of a lease, so eviction always presses on readers.
+    "memory": Shape(memory="48MiB", ssd="", prompts_per_s=30),
+    "ssd": Shape(memory="32MiB", ssd="96MiB", prompts_per_s=25),
+    # Nothing may be evicted, so every object must outlast the faults that spare one of its replicas.
+    "roomy": Shape(memory="512MiB", ssd="", prompts_per_s=2, full=False),
+}
+_ROOMY_S = 150  # For longer than this, the same number of prompts is spread more thinly.
+
+
+def run_pool(folder: Path, shape: Shape, seconds: float, seed: int, routed: bool) -> None:
+    if not shape.full and seconds > _ROOMY_S:
+        shape = Shape(shape.memory, shape.ssd, shape.prompts_per_s * _ROOMY_S / seconds, full=False)
+    cluster = Cluster(folder, shape, (network.Routed if routed else network.Loopback)(NAMES), seed)
+    nemesis = Nemesis(cluster, seed)
+    try:
+        cluster.start(*SERVERS)
+        cluster.wait_ready()
+        cluster.start(*CLIENTS, AUDITOR)
+        time.sleep(5)
+        nemesis.run(seconds)
+        time.sleep(3)
+        cluster.end(signal.SIGTERM, *CLIENTS)
+        cluster.end(signal.SIGTERM, AUDITOR, timeout=600)
+        cluster.expect_running(*SERVERS)
+    finally:
+        cluster.close()
+
+
+def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
+    folder = Path(tempfile.mkdtemp(prefix=f"kvtarn-faults-{name}-"))
+    command = [
+        sys.executable,
+        __file__,
+        f"--pool={name}",
+        f"--seconds={options.seconds}",
+        f"--seed={options.seed}",
+    ]
+    command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
+    ran = subprocess.run([*command, f"--inside={folder}"]).returncode == 0
+    passed, page = checker.report(folder, skew=0, full=SHAPES[name].full)
+    if ran and passed and not options.keep:
+        shutil.rmtree(folder)
+    else:
+        page += f"\n  the evidence is in {folder}"
+    print(f"{name}: {'passed' if ran and passed else 'FAILED'}\n{page}", flush=True)
+    return ran and passed
+
+
+def main() -> None:
+    side_by_side = len(os.sched_getaffinity(0)) >= 12
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--pool", action="append", choices=SHAPES, help="the default is all")
+    parser.add_argument(
+        "--seconds", type=float, default=100 if side_by_side else 40, help="of faults, a pool"
+    )
+    parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="fixes choices, not timing")
+    parser.add_argument("--no-namespaces", action="store_true", help="use loopback, and cut nothing")
+    parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    names = options.pool or list(SHAPES)
+    if options.inside:
+        seed = options.seed * len(SHAPES) + list(SHAPES).index(names[0])
+        run_pool(options.inside, SHAPES[names[0]], options.seconds, seed, not options.no_namespaces)
+        return
+
+    routed = not options.no_namespaces and network.namespaces_are_allowed()
+    where = "in network namespaces" if routed else "on loopback, WITHOUT PARTITIONS"
+    print(f"faults: --seed {options.seed} --seconds {options.seconds:g}, {where}", flush=True)
+    with ThreadPoolExecutor(len(names) if side_by_side else 1) as threads:
+        results = list(threads.map(lambda name: run_and_check(name, options, routed), names))
+    print(f"faults: {results.count(True)} passed, {results.count(False)} failed")
+    sys.exit(not all(results))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,152 @@
+"""A pool and its clients, each started by itself as docs/operations.md describes, on a host of its own."""
+
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+import audit
+from harness import BINARY, wait_until
+
+ETCDS = ["etcd-a", "etcd-b", "etcd-c"]
+METAS = ["meta-a", "meta-b", "meta-c"]
+NODES = ["store-a", "store-b", "store-c", "store-d", "store-e"]
+CLIENTS = ["client-a", "client-b", "client-c"]
+AUDITOR = "client-audit"
+SERVERS = ETCDS + METAS + NODES
+NAMES = [*SERVERS, *CLIENTS, AUDITOR]
+_HERE = Path(__file__).parent
+
+
+@dataclass(frozen=True)
+class Shape:
+    memory: str
+    ssd: str
+    prompts_per_s: float
+    full: bool = True
+
+
+class Cluster:
+    def __init__(self, folder: Path, shape: Shape, network, seed: int) -> None:
+        self.folder, self.shape, self.network = folder, shape, network
+        self._seed = seed
+        self._running: dict[str, subprocess.Popen] = {}
+        self._address = ",".join(f"{network.hosts[name]}:7001" for name in METAS)
+        os.environ["KVTARN_TOKEN"] = secrets.token_hex(16)
+
+    def disk(self, name: str) -> Path:
+        return self.folder / "disks" / name
+
+    def start(self, *names: str, flags: tuple[str, ...] = ()) -> None:
+        for name in names:
+            self.disk(name).mkdir(mode=0o700, parents=True, exist_ok=True)
+            command = ["setpriv", "--pdeathsig=KILL"] * (not self.network.can_cut) + self.network.enter(name)
+            with open(self.folder / f"{name}.log", "a") as log:
+                words = map(str, [*command, *self._command(name), *flags])
+                self._running[name] = subprocess.Popen(list(words), stdout=log, stderr=log)
+
+    def send_signal(self, number: int, *names: str) -> None:
+        for name in names:
+            self._running[name].send_signal(number)
+
+    def end(self, number: int, *names: str, timeout: float = 60) -> None:
+        """Fails if one had died by itself, or does not stop cleanly when asked to."""
+        self.expect_running(*names)
+        self.send_signal(number, *names)
+        for name in names:
+            code = self._running[name].wait(timeout)
+            assert code in (0, -number), f"{name} exited with {code}"
+            del self._running[name]
+
+    def expect_running(self, *names: str) -> None:
+        for name in names:
+            assert self._running[name].poll() is None, f"{name} died by itself: {self._running[name].poll()}"
+
+    def wait_ready(self) -> None:
+        def ready() -> bool:
+            pool = audit.status(BINARY, self._address)
+            return (
+                pool and not pool["problems"] and len(pool["nodes"]) == len(NODES) and len(pool["meta"]) == 3
+            )
+
+        wait_until(ready, "a ready pool", 120)
+
+    def replace_etcd(self, name: str) -> None:
+        """Brings back a stopped member whose disk cannot be trusted, as a learner first."""
+        others = ",".join(self._url(other, 2379) for other in ETCDS if other != name)
+
+        def etcdctl(*words: str) -> str | None:
+            command = ["etcdctl", "--endpoints", others, "--write-out=json", "member", *words]
+            result = subprocess.run(command, capture_output=True, text=True)
+            return result.stdout if result.returncode == 0 else None
+
+        def member() -> dict:
+            members = json.loads(wait_until(lambda: etcdctl("list"), "etcd's members"))["members"]
+            return next((m for m in members if m["peerURLs"] == [self._url(name, 2380)]), {})
+
+        old = member()["ID"]
+        wait_until(lambda: etcdctl("remove", f"{old:x}") or not member(), f"{name} to be removed")
+        shutil.rmtree(self.disk(name))
+        add = ("add", name, "--learner", "--peer-urls", self._url(name, 2380))
+        wait_until(lambda: etcdctl(*add) or member(), f"{name} to be added")
+        new = wait_until(lambda: (found := member().get("ID")) != old and found, f"{name} to be listed")
+
+        def promoted() -> bool:
+            if name not in self._running or self._running[name].poll() is not None:  # It asked a laggard.
+                self.start(name, flags=("--initial-cluster-state=existing",))
+            return etcdctl("promote", f"{new:x}") or not member().get("isLearner")
+
+        wait_until(promoted, f"{name} to be promoted")
+
+    def close(self) -> None:
+        for process in self._running.values():
+            process.send_signal(signal.SIGKILL)
+            process.wait()
+        shutil.rmtree(self.folder / "disks", ignore_errors=True)
+
+    def _url(self, name: str, port: int) -> str:
+        return f"http://{self.network.hosts[name]}:{port}"
+
+    def _command(self, name: str) -> list[object]:
+        host = self.network.hosts[name]
+        if name in ETCDS:
+            settings = {
+                "name": name,
+                "data-dir": self.disk(name),
+                "listen-client-urls": self._url(name, 2379),
+                "advertise-client-urls": self._url(name, 2379),
+                "listen-peer-urls": self._url(name, 2380),
+                "initial-advertise-peer-urls": self._url(name, 2380),
+                "initial-cluster": ",".join(f"{one}={self._url(one, 2380)}" for one in ETCDS),
+                "heartbeat-interval": 30,
+                "election-timeout": 300,
+                "pre-vote": "true",
+                "strict-reconfig-check": "false",
+            }
+            return ["etcd", *_flags(settings)]
+        if name in METAS:
+            etcd = ",".join(self._url(one, 2379) for one in ETCDS)
+            return [
+                BINARY,
+                "meta",
+                *_flags({"name": name, "listen": f"{host}:7001", "etcd": etcd, "log-level": "debug"}),
+            ]
+        settings = {"name": name, "address": self._address}
+        if name in NODES:
+            settings |= {"listen": f"{host}:7101", "memory": self.shape.memory, "threads": 2}
+            if self.shape.ssd:
+                settings |= {"ssd": self.shape.ssd, "dir": self.disk(name), "ssd-writes-per-day": 0}
+            return [BINARY, "node", *_flags(settings)]
+        settings |= {"out": self.folder, "prompts": self.shape.prompts_per_s}
+        if name == AUDITOR:
+            return [sys.executable, _HERE / "audit.py", *_flags(settings | {"binary": BINARY})]
+        return [sys.executable, _HERE / "load.py", *_flags(settings | {"seed": f"{self._seed}/{name}"})]
+
+
+def _flags(settings: dict[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in settings.items()]

@@ -1,0 +1,194 @@
+"""The promises that concern one key: bytes, losers, one winner, misses, leases, remove and clear."""
+
+import bisect
+import math
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import accumulate, pairwise
+
+from history import Call, Drop
+from outages import LOSES_MEMORY, Outages
+
+LEASE_S = 2
+HURRIED_S = 1  # A call with less time than this may simply run out of it.
+# How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
+_NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
+
+Violation = tuple[str, str]
+
+
+@dataclass
+class Key:
+    """Everything that the run did with one key, and that the servers said of it."""
+
+    name: str
+    replicas: int
+    clears: list[Call]
+    drops: list[Drop]
+    puts: dict[int, tuple[Call, str]] = field(default_factory=dict)
+    hits: list[tuple[Call, int | str | bool]] = field(default_factory=list)
+    misses: list[tuple[Call, str | None]] = field(default_factory=list)
+    removes: list[Call] = field(default_factory=list)
+
+
+class _Latest:
+    """Finds, among the calls that had ended by some time, the one that began last."""
+
+    def __init__(self, calls: list[Call]) -> None:
+        calls = sorted(calls, key=lambda call: call.end)
+        self._ends = [call.end for call in calls]
+        self._latest = list(accumulate(calls, lambda a, b: b if b.begin > a.begin else a))
+
+    def before(self, time: float) -> Call | None:
+        count = bisect.bisect_left(self._ends, time)
+        return self._latest[count - 1] if count else None
+
+
+class KeyCheck:
+    """`skew` is how far two clocks may disagree. Unless the pool is `full`, it has no reason to evict."""
+
+    def __init__(self, key: Key, outages: Outages, tally: Counter, *, skew: float, full: bool) -> None:
+        self._key, self._outages, self._tally, self._skew, self._full = key, outages, tally, skew, full
+        stored = [(call, write) for write, (call, result) in key.puts.items() if result == "stored"]
+        read = [(call, write) for call, write in key.hits if write is not True and write in key.puts]
+        # The calls during which the key is known to have held a certain write, and to have held any.
+        self._sightings = sorted(stored + read, key=lambda sighting: sighting[0].end)
+        self._glimpses = [call for call, result in key.puts.values() if result == "exists"]
+        self._glimpses += [call for call, write in key.hits if write is True]
+        self._published_by = {write: call.end for call, write in reversed(self._sightings)}
+        self._present = _Latest([call for call, _ in self._sightings] + self._glimpses)
+        self._stored = _Latest([call for call, _ in stored])
+        self._leased = _Latest([call for call, write in key.hits if write is True])
+
+    def violations(self) -> Iterator[Violation]:
+        for check in (self._bytes, self._sources, self._winners, self._misses):
+            for promise, text in check():
+                yield promise, f"{self._key.name}: {text}"
+
+    def _bytes(self) -> Iterator[Violation]:
+        for call, write in self._key.hits:
+            if write is True:
+                continue
+            put, result = self._key.puts.get(write, (None, None))
+            if not put or put.begin > call.end + self._skew:
+                yield "bytes", f"no Put of this key had sent the bytes returned by {call}"
+            elif result in ("refused", "exists"):
+                yield "losers", f"{call}, returned the bytes of {put} and was told '{result}'"
+
+    def _sources(self) -> Iterator[Violation]:
+        """Whatever is seen was put, and has not been cleared or removed since."""
+        for call, write in self._sightings:
+            if promise := self._forbids(write, call):
+                yield promise, f"{call}, returned a write that had been {promise} before it began"
+        possible = [write for write, (_, result) in self._key.puts.items() if result in ("stored", "unknown")]
+        for call in self._glimpses:
+            begun = [write for write in possible if self._key.puts[write][0].begin <= call.end + self._skew]
+            if all(self._forbids(write, call) for write in begun):
+                promise = self._forbids(begun[-1], call) if begun else "exists"
+                yield promise, f"no Put can have been there for {call}, which found one"
+
+    def _forbids(self, write: int, call: Call) -> str | None:
+        published = self._published_by.get(write, math.inf) + self._skew
+
+        def between(erasures: list[Call]) -> list[Call]:
+            return [
+                e
+                for e in erasures
+                if published < e.begin and e.end + self._skew < call.begin and e.results[0]
+            ]
+
+        if between(self._key.clears):
+            return "cleared"
+        for remove in between(self._key.removes):
+            absent = self._outages.nodes_out(remove.begin, remove.end)
+            if not absent and not self._outages.nodes_hit({"rewind"}, remove.begin, call.end):
+                return "removed"
+        return None
+
+    def _winners(self) -> Iterator[Violation]:
+        for (one, first), (other, second) in pairwise(self._sightings):
+            if first != second and not self._ending(min(one.begin, other.begin), other.end):
+                yield "winners", f"it held one write for {one}, and another for {other}, with no end between"
+
+    def _misses(self) -> Iterator[Violation]:
+        for call, reason in self._key.misses:
+            witness = self._present.before(call.begin - self._skew)
+            if not witness:
+                continue
+            excuse = self._excuse(call, reason, witness)
+            lease = self._leased.before(call.begin - self._skew)
+            if not excuse:
+                yield "saved", f"it was there for {witness}, yet '{reason}' for {call}"
+            elif lease and call.end + self._skew < lease.begin + LEASE_S:
+                excuse = self._excuse(call, reason, lease, leased=True)
+                if not excuse:
+                    yield "lease", f"it was leased by {lease}, yet '{reason}' for {call}"
+            self._tally[f"misses of saved keys: {excuse or 'unexplained'}"] += 1
+        for call, write in self._key.hits:
+            lease = self._leased.before(call.begin)
+            if write is not True and lease and lease.begin + LEASE_S / 2 < call.begin < lease.begin + LEASE_S:
+                self._tally["hits late in a lease"] += 1
+
+    def _excuse(self, call: Call, reason: str | None, witness: Call, leased: bool = False) -> str | None:
+        if ending := self._ending(witness.begin, call.end, leased):
+            return ending
+        if reason in _NO_ANSWER and call.timeout < HURRIED_S:
+            return "hurried"
+        if reason in _NO_ANSWER and self._outages.cuts_off(call):
+            return "cut off"
+        if reason == "size":
+            return None
+        if reason != "corrupt" and self._outages.rebuilding(call.begin, call.end):
+            return "rebuilding"
+        if reason != "corrupt" and self._outages.frozen(call.begin, call.end):
+            return "machine stalled"
+        born = self._born(call.begin)
+        rotten = self._outages.nodes_hit({"rot"}, born, call.end)
+        out = self._outages.nodes_out(call.begin - self._skew, call.end + self._skew) | rotten
+        if reason == "corrupt" and not rotten:
+            return None
+        if out and len(out | self._gone(born, call.end)) >= self._key.replicas:
+            return "every holder out"
+        return None
+
+    def _ending(self, begin: float, end: float, leased: bool = False) -> str | None:
+        """What may have ended the key's object in that time."""
+        begin, end = begin - self._skew, end + self._skew
+        drops = [drop for drop in self._key.drops if not drop.node and begin <= drop.time <= end]
+        reasons = {drop.reason for drop in drops}
+        for name, calls in (("removed", self._key.removes), ("cleared", self._key.clears)):
+            for call in calls:
+                # One that was not confirmed may land at any later time, but then the log says so.
+                late = name in reasons and not (call.results and call.results[0])
+                over = call.end if call.results else call.begin + call.timeout
+                if call.begin <= end and (late or begin <= over):
+                    return name
+        if "evicted" in reasons and self._full and not leased:
+            return "evicted"
+        born = self._born(begin)
+        # That each replica was given up for a reason is checked apart, in checker.py.
+        if reasons & {"lost", "damaged"} and len(self._gone(born, end)) >= self._key.replicas:
+            return "lost"
+        # A shard that is being rebuilt knows nothing of replicas that it never hears of, so it logs none.
+        if self._outages.rebuilding(born, end):
+            harmed = self._outages.nodes_hit(LOSES_MEMORY, born, end) | self._outages.nodes_out(begin, end)
+            if harmed and len(harmed | self._gone(born, end)) >= self._key.replicas:
+                return "lost in a rebuild"
+        return None
+
+    def _born(self, time: float) -> float:
+        """A time at which the object that the key held then had not yet lost a replica."""
+        if put := self._stored.before(time - self._skew):
+            return put.begin - self._skew
+        return min((put.begin for put, _ in self._key.puts.values()), default=time) - self._skew
+
+    def _gone(self, begin: float, end: float) -> set[str]:
+        """The nodes that gave up a replica in that time, whenever the leader noticed."""
+        emptied = self._outages.nodes_hit(LOSES_MEMORY, begin, end)
+        return {
+            drop.node
+            for drop in self._key.drops
+            if drop.node and begin <= drop.time
+            if drop.time <= end + self._skew or (drop.reason == "lost" and drop.node in emptied)
+        }

@@ -1,0 +1,146 @@
+"""Does harm to a cluster, and writes it down. Each role has a thread of its own, so faults overlap."""
+
+import contextlib
+import json
+import random
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from cluster import CLIENTS, ETCDS, METAS, NODES, SERVERS, Cluster
+
+# Mean seconds of peace between one role's faults.
+_PEACE_S = {"meta": 5, "store": 6, "etcd": 10, "client": 6}
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self._cluster = cluster
+        self._threads = ThreadPoolExecutor(
+            len(_PEACE_S)
+        )  # A process on loopback dies with its parent thread.
+        self._lanes = [_Lane(cluster, random.Random(f"{seed}/{role}"), role) for role in _PEACE_S]
+        self._dice = random.Random(seed)
+
+    def run(self, seconds: float) -> None:
+        """Returns with everything running. About once in two minutes, every server or index dies at once."""
+        acts = 1 + max(1, round(seconds / 120))
+        for act in range(acts):
+            if act:
+                self._lanes[0].kill(self._dice.choice([METAS, SERVERS]))
+            end = time.time() + seconds / acts
+            for future in [self._threads.submit(lane.run, end) for lane in self._lanes]:
+                future.result()
+
+
+class _Lane:
+    def __init__(self, cluster: Cluster, dice: random.Random, role: str) -> None:
+        self._cluster, self._dice, self._role = cluster, dice, role
+        self._names = {"meta": METAS, "store": NODES, "etcd": ETCDS, "client": CLIENTS}[role]
+        self._kinds = [self.kill, self._pause]
+        if role in ("meta", "store"):
+            self._kinds.append(self._stop)
+        if role == "etcd":
+            self._kinds.append(self._replace)
+        if role == "store" and cluster.shape.ssd:
+            self._kinds += [self._wipe, self._rewind, self._rot]
+        if cluster.network.can_cut:
+            self._kinds += [self._cut, self._cut, self._link]
+        self._deck = []
+
+    def run(self, end: float) -> None:
+        while time.time() + (peace := self._dice.uniform(0, 2 * _PEACE_S[self._role])) < end:
+            time.sleep(peace)
+            self._deck = self._deck or self._dice.sample(self._kinds, len(self._kinds))
+            self._deck.pop()(self._dice.sample(self._names, 1 if self._dice.random() < 0.8 else 2))
+        time.sleep(max(0, end - time.time()))
+
+    def _hold(self) -> None:
+        """Around each timeout that matters: failover, absence, and now and then a node's grace period."""
+        beyond_grace = self._role == "store" and self._dice.random() < 0.15
+        time.sleep(15 if beyond_grace else 10 ** self._dice.uniform(-0.8, 0.8))
+
+    @contextlib.contextmanager
+    def _fault(self, kind: str, targets: list[str]):
+        begin = time.time()
+        try:
+            yield
+        finally:
+            with open(self._cluster.folder / "nemesis.faults", "a") as log:
+                log.write(
+                    json.dumps({"kind": kind, "targets": targets, "begin": begin, "end": time.time()}) + "\n"
+                )
+
+    @contextlib.contextmanager
+    def _down(self, kind: str, names: list[str]):
+        with self._fault(kind, names):
+            self._cluster.end(SIGTERM if kind == "stop" else SIGKILL, *names)
+            yield
+            self._hold()
+            self._cluster.start(*names)
+
+    def kill(self, names: list[str]) -> None:
+        with self._down("kill", names):
+            pass
+
+    def _stop(self, names: list[str]) -> None:
+        with self._down("stop", names):
+            pass
+
+    def _pause(self, names: list[str]) -> None:
+        with self._fault("pause", names):
+            self._cluster.send_signal(SIGSTOP, *names)
+            self._hold()
+            self._cluster.send_signal(SIGCONT, *names)
+
+    def _cut(self, names: list[str]) -> None:
+        outward, inward = [(name, None) for name in names], [(None, name) for name in names]
+        links = self._dice.choice([outward, inward, outward + inward])
+        with self._fault("cut", names), self._cluster.network.dropping(links):
+            self._hold()
+
+    def _link(self, names: list[str]) -> None:
+        """Only one pair is cut, in one direction."""
+        peers = {"meta": METAS + ETCDS, "store": METAS, "etcd": ETCDS, "client": METAS + NODES}[self._role]
+        pair = [names[0], self._dice.choice([peer for peer in peers if peer != names[0]])]
+        link = tuple(self._dice.sample(pair, 2))
+        # What a client cannot reach is no excuse for the others.
+        with (
+            self._fault("link", pair[:1] if self._role == "client" else pair),
+            self._cluster.network.dropping([link]),
+        ):
+            self._hold()
+
+    def _replace(self, names: list[str]) -> None:
+        with self._fault("wipe", names[:1]):
+            self._cluster.end(SIGKILL, names[0])
+            self._cluster.replace_etcd(names[0])
+
+    def _wipe(self, names: list[str]) -> None:
+        with self._down("wipe", names[:1]):
+            shutil.rmtree(self._cluster.disk(names[0]))
+
+    def _rewind(self, names: list[str]) -> None:
+        """The disk goes back to an image that was taken while the node ran."""
+        disk = self._cluster.disk(names[0])
+        image = disk.with_suffix(".image")
+        with self._fault("pause", names[:1]):
+            self._cluster.send_signal(SIGSTOP, names[0])
+            subprocess.run(["cp", "--archive", disk, image], check=True)
+            self._cluster.send_signal(SIGCONT, names[0])
+        time.sleep(3)
+        with self._down("rewind", names[:1]):
+            shutil.rmtree(disk)
+            image.rename(disk)
+
+    def _rot(self, names: list[str]) -> None:
+        """Changes a byte in every few hundred kilobytes of the largest file."""
+        path = max(self._cluster.disk(names[0]).iterdir(), key=lambda path: path.stat().st_size, default=None)
+        if not path:
+            return
+        with self._fault("rot", names[:1]), open(path, "r+b", buffering=0) as file:
+            for offset in range(self._dice.randrange(1, 1 << 18), path.stat().st_size, 1 << 18):
+                file.seek(offset)
+                file.write(self._dice.randbytes(1))

@@ -1,0 +1,77 @@
+"""An address for each process, and where namespaces are allowed, a router between them that can drop packets."""
+
+import contextlib
+import random
+import subprocess
+from pathlib import Path
+
+# Whatever runs under this has a network of its own, and takes its processes with it when it ends.
+ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+_PREPARE = """
+    mount -t tmpfs none /run
+    ip link set lo up
+    echo 1 >/proc/sys/net/ipv4/ip_forward
+"""
+
+
+def _shell(script: str) -> None:
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+def namespaces_are_allowed() -> bool:
+    trial = f"{_PREPARE} ip netns add x; ip link add x type veth peer eth0 netns x; ip rule add to 10.0.0.1 blackhole"
+    return subprocess.run([*ISOLATE, "sh", "-ec", trial], capture_output=True).returncode == 0
+
+
+class Loopback:
+    can_cut = False
+
+    def __init__(self, names: list[str]) -> None:
+        block = ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(2))
+        self.hosts = {name: f"127.{block}.{i + 1}" for i, name in enumerate(names)}
+
+    def enter(self, name: str) -> list[str]:
+        return []
+
+
+class Routed:
+    """For a process that runs under ISOLATE. It is the router, and so can always reach every host."""
+
+    can_cut = True
+
+    def __init__(self, names: list[str]) -> None:
+        assert Path("/proc/net/route").read_text().count("\n") <= 1, "this network is not our own"
+        self.hosts = {name: f"10.0.{i}.2" for i, name in enumerate(names)}
+        _shell(_PREPARE)
+        for i, name in enumerate(names):
+            _shell(f"""
+                ip netns add {name}
+                ip link add {name} type veth peer eth0 netns {name}
+                ip address add 10.0.{i}.1/24 dev {name}
+                ip link set {name} up
+                ip -n {name} address add 10.0.{i}.2/24 dev eth0
+                ip -n {name} link set lo up
+                ip -n {name} link set eth0 up
+                ip -n {name} route add default via 10.0.{i}.1
+            """)
+
+    def enter(self, name: str) -> list[str]:
+        """The start of a command that runs on that host."""
+        return ["nsenter", f"--net=/run/netns/{name}"]
+
+    @contextlib.contextmanager
+    def dropping(self, links: list[tuple[str | None, str | None]]):
+        """Silently loses what each pair's first sends to its second. None is everybody."""
+        rules = []
+        for sender, receiver in links:
+            sender, receiver = (self.hosts.get(name, "10.0.0.0/16") for name in (sender, receiver))
+            rules += [
+                f"from {sender} to {receiver} iif {name} blackhole"
+                for name, host in self.hosts.items()
+                if sender in (host, "10.0.0.0/16")
+            ]
+        _shell("\n".join(f"ip rule add {rule}" for rule in rules))
+        try:
+            yield
+        finally:
+            _shell("\n".join(f"ip rule del {rule}" for rule in rules))

@@ -1,0 +1,127 @@
+"""What the faults of a run can excuse. A fault that the documents say is survived excuses nothing."""
+
+import itertools
+import math
+from collections import defaultdict
+
+from history import Call, Fault, History, Process
+
+RETURN_S = 4  # A process is back in service this long after its fault ends.
+ABSENT_S = 1.5  # A node that is silent this long is absent,
+GRACE_S = 12  # and after this much more its replicas count as lost.
+SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
+NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
+LOSES_MEMORY = {"kill", "stop", "wipe", "rewind"}
+
+Span = tuple[float, float]
+
+
+def overlaps(spans: list[Span], begin: float, end: float) -> bool:
+    return any(first <= end and begin <= last for first, last in spans)
+
+
+def stalled(process: Process, begin: float, end: float) -> float:
+    """For how much of that time the process did not run."""
+    return sum(
+        min(last, end) - max(first, begin) for first, last in process.stalls if first < end and begin < last
+    )
+
+
+def _merged(spans: list[Span]) -> list[Span]:
+    merged = []
+    for first, last in sorted(spans):
+        if merged and first <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(last, merged[-1][1]))
+        else:
+            merged.append((first, last))
+    return merged
+
+
+def _common(one: list[Span], other: list[Span]) -> list[Span]:
+    return [(max(a, c), min(b, d)) for a, b in one for c, d in other if a <= d and c <= b]
+
+
+def _lingering(spans: list[Span]) -> list[Span]:
+    return _merged([(first, last + RETURN_S) for first, last in spans])
+
+
+class Outages:
+    """For a pool with three metadata servers and three etcd members."""
+
+    def __init__(self, history: History) -> None:
+        self._faults: dict[str, list[Fault]] = defaultdict(list)
+        for fault in history.faults:
+            for target in fault.targets:
+                self._faults[target].append(fault)
+        self._out = {
+            name: _lingering([(f.begin, f.end) for f in faults if f.kind not in ("rot", "slow")])
+            for name, faults in self._faults.items()
+        }
+        self._nodes = [name for name in self._faults if name.startswith("store")]
+
+        # A client that stalls with no fault upon it shows that the machine is starved, servers included.
+        starved = [
+            stall
+            for process in history.processes
+            for stall in process.stalls
+            if not any(
+                f.kind == "pause" and overlaps([stall], f.begin, f.end)
+                for f in self._faults.get(process.client, [])
+            )
+        ]
+        self._frozen = _lingering([(a, b) for a, b in starved if b - a > ABSENT_S * 2 / 3])
+        suspected = _lingering([(a, b) for a, b in starved if b - a > SUSPECT_S])
+
+        no_copy = self._at_once("meta", 3)
+        no_failover = _common(self._at_once("etcd", 2), self._at_once("meta", 1) + suspected)
+        self._no_metadata = _lingering(no_copy) + _lingering(no_failover)
+        restarts = [f for f in history.faults if f.kind in LOSES_MEMORY and "meta" in " ".join(f.targets)]
+        self._rebuilds = [
+            span
+            for span in _lingering(no_copy)
+            if any(overlaps([span], f.begin, f.end + RETURN_S) for f in restarts)
+        ]
+
+    def _at_once(self, role: str, count: int) -> list[Span]:
+        """When that many servers of the role were out together."""
+        found = []
+        for group in itertools.combinations(
+            [s for name, s in self._out.items() if name.startswith(role)], count
+        ):
+            common = [(-math.inf, math.inf)]
+            for spans in group:
+                common = _common(common, spans)
+            found += common
+        return _merged(found)
+
+    def cuts_off(self, call: Call) -> bool:
+        """Whether the caller may have been unable to get any answer."""
+        span = call.begin, call.end
+        return (
+            overlaps(self._out.get(call.process.client, []), *span)
+            or overlaps(self._no_metadata, *span)
+            or stalled(call.process, *span) > call.timeout / 2
+        )
+
+    def frozen(self, begin: float, end: float) -> bool:
+        """Whether the machine stood still for so long that every node may have seemed absent."""
+        return overlaps(self._frozen, begin, end)
+
+    def rebuilding(self, begin: float, end: float) -> bool:
+        """Whether a shard may have had no copy, and so have known only what the nodes had told it since."""
+        return overlaps(self._rebuilds, begin, end)
+
+    def nodes_out(self, begin: float, end: float) -> set[str]:
+        return {node for node in self._nodes if overlaps(self._out[node], begin, end)}
+
+    def nodes_hit(self, kinds: set[str], begin: float, end: float) -> set[str]:
+        return {
+            node
+            for node in self._nodes
+            if any(f.kind in kinds and f.begin <= end and begin <= f.end for f in self._faults[node])
+        }
+
+    def may_have_lost(self, node: str, time: float) -> bool:
+        """Whether a leader had a reason, then, to give up a replica on the node."""
+        away = any(first + GRACE_S <= time <= last for first, last in self._out.get(node, []))
+        return away or node in self.nodes_hit(LOSES_MEMORY, time - NOTICED_S, time)

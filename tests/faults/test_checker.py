@@ -1,0 +1,176 @@
+"""The checker must pass what the documents allow, and fail a history that differs from that by one event."""
+
+import math
+
+import checker
+import pytest
+from history import Call, Drop, Fault, History, Process, digest
+from traffic import payload, size_of, writer_of
+
+METAS = ["meta-a", "meta-b", "meta-c"]
+
+
+class Story:
+    """A history of one key with two replicas. Write 1 is stored at time 0, and a call takes 0.1 s."""
+
+    def __init__(self) -> None:
+        self.process = Process("client-a")
+        self.history = History(processes=[self.process])
+        self.put(0, 1)
+
+    def call(self, kind: str, time: float, result: object, took: float = 0.1, timeout: float = 5, **more):
+        keys = [] if kind == "clear" else ["k"]
+        self.history.calls.append(
+            Call(self.process, kind, "usual", keys, timeout, time, time + took, [result], **more)
+        )
+        return self
+
+    def put(self, time: float, write: int, result: str = "stored"):
+        return self.call("publish", time, result, writes=[write])
+
+    def hit(self, time: float, write: int | str = 1, **more):
+        return self.call("restore", time, write, **more)
+
+    def miss(self, time: float, reason: str = "miss", **more):
+        return self.call("restore", time, None, stopped_by=reason, **more)
+
+    def drop(self, time: float, reason: str, *nodes: str | None):
+        """None stands for the object."""
+        self.history.drops += [Drop(time, digest("usual", "k"), node, reason) for node in nodes]
+        return self
+
+    def evict(self, time: float):
+        return self.drop(time, "evicted", "store-a", "store-b", None)
+
+    def lose(self, time: float):
+        return self.drop(time, "lost", "store-a", "store-b", None)
+
+    def fault(self, kind: str, begin: float, end: float, *targets: str):
+        self.history.faults.append(Fault(kind, list(targets), begin, end))
+        return self
+
+    def stall(self, begin: float, end: float):
+        self.process.stalls.append((begin, end))
+        return self
+
+    def broken(self, **options) -> set[str]:
+        return {promise for promise, _ in checker.check(self.history, **options)[0]}
+
+
+ALLOWED = {
+    "a hit": Story().hit(1),
+    "a miss that overlaps the put": Story().miss(0.05),
+    "an eviction, and a new winner": Story().evict(1).miss(2).put(3, 2).hit(4, 2),
+    "an unknown put that is seen": Story().evict(1).put(2, 2, "unknown").hit(3, 2),
+    "an eviction after the lease": Story().call("lookup", 1, True).evict(3.1).miss(3.2),
+    "a remove under a lease": Story().call("lookup", 1, True).call("remove", 1.5, True).miss(2),
+    "a late remove": Story().call("remove", 1, False).hit(9).drop(10, "removed", None).miss(11),
+    "a remove that a node missed": Story().fault("cut", 1, 3, "store-a").call("remove", 2, True).hit(9),
+    "both holders away": Story().fault("pause", 1, 5, "store-a", "store-b").miss(3).hit(20),
+    "the last holder away": Story().drop(1, "evicted", "store-a").fault("cut", 2, 5, "store-b").miss(4),
+    "both holders killed": Story().fault("kill", 1, 2, "store-a", "store-b").lose(3).miss(30).put(31, 2),
+    "both away beyond the grace": Story().fault("cut", 1, 20, "store-a", "store-b").lose(15).miss(30),
+    "everything killed": Story().fault("kill", 1, 2, *METAS, "store-a", "store-b").miss(60),
+    "an index being rebuilt": Story().fault("kill", 1, 2, *METAS).miss(3).hit(30),
+    "a failover without etcd": Story().fault("kill", 1, 9, "meta-a", "etcd-a", "etcd-b").miss(3, "timeout"),
+    "a client that is cut off": Story().fault("cut", 1, 9, "client-a").miss(3, "unavailable"),
+    "a hurried read": Story().miss(1, "timeout", timeout=0.01),
+    "a paused caller": Story().fault("pause", 2, 20, "client-a").stall(2, 20).hit(1, took=19.1),
+}
+
+FORBIDDEN = {
+    "bytes of nobody": ("bytes", Story().hit(1, "wrong")),
+    "bytes of another key": ("bytes", Story().hit(1, 77)),
+    "bytes from the future": ("bytes", Story().evict(1).hit(2, 2).put(3, 2)),
+    "refused and seen": ("losers", Story().evict(1).put(2, 2, "refused").hit(3, 2)),
+    "exists and seen": ("losers", Story().put(1, 2, "exists").evict(2).hit(3, 2)),
+    "two stored at once": ("winners", Story().put(0.05, 2)),
+    "an unknown put that replaces": ("winners", Story().put(1, 2, "unknown").hit(2, 2)),
+    "three winners and one eviction": ("winners", Story().evict(1).put(2, 2).put(3, 3)),
+    "a winner while the holders pause": (
+        "winners",
+        Story().fault("pause", 1, 5, "store-a", "store-b").put(3, 2),
+    ),
+    "a plain loss": ("saved", Story().miss(1)),
+    "an eviction that a hit refutes": ("saved", Story().evict(1).hit(2).miss(3)),
+    "an eviction too late": ("saved", Story().miss(1).evict(2)),
+    "one replica evicted": ("saved", Story().drop(1, "evicted", "store-a").miss(2)),
+    "one node killed": ("saved", Story().fault("kill", 1, 5, "store-a").miss(3, "unavailable")),
+    "one node's loss takes both": (
+        "saved",
+        Story().fault("kill", 1, 2, "store-a").drop(3, "lost", "store-a", None).miss(9),
+    ),
+    "two metadata servers killed": ("saved", Story().fault("kill", 1, 9, *METAS[:2]).miss(3, "timeout")),
+    "etcd down": ("saved", Story().fault("kill", 1, 9, "etcd-a", "etcd-b").miss(3, "unavailable")),
+    "an outage that is over": ("saved", Story().fault("pause", 1, 2, "store-a", "store-b").miss(9)),
+    "a rebuild that forgets": ("saved", Story().fault("kill", 1, 2, *METAS).miss(30)),
+    "a false miss to a cut-off client": ("saved", Story().fault("cut", 1, 9, "client-a").miss(3)),
+    "a false miss to a hurried read": ("saved", Story().miss(1, timeout=0.01)),
+    "another client's outage": ("saved", Story().fault("cut", 1, 9, "client-b").miss(3, "timeout")),
+    "corrupt with sound disks": (
+        "saved",
+        Story().fault("pause", 1, 5, "store-a", "store-b").miss(3, "corrupt"),
+    ),
+    "a removal that nobody asked for": ("saved", Story().drop(1, "removed", None).miss(2)),
+    "a remove that strikes twice": (
+        "saved",
+        Story().call("remove", 1, True).put(2, 2).drop(3, "removed", None).miss(4),
+    ),
+    "lost with no fault": ("replicas", Story().lose(1).miss(2)),
+    "lost within the grace": ("replicas", Story().fault("cut", 1, 5, "store-a", "store-b").lose(4)),
+    "an eviction under a lease": ("lease", Story().call("lookup", 1, True).evict(2).miss(2.5)),
+    "back from a remove": ("removed", Story().call("remove", 1, True).hit(2)),
+    "back from a clear": ("cleared", Story().fault("cut", 0.5, 3, "store-a").call("clear", 1, True).hit(9)),
+    "exists after a clear": ("cleared", Story().call("clear", 1, True).put(2, 2, "exists")),
+    "a late end": ("deadline", Story().hit(1, took=7)),
+    "a buffer written late": ("buffers", Story().hit(1, touched=True)),
+}
+
+
+@pytest.mark.parametrize("name", ALLOWED)
+def test_allowed(name):
+    assert ALLOWED[name].broken() == set()
+
+
+@pytest.mark.parametrize("name", FORBIDDEN)
+def test_forbidden(name):
+    promise, story = FORBIDDEN[name]
+    assert story.broken() == {promise}
+
+
+def test_exists_needs_another_put():
+    story = Story().put(1, 2, "exists")
+    del story.history.calls[0]
+    assert story.broken() == {"exists"}
+
+
+def test_a_pool_with_room_may_not_evict():
+    assert Story().evict(1).miss(2).broken(full=False) == {"saved"}
+
+
+def test_a_call_that_never_ends_is_late_unless_its_process_died():
+    story = Story().hit(1)
+    story.history.calls[-1].end, story.history.calls[-1].results = math.inf, None
+    story.process.last_alive = 3
+    assert story.broken() == set()
+    story.process.last_alive = 9
+    assert story.broken() == {"deadline"}
+
+
+def test_a_pool_that_does_not_mend_fails():
+    story = Story()
+    story.history.audits.append({"audit": "no reserved space", "seconds": 10, "trouble": ["store-a"]})
+    assert story.broken() == {"liveness"}
+
+
+def test_an_empty_folder_proves_nothing(tmp_path):
+    assert not checker.report(tmp_path, skew=0, full=True)[0]
+
+
+def test_a_payload_names_its_write_and_shows_any_change():
+    key = next(key for key in map(str, range(99)) if size_of(key) > 1000)
+    data = payload("usual", key, 7)
+    assert (writer_of("usual", key, data), writer_of("brief", key, data)) == (7, "wrong")
+    assert writer_of("usual", key, data[:-1]) == "wrong"
+    data[500:] = payload("usual", key, 8)[500:]
+    assert writer_of("usual", key, data) == "wrong"

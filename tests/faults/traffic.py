@@ -1,0 +1,42 @@
+"""What the load asks for. Everything follows from a key or the time, so clients need not talk."""
+
+import hashlib
+import math
+
+import numpy
+
+# Each namespace, and how many replicas its objects get. Only "brief" is cleared under load.
+REPLICAS = {"usual": 2, "single": 1, "brief": 3}
+SMALLEST = 8
+LARGEST = 6 << 20
+
+
+def _number(*parts: object) -> int:
+    return int.from_bytes(hashlib.sha256(repr(parts).encode()).digest()[:8])
+
+
+def prompt(number: int) -> tuple[str, list[str]]:
+    """A namespace, and one to six keys."""
+    draw = _number(number)
+    namespace = ("single", "brief", *["usual"] * 6)[draw % 8]
+    return namespace, [f"{number}/{chunk}" for chunk in range(1 + draw // 8 % 6)]
+
+
+def size_of(key: str) -> int:
+    """Every power of two between the limits is as likely as the next."""
+    return int(SMALLEST * math.exp(_number(key) / 2**64 * math.log(LARGEST / SMALLEST)))
+
+
+def payload(namespace: str, key: str, write: int) -> numpy.ndarray:
+    """Bytes that begin with the write's number. No two writes share any, even of the same key."""
+    size = size_of(key)
+    words = numpy.random.SFC64(_number(namespace, key, write)).random_raw((size + 7) // 8)
+    words[0] = write
+    return words.view(numpy.uint8)[:size]
+
+
+def writer_of(namespace: str, key: str, data) -> int | str:
+    """The write whose bytes these are, or "wrong"."""
+    data = numpy.frombuffer(data, numpy.uint8)
+    write = int.from_bytes(data[:8].tobytes(), "little")
+    return write if numpy.array_equal(data, payload(namespace, key, write)) else "wrong"
