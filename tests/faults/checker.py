@@ -94,12 +94,10 @@ def _replicas(history: History, outages: Outages, tally: Counter, skew: float) -
             continue
         tally[f"replicas dropped: {drop.reason}"] += 1
         time = drop.time + skew
-        if drop.reason in ("lost", "damaged") and drop.node not in outages.nodes_hit({"rot"}, 0, time):
-            if drop.reason == "damaged" or not outages.may_have_lost(drop.node, time):
-                yield (
-                    "replicas",
-                    f"{drop.digest}: {drop.reason} on {drop.node} at {drop.time:.3f}, for no reason",
-                )
+        if drop.reason not in ("lost", "damaged") or drop.node in outages.nodes_hit({"rot"}, 0, time):
+            continue
+        if drop.reason == "damaged" or not outages.may_have_lost(drop.node, time):
+            yield "replicas", f"{drop.digest}: {drop.reason} on {drop.node} at {time:.3f}, for no reason"
 
 
 def gaps(history: History, tally: Counter, full: bool) -> Iterator[Violation]:

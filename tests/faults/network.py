@@ -1,4 +1,4 @@
-"""An address for each process, and where namespaces are allowed, a router between them that can drop packets."""
+"""An address for each process and, where namespaces are allowed, a router that can drop packets."""
 
 import contextlib
 import random
@@ -19,7 +19,11 @@ def _shell(script: str) -> None:
 
 
 def namespaces_are_allowed() -> bool:
-    trial = f"{_PREPARE} ip netns add x; ip link add x type veth peer eth0 netns x; ip rule add to 10.0.0.1 blackhole"
+    trial = f"""{_PREPARE}
+        ip netns add x
+        ip link add x type veth peer eth0 netns x
+        ip rule add to 10.0.0.1 iif x blackhole
+    """
     return subprocess.run([*ISOLATE, "sh", "-ec", trial], capture_output=True).returncode == 0
 
 
