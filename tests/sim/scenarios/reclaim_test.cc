@@ -95,8 +95,11 @@ TEST_F(Reclaim, TwoRepairsEachWaitForTheSpaceOfTheOthersSource) {
   third.Kill();
   RunFor(2 * kTiming.grace);
   ASSERT_EQ(world().UnderReplicated(), 2u);
-  StopHolding();
-  EXPECT_TRUE(world().Await(10 * kTiming.claim_term, [&] { return world().UnderReplicated() == 0; }));
+  held_.clear();
+  ASSERT_TRUE(RunUntil([&] { return held_.size() == 2; }));
+  Release();
+  // Before the tickets lapse, since the next two might meet in just the same way.
+  EXPECT_TRUE(world().Await(kTiming.claim_term * 8 / 10, [&] { return world().UnderReplicated() == 0; }));
 }
 
 TEST_F(Reclaim, OnlyReplicaIsCorruptAndAlwaysLeased) {
