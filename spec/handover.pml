@@ -1,15 +1,14 @@
 /*
- * Who may answer for a shard (R9, R10).
+ * Who may answer for a shard (R9, R10), as src/meta/control/steward.cc and src/meta/replication decide it.
  *
- * Any member may try to take the shard at any time, because suspicion can always be wrong. Any step may be
- * put off for ever, which is what a crash, a pause, a partition or a lost message looks like to the others.
- * A restarted server is one of the other members, and fences as if the old one had accepted the new epoch.
- * Any swap that a leader could have proposed may land at any time, and it hears of that later, or never.
+ * Anybody may make any move that the rules allow at any time, because suspicion can always be wrong. Any step may
+ * be put off for ever, which is what a crash, a pause, a partition or a lost message looks like to the others. Any
+ * swap that a leader could have proposed may land at any time, and each member hears of it later, or never.
  *
  * The log is cut down to what the two properties need: one ordinary entry, which stands for any entry, and
  * the latest grace entry.
  *
- *   Fresh.    A request that arrives after a later leader has started is never answered.
+ *   Fresh.    A request that arrives after etcd has begun a later epoch is never answered.
  *   Decided.  The entry is not both shown by one answer and missing from another, unless the second comes
  *             from a log with a later grace entry.
  */
@@ -24,14 +23,15 @@ mtype = {
   REMOVE_IN_ETCD_FIRST, /* safeguard: a backup counts until a swap that omits it has succeeded */
   CATCH_UP_FIRST,       /* safeguard: a joiner counts, and has acknowledged, before it is proposed */
   SWAPS_LAND_LATE,      /* safeguard: a joiner still counts after its swap has timed out */
-  STOP_BEFORE_SWAP,     /* safeguard: a backup stops acknowledging before it tries to take over */
-  ONLY_LISTED_INHERIT,  /* safeguard: only a member that etcd lists takes over with its copy */
-  ONLY_WHOLE_INHERIT,   /* safeguard: and only if it has not discarded that copy */
+  RESIGN_BEFORE_SWAP,   /* safeguard: a backup stops acknowledging before it tries to replace the leader */
+  STOP_BEFORE_HANDOVER, /* safeguard: a leader stops answering before it names a successor */
+  ONLY_LISTED_INHERIT,  /* safeguard: a new epoch's set is drawn from the old one's */
+  ONLY_WHOLE_INHERIT,   /* safeguard: a listed member that has lost its copy does not lead */
   MAKE_COPIES_EQUAL,    /* safeguard: backups lose what the new leader lacks */
   RESTART_IS_NEW,       /* safeguard: a restarted server is a new member */
-  FENCE,                /* safeguard: an outsider waits for a member of the old set */
-  FENCE_IS_RECORDED,    /* safeguard: a second outsider inherits that duty */
-  NO_JOINER_UNFENCED,   /* safeguard: an outsider adds no joiner before its fence and grace entry */
+  FENCE,                /* safeguard: a set with backups is emptied only once one of its members is gone */
+  EMPTYING_DISCARDS,    /* safeguard: a member of an emptied set drops its old copy, even if it hears late */
+  GRACE_IF_BLANK,       /* safeguard: whoever leads with a blank log begins a grace period */
   GRACE_IS_LOGGED       /* safeguard: backups learn of the grace period */
 };
 
@@ -40,7 +40,6 @@ mtype = {
 #endif
 #define ON(safeguard) (OFF != safeguard)
 
-#define MEMBERS 3
 #ifndef LAST_EPOCH
 #define LAST_EPOCH 3
 #endif
@@ -49,156 +48,165 @@ mtype = {
 #define HAS(set, member) (((set) & BIT(member)) != 0)
 #define ALONE(set) (((set) & ((set) - 1)) == 0)
 
-/* The shard's record in etcd. It needs no revision here: a swap that lands voids all that are in flight. */
+/* The shard's record in etcd. It needs no version here: a swap that lands voids all that are in flight. */
 byte epoch = 1;
+byte leader;
 byte in_sync;
-byte unfenced;
+byte emptied_in;
+byte gone; /* Members whose server has restarted. The new process is one of the other members. */
 
-#define FOLLOWING 0
-#define FENCING 1 /* Its swap has landed. It may not know yet. */
-#define LEADING 2
+#define NO_COPY 0
+#define BLANK 1
+#define FILLED 2
 
 typedef Member {
-  unsigned role : 2;
-  unsigned lowest : 3; /* The lowest epoch that it acknowledges; a leader's own. */
+  unsigned knows : 3; /* The latest epoch that it has heard of. */
+  unsigned leads : 1;
 
-  unsigned whole : 1; /* Its copy is complete. */
+  unsigned copy : 2;
   unsigned entry : 1;
   unsigned grace : 3; /* The epoch of the latest grace entry. */
-
-  unsigned rebuilds : 1;
-  unsigned awaits : 3; /* Any one of these fences the old set. */
 
   unsigned counted : 3;   /* Whom its rounds wait for. */
   unsigned caught_up : 3; /* Who has acknowledged while counted. A swap in flight may list any of them. */
   unsigned reads : 1;     /* Whether its rounds read etcd. */
-  unsigned landed : 3;    /* The set that its swap has written, until it hears of that. */
+  unsigned landed : 3;    /* A change to its set, until it hears of that. */
 
   /* Since the last request that matters: the one that makes the entry, or one that comes too late. */
   unsigned acknowledged : 3;
   unsigned has_read : 1;
-  unsigned stale : 1 /* For the properties only: a later leader had started when the request arrived. */
+  unsigned stale : 1 /* For the properties only: it came too late. */
 };
-Member m[MEMBERS];
+Member m[3];
 #define me m[_pid]
 
 /* For the properties only. */
-byte started = 1;
 byte entry_epoch;
 bool shown, denied;
 
-inline BeginRound() {
-  me.acknowledged = (ON(ROUND_AFTER_REQUEST) -> 0 : me.acknowledged);
-  me.has_read = epoch == me.lowest;
-  me.stale = started > me.lowest
+#define ALIVE (!HAS(gone, _pid))
+#define CURRENT (ALIVE && me.knows == epoch)
+
+inline StopLeading() {
+  me.leads = 0; me.counted = 0; me.caught_up = 0; me.reads = 0; me.landed = 0;
+  me.acknowledged = 0; me.has_read = 0; me.stale = 0
 }
 
-inline Follow(who, new_epoch) {
-  who.role = FOLLOWING; who.lowest = new_epoch;
-  who.rebuilds = 0; who.awaits = 0; who.counted = 0; who.caught_up = 0; who.reads = 0; who.landed = 0;
-  who.acknowledged = 0; who.has_read = 0; who.stale = 0
-}
-
-inline Discard(who) { who.whole = 0; who.entry = 0; who.grace = 0 }
+inline Reset(state) { me.copy = state; me.entry = 0; me.grace = 0 }
 
 inline CountOnly(set) { me.counted = set; me.caught_up = set; me.reads = ALONE(set) }
 
-#define MAY_ACCEPT(other) (m[other].lowest <= me.lowest || (m[other].role == FENCING && !ON(STOP_BEFORE_SWAP)))
-#define MAY_RECRUIT (me.role == LEADING || (me.role == FENCING && !ON(NO_JOINER_UNFENCED)))
+/* ---- Epochs ---- */
 
-inline Accept(other) {
-  if :: m[other].lowest < me.lowest -> Follow(m[other], me.lowest) :: else fi
-}
-
-/* ---- Taking over ---- */
-
-#define MAY_INHERIT (me.role == FOLLOWING && (HAS(in_sync, _pid) || !ON(ONLY_LISTED_INHERIT)) && \
-                     (me.whole || !ON(ONLY_WHOLE_INHERIT)))
-
-inline Take(set) {
-  epoch++; in_sync = set;
-  Follow(me, epoch);
-  me.role = FENCING; me.awaits = unfenced; me.whole = 1; me.has_read = 1;
-  CountOnly(set)
-}
-
-inline TakeEmpty() {
+inline EnterEpoch() {
   if
-  :: !ALONE(in_sync) -> unfenced = in_sync
-  :: ALONE(in_sync) && !ON(FENCE_IS_RECORDED) -> unfenced = 0
+  :: !HAS(in_sync, _pid) && ON(ONLY_LISTED_INHERIT) -> Reset(NO_COPY)
+  :: HAS(in_sync, _pid) && emptied_in > me.knows && (ON(EMPTYING_DISCARDS) || me.copy == NO_COPY) -> Reset(BLANK)
   :: else
   fi;
-  Discard(me);
-  Take(BIT(_pid));
-  me.rebuilds = 1
+  StopLeading();
+  me.knows = epoch;
+  if
+  :: leader == _pid && (me.copy != NO_COPY || !ON(ONLY_WHOLE_INHERIT)) ->
+     me.grace = (me.copy == BLANK && (ON(GRACE_IF_BLANK) || emptied_in == epoch) -> epoch : me.grace);
+     me.copy = FILLED; me.leads = 1; me.has_read = 1;
+     CountOnly(in_sync)
+  :: else
+  fi
 }
 
-inline StartLeading() {
-  me.grace = (me.rebuilds -> me.lowest : me.grace);
-  me.role = LEADING; me.rebuilds = 0; me.awaits = 0;
-  started = (started < me.lowest -> me.lowest : started)
+inline BeginEpoch(heir, set) { epoch++; leader = heir; in_sync = set }
+
+/* The swaps that begin an epoch with this leader and this set. */
+#define DRAWN_FROM(old, set) ((set & ~(old)) == 0 || !ON(ONLY_LISTED_INHERIT))
+#define APPOINTS(heir, set) \
+  /* A backup replaces the leader, or a leader without a copy makes way. */ \
+  :: d_step { epoch < LAST_EPOCH && CURRENT && !me.leads && HAS(in_sync, _pid) && \
+              (me.copy != NO_COPY || leader == _pid) && DRAWN_FROM(in_sync & ~BIT(leader), set) -> \
+              BeginEpoch(heir, set); if :: ON(RESIGN_BEFORE_SWAP) -> EnterEpoch() :: else fi; skip } \
+  /* A leader hands over, once its backups have all that it has. It may stay as one of them. */ \
+  :: d_step { epoch < LAST_EPOCH && CURRENT && me.leads && ALL_HAVE_ACKNOWLEDGED && DRAWN_FROM(in_sync, set) -> \
+              if :: ON(STOP_BEFORE_HANDOVER) -> StopLeading() :: else fi; BeginEpoch(heir, set) } \
+  /* Anybody starts the shard again, with empty copies. */ \
+  :: d_step { epoch < LAST_EPOCH && _pid == heir && (set & gone) == 0 && \
+              (ALONE(in_sync) || (in_sync & gone) || !ON(FENCE)) -> BeginEpoch(heir, set); emptied_in = epoch }
+
+/* ---- Changes within an epoch ---- */
+
+inline ChangeSet(set) {
+  in_sync = set;
+  m[leader].landed = (m[leader].leads && m[leader].knows == epoch -> set : m[leader].landed)
 }
+
+#define PROPOSES(set) \
+  :: d_step { HAS(set, _pid) && CURRENT && me.leads && !me.landed && \
+              ((set & ~me.caught_up) == 0 || !ON(CATCH_UP_FIRST)) && \
+              (!ALONE(set) || me.reads || !ON(READ_WHILE_REMOVING)) -> ChangeSet(set) }
 
 /* ---- Rounds ---- */
 
+inline BeginRound() {
+  me.acknowledged = (ON(ROUND_AFTER_REQUEST) -> 0 : me.acknowledged);
+  me.has_read = epoch == me.knows;
+  me.stale = epoch > me.knows
+}
+
 inline Replicate(other) {
-  Accept(other);
   m[other].entry = me.entry || (m[other].entry && !ON(MAKE_COPIES_EQUAL));
   m[other].grace = (ON(GRACE_IS_LOGGED) -> me.grace : 0);
-  m[other].whole = 1;
-  me.acknowledged = me.acknowledged | (me.counted & BIT(other))
+  m[other].copy = FILLED;
+  me.acknowledged = me.acknowledged | BIT(other)
 }
 
 #define WAITED_FOR (me.counted & ~BIT(_pid))
-#define ROUND_IS_DONE (me.role == LEADING && (me.has_read || !me.reads || !ON(READ_WHEN_ALONE)) && \
-                       ((me.acknowledged & WAITED_FOR) == WAITED_FOR || (me.acknowledged && !ON(ALL_ACKNOWLEDGE))))
+#define ALL_HAVE_ACKNOWLEDGED ((me.acknowledged & WAITED_FOR) == WAITED_FOR)
+#define ROUND_IS_DONE (me.leads && (me.has_read || !me.reads || !ON(READ_WHEN_ALONE)) && \
+                       (ALL_HAVE_ACKNOWLEDGED || (me.acknowledged && !ON(ALL_ACKNOWLEDGE))))
 
 inline Answer() {
   assert(!me.stale); /* Fresh */
   shown = shown || me.entry;
-  denied = denied || (!me.entry && entry_epoch && entry_epoch < me.lowest && entry_epoch >= me.grace);
+  denied = denied || (!me.entry && entry_epoch && entry_epoch < me.knows && entry_epoch >= me.grace);
   assert(!(shown && denied)) /* Decided */
 }
 
-/* What a member may do about one of the others. */
+/* What a leader may do about one of the others: send it the log, copy the shard to it, or stop counting it. */
+#define LISTENS(other) (me.leads && !HAS(gone, other) && m[other].knows == me.knows)
 #define TOWARDS(other) \
-  :: d_step { me.role == FENCING && HAS(me.awaits, other) && MAY_ACCEPT(other) -> Accept(other); StartLeading() } \
-  :: d_step { MAY_RECRUIT && MAY_ACCEPT(other) && m[other].whole -> Accept(other); Discard(m[other]) } \
-  :: d_step { MAY_RECRUIT && MAY_ACCEPT(other) -> Replicate(other) } \
-  :: d_step { MAY_RECRUIT && epoch == me.lowest && !me.landed && !HAS(me.counted, other) -> \
+  :: d_step { LISTENS(other) && HAS(me.counted, other) && m[other].copy != NO_COPY -> Replicate(other) } \
+  :: d_step { LISTENS(other) && CURRENT && !me.landed && !HAS(me.counted, other) -> \
               me.counted = me.counted | BIT(other); me.caught_up = me.counted; Replicate(other); \
               me.reads = me.reads && ON(READ_WHILE_ADDING) } \
-  :: d_step { me.role == LEADING && (HAS(in_sync, other) -> !ON(REMOVE_IN_ETCD_FIRST) : !ON(SWAPS_LAND_LATE)) -> \
+  :: d_step { me.leads && (HAS(in_sync, other) -> !ON(REMOVE_IN_ETCD_FIRST) : !ON(SWAPS_LAND_LATE)) -> \
               me.counted = me.counted & ~BIT(other) }
 
-/* The swaps that leave this in-sync set. */
-#define SWAPS_TO(set) \
-  :: d_step { HAS(set, _pid) && epoch < LAST_EPOCH && MAY_INHERIT && (set & ~in_sync & ~BIT(_pid)) == 0 -> Take(set) } \
-  :: d_step { HAS(set, _pid) && epoch == me.lowest && MAY_RECRUIT && !me.landed && \
-              ((set & ~me.caught_up) == 0 || !ON(CATCH_UP_FIRST)) && \
-              (!ALONE(set) || me.reads || !ON(READ_WHILE_REMOVING)) -> \
-              in_sync = set; me.landed = set; unfenced = (me.role == LEADING -> 0 : unfenced) }
-
-active [MEMBERS] proctype Server() {
+active [3] proctype Server() {
   if
-  :: d_step { _pid == 0 -> in_sync = 1; me.role = LEADING; me.lowest = 1; me.whole = 1; CountOnly(1) }
+  :: d_step { _pid == 0 -> in_sync = 1; Reset(FILLED); EnterEpoch(); skip }
   :: _pid != 0 && in_sync
   fi;
   do
-  TOWARDS((_pid + 1) % MEMBERS)
-  TOWARDS((_pid + 2) % MEMBERS)
-  SWAPS_TO(1) SWAPS_TO(2) SWAPS_TO(3) SWAPS_TO(4) SWAPS_TO(5) SWAPS_TO(6) SWAPS_TO(7)
-  :: d_step { epoch < LAST_EPOCH -> TakeEmpty() }
-  :: d_step { me.role == FENCING && (!me.awaits || HAS(me.awaits, _pid) || !ON(FENCE)) -> StartLeading() }
+  :: d_step { ALIVE && me.knows < epoch -> EnterEpoch(); skip }
+  APPOINTS(0, 1) APPOINTS(0, 3) APPOINTS(0, 5) APPOINTS(0, 7)
+  APPOINTS(1, 2) APPOINTS(1, 3) APPOINTS(1, 6) APPOINTS(1, 7)
+  APPOINTS(2, 4) APPOINTS(2, 5) APPOINTS(2, 6) APPOINTS(2, 7)
 
+  PROPOSES(1) PROPOSES(2) PROPOSES(3) PROPOSES(4) PROPOSES(5) PROPOSES(6) PROPOSES(7)
   /* It is about to propose that its last backup go. */
-  :: d_step { me.role == LEADING && epoch == me.lowest && !me.reads -> me.reads = 1 }
+  :: d_step { CURRENT && me.leads && !me.reads -> me.reads = 1 }
   :: d_step { me.landed -> CountOnly(me.landed); me.acknowledged = me.acknowledged & me.landed; me.landed = 0 }
+  /* A backup's copy is spoiled, and it leaves the set. */
+  :: d_step { !me.leads && me.copy != NO_COPY -> Reset(NO_COPY) }
+  :: d_step { CURRENT && me.copy == NO_COPY && leader != _pid && HAS(in_sync, _pid) -> ChangeSet(in_sync & ~BIT(_pid)) }
 
-  :: d_step { me.role == LEADING && !entry_epoch -> BeginRound(); me.entry = 1; entry_epoch = me.lowest }
-  :: d_step { me.role == LEADING && started > me.lowest -> BeginRound() }
+  TOWARDS((_pid + 1) % 3)
+  TOWARDS((_pid + 2) % 3)
+  :: d_step { me.leads && !entry_epoch -> BeginRound(); me.entry = 1; entry_epoch = me.knows }
+  :: d_step { me.leads && epoch > me.knows -> BeginRound() }
   :: d_step { ROUND_IS_DONE -> Answer() }
 
-  :: d_step { !ON(RESTART_IS_NEW) -> Follow(me, 0); Discard(me); me.whole = 1 }
+  /* Its server restarts. */
+  :: d_step { ALIVE && ON(RESTART_IS_NEW) -> StopLeading(); Reset(NO_COPY); me.knows = 0; gone = gone | BIT(_pid) }
+  :: d_step { !ON(RESTART_IS_NEW) -> StopLeading(); Reset(FILLED); me.knows = 0 }
   od
 }
