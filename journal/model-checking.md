@@ -19,7 +19,7 @@ the fix and holds with it. `./dev test spec MODEL SAFEGUARD` prints the executio
 | A replica is unpublished while its node's inventory is on the way. The inventory brings it back, a reader leases it, and the delayed FREE, whose attachment is still current, arrives. | No FREE until the attachment is open. | `FREE_AFTER_INVENTORY` |
 | The same, through a repeated page. | Each page is taken once. | `INVENTORY_ONCE` |
 | "My epoch, no entry, no claim" is also true of an object that was published, read and evicted. | "Never published" needs a memory of the lapse. | `REFUSE_FROM_MEMORY` |
-| An outsider adds a backup while it waits for its fence, and dies. The backup takes over as an heir, with no grace period. | No joiners before the grace entry. | `NO_JOINER_UNFENCED` |
+| An outsider adds a backup while it waits for its fence, and dies. The backup takes over as an heir, with no grace period. | No joiners before the grace entry. | `GRACE_IF_BLANK` (see below) |
 | A leader proposes to remove its last backup, which then answers again. The swap lands unheard, so an outsider needs no fence, and the leader is not reading etcd. | Reading starts with the proposal. | `READ_WHILE_REMOVING` |
 | A listed backup has discarded its copy to take a snapshot when the leader dies. | Only a whole copy inherits. | `ONLY_WHOLE_INHERIT` |
 
@@ -28,9 +28,18 @@ safety, given that no verdict is sent before the attachment opens; the code keep
 wasted. That a copy joins only a published object cannot matter with two replicas; it takes a third, so it is left to
 the simulator.
 
+## Following the code
+
+The replication that was built differs from the first model (commit d6a7403). An outsider waits for its fence *before*
+its swap, so etcd needs no record of an unfenced set; that swap lists a whole set of empty copies; and a backup or a
+yielding leader may appoint any backup. The handover model was rewritten to match (39b3014), with each member hearing of
+epochs late or skipping them. It holds in 4.3 M states. The hole about an early joiner became "whoever leads with a blank
+log begins a grace period", and the new design needs one safeguard that the old did not: a member that hears late of an
+emptying must still drop its old copy (`EMPTYING_DISCARDS`). The code did both already.
+
 ## Making them small
 
-| Handover model | States, 2 epochs | States, 3 epochs |
+| First handover model | States, 2 epochs | States, 3 epochs |
 |---|---|---|
 | Each swap in flight, crashes and rounds all explicit | unfinished after 100 s | not tried |
 | "Any swap that could have been proposed may land"; a crash is an endless pause | 4.1 M | unfinished after 45 s |

@@ -40,7 +40,7 @@ Instant RestoreCall::Advance(Instant now) {
   }
   StartStreams(now);
 
-  if (streams_.empty() && settled_ == chunks_.size()) {
+  if ((streams_.empty() || KVTARN_MUTANT("call_ends_before_its_transfers")) && settled_ == chunks_.size()) {
     Report(now);
     return kNever;
   }

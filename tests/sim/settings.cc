@@ -34,7 +34,7 @@ Settings Settings::Draw(uint64_t seed) {
   settings.metas = dice.Pick(kMetas);
   settings.nodes = dice.Between(2, 5);
   settings.clients = dice.Between(2, 4);
-  settings.shards = dice.Between(1, 3);
+  settings.shards = dice.Between(1, dice.Chance(0.05) ? 12 : 3);
   settings.replicas = dice.Between(1, std::min(settings.nodes, 3u));
   // Only an object of several blocks can be striped, or resumed from another replica. Those runs are slow.
   settings.object_bytes = dice.Chance(0.004) ? 3 * kBlockBytes : dice.Between(16, 3000);

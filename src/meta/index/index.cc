@@ -19,6 +19,16 @@ const Key* KeyOf(const Entry& entry) {
   return nullptr;
 }
 
+// The deliberate bugs by which a backup comes to differ from its leader.
+void PlantBugs(Entry& entry) {
+  if (auto* lease = std::get_if<Lease>(&entry); lease && KVTARN_MUTANT("leases_dropped_at_failover"))
+    lease->until = kLongAgo;
+  if (auto* grace = std::get_if<SetGrace>(&entry); grace && KVTARN_MUTANT("grace_not_inherited"))
+    grace->until = kLongAgo;
+  if (auto* set = std::get_if<SetRecord>(&entry); set && KVTARN_MUTANT("lease_stretched_by_copying"))
+    set->record.leased_until += 1s;
+}
+
 }  // namespace
 
 void Index::Apply(Instant now, const Entry& entry) {
@@ -40,9 +50,7 @@ bool Index::Apply(Instant now, std::string_view entries) {
       if (const Key* key = KeyOf(entry)) records_.PrefetchRow(*key);
     }
     for (Entry& entry : group) {
-      if (KVTARN_MUTANT("leases_dropped_at_failover") && std::holds_alternative<Lease>(entry)) continue;
-      if (KVTARN_MUTANT("grace_not_inherited") && std::holds_alternative<SetGrace>(entry))
-        entry = SetGrace{kLongAgo};
+      PlantBugs(entry);
       Apply(now, entry);
     }
   }

@@ -39,6 +39,19 @@ TEST_F(Handover, OutsidersWaitWhileTheOldSetServesWithoutEtcd) {
   EXPECT_NE(Lookup(item), StopReason::kNone);
 }
 
+TEST_F(Handover, OutsidersRebuildOnceAMemberIsDeclaredDead) {
+  Boot({.metas = 4});
+  const Item item = Saved();
+  const Processes members = {&leader(), &backup(0), &backup(1)};
+  MetaHost& dead = leader();
+  for (Process* member : members) member->CutPower();
+  RunFor(kLongSilence);
+  ASSERT_NE(Get(item), StopReason::kNone);
+
+  world().Retire(dead, static_cast<MetaHost&>(*MetasBut(members).front()), /*dead=*/true);
+  EXPECT_TRUE(world().Await(kLongSilence, [&] { return Get(item) == StopReason::kNone; }));
+}
+
 TEST_F(Handover, LoneLeaderReadsEtcdUntilItsJoinerIsListed) {
   Boot({});
   const Item item = Saved();
