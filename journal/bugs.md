@@ -38,3 +38,11 @@ cluster tests missed it.
   could not be evicted. Now a repair protects its source only for half a claim term, by when it has pinned it if it is
   going to. *Found by* the simulator (`liveness`, 1 of 30,000 seeds, and none of 300,000 before that, in which the check
   came later in the run, after reads and Puts had broken the tie). *Missed by* the unit and cluster tests.
+
+## A confirmed Remove was undone by a node that had been there for it
+
+A removed replica under a lease is freed only when the lease ends. Its node was killed in that time and stayed away beyond
+its grace period, so the leader gave up the condemned ghost; the node then offered the replica from its SSD, and it was
+adopted. Now the ghost waits for the node, up to 4,096 of them a shard. Ghosts are lost with the last copy of a shard, and
+`client.h` now says that this too can undo a Remove. *Found by* `./dev test faults`, in its first run. *Missed by* the unit
+tests, whose node came back at once, and by the simulator, which has no check that a removed key stays away.

@@ -121,8 +121,9 @@ class Client {
   std::vector<PutResult> Publish(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                                  const CallOptions& options = {});
 
-  // Both return whether the pool confirmed it. A node that is absent throughout a Remove may bring the key
-  // back; nothing brings back what Clear has removed, which is this client's whole namespace.
+  // Both return whether the pool confirmed it. A removed key may come back from a node that was absent
+  // throughout the Remove, or if its shard loses every copy before the nodes have freed it. Nothing brings
+  // back what Clear has removed, which is this client's whole namespace.
   bool Remove(std::string_view key, const CallOptions& options = {});
   bool Clear(const CallOptions& options = {});
 

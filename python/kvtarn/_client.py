@@ -89,7 +89,7 @@ class Client:
         return self.start_publish(keys, buffers, timeout=timeout).result()
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
-        """Whether the pool confirmed that the key is gone. A node absent meanwhile may bring it back."""
+        """Whether the pool confirmed that the key is gone. Unlike clear(), some failures can undo it."""
         return self._connection.remove(key, timeout)
 
     def clear(self, *, timeout: float | None = None) -> bool:

@@ -100,10 +100,8 @@ class KeyCheck:
 
         if between(self._key.clears):
             return "cleared"
-        for remove in between(self._key.removes):
-            absent = self._outages.nodes_out(remove.begin, remove.end)
-            if not absent and not self._outages.nodes_hit({"rewind"}, remove.begin, call.end):
-                return "removed"
+        if any(not self._outages.may_undo(remove, call.end) for remove in between(self._key.removes)):
+            return "removed"
         return None
 
     def _winners(self) -> Iterator[Violation]:

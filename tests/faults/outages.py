@@ -9,6 +9,7 @@ from history import Call, Fault, History, Process
 RETURN_S = 4  # A process is back in service this long after its fault ends.
 ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
+LONGEST_LEASE_S = 10.2
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 LOSES_MEMORY = {"kill", "stop", "wipe", "rewind"}
@@ -120,6 +121,13 @@ class Outages:
             for node in self._nodes
             if any(f.kind in kinds and f.begin <= end and begin <= f.end for f in self._faults[node])
         }
+
+    def may_undo(self, remove: Call, time: float) -> bool:
+        """Whether the removed key may be back by that time."""
+        if self.nodes_out(remove.begin, remove.end) or self.nodes_hit({"rewind"}, remove.begin, time):
+            return True
+        freed = remove.end + LONGEST_LEASE_S
+        return self.rebuilding(remove.begin, time if self.nodes_out(remove.end, freed) else min(time, freed))
 
     def may_have_lost(self, node: str, time: float) -> bool:
         """Whether a leader had a reason, then, to give up a replica on the node."""

@@ -66,6 +66,7 @@ ALLOWED = {
     "a remove under a lease": Story().call("lookup", 1, True).call("remove", 1.5, True).miss(2),
     "a late remove": Story().call("remove", 1, False).hit(9).drop(10, "removed", None).miss(11),
     "a remove that a node missed": Story().fault("cut", 1, 3, "store-a").call("remove", 2, True).hit(9),
+    "a remove that a rebuild forgets": Story().call("remove", 1, True).fault("kill", 2, 3, *METAS).hit(9),
     "both holders away": Story().fault("pause", 1, 5, "store-a", "store-b").miss(3).hit(20),
     "the last holder away": Story().drop(1, "evicted", "store-a").fault("cut", 2, 5, "store-b").miss(4),
     "both holders killed": Story().fault("kill", 1, 2, "store-a", "store-b").lose(3).miss(30).put(31, 2),
@@ -120,6 +121,10 @@ FORBIDDEN = {
     "lost within the grace": ("replicas", Story().fault("cut", 1, 5, "store-a", "store-b").lose(4)),
     "an eviction under a lease": ("lease", Story().call("lookup", 1, True).evict(2).miss(2.5)),
     "back from a remove": ("removed", Story().call("remove", 1, True).hit(2)),
+    "back with a node that heard the remove": (
+        "removed",
+        Story().call("remove", 1, True).fault("kill", 2, 20, "store-a").hit(30),
+    ),
     "back from a clear": ("cleared", Story().fault("cut", 0.5, 3, "store-a").call("clear", 1, True).hit(9)),
     "exists after a clear": ("cleared", Story().call("clear", 1, True).put(2, 2, "exists")),
     "a late end": ("deadline", Story().hit(1, took=7)),

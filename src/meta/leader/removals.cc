@@ -8,6 +8,7 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kDeparturesRemembered = 1024;
+constexpr size_t kGhostsAwaitingNodes = 4096;
 constexpr int kRemindersPerTurn = 64;
 
 uint64_t& CounterOf(Counters& counters, Cause cause) {
@@ -157,7 +158,9 @@ void Removals::Remind(ReplicaId replica) {
   const std::optional<Slot> slot = node ? attachments_.CurrentOf(*node) : std::nullopt;
   if (!slot) {
     KVTARN_REACHED("condemned_replica_outlives_its_node");
-    return tenure_.Commit(EraseGhost{replica});
+    // The node may return with it, and undo a Remove that it was present for.
+    if (reminders_.size() >= kGhostsAwaitingNodes) return tenure_.Commit(EraseGhost{replica});
+    return void(reminders_.emplace(tenure_.now() + tenure_.timing().grace, replica));
   }
   if (attachments_.IsReachable(*slot)) {
     attachments_.TellVerdict(*slot, ghost.key, replica, wire::Verdict::FREE);

@@ -78,6 +78,20 @@ TEST_F(LeaderTest, ARemovedKeyMissesAtOnceButIsFreedOnlyAfterItsLease) {
   EXPECT_TRUE(nodes_["a"].verdicts.empty());
 }
 
+TEST_F(LeaderTest, ARemovedKeyIsNotBroughtBackByAHolderThatLeftBeforeItsLeaseEnded) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  Lookup(1, 2s);
+  Remove(1);
+  nodes_["a"].silent = true;
+  Pass(3 * timing_.grace);
+  FailOver();
+  nodes_["a"].silent = false;
+  Pass(1s);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
+  EXPECT_FALSE(Holds(replicas[0]) || Holds(replicas[1]));
+}
+
 TEST_F(LeaderTest, AClearedNamespaceIsSweptAndNoRebuildBringsItBack) {
   AddNodes({"a", "b"});
   for (uint64_t key = 0; key < 500; ++key) Put(key);
