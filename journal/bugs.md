@@ -46,3 +46,8 @@ its grace period, so the leader gave up the condemned ghost; the node then offer
 adopted. Now the ghost waits for the node, up to 4,096 of them a shard. Ghosts are lost with the last copy of a shard, and
 `client.h` now says that this too can undo a Remove. *Found by* `./dev test faults`, in its first run. *Missed by* the unit
 tests, whose node came back at once, and by the simulator, which has no check that a removed key stays away.
+- **A repeated remove deleted a later Put.** A client resends until it is answered, so a second copy of its request could
+  arrive after the call had returned and the key had been saved again. A leader now remembers its latest 256 removes.
+  Across a failover a repeat still acts twice; the cost is a miss. *Found by* asking what the simulator's `saved` check
+  excused, which was any remove that arrived; once it did not, 36 of 3,000 seeds failed. *Missed by* every layer until
+  then.

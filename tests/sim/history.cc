@@ -36,9 +36,14 @@ void History::Received(const Packet& packet) {
     requests_.try_emplace(publish.tag(), Request{.key = object.key, .arrived_at = now, .object = &object});
   }
   for (const auto& remove : message.removes()) {
-    requests_.try_emplace(remove.tag(),
-                          Request{.key = FromWire(remove.key()), .arrived_at = now, .removes = true});
-    keys_[FromWire(remove.key())].removed_at = now;
+    const Key key = FromWire(remove.key());
+    const auto& shards = etcd_.record().shards;
+    const Epoch epoch = shards[Raw(ShardOf(key, shards.size()))].epoch;
+    const auto request =
+        requests_.try_emplace(remove.tag(), Request{.key = key, .arrived_at = now, .removes_in = epoch})
+            .first;
+    // A leader that has carried it out must not do so again, to what has been saved since.
+    if (!request->second.answered || request->second.removes_in != epoch) keys_[key].removed_at = now;
   }
   for (const auto& inventory : message.inventories()) {
     for (const auto& replica : inventory.replicas()) {
@@ -68,7 +73,9 @@ void History::Sent(const Packet& packet) {
   }
   for (const auto& done : message.dones()) {
     const auto request = requests_.find(done.tag());
-    if (request != requests_.end() && request->second.removes) Saw(request->second, nullptr);
+    if (request == requests_.end() || !request->second.removes_in) continue;
+    request->second.answered = true;
+    Saw(request->second, nullptr);
   }
 }
 

@@ -37,7 +37,9 @@ class History {
     Time arrived_at{};  // The first time, at any server.
     Duration term{};
     ObjectFacts* object = nullptr;  // Of a publish.
-    bool removes = false;
+    // Of a removal: the epoch in which it first arrived, and whether it has been answered.
+    std::optional<Epoch> removes_in;
+    bool answered = false;
   };
   struct Sighting {
     Time from{};

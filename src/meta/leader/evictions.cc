@@ -7,6 +7,8 @@
 namespace kvtarn::meta {
 namespace {
 
+constexpr size_t kRemovesRemembered = 256;
+
 // One proposal, with the means to decline it.
 struct Proposal {
   Leader& leader;
@@ -126,11 +128,17 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
     KVTARN_REACHED("remove_deferred_while_rebuilding");
     return Defer(leader.tenure.commons().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   }
-  if (std::optional<Record> record = leader.removals.Find(FromWire(request.key()))) {
+  leader.tenure.Answer<wire::Done>({from, request.tag()});
+  const std::pair name(request.tag(), FromWire(request.key()));
+  // A repeat can arrive after the caller has had its answer, and somebody has saved the key again.
+  if (std::ranges::count(leader.removes, name) > 0) return KVTARN_REACHED("remove_repeated");
+  if (leader.removes.size() == kRemovesRemembered) leader.removes.pop_front();
+  leader.removes.push_back(name);
+
+  if (std::optional<Record> record = leader.removals.Find(name.second)) {
     leader.copies.CondemnDemotions(record->object.key);
     leader.removals.DropAll(*record, Cause::kRemoved);
   }
-  leader.tenure.Answer<wire::Done>({from, request.tag()});
 }
 
 }  // namespace kvtarn::meta

@@ -42,6 +42,7 @@ struct Leader {
   Sweeper sweeper{tenure, attachments, removals};
   FanOut fan_out{tenure, attachments};
   absl::btree_map<ReplicaId, Instant> rechecks;  // Until when further complaints are ignored.
+  std::deque<std::pair<uint64_t, Key>> removes;  // The latest that it has carried out, by tag.
 };
 
 // lookups.cc
