@@ -6,6 +6,7 @@
 namespace kvtarn::meta {
 namespace {
 
+using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 constexpr uint32_t kNoTime = std::numeric_limits<uint32_t>::max();
@@ -23,8 +24,8 @@ class Writer {
     bytes_.append(fields, sizeof fields);
   }
   void Flag(bool flag) { Fields(uint8_t{flag}); }
-  void Deadline(Instant deadline) { Fields(Millis(deadline - now_)); }
-  void Past(Instant past) { Fields(Millis(now_ - past)); }
+  void Deadline(Instant deadline) { Fields(Count<microseconds>(deadline - now_)); }
+  void Past(Instant past) { Fields(Count<milliseconds>(now_ - past)); }
   template <typename Sequence>
   void Length(const Sequence& sequence) {
     Fields(static_cast<uint16_t>(sequence.size()));
@@ -35,9 +36,9 @@ class Writer {
   }
 
  private:
-  static uint32_t Millis(Duration duration) {
-    return static_cast<uint32_t>(
-        std::clamp<int64_t>(std::chrono::ceil<milliseconds>(duration).count(), 0, kNoTime));
+  template <typename Unit>
+  static uint32_t Count(Duration duration) {
+    return static_cast<uint32_t>(std::clamp<int64_t>(std::chrono::ceil<Unit>(duration).count(), 0, kNoTime));
   }
 
   Instant now_;
@@ -57,8 +58,8 @@ class Reader {
   }
   void Flag(bool& flag) { flag = Next<uint8_t>() != 0; }
   void Deadline(Instant& deadline) {
-    const auto millis = Next<uint32_t>();
-    deadline = millis == 0 ? kLongAgo : now_ + milliseconds(millis);
+    const auto micros = Next<uint32_t>();
+    deadline = micros == 0 ? kLongAgo : now_ + microseconds(micros);
   }
   void Past(Instant& past) {
     const auto millis = Next<uint32_t>();

@@ -9,7 +9,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr int64_t kMaxLeaseMs = (1 << 18) - 1;
+using Ticks = std::chrono::duration<int64_t, std::ratio<1, 100'000>>;
+
+constexpr Ticks kMaxLease = 80s;
 constexpr int64_t kMaxClockMs = (int64_t{1} << 40) - 1;
 
 uint32_t PlaceOf(const Replica& replica) { return Raw(replica.slot) << 1 | Raw(replica.tier); }
@@ -92,17 +94,16 @@ Record RecordTable::At(Position position) const {
 
 Instant RecordTable::LeasedUntil(Position position) const {
   const Row& row = rows_[position];
-  return Instant(milliseconds(int64_t{row.used_ms} + static_cast<int64_t>(row.lease_ms)));
+  return Instant(milliseconds(row.used_ms) + Ticks(row.lease_ticks));
 }
 
 void RecordTable::SetTimes(Position position, Instant used_at, Instant leased_until) {
-  const int64_t until_ms = std::chrono::ceil<milliseconds>(leased_until.time_since_epoch()).count();
-  const int64_t used_ms = std::min(
-      std::max(std::chrono::floor<milliseconds>(used_at.time_since_epoch()).count(), until_ms - kMaxLeaseMs),
-      kMaxClockMs);
+  const auto until = std::chrono::ceil<Ticks>(leased_until.time_since_epoch());
+  const auto used =
+      std::chrono::floor<milliseconds>(std::max<Duration>(used_at.time_since_epoch(), until - kMaxLease));
   Row& row = rows_[position];
-  row.used_ms = used_ms;
-  row.lease_ms = static_cast<uint64_t>(std::clamp<int64_t>(until_ms - used_ms, 0, kMaxLeaseMs));
+  row.used_ms = std::min(used.count(), kMaxClockMs);
+  row.lease_ticks = static_cast<uint64_t>(std::max<Ticks>(until - used, 0s).count());
 }
 
 RecordTable::Position RecordTable::Insert(const Record& record) {

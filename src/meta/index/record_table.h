@@ -12,7 +12,8 @@
 
 namespace kvtarn::meta {
 
-// Keeps times to the millisecond: a use is rounded down and a lease up.
+// A use is rounded down to the millisecond. A lease is rounded up, and more finely, since each copy that is
+// made from another rounds it again.
 class RecordTable {
  public:
   using Position = uint32_t;
@@ -48,11 +49,11 @@ class RecordTable {
   struct Row {
     uint64_t high;
     Position next;  // In its bucket, or among the vacant rows.
-    uint32_t space;
+    uint32_t space : 27;
+    uint32_t wanted_replicas : 5;  // Zero in a vacant row.
     uint64_t low;
     int64_t used_ms : 41;
-    uint64_t lease_ms : 18;        // Counted from used_ms.
-    uint64_t wanted_replicas : 5;  // Zero in a vacant row.
+    uint64_t lease_ticks : 23;  // Counted from used_ms.
     ObjectId id;
     Checksum checksum;
     ReplicaId replicas[kInlineReplicas];

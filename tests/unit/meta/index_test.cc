@@ -179,7 +179,7 @@ TEST(Index, ACopyCountsALeaseFromWhenItLearnedOfIt) {
   ASSERT_TRUE(backup.Apply(elsewhere, Encoded(kStart, SetRecord{record})));
   EXPECT_LT(backup.Find({})->leased_until, elsewhere);
   ASSERT_TRUE(backup.Apply(elsewhere + 1s, Encoded(kStart, Lease{{}, kStart + 2s + 1ns})));
-  EXPECT_EQ(backup.Find({})->leased_until, elsewhere + 3s + 1ms);
+  EXPECT_EQ(backup.Find({})->leased_until, elsewhere + 3s + 10us);
 }
 
 TEST(Index, RejectsEveryTruncatedEntryAndSurvivesNoise) {
