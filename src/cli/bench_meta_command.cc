@@ -49,6 +49,7 @@ void AddBenchMetaCommand(Command& bench) {
       .Shown("FAULT");
   command.Add("--all-leaders-on-one", options.all_leaders_on_one,
               "Begin with one server leading every shard");
+  command.Add("--ramp", options.ramp, "Last, measure at 2, 3... up to this many times the rates", 1, 100);
   command.Add("--drivers", options.drivers, "Processes for the clients, and again for the nodes", 0, 16);
   command.Add("--meta-flag", options.meta_flags, "A flag for the metadata servers");
   command.Add("--json", flags.json, "Print the result as JSON");

@@ -36,19 +36,18 @@ void Shards::Receive(Instant now, const Address& from, const wire::Message& mess
   ReceiveFromClient(from, message);
 }
 
-// Each key costs two cache misses, one after the other. A batch can have them all at once.
 void Shards::Prefetch(const wire::Message& message) const {
-  for (const auto stage : {&RecordTable::PrefetchBucket, &RecordTable::PrefetchRow}) {
-    const auto prefetch = [&](const auto& items) {
-      for (const auto& item : items) {
-        const Key key = FromWire(item.key());
-        (indexes_[Raw(ShardOf(key, commons_->shard_count))]->records().*stage)(key);
-      }
-    };
-    prefetch(message.lookups());
-    prefetch(message.claims());
-    prefetch(message.evictions());
-  }
+  Prefetcher prefetcher;
+  const auto add = [&](const auto& items) {
+    for (const auto& item : items) {
+      const Key key = FromWire(item.key());
+      prefetcher.Add(indexes_[Raw(ShardOf(key, commons_->shard_count))]->records(), key);
+    }
+  };
+  add(message.lookups());
+  add(message.claims());
+  add(message.evictions());
+  prefetcher.Finish();
 }
 
 void Shards::ReceiveFromClient(const Address& from, const wire::Message& message) {
@@ -187,6 +186,7 @@ uint32_t Shards::nodes_heard() const { return commons_->fleet.heard(); }
 
 void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   commons_->now = now;
+  commons_->unapplied.Flush();
   commons_->fleet.Report(status);
   commons_->counters.Report(status);
   for (wire::MetaStatus::Shard& shard : *status.mutable_leads()) {
@@ -205,20 +205,23 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
 }
 
 bool Shards::Apply(Instant learned_at, ShardId shard, std::string_view entries) {
-  return indexes_[Raw(shard)]->Apply(learned_at, entries);
+  return commons_->unapplied.Add(learned_at, *indexes_[Raw(shard)], entries);
 }
 
 void Shards::Discard(ShardId shard) {
+  commons_->unapplied.Flush();
   StopLeading(commons_->now, shard);
   indexes_[Raw(shard)] = std::make_unique<Index>(commons_->pages);
 }
 
 bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) {
+  commons_->unapplied.Flush();
   return indexes_[Raw(shard)]->Snapshot(now, cursor, entries);
 }
 
 void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) {
   commons_->now = now;
+  commons_->unapplied.Flush();
   leaders_[Raw(shard)] = std::make_unique<Leader>(*commons_, *indexes_[Raw(shard)], shard, epoch, succession);
   Wake(shard);
 }

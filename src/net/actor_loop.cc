@@ -6,10 +6,11 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
+#include <thread>
+
 #include "base/log.h"
 #include "net/clock.h"
 #include "net/workers.h"
-#include "wire/frame.h"
 
 namespace kvtarn::net {
 namespace {
@@ -20,18 +21,37 @@ constexpr char kInboundMark = '#';
 constexpr Duration kSliceOfTurn = 200us;
 constexpr size_t kParsingBytes = 256 << 10;
 
+// Runs a loop, without letting its thread sleep while events are close together. Waking a thread takes longer
+// than handling a frame, and a lookup passes through six threads. Ten thousand events a second keep it awake.
+void RunEagerly(asio::io_context& io) {
+  constexpr Duration kShortGap = 300us;
+  constexpr int kMostCredit = 128;
+  int credit = 0;
+  for (Instant last_event = Now(); !io.stopped();) {
+    const bool eager = credit > kMostCredit / 2 && Now() - last_event < kShortGap;
+    if ((eager ? io.poll_one() : io.run_one()) == 0) continue;
+    const Instant now = Now();
+    const bool short_gap = now - std::exchange(last_event, now) < kShortGap;
+    credit = std::clamp(credit + (short_gap ? 1 : -32), 0, kMostCredit);
+  }
+}
+
 }  // namespace
 
 class ActorLoop::Impl {
  public:
-  explicit Impl(Identity identity) : identity_(std::move(identity)) { AddStation(io_, nullptr); }
+  explicit Impl(Identity identity) : identity_(std::move(identity)) { AddStation(io_); }
 
   void Serve(Fd listener, int threads) {
     if (threads == 0) threads = std::min(UsableCores() / 4, 4);
     for (int i = 0; i < threads; ++i) {
-      auto workers = std::make_unique<Workers>(1);
-      asio::io_context& io = workers->io();
-      AddStation(io, std::move(workers));
+      auto io = std::make_unique<asio::io_context>(1);
+      Station& station = AddStation(*io);
+      station.own_io = std::move(io);
+      station.thread = std::jthread([&station] {
+        pthread_setname_np(pthread_self(), "kvtarn-porter");
+        RunEagerly(station.io);
+      });
     }
     Spawn(io_, AcceptLoop(io_, std::move(listener), [this, threads](Fd socket) {
             auto line = std::make_shared<Line>();
@@ -47,9 +67,9 @@ class ActorLoop::Impl {
   void Run(Actor& actor) {
     actor_ = &actor;
     ScheduleTurn();
-    io_.run();
+    stations_.size() > 1 ? RunEagerly(io_) : void(io_.run());
     for (const auto& station : stations_) {
-      if (station->workers) station->workers->Stop();
+      station->Stop();
       station->porter.HangUpAll();  // Peers should not wait for our exit.
     }
   }
@@ -71,18 +91,21 @@ class ActorLoop::Impl {
  private:
   // A porter and the loop that it works on. The first is on the actor's own.
   struct Station {
-    ~Station() {
-      if (workers) workers->Stop();
+    ~Station() { Stop(); }
+    void Stop() {
+      io.stop();
+      if (thread.joinable()) thread.join();
     }
 
-    std::unique_ptr<Workers> workers;
+    std::unique_ptr<asio::io_context> own_io;
     asio::io_context& io;
     Porter porter;
     Shipment shipment;
+    std::jthread thread;
   };
 
-  void AddStation(asio::io_context& io, std::unique_ptr<Workers> workers) {
-    stations_.emplace_back(new Station{std::move(workers), io, Porter(io, identity_, inbox_)});
+  Station& AddStation(asio::io_context& io) {
+    return *stations_.emplace_back(new Station{nullptr, io, Porter(io, identity_, inbox_)});
   }
 
   // From any thread. The turn is queued behind the events that are already due, so that it takes them all.
@@ -94,14 +117,17 @@ class ActorLoop::Impl {
     turn_scheduled_ = false;
     inbox_.Collect();
     Instant now = Now();
-    for (const Urgency urgency : {kReplication, kWorkUnderWay, kNewWork}) {
-      for (const Instant end = now + kSliceOfTurn; inbox_.Has(urgency) && now < end; now = Now()) {
+    for (const Urgency urgency : {kReplication, kNewLookups, kWorkUnderWay, kNewPuts}) {
+      // Each Put that is begun brings several more frames, so few are while those are behind.
+      const bool held_back = urgency == kNewPuts && inbox_.Has(kWorkUnderWay);
+      for (const Instant end = now + (held_back ? 1ns : kSliceOfTurn); inbox_.Has(urgency) && now < end;
+           now = Now()) {
         Receive(now, inbox_.Take(urgency));
       }
       if (inbox_.Has(urgency)) ScheduleTurn();
     }
     const Instant wake = actor_->Poll(now);
-    for (const auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
+    for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, std::move(batch));
     Ship();
     WakeBy(wake);
   }
@@ -126,21 +152,17 @@ class ActorLoop::Impl {
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;
-    stations_[line.porter]->shipment.parcels.push_back({arrival.line, 0});
+    stations_[line.porter]->shipment.push_back({arrival.line, nullptr});
   }
 
-  void Send(const Address& peer, wire::Message& batch) {
+  void Send(const Address& peer, std::shared_ptr<wire::Message> batch) {
     auto found = lines_.find(peer);
     if (found == lines_.end()) {
       if (peer.empty() || peer.front() == kInboundMark) return;
       found = lines_.emplace(peer, Dial(peer)).first;
     }
     const LinePtr& line = found->second;
-    line->rights.SignTickets(batch);
-    Shipment& shipment = stations_[line->porter]->shipment;
-    const size_t before = shipment.frames.size();
-    wire::AppendFrame(batch, shipment.frames);
-    shipment.parcels.push_back({line, shipment.frames.size() - before});
+    stations_[line->porter]->shipment.push_back({line, std::move(batch)});
   }
 
   LinePtr Dial(const Address& peer) {
@@ -155,7 +177,7 @@ class ActorLoop::Impl {
   void Ship() {
     for (auto next = stations_.rbegin(); next != stations_.rend(); ++next) {
       Station& station = **next;
-      if (station.shipment.parcels.empty()) continue;
+      if (station.shipment.empty()) continue;
       asio::dispatch(station.io, [&station, shipment = std::exchange(station.shipment, {})] {
         station.porter.Send(shipment);
       });

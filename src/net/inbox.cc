@@ -4,7 +4,7 @@ namespace kvtarn::net {
 namespace {
 
 // A client's share is about a millisecond's work, so one that floods the server delays the others by no more.
-constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20, 256 << 10, 32 << 10};
+constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20, 256 << 10, 32 << 10, 32 << 10};
 // Counted for each frame, so that empty ones are bounded too.
 constexpr size_t kOverheadBytes = 128;
 
@@ -14,9 +14,10 @@ Urgency UrgencyOf(std::string_view frame) {
     case wire::Message::kReplicationFieldNumber:
       return kReplication;
     case wire::Message::kLookupsFieldNumber:
-    case wire::Message::kClaimsFieldNumber:
     case wire::Message::kMapRequestFieldNumber:
-      return kNewWork;
+      return kNewLookups;
+    case wire::Message::kClaimsFieldNumber:
+      return kNewPuts;
     default:
       return kWorkUnderWay;
   }
@@ -26,7 +27,7 @@ Urgency UrgencyOf(std::string_view frame) {
 
 void Inbox::Add(const LinePtr& line, std::string_view frame) {
   const Urgency urgency = UrgencyOf(frame);
-  Add(urgency == kReplication && !line->rights.unlimited() ? kNewWork : urgency, {line, std::string(frame)});
+  Add(urgency == kReplication && !line->rights.unlimited() ? kNewPuts : urgency, {line, std::string(frame)});
 }
 
 // It follows the connection's heartbeats, so that none of them undoes the news.

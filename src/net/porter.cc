@@ -95,19 +95,19 @@ bool Porter::Deliver(const Link& link, std::string_view received, std::string& p
 }
 
 void Porter::Send(const Shipment& shipment) {
-  std::string_view frames = shipment.frames;
-  for (const auto& [line, size_bytes] : shipment.parcels) {
-    const std::string_view frame = frames.substr(0, size_bytes);
-    frames.remove_prefix(size_bytes);
+  for (const auto& [line, batch] : shipment) {
     const auto found = links_.find(line.get());
     if (found == links_.end()) continue;
     const LinkPtr& link = found->second;
-    if (frame.empty() || link->unsent.size() > kMaxUnsentBytes) {
+    if (!batch || link->unsent.size() > kMaxUnsentBytes) {
       link->stream->Abort();
       continue;
     }
-    const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frame) : 0;
-    link->unsent.append(frame.substr(sent));
+    line->rights.SignTickets(*batch);
+    frame_.clear();
+    wire::AppendFrame(*batch, frame_);
+    const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frame_) : 0;
+    link->unsent.append(frame_, sent);
     StartSending(link);
   }
 }

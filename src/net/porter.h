@@ -1,4 +1,4 @@
-// Carries the frames of some of an actor's connections, as bytes, on one event loop. A small frame costs more
+// Carries the frames of some of an actor's connections on one event loop. A small frame costs more
 // in system calls than in logic, so a busy actor keeps porters on other threads.
 #pragma once
 
@@ -15,16 +15,13 @@
 
 namespace kvtarn::net {
 
-// What an actor has for one porter at the end of a turn.
-struct Shipment {
-  struct Parcel {
-    LinePtr line;
-    size_t size_bytes;  // Of its frame, the next in `frames`. Zero means hang up.
-  };
-
-  std::string frames;
-  std::vector<Parcel> parcels;
+struct Parcel {
+  LinePtr line;
+  std::shared_ptr<wire::Message> batch;  // None means hang up.
 };
+
+// What an actor has for one porter at the end of a turn.
+using Shipment = std::vector<Parcel>;
 
 // Every call must come from the loop's thread.
 class Porter {
@@ -64,6 +61,7 @@ class Porter {
   asio::io_context& io_;
   const Identity& identity_;
   Inbox& inbox_;
+  std::string frame_;  // Kept for its capacity.
   absl::flat_hash_map<const Line*, LinkPtr> links_;
   absl::flat_hash_map<Address, Instant> recently_failed_;
 };

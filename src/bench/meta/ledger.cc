@@ -30,7 +30,9 @@ Ledger::Ledger(const MetaBenchOptions& options)
       origin_(Now()),
       header_(Map<Header>(1).data()),
       rows_(Map<Row>(std::min<uint64_t>(
-          objects_ + static_cast<uint64_t>(2 * (options.puts_per_s + 1) * (options.seconds + 1000)), ~0U))),
+          objects_ +
+              static_cast<uint64_t>(2 * options.ramp * (options.puts_per_s + 1) * (options.seconds + 1000)),
+          ~0U))),
       attachments_(Map<std::atomic<uint64_t>>(uint64_t{nodes_} * meta::kMaxShards)),
       pins_(Map<std::atomic<Pin>>(uint64_t{options.leases} * 4 + 1024)) {
   header_->size = objects_;

@@ -23,6 +23,7 @@ constexpr Duration kPatience = 900s;
 
 struct Panel {
   std::atomic<Stage> stage = Stage::kLoading;
+  std::atomic<int> load = 1;
   Gauges gauges[2 * kMaxDrivers];
 };
 
@@ -53,6 +54,7 @@ class MetaBench {
     for (const std::string& fault : options_.faults) {
       if (absl::Status status = Suffer(fault); !status.ok()) return status;
     }
+    Ramp();
     if (absl::Status status = Audit(); !status.ok()) return status;
     return report_;
   }
@@ -87,7 +89,9 @@ class MetaBench {
     gauges_ = std::span(panel_->gauges).first(2 * drivers);
     crew_.emplace(2 * drivers, [&](const Member& member) {
       const auto index = static_cast<uint32_t>(member.index());
-      Drive(member, {options_, seeds, ledger_, panel_->stage, gauges_[index], index / 2, drivers}, index % 2);
+      Drive(member,
+            {options_, seeds, ledger_, panel_->stage, panel_->load, gauges_[index], index / 2, drivers},
+            index % 2);
       return std::string();
     });
     if (absl::Status status = crew_->AwaitReady(kPatience); !status.ok()) return status;
@@ -134,6 +138,21 @@ class MetaBench {
                {"nodes", options_.nodes},
                {"meta", options_.meta}};
     return absl::OkStatus();
+  }
+
+  void Ramp() {
+    for (int load = 2; load <= options_.ramp; ++load) {
+      panel_->load = load;
+      const GaugeReading before = Read();
+      Pass(FromSeconds(options_.seconds), absl::StrCat("measuring ", load, " times the load"));
+      const GaugeReading step = Read().Since(before);
+      report_[absl::StrCat("at_", load, "x")] = {
+          {"lookups_per_s", Figure(step.Rate(kLookups))},
+          {"puts_per_s", Figure(step.Rate(kPuts))},
+          {"lookup_p99_ms", Figure(step.PercentileMs(kLookupWait, 0.99))},
+          {"put_p99_ms", Figure(step.PercentileMs(kPutWait, 0.99))}};
+      if (step.PercentileMs(kPutWait, 0.5) > ToMillis(Timing().resend)) return;
+    }
   }
 
   absl::Status Suffer(const std::string& fault) {

@@ -16,6 +16,9 @@ struct MetaBenchOptions {
   double seconds = 10;
   uint32_t leases = 0;  // Objects that are kept under the longest lease, besides those of the lookups.
   std::vector<std::string> faults;
+  // Last, the rates are raised to twice, three times... up to this many times themselves, while the servers
+  // keep up.
+  int ramp = 1;
   bool all_leaders_on_one = false;
   int drivers = 0;  // Processes that play the clients, and again the nodes. Zero goes by the cores.
   std::vector<std::string> meta_flags;

@@ -113,9 +113,10 @@ class StandInClients : public Actor {
   Instant Arrive(Instant now) {
     const MetaBenchOptions& options = part_.options;
     const double pins_per_s = options.leases * kPinMargin / ToSeconds(timing_.max_lease);
-    const std::pair<Kind, double> streams[] = {{Kind::kPrompt, options.lookups_per_s / kMeanPromptChunks},
-                                               {Kind::kPins, pins_per_s / kMaxPromptChunks},
-                                               {Kind::kPuts, options.puts_per_s / kMeanPutChunks}};
+    const std::pair<Kind, double> streams[] = {
+        {Kind::kPrompt, part_.load * options.lookups_per_s / kMeanPromptChunks},
+        {Kind::kPins, pins_per_s / kMaxPromptChunks},
+        {Kind::kPuts, part_.load * options.puts_per_s / kMeanPutChunks}};
     Instant next = kNever;
     for (const auto& [kind, batches_per_s] : streams) {
       if (batches_per_s == 0) continue;

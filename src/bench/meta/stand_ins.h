@@ -18,6 +18,7 @@ struct Part {
   std::vector<Address> seeds;
   Ledger& ledger;
   const std::atomic<Stage>& stage;
+  const std::atomic<int>& load;  // A multiple of the options' rates.
   Gauges& gauges;
   uint32_t index;  // It plays the machines whose number leaves this remainder, divided by `count`.
   uint32_t count;

@@ -1,7 +1,5 @@
 #include "meta/index/index.h"
 
-#include "base/probe.h"
-
 namespace kvtarn::meta {
 namespace {
 
@@ -12,49 +10,10 @@ constexpr uint32_t kItemsPerPart = 512;
 
 uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift | position; }
 
-const Key* KeyOf(const Entry& entry) {
-  if (const auto* lease = std::get_if<Lease>(&entry)) return &lease->key;
-  if (const auto* set = std::get_if<SetRecord>(&entry)) return &set->record.object.key;
-  if (const auto* erase = std::get_if<EraseRecord>(&entry)) return &erase->key;
-  return nullptr;
-}
-
-// The deliberate bugs by which a backup comes to differ from its leader.
-void PlantBugs(Entry& entry) {
-  if (auto* lease = std::get_if<Lease>(&entry); lease && KVTARN_MUTANT("leases_dropped_at_failover"))
-    lease->until = kLongAgo;
-  if (auto* grace = std::get_if<SetGrace>(&entry); grace && KVTARN_MUTANT("grace_not_inherited"))
-    grace->until = kLongAgo;
-  if (auto* set = std::get_if<SetRecord>(&entry); set && KVTARN_MUTANT("lease_stretched_by_copying"))
-    set->record.leased_until += 1s;
-}
-
 }  // namespace
 
 void Index::Apply(Instant now, const Entry& entry) {
   std::visit([&](const auto& kind) { Do(now, kind); }, entry);
-}
-
-// Entries are decoded in groups, so that their cache misses overlap.
-bool Index::Apply(Instant now, std::string_view entries) {
-  absl::InlinedVector<Entry, 16> group;
-  while (!entries.empty()) {
-    group.clear();
-    while (!entries.empty() && group.size() < 16) {
-      std::optional<Entry> entry = Decode(now, entries);
-      if (!entry) return false;
-      if (const Key* key = KeyOf(*entry)) records_.PrefetchBucket(*key);
-      group.push_back(std::move(*entry));
-    }
-    for (const Entry& entry : group) {
-      if (const Key* key = KeyOf(entry)) records_.PrefetchRow(*key);
-    }
-    for (Entry& entry : group) {
-      PlantBugs(entry);
-      Apply(now, entry);
-    }
-  }
-  return true;
 }
 
 bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const {

@@ -21,8 +21,6 @@ class Index {
   explicit Index(PagePool& pool) : records_(pool) {}
 
   void Apply(Instant now, const Entry& entry);
-  // Returns false, having applied a part, if the bytes are not a sequence of entries.
-  bool Apply(Instant now, std::string_view entries);
 
   // As Replicated::Snapshot.
   bool Snapshot(Instant now, uint64_t& cursor, std::string& entries) const;

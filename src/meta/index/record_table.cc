@@ -41,7 +41,10 @@ uint32_t RecordTable::BucketOf(uint64_t high, uint64_t low) const {
 void RecordTable::SplitBucket() {
   const uint32_t added = buckets_.Append(kNone);
   if (added == 0) return;
-  Position position = std::exchange(buckets_[added - std::bit_floor(added)], kNone);
+  const uint32_t split = added - std::bit_floor(added);
+  if (const Position soon = buckets_[std::min(split + 16, added)]; soon != kNone)
+    __builtin_prefetch(&rows_[soon]);
+  Position position = std::exchange(buckets_[split], kNone);
   while (position != kNone) {
     Row& row = rows_[position];
     position = std::exchange(row.next, std::exchange(buckets_[BucketOf(row.high, row.low)], position));
@@ -58,18 +61,6 @@ std::optional<RecordTable::Position> RecordTable::Locate(const Key& key) const {
     position = row.next;
   }
   return std::nullopt;
-}
-
-void RecordTable::PrefetchBucket(const Key& key) const {
-  if (size_ > 0) __builtin_prefetch(&buckets_[BucketOf(key.high, key.low)]);
-}
-
-void RecordTable::PrefetchRow(const Key& key) const {
-  const Position position = size_ > 0 ? buckets_[BucketOf(key.high, key.low)] : kNone;
-  if (position == kNone) return;
-  __builtin_prefetch(&rows_[position]);
-  __builtin_prefetch(&rows_[position].replicas);
-  __builtin_prefetch(&rows_[position].first_extra);
 }
 
 Record RecordTable::At(Position position) const {
@@ -160,6 +151,32 @@ void RecordTable::Vacate(Row& row) {
   }
   spaces_.Leave(row.space);
   row.wanted_replicas = 0;
+}
+
+void Prefetcher::Add(const RecordTable& table, const Key& key) {
+  if (table.size_ == 0) return;
+  if (count_ == searches_.size()) Finish();
+  const RecordTable::Position* bucket = &table.buckets_[table.BucketOf(key.high, key.low)];
+  __builtin_prefetch(bucket);
+  searches_[count_++] = {&table, key.high, bucket};
+}
+
+void Prefetcher::Finish() {
+  const auto row_at = [](const Search& search, RecordTable::Position position) {
+    return position == RecordTable::kNone ? nullptr : &search.table->rows_[position];
+  };
+  const auto prefetch = [](const RecordTable::Row* row) {
+    if (row == nullptr) return;
+    __builtin_prefetch(row);
+    __builtin_prefetch(&row->checksum);
+    __builtin_prefetch(&row->first_extra);
+  };
+  const auto searches = std::span(searches_).first(std::exchange(count_, 0));
+  for (const Search& search : searches) prefetch(row_at(search, *search.bucket));
+  for (const Search& search : searches) {
+    const RecordTable::Row* first = row_at(search, *search.bucket);
+    if (first != nullptr && first->high != search.high) prefetch(row_at(search, first->next));
+  }
 }
 
 }  // namespace kvtarn::meta

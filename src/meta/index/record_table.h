@@ -4,6 +4,7 @@
 // hashing, two for each record added, so no insertion is slower than another.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "meta/index/paged_array.h"
@@ -37,11 +38,9 @@ class RecordTable {
   void SetTimes(Position position, Instant used_at, Instant leased_until);
   void Erase(Position position);
 
-  // Hints for a Locate that is to come: first the one, then, a memory access later, the other.
-  void PrefetchBucket(const Key& key) const;
-  void PrefetchRow(const Key& key) const;
-
  private:
+  friend class Prefetcher;
+
   static constexpr uint32_t kNone = ~uint32_t{0};
   static constexpr size_t kInlineReplicas = 2;
 
@@ -82,6 +81,24 @@ class RecordTable {
   uint32_t vacant_extra_ = kNone;
   Spaces spaces_;
   uint64_t size_ = 0;
+};
+
+// Brings into the cache what Locate will read for a batch of keys. Each key needs its bucket, then a row,
+// then perhaps another; taking each step for all the keys together overlaps their misses.
+class Prefetcher {
+ public:
+  void Add(const RecordTable& table, const Key& key);
+  void Finish();
+
+ private:
+  struct Search {
+    const RecordTable* table;
+    uint64_t high;
+    const RecordTable::Position* bucket;
+  };
+
+  std::array<Search, 32> searches_;
+  size_t count_ = 0;
 };
 
 }  // namespace kvtarn::meta

@@ -18,18 +18,9 @@ class Spaces {
 
   // Counts one more record in the space, and returns its number.
   uint32_t Join(const Name& name) {
-    const auto [found, added] = numbers_.try_emplace(name);
-    if (added) {
-      if (unused_.empty()) {
-        unused_.push_back(static_cast<uint32_t>(spaces_.size()));
-        spaces_.emplace_back();
-      }
-      found->second = unused_.back();
-      unused_.pop_back();
-      spaces_[found->second].name = name;
-    }
-    ++spaces_[found->second].records;
-    return found->second;
+    if (spaces_.empty() || spaces_[last_].records == 0 || spaces_[last_].name != name) last_ = NumberOf(name);
+    ++spaces_[last_].records;
+    return last_;
   }
 
   void Leave(uint32_t number) {
@@ -54,7 +45,22 @@ class Spaces {
     uint32_t records = 0;
   };
 
+  uint32_t NumberOf(const Name& name) {
+    const auto [found, added] = numbers_.try_emplace(name);
+    if (added) {
+      if (unused_.empty()) {
+        unused_.push_back(static_cast<uint32_t>(spaces_.size()));
+        spaces_.emplace_back();
+      }
+      found->second = unused_.back();
+      unused_.pop_back();
+      spaces_[found->second].name = name;
+    }
+    return found->second;
+  }
+
   std::vector<Space> spaces_;
+  uint32_t last_ = 0;  // The next record is likely to join the same.
   std::vector<uint32_t> unused_;
   absl::btree_map<Name, uint32_t> numbers_;
 };

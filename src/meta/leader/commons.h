@@ -3,6 +3,7 @@
 
 #include "base/random.h"
 #include "base/timing.h"
+#include "meta/index/apply_queue.h"
 #include "meta/index/page_pool.h"
 #include "meta/leader/counters.h"
 #include "meta/leader/fleet.h"
@@ -21,6 +22,7 @@ struct Commons {
   Outbox& outbox;
 
   PagePool pages{};
+  ApplyQueue unapplied{};
   Fleet fleet{timing};
   Placement placement{fleet, random};
   Counters counters{};

@@ -8,6 +8,7 @@ namespace {
 
 // A page is half a millisecond's work, and all of a server's shards may be asking at once.
 constexpr size_t kPagesAwaited = 2;
+constexpr int kReplicasAtOnce = 32;
 constexpr int kMaxReplicasPerPage = 1'024;
 
 }  // namespace
@@ -43,10 +44,14 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
     return;
 
-  const RecordTable& records = tenure_.index().records();
-  for (const auto& offered : page.replicas()) records.PrefetchBucket(FromWire(offered.object().key()));
-  for (const auto& offered : page.replicas()) records.PrefetchRow(FromWire(offered.object().key()));
-  for (const auto& offered : page.replicas()) Adopt(from, offered);
+  for (int begin = 0; begin < page.replicas_size(); begin += kReplicasAtOnce) {
+    const int end = std::min(begin + kReplicasAtOnce, page.replicas_size());
+    Prefetcher prefetcher;
+    for (int i = begin; i < end; ++i)
+      prefetcher.Add(tenure_.index().records(), FromWire(page.replicas(i).object().key()));
+    prefetcher.Finish();
+    for (int i = begin; i < end; ++i) Adopt(from, page.replicas(i));
+  }
 
   if (!page.last()) {
     KVTARN_REACHED("inventory_of_several_pages");

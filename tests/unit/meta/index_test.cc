@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "meta/index/apply_queue.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -104,6 +105,13 @@ void ExpectMatches(Instant now, const Index& index, const Model& model) {
   EXPECT_GE(index.LiveLeases(now), leased_a_tick_on);
 }
 
+bool Apply(Index& index, Instant now, std::string_view entries) {
+  ApplyQueue queue;
+  const bool valid = queue.Add(now, index, entries);
+  queue.Flush();
+  return valid;
+}
+
 std::string Encoded(Instant now, const Entry& entry) {
   std::string bytes;
   Encode(now, entry, bytes);
@@ -120,7 +128,7 @@ TEST(Index, FollowsAModelThroughItsEncodedLog) {
     Instant now = kStart;
     for (int step = 1; step <= 40'000; ++step, now += 1ms) {
       const Entry entry = entries.Next(now);
-      ASSERT_TRUE(index.Apply(now, Encoded(now, entry)));
+      ASSERT_TRUE(Apply(index, now, Encoded(now, entry)));
       ApplyToModel(now, entry, model);
       const Key key = entries.AnyKey();
       ASSERT_EQ(index.Find(key).has_value(), model.contains(key));
@@ -145,7 +153,7 @@ TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {
         ApplyToModel(kStart, entry, model);
         Encode(kStart, entry, log);
       }
-      ASSERT_TRUE(!joined || joiner.Apply(kStart, log));
+      ASSERT_TRUE(!joined || Apply(joiner, kStart, log));
     };
     leader.Apply(kStart, SetGrace{kStart + 5s});
     change(15'000, false);
@@ -156,7 +164,7 @@ TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {
       std::string part;
       more = leader.Snapshot(kStart, cursor, part);
       EXPECT_LT(part.size(), 256 * 1024);
-      ASSERT_TRUE(joiner.Apply(kStart, part));
+      ASSERT_TRUE(Apply(joiner, kStart, part));
       change(300, true);
     }
 
@@ -176,9 +184,9 @@ TEST(Index, ACopyCountsALeaseFromWhenItLearnedOfIt) {
   const Instant elsewhere = kStart + 500h;
   PagePool pages;
   Index backup(pages);
-  ASSERT_TRUE(backup.Apply(elsewhere, Encoded(kStart, SetRecord{record})));
+  ASSERT_TRUE(Apply(backup, elsewhere, Encoded(kStart, SetRecord{record})));
   EXPECT_LT(backup.Find({})->leased_until, elsewhere);
-  ASSERT_TRUE(backup.Apply(elsewhere + 1s, Encoded(kStart, Lease{{}, kStart + 2s + 1ns})));
+  ASSERT_TRUE(Apply(backup, elsewhere + 1s, Encoded(kStart, Lease{{}, kStart + 2s + 1ns})));
   EXPECT_EQ(backup.Find({})->leased_until, elsewhere + 3s + 10us);
 }
 
@@ -190,11 +198,11 @@ TEST(Index, RejectsEveryTruncatedEntryAndSurvivesNoise) {
     PagePool pages;
     Index index(pages);
     for (size_t size = 1; size < bytes.size(); ++size)
-      ASSERT_FALSE(index.Apply(kStart, bytes.substr(0, size)));
+      ASSERT_FALSE(Apply(index, kStart, bytes.substr(0, size)));
     EXPECT_EQ(index.records().size(), 0);
     bytes[random.Below(bytes.size())] = static_cast<char>(random.Next());
-    index.Apply(kStart, bytes);
-    ASSERT_TRUE(index.Apply(kStart, Encoded(kStart, entries.Next(kStart))));
+    Apply(index, kStart, bytes);
+    ASSERT_TRUE(Apply(index, kStart, Encoded(kStart, entries.Next(kStart))));
   }
 }
 
