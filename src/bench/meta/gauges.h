@@ -61,7 +61,7 @@ class Gauges {
   }
 
   std::atomic<bool> busy = true;  // It has requests under way, or auditing to do.
-  // The longest that a tested object was kept after its last lease should have ended.
+  // The longest that a leader meant to keep a tested object beyond the term that was last asked for.
   std::atomic<Millis> overstay = 0;
 
  private:

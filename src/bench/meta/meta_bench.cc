@@ -54,6 +54,7 @@ class MetaBench {
     for (const std::string& fault : options_.faults) {
       if (absl::Status status = Suffer(fault); !status.ok()) return status;
     }
+    NoteOverstay();
     Ramp();
     if (absl::Status status = Audit(); !status.ok()) return status;
     return report_;
@@ -162,6 +163,8 @@ class MetaBench {
     const launch::Survey::Meta& busiest = *std::ranges::max_element(survey.meta, {}, leads);
     std::vector<std::string> victims = {busiest.name};
     if (fault == "lose-all") {
+      NoteOverstay();
+      rebuilt_ = true;
       victims.clear();
       for (const launch::Survey::Meta& server : survey.meta) victims.push_back(server.name);
     }
@@ -235,15 +238,19 @@ class MetaBench {
     }
     const Ledger::Audit audit = ledger_.TakeAudit();
     const GaugeReading total = Read();
-    Millis overstay = 0;
-    for (const Gauges& gauges : gauges_) overstay = std::max<Millis>(overstay, gauges.overstay);
     report_["lost_objects"] = std::max(audit.lost, audit.kept - std::min(audit.kept, survey.objects));
     report_["lease_violations"] = total[kLeaseViolations];
     report_["wrong_answers"] = total[kWrongAnswers];
     report_["objects_audited"] = total[kAudited];
     report_["leases_tested"] = total[kLeasesTested];
-    report_["longest_lease_overstay_ms"] = overstay;
+    report_["longest_lease_overstay_ms"] = overstay_;
     return absl::OkStatus();
+  }
+
+  // A rebuild's grace period keeps everything, and is no lease.
+  void NoteOverstay() {
+    if (rebuilt_) return;
+    for (const Gauges& gauges : gauges_) overstay_ = std::max<Millis>(overstay_, gauges.overstay);
   }
 
   launch::Survey Survey() const { return launch::SurveyMeta(file_.address(), {}).value_or(launch::Survey()); }
@@ -304,6 +311,8 @@ class MetaBench {
   Report report_;
   double load_s_ = 0;
   int faults_ = 0;
+  bool rebuilt_ = false;
+  Millis overstay_ = 0;
   double failover_ms_ = 0;
   uint64_t fewest_leases_ = ~uint64_t{0};
 };

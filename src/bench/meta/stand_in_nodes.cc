@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kReplicasPerPage = 1024;
 constexpr uint64_t kMemoryBytes = uint64_t{96} << 30;
-// One tested object in so many is proposed until it goes, which shows how long its lease really lasted.
+// One tested object in so many is proposed until it goes, to see that its lease ends on time.
 constexpr ObjectNumber kTestsPerTiming = 16;
 
 class StandInNodes : public Actor {
@@ -83,7 +83,6 @@ class StandInNodes : public Actor {
     Instant since = kNever;  // Of the wait for an answer.
     Instant resend_at;
     Address sent_to;
-    bool declined = false;
   };
 
   Node& NodeNumbered(uint32_t number) { return nodes_[number / part_.count]; }
@@ -214,8 +213,6 @@ class StandInNodes : public Actor {
 
     const auto found = proposals_.find(object);
     if (found == proposals_.end() || found->second.node != &node) return;
-    const Millis overstay = ledger_.ToMillis(now) - std::min(ledger_.ToMillis(now), row.asked_until.load());
-    if (found->second.declined) RaiseTo(part_.gauges.overstay, overstay);
     Answered(now, found->second);
     Withdraw(object);
   }
@@ -224,11 +221,14 @@ class StandInNodes : public Actor {
     const auto found = proposals_.find(object);
     if (found == proposals_.end() || found->second.node != &node || found->second.since == kNever) return;
     Proposal& proposal = found->second;
+    const Instant sent_at = proposal.since;
     Answered(now, proposal);
     if (proposal.motive == Motive::kMakeRoom) part_.gauges.Add(kEvictionsDeclined);
     // More than the lease that is being timed: another reader has come, or the shard is being rebuilt.
     if (proposal.motive != Motive::kTimeLease || retry_after > timing_.max_lease / 4) return Withdraw(object);
-    proposal.declined = true;
+    // The leader measured the time left after the proposal was first sent, so its lease ends no sooner.
+    const Millis kept_until = ledger_.ToMillis(sent_at + retry_after);
+    RaiseTo(part_.gauges.overstay, kept_until - std::min<Millis>(kept_until, ledger_[object].asked_until));
     proposal.resend_at = now + retry_after;
     resends_.emplace(proposal.resend_at, object);
   }

@@ -15,6 +15,7 @@ namespace kvtarn::meta {
 
 // A use is rounded down to the millisecond. A lease is rounded up, and more finely, since each copy that is
 // made from another rounds it again.
+// A record counts as used no more than 80 s before its lease ends.
 class RecordTable {
  public:
   using Position = uint32_t;

@@ -57,7 +57,7 @@ class Entries {
                              .size_bytes = static_cast<uint32_t>(1 + random_.Below(kMaxObjectBytes)),
                              .wanted_replicas = static_cast<uint32_t>(1 + random_.Below(kMaxWantedReplicas)),
                              .checksum = {random_.Next(), random_.Next()}},
-                  .used_at = now - 1ms * random_.Below(100'000),
+                  .used_at = now - 1ms * random_.Below(60'000),
                   .leased_until = Soon(now)};
     for (uint64_t i = random_.Below(7); i < 7; ++i) {
       record.replicas.push_back({random_.NewId<ReplicaId>(), AnySlot(), static_cast<Tier>(random_.Below(2))});
