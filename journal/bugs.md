@@ -51,3 +51,7 @@ tests, whose node came back at once, and by the simulator, which has no check th
   Across a failover a repeat still acts twice; the cost is a miss. *Found by* asking what the simulator's `saved` check
   excused, which was any remove that arrived; once it did not, 36 of 3,000 seeds failed. *Missed by* every layer until
   then.
+- **A node could be given up one tick before its grace period ended.** Its silence is counted in ticks, and the overshoot
+  of the tick that made it absent counted toward the grace period. It showed only because a heartbeat from an earlier life
+  had the real ones ignored until then. The period now starts when the node is hidden. *Found by* the simulator (`saved`,
+  seed 345832 at 632ae3b). *Missed by* the unit tests; the models have no clocks.

@@ -122,8 +122,8 @@ class Client {
                                  const CallOptions& options = {});
 
   // Both return whether the pool confirmed it. A removed key may come back from a node that was absent
-  // throughout the Remove, or if its shard loses every copy before the nodes have freed it. Nothing brings
-  // back what Clear has removed, which is this client's whole namespace.
+  // throughout the Remove or had missed an earlier verdict on it, or if its shard loses every copy before the
+  // nodes have freed it. Nothing brings back what Clear has removed, which is this client's whole namespace.
   bool Remove(std::string_view key, const CallOptions& options = {});
   bool Clear(const CallOptions& options = {});
 

@@ -75,7 +75,7 @@ void History::Sent(const Packet& packet) {
     const auto request = requests_.find(done.tag());
     if (request == requests_.end() || !request->second.removes_in) continue;
     request->second.answered = true;
-    Saw(request->second, nullptr);
+    SawRemoved(request->second);
   }
 }
 
@@ -87,6 +87,23 @@ void History::SawHit(const Request& request, const wire::LookupAnswer& answer, c
     leases_.Granted(*replicas.back(), reader, request.arrived_at, request.term);
   }
   Saw(request, &ledger_.object(answer.object().id()), std::move(replicas));
+}
+
+void History::SawRemoved(const Request& request) {
+  for (const Sighting& sighting : keys_[request.key].sightings) {
+    ObjectFacts* object = sighting.object;
+    if (object == nullptr || sighting.until > request.arrived_at || object->removed_at != kNotYet) continue;
+    // The leader can see to it only for the replicas that its record lists.
+    const auto unlisted = [&](const ReplicaFacts* replica) {
+      return replica->moving || MayHaveLost(*replica, object->granted_at) ||
+             (replica->on_ssd && replica->confirmed_at == kNotYet);
+    };
+    if (object->proposed_at == kNotYet && !absences_.RebuiltSince(object->key, object->granted_at) &&
+        std::ranges::none_of(object->replicas, unlisted)) {
+      object->removed_at = scheduler_.now();
+    }
+  }
+  Saw(request, nullptr);
 }
 
 void History::SawStored(const Request& request) {
@@ -135,6 +152,12 @@ void History::CheckShown(const Request& request, const ObjectFacts& object) {
   if (object.put->result == PutResult::kRefused || object.put->result == PutResult::kExists) {
     scheduler_.Fail("refused", "object ", Raw(object.id), " is shown, and its Put said ",
                     std::string(ToString(*object.put->result)));
+  }
+  const auto on_bad_disk = [](const ReplicaFacts* replica) { return replica->on_ssd && replica->lost; };
+  if (object.removed_at != kNotYet && object.removed_at < request.arrived_at &&
+      !absences_.RebuiltSince(object.key, object.granted_at) &&
+      std::ranges::none_of(object.replicas, on_bad_disk)) {
+    scheduler_.Fail("removed", "object ", Raw(object.id), " has come back");
   }
   for (const Clear& clear : clears_) {
     if (clear.name_space == object.key.name_space && object.granted_at < clear.began_at &&

@@ -65,6 +65,7 @@ class History {
   void Received(const Packet& packet);
   void Sent(const Packet& packet);
   void SawHit(const Request& request, const wire::LookupAnswer& answer, const Process& reader);
+  void SawRemoved(const Request& request);
   void SawStored(const Request& request);
   void Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas = {});
   void CheckShown(const Request& request, const ObjectFacts& object);

@@ -47,8 +47,9 @@ struct ObjectFacts {
   Time granted_at{};
   PutFacts* put = nullptr;  // Once its first byte is sent.
   std::vector<ReplicaFacts*> replicas;
-  bool stored = false;   // A leader has said so.
-  bool garbled = false;  // Somewhere, on purpose.
+  bool stored = false;        // A leader has said so.
+  bool garbled = false;       // Somewhere, on purpose.
+  Time removed_at = kNotYet;  // By a Remove that all of its nodes were present for.
   // The last time that a metadata server received each of these.
   Time published_at = kNotYet;
   Time listed_at = kNotYet;    // In an inventory.

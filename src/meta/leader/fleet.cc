@@ -112,6 +112,7 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
     node.silence += doubtful && !node.present() ? elapsed / 10 : elapsed;
     if (node.present() && node.silence >= timing_.node_absent) {
       node.presence = Node::Presence::kAbsent;
+      node.silence = timing_.node_absent;  // Its whole grace period lies ahead, however late this tick is.
       --heard_;
       KVTARN_LOG(kWarn, "node is absent", {"node", node.name});
     } else if (node.presence == Node::Presence::kAbsent &&

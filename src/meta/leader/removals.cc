@@ -159,7 +159,8 @@ void Removals::Remind(ReplicaId replica) {
   if (!slot) {
     KVTARN_REACHED("condemned_replica_outlives_its_node");
     // The node may return with it, and undo a Remove that it was present for.
-    if (reminders_.size() >= kGhostsAwaitingNodes) return tenure_.Commit(EraseGhost{replica});
+    if (reminders_.size() >= kGhostsAwaitingNodes || KVTARN_MUTANT("removal_forgotten_with_node"))
+      return tenure_.Commit(EraseGhost{replica});
     return void(reminders_.emplace(tenure_.now() + tenure_.timing().grace, replica));
   }
   if (attachments_.IsReachable(*slot)) {
