@@ -1,8 +1,7 @@
 """`lmcache bench l2`, with verification, on kvtarn, Redis and Mooncake Store. Use an idle machine.
 
 Run it with ./dev test engines compare, which gives it a network of its own: Mooncake listens on every
-interface. Every store keeps one copy. LMCache's Redis adapter speaks to one server, so there is a row for
-kvtarn and Mooncake with one storage process, and another with four.
+interface. LMCache's Redis adapter speaks to one server, so each store has one, and keeps one copy.
 """
 
 import contextlib
@@ -16,8 +15,8 @@ import kvtarn
 from harness import free_address, wait_until
 from l2_bench import bench, kvtarn_adapter
 
-MEMORY_BYTES = 8 << 30
-SHAPES = [(128, 64, 30), (32, 1024, 20), (16, 16384, 10)]  # Keys in a batch, KiB in each, and rounds.
+MEMORY_BYTES = 2 << 30
+SHAPES = [(128, 64, 20), (8, 16384, 8)]  # Keys in a batch, KiB in each, and rounds.
 MOONCAKE_TUNING = {"MC_TCP_ENABLE_CONNECTION_POOL": "1", "MC_TCP_SLICE_SIZE": "1048576"}
 
 
@@ -40,34 +39,32 @@ def running(command: list[str], port: int) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def kvtarn_store(nodes: int) -> Iterator[dict]:
-    with kvtarn.local_pool(nodes=nodes, memory=MEMORY_BYTES // nodes, replicas=1) as pool:
+def kvtarn_store() -> Iterator[dict]:
+    with kvtarn.local_pool(nodes=1, memory=MEMORY_BYTES, replicas=1) as pool:
         yield kvtarn_adapter(pool)
 
 
 @contextlib.contextmanager
-def redis_store(_nodes: int) -> Iterator[dict]:
+def redis_store() -> Iterator[dict]:
     port = free_port()
-    tuning = ["--save", "", "--io-threads", "4", "--io-threads-do-reads", "yes"]
-    with running(["redis-server", "--bind", "127.0.0.1", "--port", str(port), *tuning], port):
+    with running(["redis-server", "--bind", "127.0.0.1", "--port", str(port), "--save", ""], port):
         yield {"type": "resp", "host": "127.0.0.1", "port": port}
 
 
 @contextlib.contextmanager
-def mooncake_store(nodes: int) -> Iterator[dict]:
+def mooncake_store() -> Iterator[dict]:
     import mooncake
 
     port = free_port()
     master = f"127.0.0.1:{port}"
     binary = os.path.join(os.path.dirname(mooncake.__file__), "mooncake_master")
-    node = f"import mooncake_connector; mooncake_connector.serve({master!r}, {MEMORY_BYTES // nodes})"
+    node = f"import mooncake_connector; mooncake_connector.serve({master!r}, {MEMORY_BYTES})"
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
     with contextlib.ExitStack() as servers:
         servers.enter_context(running([binary, f"--rpc_port={port}", f"--metrics_port={free_port()}"], port))
-        for _ in range(nodes):
-            process = servers.enter_context(subprocess.Popen([sys.executable, "-u", "-c", node], **pipes))
-            servers.callback(process.kill)
-            assert process.stdout.readline(), "a Mooncake node did not start"
+        process = servers.enter_context(subprocess.Popen([sys.executable, "-u", "-c", node], **pipes))
+        servers.callback(process.kill)
+        assert process.stdout.readline(), "a Mooncake node did not start"
         yield {
             "type": "native_plugin",
             "module_path": "mooncake_connector",
@@ -76,28 +73,21 @@ def mooncake_store(nodes: int) -> Iterator[dict]:
         }
 
 
-STORES = [
-    ("kvtarn", kvtarn_store, 1),
-    ("Redis", redis_store, 1),
-    ("Mooncake", mooncake_store, 1),
-    ("kvtarn", kvtarn_store, 4),
-    ("Mooncake", mooncake_store, 4),
-]
+STORES = {"kvtarn": kvtarn_store, "Redis": redis_store, "Mooncake": mooncake_store}
 
 
 def main() -> None:
     os.environ.update(MOONCAKE_TUNING, GLIBC_TUNABLES="glibc.malloc.hugetlb=1")
-    print("| Batch | Store | Processes | Store, p50 ms | Lookup, p50 ms | Load, p50 ms | Load, GB/s |")
-    print("|---|---|---|---|---|---|---|")
+    print("| Batch | Store | Store, p50 ms | Lookup, p50 ms | Load, p50 ms | Load, GB/s |")
+    print("|---|---|---|---|---|---|")
     for keys, size_kib, rounds in SHAPES:
-        for name, store, nodes in STORES:
-            with store(nodes) as adapter:
+        for name, store in STORES.items():
+            with store() as adapter:
                 figures = bench(adapter, keys, size_kib, rounds)
             ms = [figures[operation]["duration_p50_ms"] for operation in ("Store", "Lookup", "Load")]
             cells = [
                 f"{keys} x {size_kib} KiB",
                 name,
-                nodes,
                 *ms,
                 f"{keys * size_kib * 1024 / ms[2] / 1e6:.2f}",
             ]

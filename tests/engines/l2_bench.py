@@ -23,7 +23,7 @@ def bench(adapter: dict, keys: int, size_kib: int, rounds: int) -> dict[str, dic
         command = ["lmcache", "bench", "l2", "--l2-adapter", json.dumps(adapter), "--no-skip-verify"]
         command += [f"--num-keys={keys}", f"--data-size-kb={size_kib}", f"--rounds={rounds}"]
         command += ["--lookup-max-hit-rate=1", "--format=json", f"--output={report.name}"]
-        ended = subprocess.run(command, capture_output=True, text=True)
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=600)
         output = ended.stdout + ended.stderr
         assert ended.returncode == 0 and f"All {keys} keys data verified OK" in output, output
         metrics = json.load(report)["metrics"].values()

@@ -150,14 +150,13 @@ def check(model, prompt: list[int], answer: Answer) -> None:
     assert answer.logprobs == pytest.approx(expected.values.tolist(), abs=2e-3)
 
 
-class TestTwoServers:
-    @pytest.fixture(scope="class")
-    def servers(self, model_folder, tmp_path_factory, shared_pool):
-        with two_servers(
-            model_folder, tmp_path_factory.mktemp("logs"), shared_pool, "--dtype=float32"
-        ) as both:
-            yield both
+@pytest.fixture(scope="class")
+def servers(model_folder, tmp_path_factory, shared_pool):
+    with two_servers(model_folder, tmp_path_factory.mktemp("logs"), shared_pool, "--dtype=float32") as both:
+        yield both
 
+
+class TestTwoServers:
     @pytest.mark.parametrize(("length", "hit"), [(1400, 1280), (512, 512 - BLOCK), (200, 0)])
     def test_a_prompt_served_by_one_hits_in_the_other(self, servers, shared_pool, model, length, hit):
         prompt = new_prompt(length, seed=length)
