@@ -55,3 +55,10 @@ tests, whose node came back at once, and by the simulator, which has no check th
   of the tick that made it absent counted toward the grace period. It showed only because a heartbeat from an earlier life
   had the real ones ignored until then. The period now starts when the node is hidden. *Found by* the simulator (`saved`,
   seed 345832 at 632ae3b). *Missed by* the unit tests; the models have no clocks.
+- **Each copy of a shard stretched its leases by up to 2 ms of rounding,** and repeated failovers added that up; see
+  [who-owns-space-and-leases.md](who-owns-space-and-leases.md). *Found by* `tests/cluster/test_failover.py`, on a busy
+  machine. *Missed by* the leader's unit tests, whose clock moved in whole milliseconds.
+- **With 1,800 nodes the metadata servers collapsed at the target load;** see [metadata-speed.md](metadata-speed.md). *Found
+  by* `kvtarn bench meta`. *Missed by* every other layer: none has thousands of connections.
+- **Repair began while a returning fleet was still giving its inventories,** copying objects whose second replica was about
+  to be offered. *Found by* the counters of `kvtarn bench meta`. *Missed by* the tests, to which a surplus replica is harmless.

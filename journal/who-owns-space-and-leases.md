@@ -1,0 +1,46 @@
+# Who owns space, and who owns leases
+
+**Problem.** A full pool evicts thousands of objects a second while readers are fetching others. Space that is reused too
+soon gives a reader another object's bytes. Whoever decides must also survive its own failover, and must never need to walk
+30 million entries to do it.
+
+**Choice.** A shard's leader owns names and leases. A node owns its space and its recency order. The node proposes what
+should go; the leader unpublishes it, and only then says that it may be freed.
+
+## The options
+
+Only the first was measured; the others were rejected on paper, before there was code.
+
+| Option | Why not |
+|---|---|
+| The metadata server owns both, as Mooncake Store's master does | It must find victims itself. At 30 M keys one such pass took 17.9 s (Mooncake 3b5a5941, 32 cores, January 2027). Its nodes check only an address, and a writer that was paused until its space had been reused corrupted other objects in 3 runs of 3. |
+| The node owns both: a reader leases at the node | A lookup would promise nothing until a second round trip to every node of the prompt, so a scheduler could not look up in one process and load in another. Replicas could not leave together. |
+| A record for each reader | It leaks when readers die, and 900 readers of one chunk would be 900 records to replicate. A deadline is one number. |
+| Leases kept by the leader alone; its successor waits out the longest | Eviction would stop for 10 s after each failover, so a full pool would refuse Puts for as long. Only a rebuild pays that. |
+
+## What building it taught
+
+**A lease belongs to the record, not to each replica.** That saves 8 bytes an object and keeps a grant to 29 bytes of log.
+The price would be that a hot object's replica could never leave. So a replica that leaves under a lease becomes a *ghost*,
+which keeps the deadline and gets no new grant. That one idea serves remove, clear, drain, a damaged copy, a lost node that
+returns, and an inventory that offers a displaced object; "closed to new leases" needed no flag. `Removals` is the only
+code that takes a replica out.
+
+**FREE may be lost, and mostly that is fine.** The node keeps a replica that the index lacks, proposes it when it is cold,
+and hears FREE then. After a *remove* it is not fine, since the node's next inventory would bring the key back. Those ghosts
+stay in the log until the node confirms.
+
+**Every grant is logged, even one that an earlier grant seems to cover.** Skipping those looked like a free saving on hot keys.
+But the leader's clock may be the slow one: it can see 255 ms left where a backup sees 55.
+
+**A copy's source is held by its ticket, not by a timed lease.** With a lease, memory could not be freed until a second after
+each demotion, which is more than a small node holds. A ticket dies with its leader, and so does the copy.
+
+**A wrong guess: that a lease can be copied without loss.** A joiner counts what is left of a lease from when its snapshot
+arrives, so each copy of a copy is a little later. Both the log and the table rounded up to a millisecond, and the test that
+fails over about twenty times within one lease saw the sum, on a busy machine. They now round to 1 and 10 µs. The time in
+transit remains, and cannot be removed while only durations travel; [the bounds](../docs/metadata.md#bounds) say so.
+
+**Absence is not in the log.** Each server hides a silent node's replicas by its own heartbeats; only the end of an attachment
+is an entry, and that one entry speaks for all its replicas. A server counts silence only while it is running, so one that
+was paused for an hour blames nobody.
