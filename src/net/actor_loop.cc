@@ -20,15 +20,20 @@ constexpr char kInboundMark = '#';
 // How long one turn spends on frames of one urgency, beyond the first.
 constexpr Duration kSliceOfTurn = 200us;
 constexpr size_t kParsingBytes = 256 << 10;
+// So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
+// pool that is all of them, and in a large one it is usually the other servers', which come first.
+constexpr size_t kOwnLines = 64;
+// With fewer, no thread spins: the cores are worth more than the latency.
+constexpr size_t kLinesOfACrowd = 512;
 
 // Runs a loop, without letting its thread sleep while events are close together. Waking a thread takes longer
 // than handling a frame, and a lookup passes through six threads. Ten thousand events a second keep it awake.
-void RunEagerly(asio::io_context& io) {
+void RunEagerly(asio::io_context& io, const std::atomic<bool>& crowded) {
   constexpr Duration kShortGap = 300us;
   constexpr int kMostCredit = 128;
   int credit = 0;
   for (Instant last_event = Now(); !io.stopped();) {
-    const bool eager = credit > kMostCredit / 2 && Now() - last_event < kShortGap;
+    const bool eager = crowded && credit > kMostCredit / 2 && Now() - last_event < kShortGap;
     if ((eager ? io.poll_one() : io.run_one()) == 0) continue;
     const Instant now = Now();
     const bool short_gap = now - std::exchange(last_event, now) < kShortGap;
@@ -48,15 +53,16 @@ class ActorLoop::Impl {
       auto io = std::make_unique<asio::io_context>(1);
       Station& station = AddStation(*io);
       station.own_io = std::move(io);
-      station.thread = std::jthread([&station] {
+      station.thread = std::jthread([this, &station] {
         pthread_setname_np(pthread_self(), "kvtarn-porter");
-        RunEagerly(station.io);
+        RunEagerly(station.io, crowded_);
       });
     }
     Spawn(io_, AcceptLoop(io_, std::move(listener), [this, threads](Fd socket) {
             auto line = std::make_shared<Line>();
             line->peer = kInboundMark + std::to_string(++accepted_);
-            line->porter = threads == 0 ? 0 : 1 + accepted_ % threads;
+            const bool own = threads == 0 || stations_.front()->porter.size() < kOwnLines;
+            line->porter = own ? 0 : 1 + accepted_ % threads;
             Station& station = *stations_[line->porter];
             asio::dispatch(station.io, [&station, line, socket = std::move(socket)]() mutable {
               station.porter.Accept(line, std::move(socket));
@@ -67,7 +73,7 @@ class ActorLoop::Impl {
   void Run(Actor& actor) {
     actor_ = &actor;
     ScheduleTurn();
-    stations_.size() > 1 ? RunEagerly(io_) : void(io_.run());
+    stations_.size() > 1 ? RunEagerly(io_, crowded_) : void(io_.run());
     for (const auto& station : stations_) {
       station->Stop();
       station->porter.HangUpAll();  // Peers should not wait for our exit.
@@ -115,6 +121,7 @@ class ActorLoop::Impl {
 
   void TakeTurn() {
     turn_scheduled_ = false;
+    if (crowded_ != (lines_.size() >= kLinesOfACrowd)) crowded_ = !crowded_;
     inbox_.Collect();
     Instant now = Now();
     for (const Urgency urgency : {kReplication, kNewLookups, kWorkUnderWay, kNewPuts}) {
@@ -209,6 +216,7 @@ class ActorLoop::Impl {
   Instant timer_due_ = kNever;
   Actor* actor_ = nullptr;
   std::atomic<bool> turn_scheduled_ = false;
+  std::atomic<bool> crowded_ = false;
   Inbox inbox_{[this] { ScheduleTurn(); }};
   const std::unique_ptr<char[]> parsing_space_ = std::make_unique_for_overwrite<char[]>(kParsingBytes);
   uint64_t accepted_ = 0;

@@ -35,6 +35,7 @@ class Porter {
 
   void Send(const Shipment& shipment);
   void HangUpAll();
+  size_t size() const { return links_.size(); }
 
  private:
   struct Link {
