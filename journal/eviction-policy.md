@@ -51,3 +51,14 @@ and compares the discounted idle times of their heads.
 
 The 20 points between LRU and a clairvoyant cache are out of reach of counts and ages. They need what only the engine knows,
 such as whether a conversation has ended.
+
+## What is left
+
+The same model with eight nodes, three servers placing in turns and a publish delay of 240 ms gives about what the real pool
+does: over 60 poolfuls, 1.2 points under the ideal LRU on chat and agent traffic, and 0.1 to 1.0 above it on the rest. With one
+node it is above on all. So the remaining loss is that of many small nodes, whose ages cannot be made quite equal. Ageing by
+depth four times as much or not at all, a stronger correction for age or none, and turns without jitter each moved it by under
+half a point, and were left alone. Short runs are noisy: 30 s of agent traffic on one seed gave -2.6 in the model, and -2.7 for
+real.
+
+Very small nodes are bad. With 256 nodes of 64 MB, two or three chunks each, the hit rate was 22 points under the ideal.
