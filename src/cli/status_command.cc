@@ -73,6 +73,8 @@ std::vector<std::string> Problems(const Survey& survey) {
   note(survey.short_shards, "shard", "short of an in-sync copy.");
   if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
   name(Naming(survey.nodes, [](const auto& n) { return !n.up(); }), "absent. Its replicas cannot be read.");
+  name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_ailing(); }),
+       "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
   return problems;

@@ -132,7 +132,10 @@ def test_a_node_whose_reads_fail_goes_on_from_memory_and_the_pool_repairs(make_p
         return "SSD has failed" in (folder / "log").read_text()
 
     wait_until(read_all_until_failed, "the disk to be given up")
-    pool.wait_healthy()
+    wait_until(
+        lambda: [problem[:16] for problem in pool.status()["problems"]] == [f"{NODE}: its SSD"], "the repair"
+    )
+    assert not missing(client, objects)
     assert [node["ssd_bytes"] > 0 for node in pool.status()["nodes"]] == [False, True, True]
     assert not missing(client, save(client, "new", 10, SIZE))
 

@@ -88,7 +88,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     if (!leader.copies.ChangeTier(record.object, proposed)) proposal.KeepBriefly();
     return;
   }
-  const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE;
+  const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE && record.replicas.size() > 1;
   const auto goes = [&](const Replica& replica) { return !(alone || lost) || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
     return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);

@@ -95,7 +95,12 @@ bool Repairs::Start(const Job& job) {
   if (load(*source).first >= kMaxRepairsPerNode) return false;
 
   const NodeId source_node = attachments_.NodeIdOf(source->slot);
-  const auto suits = [&](NodeId node) { return node != source_node && attachments_.OpenOf(node); };
+  const auto suits = [&](NodeId node) {
+    const wire::NodeStats& stats = fleet[node].stats;
+    const bool declines = stats.ssd_ailing() && stats.memory_used_bytes() + record->object.size_bytes >
+                                                    stats.memory_bytes() / 8 * 7;
+    return node != source_node && attachments_.OpenOf(node) && !declines;
+  };
   // On a full node a repair saves one object at the cost of another, so a node with room comes first.
   const auto has_room = [&](NodeId node) {
     const auto shares_rack = [&](NodeId holder) { return fleet[holder].rack == fleet[node].rack; };

@@ -36,7 +36,8 @@ class SsdStore {
   bool usable() const { return state_ == State::kOpen; }
   bool failed() const { return disk_ != nullptr && state_ == State::kAbsent; }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
-  bool ailing() const { return usable() && health_.ailing(); }
+  // Whether there is a disk that takes no writes through a fault of its own, for now or for good.
+  bool ailing() const { return usable() ? health_.ailing() : disk_ != nullptr && !opening(); }
 
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.

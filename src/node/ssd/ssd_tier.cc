@@ -49,6 +49,12 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const O
   return reservation;
 }
 
+bool SsdTier::TakesRepair(uint64_t size_bytes) const {
+  const ExtentAllocator& memory = table_.memory();
+  return !store_.ailing() ||
+         memory.free_bytes() >= memory.Footprint(size_bytes) + memory.capacity_bytes() / 16;
+}
+
 void SsdTier::Published(Replica& replica, Instant now) {
   Replica* source = table_.Find(replica.twin);
   if (source != nullptr) {
@@ -105,6 +111,7 @@ void SsdTier::Tick(Instant now) {
 
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   if (store_.failed()) stats.set_ssd_failed(1);
+  stats.set_ssd_ailing(store_.ailing());
   if (!store_.usable()) return;
   stats.set_ssd_bytes(table_.space(wire::SSD).capacity_bytes());
   stats.set_ssd_used_bytes(table_.ssd_bytes());

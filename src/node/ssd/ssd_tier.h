@@ -32,6 +32,10 @@ class SsdTier {
   // Space for a demotion, charged to the budget. Null if the SSD cannot take it.
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Object& object);
 
+  // With an ailing disk, what leaves memory is a loss to be repaired. So a repair must not push anything out,
+  // or repairs would never end.
+  bool TakesRepair(uint64_t size_bytes) const;
+
   // These take replicas of either tier. The first is called in place of Evictor::Published.
   void Published(Replica& replica, Instant now);
   void Freeing(const Replica& replica);

@@ -231,6 +231,8 @@ TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
   EXPECT_EQ(Stats().ssd_bytes(), 0);
   EXPECT_NE(TakeSent().heartbeat().incarnation(), incarnation_);
   EXPECT_EQ(OpenReplica(109)->Next(now_).status, wire::NO_REPLICA);
+  Pass(timing_.resend);
+  EXPECT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::UNABLE);
   Crank();  // It wakes up after all.
   EXPECT_FALSE(ReportedSealed());
   EXPECT_TRUE(Holds(1));
