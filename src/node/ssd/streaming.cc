@@ -8,7 +8,11 @@
 namespace kvtarn::node {
 namespace {
 
-constexpr size_t kMostFlights = 8;  // Of one read.
+// Of one read: the buffers that it may hold, and how many of those may be at the disk. Disks tend to finish
+// requests in bursts. With buffers to spare, the next burst is asked for before this one is sent and not
+// after.
+constexpr size_t kMostFlights = 8;
+constexpr size_t kMostInTheAir = 4;
 
 uint64_t Padded(uint64_t bytes) { return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes; }
 
@@ -62,6 +66,7 @@ struct ReadAhead::Mailbox {
   std::function<void()> wake;
   bool asleep = false;  // The last call had nothing to hand out.
   Staging::Buffer granted;
+  std::atomic<size_t> in_the_air = 0;
 
   void WakeLocked() {
     if (std::exchange(asleep, false) && wake) wake();
@@ -88,7 +93,7 @@ absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
   current_ = nullptr;
   if (flights_.empty() && !LaunchFirst()) return absl::ResourceExhaustedError("too many are reading the SSD");
   if (flights_.empty()) return std::span<const std::byte>();
-  while (next_ < end_ && flights_.size() < kMostFlights) {
+  while (next_ < end_ && flights_.size() < kMostFlights && mailbox_->in_the_air < kMostInTheAir) {
     Staging::Buffer buffer = staging_.TakeSpare();
     if (!buffer) break;
     Launch(std::move(buffer));
@@ -127,9 +132,11 @@ bool ReadAhead::LaunchFirst() {
 void ReadAhead::Launch(Staging::Buffer buffer) {
   const uint64_t bytes = std::min(Staging::kBufferBytes, end_ - next_);
   const auto flight = std::make_shared<Flight>(Flight{std::move(buffer), bytes});
+  ++mailbox_->in_the_air;
   segments_.Move(IoDirection::kRead, extents_, next_, {flight->buffer.get(), Padded(bytes)},
                  [flight, mailbox = mailbox_](absl::Status status) {
                    std::lock_guard lock(mailbox->mutex);
+                   --mailbox->in_the_air;
                    flight->result = std::move(status);
                    mailbox->WakeLocked();
                  });
