@@ -5,7 +5,8 @@
 namespace kvtarn::node {
 namespace {
 
-constexpr uint64_t kReplicasPerPage = 1024;
+// After a restart every shard asks for a page at once, and they must all fit in the node's spare memory.
+constexpr uint64_t kReplicasPerPage = 256;
 
 }  // namespace
 

@@ -23,8 +23,8 @@ TableLimits LimitsFor(uint64_t memory_bytes, bool has_ssd) {
   const auto records = [&](uint64_t per_thousand, uint64_t mebibytes) {
     return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
   };
-  const uint64_t most_granules = has_ssd ? records(15, 10) : records(25, 48);
-  return {std::bit_ceil(memory_bytes / most_granules + 1), has_ssd ? records(10, 42) : 0};
+  const uint64_t most_granules = has_ssd ? records(15, 6) : records(25, 48);
+  return {std::bit_ceil(memory_bytes / most_granules + 1), has_ssd ? records(10, 38) : 0};
 }
 
 Pin::~Pin() {

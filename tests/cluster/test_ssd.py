@@ -119,13 +119,20 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     memory = 32 * MIB
     pool = make_pool(meta=1, nodes=1, replicas=1, memory=memory, ssd="1GiB")
     client = pool.client()
-    large = save(client, "large", 64, 4 * MIB)
-    with repeatedly(*[lambda: missing(client, large)] * 8):
-        time.sleep(1)
-    for batch in range(200):
-        keys = [f"tiny-{batch}-{i}" for i in range(1000)]
-        client.publish(keys, [key.encode() for key in keys])
-    assert 100_000 < pool.status()["objects"] < 190_000
+
+    def put_tiny(batches: range) -> None:
+        for batch in batches:
+            keys = [f"tiny-{batch}-{i}" for i in range(1000)]
+            client.publish(keys, [key.encode() for key in keys])
+
+    def use_every_buffer(prefix: str) -> None:
+        large = save(client, prefix, 32, 4 * MIB)
+        with repeatedly(*[lambda: missing(client, large)] * 24):
+            time.sleep(2)
+
+    use_every_buffer("before")
+    put_tiny(range(160))
+    assert 100_000 < pool.status()["objects"] < 160_000
 
     def peak_bytes() -> int:
         status = Path(f"/proc/{pool['store-a'].pid}/status").read_text()
@@ -134,9 +141,11 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     peaks = [peak_bytes()]
     pool.kill("store-a")
     pool.restart("store-a")
-    wait_until(lambda: client.get("tiny-150-0") == b"tiny-150-0", "the node to serve again")
+    wait_until(lambda: client.get("tiny-100-0") == b"tiny-100-0", "the node to serve again")
     pool.wait_healthy()
     assert pool.status()["objects"] > 100_000
+    use_every_buffer("after")
+    put_tiny(range(160, 180))
     peaks.append(peak_bytes())
     print("MiB over the donation:", [(peak - memory) // MIB for peak in peaks])
     if not any(f"lib{name}san" in Path(f"/proc/{pool['store-a'].pid}/maps").read_text() for name in "at"):

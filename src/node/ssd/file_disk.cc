@@ -5,8 +5,9 @@
 namespace kvtarn::node {
 namespace {
 
-// 48 MiB of buffers in all.
-constexpr size_t kServingBuffers = 80;
+// 40 MiB of buffers in all.
+constexpr size_t kServingBuffers = 64;
+constexpr size_t kReservedBuffers = 12;
 constexpr size_t kBuffersPerThread = 4;
 constexpr int kThreads = 4;
 
@@ -30,7 +31,7 @@ FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refu
       wanted_bytes_(wanted_bytes),
       post_(std::move(post)),
       refused_(std::move(refused)),
-      serving_buffers_(std::make_shared<Staging>(kServingBuffers, kServingBuffers / 4)) {
+      serving_buffers_(std::make_shared<Staging>(kServingBuffers, kReservedBuffers)) {
   for (int i = 0; i < kThreads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
 }

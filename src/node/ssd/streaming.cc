@@ -12,7 +12,7 @@ namespace {
 // requests in bursts. With buffers to spare, the next burst is asked for before this one is sent and not
 // after.
 constexpr size_t kMostFlights = 8;
-constexpr size_t kMostInTheAir = 4;
+constexpr size_t kMostInTheAir = 3;
 
 uint64_t Padded(uint64_t bytes) { return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes; }
 
