@@ -43,8 +43,8 @@ cluster tests missed it.
 
 A removed replica under a lease is freed only when the lease ends. Its node was killed in that time and stayed away beyond
 its grace period, so the leader gave up the condemned ghost; the node then offered the replica from its SSD, and it was
-adopted. Now the ghost waits for the node, up to 4,096 of them a shard. Ghosts are lost with the last copy of a shard, and
-`client.h` now says that this too can undo a Remove. *Found by* `./dev test faults`, in its first run. *Missed by* the unit
+adopted. Now the ghost waits for the node, up to 4,096 of them a shard.
+*Found by* `./dev test faults`, in its first run. *Missed by* the unit
 tests, whose node came back at once, and by the simulator, which has no check that a removed key stays away.
 - **A repeated remove deleted a later Put.** A client resends until it is answered, so a second copy of its request could
   arrive after the call had returned and the key had been saved again. A leader now remembers its latest 256 removes.
@@ -62,3 +62,16 @@ tests, whose node came back at once, and by the simulator, which has no check th
   by* `kvtarn bench meta`. *Missed by* every other layer: none has thousands of connections.
 - **Repair began while a returning fleet was still giving its inventories,** copying objects whose second replica was about
   to be offered. *Found by* the counters of `kvtarn bench meta`. *Missed by* the tests, to which a surplus replica is harmless.
+
+## A rebuild brought back a removed object, in place of its successor
+
+Remove a leased key, put it again, and kill every metadata server before the lease ends. Only the index knew that the first
+object was condemned, so both were offered to the rebuilt shard. When the first won, the saved one was freed. Now the holders
+are told at once (`Verdict.WITHDRAWN`): they serve the replica until its leases end, but list it nowhere, on disk or in an
+inventory. *Found by* `./dev test faults` (`removed`, `winners`). *Missed by* the simulator, for the same reason.
+
+## Cleared replicas stayed on a node that was briefly cut off
+
+Their FREE was sent once. The node kept the bytes until it needed the space. Now it is repeated until the node confirms it, for
+up to 2,048 replicas of a shard at a time. *Found by* `./dev test faults`, whose pool with room to spare did not end empty.
+*Missed by* every test with a full pool, where eviction hides it.

@@ -121,9 +121,9 @@ class Client {
   std::vector<PutResult> Publish(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                                  const CallOptions& options = {});
 
-  // Both return whether the pool confirmed it. A removed key may come back from a node that was absent
-  // throughout the Remove or had missed an earlier verdict on it, or if its shard loses every copy before the
-  // nodes have freed it. Nothing brings back what Clear has removed, which is this client's whole namespace.
+  // Both return whether the pool confirmed it. A removed key may come back from a node that was absent during
+  // the Remove or had missed an earlier verdict on it, or if a server fails just then and the shard is
+  // rebuilt. Nothing brings back what Clear has removed, which is this client's whole namespace.
   bool Remove(std::string_view key, const CallOptions& options = {});
   bool Clear(const CallOptions& options = {});
 

@@ -64,7 +64,7 @@ void Attachments::SendPage(ShardId id, uint32_t page) {
   inventory.set_last(end == shard.inventory.size());
   for (uint64_t i = begin; i < end; ++i) {
     const Replica* replica = table_.Find(shard.inventory[i]);
-    if (replica == nullptr) continue;
+    if (replica == nullptr || replica->withdrawn) continue;
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);

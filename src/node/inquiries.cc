@@ -8,12 +8,14 @@ void Inquiries::Tick(Instant now) {
   while (!due_.empty() && due_.front().first <= now) {
     const Replica* replica = table_.Find(due_.front().second);
     due_.pop_front();
-    if (replica == nullptr || (replica->state == ReplicaState::kPublished && !replica->damaged)) continue;
+    if (replica == nullptr) continue;
+    const bool listed = replica->state == ReplicaState::kPublished && !replica->withdrawn;
+    if (listed && !replica->damaged) continue;
     Add(now, replica->id);
 
     const Key& key = replica->object.key;
     if (attachments_.OpenAttachment(key) == AttachmentId{}) continue;
-    if (replica->state == ReplicaState::kPublished) {
+    if (listed) {
       attachments_.Report(key, replica->id, wire::ReplicaReport::DAMAGED);
     } else {
       KVTARN_REACHED("verdict_requested");

@@ -1,4 +1,5 @@
-// Keeps asking the leaders about replicas whose fate is open: those with no verdict (R2), and damaged ones.
+// Keeps asking the leaders about replicas whose fate is open: those with no verdict (R2), and withdrawn or
+// damaged ones.
 #pragma once
 
 #include <deque>
@@ -13,7 +14,7 @@ class Inquiries {
   Inquiries(ReplicaTable& table, Attachments& attachments, const Timing& timing)
       : table_(table), attachments_(attachments), wait_(timing.verdict_wait) {}
 
-  // Asks after each Timing::verdict_wait, until the replica is gone or is published and sound.
+  // Asks after each Timing::verdict_wait, until the replica is gone or is listed and sound.
   void Add(Instant now, ReplicaId id) { due_.emplace_back(now + wait_, id); }
   void Tick(Instant now);
 

@@ -103,6 +103,10 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
     ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE && replica != nullptr) {
     Free(*replica);
+  } else if (verdict.outcome() == wire::Verdict::WITHDRAWN && replica != nullptr) {
+    if (std::exchange(replica->withdrawn, true)) return;
+    inquiries_.Add(now, id);
+    if (replica->catalogued) ssd_.store().Withdraw(id);
   } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
     EvictorOf(*replica).Kept(*replica, verdict, now);
     drainer_.Kept(*replica, verdict, now);

@@ -9,7 +9,6 @@ from history import Call, Fault, History, Process
 RETURN_S = 4  # A process is back in service this long after its fault ends.
 ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
-LONGEST_LEASE_S = 10.2
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 LOSES_MEMORY = {"kill", "stop", "wipe", "rewind"}
@@ -74,7 +73,8 @@ class Outages:
         suspected = _lingering([(a, b) for a, b in starved if b - a > SUSPECT_S])
 
         no_copy = self._at_once("meta", 3)
-        no_failover = _common(self._at_once("etcd", 2), self._at_once("meta", 1) + suspected)
+        self._failovers = self._at_once("meta", 1) + suspected
+        no_failover = _common(self._at_once("etcd", 2), self._failovers)
         self._no_metadata = _lingering(no_copy) + _lingering(no_failover)
         restarts = [f for f in history.faults if f.kind in LOSES_MEMORY and "meta" in " ".join(f.targets)]
         self._rebuilds = [
@@ -126,8 +126,11 @@ class Outages:
         """Whether the removed key may be back by that time."""
         if self.nodes_out(remove.begin, remove.end) or self.nodes_hit({"rewind"}, remove.begin, time):
             return True
-        freed = remove.end + LONGEST_LEASE_S
-        return self.rebuilding(remove.begin, time if self.nodes_out(remove.end, freed) else min(time, freed))
+        # Word of it may not have reached a holder's disk, and a rebuilt shard does not remember it.
+        unheard = self.nodes_out(remove.end, remove.end + ABSENT_S) or overlaps(
+            self._failovers, remove.begin, remove.end + SUSPECT_S
+        )
+        return bool(unheard) and self.rebuilding(remove.begin, time)
 
     def may_have_lost(self, node: str, time: float) -> bool:
         """Whether a leader had a reason, then, to give up a replica on the node."""

@@ -105,9 +105,16 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
     }
     return;
   }
+  // A ghost goes with the shard's last copy, and a rebuilt shard must not find this replica again.
+  if (cause == Cause::kRemoved && leased && attachments_.IsOpen(replica.slot)) {
+    attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::WITHDRAWN);
+  }
   // If a plain FREE is lost, the node keeps the replica until it proposes it or an inventory offers it again.
-  // That does no harm unless the key was removed.
-  if (leased || tenure_.rebuilding() || cause == Cause::kRemoved || !attachments_.IsOpen(replica.slot)) {
+  // That could undo a Remove. After a Clear it only wastes space, so a large one does not fill the shard with
+  // ghosts.
+  const bool must_arrive =
+      cause == Cause::kRemoved || (cause == Cause::kCleared && reminders_.size() < kGhostsAwaitingNodes / 2);
+  if (leased || must_arrive || tenure_.rebuilding() || !attachments_.IsOpen(replica.slot)) {
     return Condemn(key, replica.id, node, leased ? record.leased_until : kLongAgo);
   }
   attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE);

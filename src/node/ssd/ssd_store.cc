@@ -137,6 +137,13 @@ void SsdStore::Erase(ReplicaId id) {
   });
 }
 
+void SsdStore::Withdraw(ReplicaId id) {
+  if (!usable()) return;
+  disk_->Erase(id, [this, operation = health_.Begin()](Instant, const absl::Status& status) {
+    health_.End(operation, DiskHealth::Kind::kErase, status);
+  });
+}
+
 void SsdStore::Poll() {
   // Nothing is written to a disk that has failed, so its space may go without a word to it.
   for (const ReplicaId id : table_.TakeErasable()) usable() ? Erase(id) : table_.Uncatalogued(id);

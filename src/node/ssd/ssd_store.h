@@ -46,6 +46,8 @@ class SsdStore {
   std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, Wake wake);
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
+  // Keeps a sealed replica readable, but not across a restart.
+  void Withdraw(ReplicaId id);
 
   void Poll();
   void Tick(Instant now);

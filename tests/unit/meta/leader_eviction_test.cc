@@ -59,6 +59,7 @@ TEST_F(LeaderTest, ARemovedKeyMissesAtOnceButIsFreedOnlyAfterItsLease) {
   const auto replicas = Put(1);
   Lookup(1, 2s);
   Remove(1);
+  EXPECT_EQ(nodes_["b"].verdicts.back().outcome(), Verdict::WITHDRAWN);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
   FailOver();
   Restart("a", /*keeps_replicas=*/true);
@@ -89,6 +90,17 @@ TEST_F(LeaderTest, ARemovedKeyIsNotBroughtBackByAHolderThatLeftBeforeItsLeaseEnd
   nodes_["a"].silent = false;
   Pass(1s);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
+  EXPECT_FALSE(Holds(replicas[0]) || Holds(replicas[1]));
+}
+
+TEST_F(LeaderTest, ANodeThatMissesAClearStillFreesItsReplicas) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  nodes_["a"].silent = true;
+  ClearNamespace();
+  Pass(1s);
+  nodes_["a"].silent = false;
+  Pass(1s);
   EXPECT_FALSE(Holds(replicas[0]) || Holds(replicas[1]));
 }
 

@@ -164,6 +164,14 @@ TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
   EXPECT_TRUE(ReportedSealed());
 }
 
+TEST_F(SsdTest, AWithdrawnReplicaLeavesTheCatalogueAtOnceAndIsStillServed) {
+  PutOnSsd(1);
+  RuleOn(101, wire::Verdict::WITHDRAWN);
+  Crank();
+  EXPECT_THAT(disk_.catalogue, IsEmpty());
+  EXPECT_TRUE(AllAre(OpenReplica(101)->Next(now_).bytes, 1));
+}
+
 TEST_F(SsdTest, ACopyThatIsCancelledOnTheDiskKeepsBothEndsPinnedAndLeavesNoEntry) {
   Put(1);
   OrderCopyOf(1, wire::SSD);
