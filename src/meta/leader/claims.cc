@@ -75,9 +75,10 @@ void Claims::AnswerFromRecord(const Record& record, const Caller& caller) {
   ToWire(record.object, Answer(caller, wire::ClaimAnswer::EXISTS).mutable_object());
 }
 
-// Has the writer ask again, if what seems a lack of nodes may only be this server's youth.
+// Has the writer ask again, if what seems a lack of nodes may only be this server's youth, or a broken
+// connection.
 bool Claims::PutOff(const Caller& caller) {
-  if (!tenure_.fleet().AwaitsFirstHeartbeats()) return false;
+  if (!tenure_.fleet().AwaitsFirstHeartbeats() && !tenure_.fleet().AwaitsReconnection()) return false;
   Answer(caller, wire::ClaimAnswer::WAIT);
   return true;
 }

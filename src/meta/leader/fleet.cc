@@ -87,7 +87,10 @@ void Fleet::Connect(NodeId id, const Address& connection) {
 }
 
 void Fleet::Disconnected(const Address& connection) {
-  if (const auto found = by_connection_.extract(connection)) (*this)[found.mapped()].connected = false;
+  const auto found = by_connection_.extract(connection);
+  if (!found) return;
+  (*this)[found.mapped()].connected = false;
+  reconnection_due_ = listened_ + 3 * timing_.node_heartbeat;
 }
 
 std::vector<NodeId> Fleet::Tick(Instant now) {

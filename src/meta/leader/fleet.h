@@ -74,6 +74,8 @@ class Fleet {
   // This server has only just started, and an attachment names a node whose first heartbeat is yet to come.
   // That node is probably well, so it is too early to fail a request for want of it.
   bool AwaitsFirstHeartbeats() const;
+  // Likewise: a node's connection has only just ended, as every node's does when a token is replaced.
+  bool AwaitsReconnection() const { return listened_ < reconnection_due_; }
 
   // Grows with every tick, and whenever a node arrives.
   uint64_t version() const { return version_; }
@@ -92,6 +94,7 @@ class Fleet {
   absl::flat_hash_map<Address, NodeId> by_connection_;
   Instant last_tick_{};
   Duration listened_{};
+  Duration reconnection_due_{};
   uint32_t heard_ = 0;
   uint64_t version_ = 0;
 };

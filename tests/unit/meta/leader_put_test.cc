@@ -144,7 +144,10 @@ TEST_F(LeaderTest, PlacementRefusesRatherThanDoubleUp) {
   nodes_["draining"].draining = true;
   nodes_["tiny"].memory_bytes = 99;
   AddNodes({"a", "b", "disconnected"});
+  nodes_["disconnected"].silent = true;
   leader_->Disconnected(now_, "disconnected");
+  EXPECT_EQ(Claim(1, 1, 3).outcome(), ClaimAnswer::WAIT) << "it may be about to reconnect";
+  Pass(4 * Timing().node_heartbeat);  // Too soon for it to be absent.
   EXPECT_EQ(Claim(1, 1, 3).outcome(), ClaimAnswer::REFUSED);
 
   wire::Message message;
