@@ -14,7 +14,7 @@ include(cmake/parts.cmake)
 kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
             OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog)
 kvtarn_part(wire kvtarn_base protobuf::libprotobuf)
-kvtarn_part(net kvtarn_wire absl::statusor Threads::Threads)
+kvtarn_part(net kvtarn_wire absl::statusor OpenSSL::SSL Threads::Threads)
 kvtarn_part(peer kvtarn_net)
 kvtarn_part(client kvtarn_peer)
 kvtarn_part(node kvtarn_peer PkgConfig::uring SQLite::SQLite3)

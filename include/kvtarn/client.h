@@ -63,7 +63,8 @@ struct ReadResult {
   std::vector<bool> found;
 };
 
-// The pool refused this client's credential or protocol version. Trying again will not help.
+// The pool refused this client's credential or protocol version, or could not prove itself. Trying again will
+// not help until somebody has put that right.
 class Rejected : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -77,7 +78,12 @@ struct ClientOptions {
   // How many nodes hold each object that this client publishes. Zero means the pool's default.
   int replicas = 0;
   std::chrono::nanoseconds timeout = std::chrono::seconds(5);
+  // For a pool that has a token: that, or a narrower one. A file is better, as the client follows its
+  // changes.
   std::string token;
+  std::string token_file;
+  // For a pool that uses TLS: a folder with ca.crt, the authority that signed the servers' certificates.
+  std::string tls_dir;
   // The storage node on this machine, if any. Hot chunks are relayed through it.
   std::string local_node;
   // Threads that move and verify bytes. Zero means one for each core, up to eight.

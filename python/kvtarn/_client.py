@@ -1,5 +1,6 @@
 """The blocking client. Every call is a start_ method followed by a wait."""
 
+import os
 from collections.abc import Iterable
 from typing import Self
 
@@ -24,6 +25,8 @@ class Client:
         timeout: float = 5.0,
         token: str | None = None,
         *,
+        token_file: str | os.PathLike[str] | None = None,
+        tls_dir: str | os.PathLike[str] | None = None,
         local_node: str | None = None,
         threads: int | None = None,
         max_connections: int = 256,
@@ -35,7 +38,9 @@ class Client:
             namespace: Must name everything that changes the bytes of a key. See namespace_for().
             replicas: How many nodes hold each object that this client publishes. By default the pool decides.
             timeout: Seconds that a call may take.
-            token: The pool's token, if it has one.
+            token: The pool's token, if it has one, or a narrower one.
+            token_file: A file that holds it instead. The client follows its changes.
+            tls_dir: If the pool uses TLS: a folder with ca.crt, which signed the servers' certificates.
             local_node: The storage node on this machine, if any. Hot chunks are relayed through it.
             threads: How many threads move and verify bytes. By default one for each core, up to eight.
             max_connections: The most sockets to storage nodes, however many nodes there are.
@@ -50,6 +55,8 @@ class Client:
             replicas or 0,
             timeout,
             token or "",
+            os.path.abspath(token_file) if token_file else "",
+            os.path.abspath(tls_dir) if tls_dir else "",
             local_node or "",
             threads or 0,
             max_connections,

@@ -28,6 +28,8 @@ class Connection:
         replicas: int,
         timeout: float,
         token: str,
+        token_file: str,
+        tls_dir: str,
         local_node: str,
         threads: int,
         max_connections: int,

@@ -32,7 +32,7 @@ class LocalPool:
         )
         self._stop = weakref.finalize(self, _stop, janitor, os.getpid())
         try:
-            self.run("up", "--detach", *flags, *(["--token", token] if token else []))
+            self.run("up", "--detach", *flags)
             self.address: str = self._description()["address"]
             """What to give to Client."""
         except BaseException:
@@ -60,6 +60,8 @@ class LocalPool:
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
+            env=os.environ
+            | {"KVTARN_TOKEN": self._token or "", "KVTARN_TOKEN_FILE": "", "KVTARN_TLS_DIR": ""},
             start_new_session=True,  # Interrupting a notebook's cell must not stop the servers.
         )
         if ended.returncode != 0:

@@ -113,12 +113,15 @@ bool Clear(Connection& connection, Seconds timeout) {
 }
 
 void Connect(Connection* self, std::string address, std::string name_space, int replicas, double timeout,
-             std::string token, std::string local_node, int threads, int max_connections) {
+             std::string token, std::string token_file, std::string tls_dir, std::string local_node,
+             int threads, int max_connections) {
   new (self) Connection({.address = std::move(address),
                          .name_space = std::move(name_space),
                          .replicas = replicas,
                          .timeout = ToDuration(timeout),
                          .token = std::move(token),
+                         .token_file = std::move(token_file),
+                         .tls_dir = std::move(tls_dir),
                          .local_node = std::move(local_node),
                          .threads = threads,
                          .max_connections = max_connections});
@@ -140,7 +143,7 @@ NB_MODULE(_native, module) {
   module.attr("MAX_KEYS_PER_CALL") = kMaxKeysPerCall;
   module.attr("MAX_OBJECT_BYTES") = kMaxObjectBytes;
   nb::exception<Rejected>(module, "Rejected", PyExc_PermissionError).attr("__doc__") =
-      "The pool refused this client's token or protocol version. Trying again will not help.";
+      "The pool refused this client's token or protocol version, or could not prove itself.";
 
   nb::class_<InboxHandle>(module, "Inbox")
       .def(nb::init<>())

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/token.h"
 #include "launch/local_pool.h"
 
 namespace kvtarn::bench {
@@ -37,11 +38,11 @@ std::string RoleName(launch::Role role) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Pool>> Pool::Join(const std::string& address, const std::string& token,
+absl::StatusOr<std::unique_ptr<Pool>> Pool::Join(const std::string& address, const net::Identity& identity,
                                                  const std::string& dir) {
   std::unique_ptr<Pool> pool(new Pool);
   pool->address_ = address;
-  pool->token_ = token;
+  pool->identity_ = identity;
   pool->dir_ = dir;
   if (absl::Status status = pool->Inspect(); !status.ok()) return status;
   return pool;
@@ -57,7 +58,7 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(const launch::PoolSpec& spec) 
   const auto file = launch::Up(pool->dir_, spec, {.bound = true});
   if (!file.ok()) return file.status();
   pool->address_ = file->address();
-  pool->token_ = spec.token;
+  pool->identity_ = file->identity();
   if (spec.nodes == 0) return pool;
   if (absl::Status status = pool->Inspect(); !status.ok()) return status;
   return pool;
@@ -68,7 +69,7 @@ Pool::~Pool() {
 }
 
 absl::Status Pool::Inspect() {
-  const auto survey = launch::TakeSurvey(address_, {.token = token_}, 5s);
+  const auto survey = launch::TakeSurvey(address_, identity_, 5s);
   if (!survey.ok()) return survey.status();
   capacity_bytes_ =
       Total(*survey, &wire::NodeStats::memory_bytes) + Total(*survey, &wire::NodeStats::ssd_bytes);
@@ -85,12 +86,20 @@ absl::Status Pool::Inspect() {
   return absl::OkStatus();
 }
 
+void Pool::NarrowClientToken() {
+  const Scope scope{Scope::Level::kWrite, {"*"}};
+  narrow_token_ = Credential::Derive(identity_.Tokens().front(), scope.ToText()).ToToken();
+}
+
 ClientOptions Pool::client_options() const {
-  return {.address = address_, .name_space = "bench", .token = token_};
+  return {.address = address_,
+          .name_space = "bench",
+          .token = narrow_token_.empty() ? identity_.token : narrow_token_,
+          .tls_dir = identity_.tls_dir};
 }
 
 launch::Survey Pool::Survey() const {
-  return launch::TakeSurvey(address_, {.token = token_}, 500ms).value_or(launch::Survey());
+  return launch::TakeSurvey(address_, identity_, 500ms).value_or(launch::Survey());
 }
 
 uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const) {

@@ -18,13 +18,16 @@ namespace kvtarn::bench {
 class Pool {
  public:
   // `dir` is the folder of a pool on this machine, or empty; then its processes are unknown.
-  static absl::StatusOr<std::unique_ptr<Pool>> Join(const std::string& address, const std::string& token,
+  static absl::StatusOr<std::unique_ptr<Pool>> Join(const std::string& address, const net::Identity& identity,
                                                     const std::string& dir);
   // In a temporary folder. It is all gone when this object or this process ends.
   static absl::StatusOr<std::unique_ptr<Pool>> Start(const launch::PoolSpec& spec);
   ~Pool();
 
+  // From now on, clients get a token that is derived from the pool's, as a tenant's would be.
+  void NarrowClientToken();
   ClientOptions client_options() const;
+  const net::Identity& identity() const { return identity_; }
   const std::string& dir() const { return dir_; }
   const std::vector<Server>& servers() const { return servers_; }
   // Memory and SSD of the nodes that were up at first.
@@ -38,7 +41,8 @@ class Pool {
   absl::Status Inspect();
 
   std::string address_;
-  std::string token_;
+  net::Identity identity_;
+  std::string narrow_token_;
   std::string dir_;
   std::vector<Server> servers_;
   uint64_t capacity_bytes_ = 0;

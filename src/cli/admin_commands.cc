@@ -32,13 +32,11 @@ struct AdminFlags {
   Duration stall = 1min;
   bool cancel = false;
   bool dead = false;
-
-  net::Identity identity() const { return {.token = pool.token}; }
 };
 
 absl::StatusOr<Survey> Look(AdminFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
-  absl::StatusOr<Survey> survey = launch::TakeSurvey(flags.pool.address, flags.identity());
+  absl::StatusOr<Survey> survey = launch::TakeSurvey(flags.pool.address, flags.pool.identity());
   if (survey.ok() && survey->shards == 0)
     return absl::UnavailableError("the pool is down; see `kvtarn status`");
   return survey;
@@ -74,7 +72,7 @@ absl::Status Explain(AdminFlags& flags) {
   wire::Message question;
   ToWire(key, question.mutable_explain()->mutable_key());
   const wire::Message answer =
-      net::AskMeta(leader, flags.identity(), question, kAskPatience).value_or(wire::Message());
+      net::AskMeta(leader, flags.pool.identity(), question, kAskPatience).value_or(wire::Message());
   if (!answer.has_explanation() || server == survey->meta.end()) {
     return absl::UnavailableError(absl::StrCat("it misses: no leader answers for its shard, ", shard));
   }
@@ -106,7 +104,7 @@ absl::Status Drain(AdminFlags& flags, const Survey& survey) {
   }
   wire::NodeMessage order;
   order.mutable_drain()->set_cancel(flags.cancel);
-  const auto ask = [&] { return net::AskNode(node->address(), flags.identity(), order, kAskPatience); };
+  const auto ask = [&] { return net::AskNode(node->address(), flags.pool.identity(), order, kAskPatience); };
   if (const absl::Status status = ask().status(); !status.ok()) {
     return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be told: ", status.message()));
   }
@@ -132,7 +130,7 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   order.mutable_retire()->set_server(leaver.name);
   order.mutable_retire()->set_dead(flags.dead);
   const auto ask = [&](const std::string& address, const wire::Message& question) {
-    return net::AskMeta(address, flags.identity(), question, kAskPatience);
+    return net::AskMeta(address, flags.pool.identity(), question, kAskPatience);
   };
   const absl::StatusOr<wire::Message> taken = ask(stayer->address, order);
   KVTARN_TRY(taken.status());
@@ -208,11 +206,11 @@ void AddRecover(Command& kvtarn) {
       "Stop every metadata server first, and start them afterwards. This raises every epoch, and has every "
       "shard\n"
       "rebuilt from the nodes. For a local pool, `kvtarn up` does all of that.");
-  auto& urls = recover.Keep<std::string>();
-  recover.Add("--etcd", urls, "The restored etcd").Shown("URL[,...]").Required();
-  recover.Run([&urls] {
-    const absl::StatusOr<std::vector<std::string>> parsed = meta::ParseEtcdUrls(urls);
-    return parsed.ok() ? meta::RecoverPool(*parsed) : parsed.status();
+  auto& etcd = recover.Keep<meta::EtcdAccess>();
+  AddEtcdFlags(recover, etcd);
+  recover.Run([&etcd] {
+    KVTARN_TRY(CheckEtcd(etcd));
+    return meta::RecoverPool(etcd);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "base/random.h"
+#include "base/status.h"
 #include "bench/tape.h"
 
 namespace kvtarn::cli {
@@ -16,18 +17,22 @@ void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags) {
   command.Add("--meta", spec.meta, "Its metadata servers", 1, 64);
   command.AddSize("--memory", spec.memory_bytes, "The memory of each of its nodes", 1 << 20);
   command.AddSize("--ssd", spec.ssd_bytes, "The SSD space of each of its nodes, under $TMPDIR");
+  command.Add("--tls", spec.tls, "Have it use TLS");
+  command.Add("--narrow-token", flags.narrow_token, "Give the clients a token derived from the pool's");
   command.Add("--node-flag", spec.node_flags, "A flag for its nodes: --node-flag=--threads=4");
   command.Add("--meta-flag", spec.meta_flags, "A flag for its metadata servers");
 }
 
 absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags) {
   PoolFlags& named = flags.named;
-  if (!named.names_a_pool()) {
-    flags.spec.token = named.token;
-    return bench::Pool::Start(flags.spec);
-  }
-  if (absl::Status status = Resolve(named); !status.ok()) return status;
-  return bench::Pool::Join(named.address, named.token, named.dir);
+  if (named.names_a_pool()) KVTARN_TRY(Resolve(named));
+  if (flags.narrow_token && named.token.empty())
+    return absl::InvalidArgumentError("--narrow-token needs --token");
+  flags.spec.token = named.token;
+  auto pool = named.names_a_pool() ? bench::Pool::Join(named.address, named.identity(), named.dir)
+                                   : bench::Pool::Start(flags.spec);
+  if (pool.ok() && flags.narrow_token) (*pool)->NarrowClientToken();
+  return pool;
 }
 
 void AddPartFlags(Command& command, PartFlags& flags) {

@@ -20,6 +20,7 @@ void AddBenchMetaCommand(Command& bench);
 // A pool that exists, or else the one to start.
 struct BenchPoolFlags {
   PoolFlags named;
+  bool narrow_token = false;
   launch::PoolSpec spec;  // Set the benchmark's defaults before AddBenchPoolFlags.
 };
 

@@ -40,6 +40,7 @@ void Describe(const launch::PoolFile& pool, const std::string& dir) {
   absl::PrintF("  metadata servers  %d\n", spec.meta);
   absl::PrintF("  storage nodes     %d, each with %s of memory and %s SSD\n", spec.nodes,
                FormatSize(spec.memory_bytes), spec.ssd_bytes > 0 ? FormatSize(spec.ssd_bytes) + " of" : "no");
+  if (spec.tls) absl::PrintF("  TLS folder        %s/tls\n", dir);
   absl::PrintF("  logs              %s/*/log\n", dir);
   absl::PrintF("  try               kvtarn status --dir %s\n", dir);
 }
@@ -111,6 +112,7 @@ void AddUp(Command& kvtarn) {
       &up.Add("--node-flag", spec.node_flags, "Passed to each node; both may be repeated").Shown("FLAG"),
   };
   AddTokenFlags(up, spec.token);
+  up.Add("--tls", spec.tls, "Encrypt every connection, with certificates that it makes in DIR/tls");
   up.Add("--detach", flags.detach, "Return once the pool is ready, and leave it running");
   up.Run([&flags] { return Up(flags); });
 }

@@ -1,6 +1,7 @@
+#include "base/status.h"
 #include "cli/commands.h"
+#include "cli/pool_flags.h"
 #include "cli/server_flags.h"
-#include "meta/control/gateway.h"
 #include "meta/control/record.h"
 #include "meta/run.h"
 #include "monitor/routes.h"
@@ -14,6 +15,7 @@ struct MetaFlags {
 };
 
 absl::Status Serve(MetaFlags& flags) {
+  KVTARN_TRY(CheckEtcd(flags.options.etcd));
   absl::StatusOr<net::Fd> listener = PrepareServer(flags.server);
   if (!listener.ok()) return listener.status();
   flags.options.config.name = flags.server.name;
@@ -32,12 +34,7 @@ void AddMetaCommand(Command& kvtarn) {
   auto& flags = command.Keep<MetaFlags>();
   flags.server.listen = "127.0.0.1:7001";
   AddServerFlags(command, flags.server);
-  const auto set_urls = [&flags](const std::string& text) {
-    auto urls = meta::ParseEtcdUrls(text);
-    if (urls.ok()) flags.options.etcd_urls = *urls;
-    return urls.status();
-  };
-  command.AddCustom({"--etcd", "The client URL of each etcd member", "URL[,...]", "", set_urls}).Required();
+  AddEtcdFlags(command, flags.options.etcd);
   meta::MetaConfig& config = flags.options.config;
   command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1,
               meta::kMaxShards);

@@ -81,6 +81,7 @@ ObjectFlags& RunWithClient(Command& command, absl::Status (*body)(Client&, const
     KVTARN_TRY(Resolve(flags.pool));
     flags.client.address = flags.pool.address;
     flags.client.token = flags.pool.token;
+    flags.client.tls_dir = flags.pool.tls_dir;
     Client client(flags.client);
     return body(client, flags);
   });

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/files.h"
+#include "base/status.h"
 #include "launch/pool_file.h"
 #include "net/socket.h"
 
@@ -11,6 +12,8 @@ namespace kvtarn::cli {
 void AddTokenFlags(Command& command, std::string& token, std::string* token_file) {
   // The two are one setting, so the first source that gives either wins.
   const auto take = [&token](const std::string& text) {
+    if (!text.empty() && absl::StripAsciiWhitespace(text).empty())
+      return absl::InvalidArgumentError("it is blank");
     if (token.empty()) token = text;
     return absl::OkStatus();
   };
@@ -28,6 +31,35 @@ void AddTokenFlags(Command& command, std::string& token, std::string* token_file
   command.AddCustom({"--token-file", "A file that holds the token", "FILE", "", read}).FromVariable();
 }
 
+void AddTlsFlag(Command& command, std::string& tls_dir) {
+  command
+      .Add("--tls-dir", tls_dir, "Use TLS, with this folder's ca.crt and, to serve, its tls.crt and tls.key")
+      .Shown("DIR")
+      .FromVariable();
+}
+
+void AddEtcdFlags(Command& command, meta::EtcdAccess& etcd) {
+  const auto set_urls = [&etcd](const std::string& text) {
+    const auto urls = meta::ParseEtcdUrls(text);
+    if (urls.ok()) etcd.urls = *urls;
+    return urls.status();
+  };
+  command.AddCustom({"--etcd", "The client URL of each etcd member", "URL[,...]", "", set_urls}).Required();
+  command
+      .Add("--etcd-tls-dir", etcd.tls_dir,
+           "For https: a folder with etcd's ca.crt, and our tls.crt and tls.key")
+      .Shown("DIR");
+}
+
+absl::Status CheckEtcd(const meta::EtcdAccess& etcd) {
+  if (etcd.tls_dir.empty()) return absl::OkStatus();
+  if (!std::ranges::all_of(etcd.urls, [](const std::string& url) { return url.starts_with("https://"); })) {
+    return absl::InvalidArgumentError("with --etcd-tls-dir, each URL of --etcd must begin with https://");
+  }
+  KVTARN_TRY(net::LoadTls(etcd.tls_dir, net::TlsSide::kCaller).status());
+  return net::LoadTls(etcd.tls_dir, net::TlsSide::kServer).status();
+}
+
 Option& AddAddressList(Command& command, std::string name, std::string& addresses, std::string help) {
   return command.AddCustom({name, help, "HOST:PORT[,...]", addresses, [&addresses](const std::string& text) {
                               addresses = text;
@@ -39,6 +71,7 @@ void AddPoolFlags(Command& command, PoolFlags& flags) {
   command.Add("--dir", flags.dir, "The folder of a pool that `kvtarn up` started").Shown("DIR");
   AddAddressList(command, "--address", flags.address, "Any of the pool's metadata servers").FromVariable();
   AddTokenFlags(command, flags.token);
+  AddTlsFlag(command, flags.tls_dir);
 }
 
 void AddKey(Command& command, std::string& key, std::string& name_space) {
@@ -50,11 +83,13 @@ absl::Status Resolve(PoolFlags& flags) {
   if (!flags.names_a_pool()) {
     return absl::InvalidArgumentError("say which pool, with --dir DIR or --address HOST:PORT[,...]");
   }
+  KVTARN_TRY(flags.identity().Tls(net::TlsSide::kCaller).status());
   if (flags.dir.empty()) return absl::OkStatus();
   const absl::StatusOr<launch::PoolFile> pool = launch::LoadPoolFile(flags.dir);
   if (!pool.ok()) return pool.status();
   flags.address = pool->address();
   if (flags.token.empty()) flags.token = pool->spec.token;
+  if (flags.tls_dir.empty()) flags.tls_dir = pool->identity().tls_dir;
   return absl::OkStatus();
 }
 

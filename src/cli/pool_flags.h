@@ -6,11 +6,20 @@
 #include <string>
 
 #include "cli/command.h"
+#include "meta/control/gateway.h"
+#include "net/identity.h"
 
 namespace kvtarn::cli {
 
 // --token and --token-file, or their variables. Either leaves the secret itself in `token`.
 void AddTokenFlags(Command& command, std::string& token, std::string* token_file = nullptr);
+
+// --tls-dir, or its variable.
+void AddTlsFlag(Command& command, std::string& tls_dir);
+
+// --etcd, and --etcd-tls-dir. Call CheckEtcd once they are parsed.
+void AddEtcdFlags(Command& command, meta::EtcdAccess& etcd);
+absl::Status CheckEtcd(const meta::EtcdAccess& etcd);
 
 // One HOST:PORT or more, separated by commas.
 Option& AddAddressList(Command& command, std::string name, std::string& addresses, std::string help);
@@ -19,17 +28,19 @@ struct PoolFlags {
   std::string dir;
   std::string address;  // Of metadata servers, separated by commas.
   std::string token;
+  std::string tls_dir;
 
+  net::Identity identity() const { return {.token = token, .tls_dir = tls_dir}; }
   bool names_a_pool() const { return !dir.empty() || !address.empty(); }
 };
 
-// --dir, --address and the token's flags.
+// --dir, --address, and the flags of the token and of TLS.
 void AddPoolFlags(Command& command, PoolFlags& flags);
 
 // KEY and --namespace.
 void AddKey(Command& command, std::string& key, std::string& name_space);
 
-// Fills in `address` from the folder, if one was named, and `token` too unless one was given.
+// Fills in `address` from the folder, if one was named, and the credentials too unless they were given.
 absl::Status Resolve(PoolFlags& flags);
 
 }  // namespace kvtarn::cli

@@ -6,6 +6,8 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/status.h"
+#include "base/token.h"
 #include "cli/pool_flags.h"
 
 namespace kvtarn::cli {
@@ -13,6 +15,7 @@ namespace {
 
 const std::vector<std::string> kLogLevels = {"debug", "info", "warn", "error", "off"};  // As LogLevel.
 constexpr size_t kMaxNameBytes = 128;
+constexpr size_t kShortTokenBytes = 20;
 
 sigset_t StopSignals() {
   sigset_t signals;
@@ -42,6 +45,19 @@ std::string HostName() {
   return name;
 }
 
+absl::Status CheckCredentials(const net::Identity& identity) {
+  for (const std::string& token : identity.Tokens()) {
+    if (!Credential::Parse(token).scope.empty()) {
+      return absl::InvalidArgumentError("a server needs the pool's own token, not one derived from it");
+    }
+    if (token.size() < kShortTokenBytes) {
+      KVTARN_LOG(kWarn, "a token this short can be guessed; make one with `kvtarn token --new`");
+    }
+  }
+  KVTARN_TRY(identity.Tls(net::TlsSide::kCaller).status());
+  return identity.Tls(net::TlsSide::kServer).status();
+}
+
 absl::Status Check(const ServerFlags& flags) {
   const auto plain = [](char c) {
     return std::isalnum(static_cast<unsigned char>(c)) || std::strchr("-_.", c);
@@ -61,7 +77,7 @@ absl::Status Check(const ServerFlags& flags) {
     return absl::InvalidArgumentError(absl::StrCat(
         "nobody can connect to ", advertised, ": give this machine's address with --advertise HOST:PORT"));
   }
-  return absl::OkStatus();
+  return CheckCredentials(flags.identity);
 }
 
 }  // namespace
@@ -75,6 +91,7 @@ void AddServerFlags(Command& command, ServerFlags& flags) {
   AddAddress(command, "--http", flags.http,
              "Where to serve /metrics, /healthz and /readyz (default: nowhere)");
   AddTokenFlags(command, flags.identity.token, &flags.identity.token_file);
+  AddTlsFlag(command, flags.identity.tls_dir);
   command.Add("--insecure", flags.insecure, "Listen beyond loopback even without a token");
   command.AddChoice("--log-level", flags.log_level, "debug, info, warn, error or off", kLogLevels)
       .Shown("LEVEL");

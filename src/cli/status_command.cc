@@ -179,7 +179,7 @@ std::string NodeTable(const Survey& survey, bool all) {
 absl::Status ShowStatus(StatusFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   const absl::StatusOr<Survey> survey =
-      launch::TakeSurvey(flags.pool.address, {.token = flags.pool.token}, flags.patience);
+      launch::TakeSurvey(flags.pool.address, flags.pool.identity(), flags.patience);
   KVTARN_TRY(survey.status());
   if (flags.json) {
     absl::PrintF("%s", ToJson(*survey));

@@ -33,8 +33,23 @@ client::Settings Checked(const ClientOptions& options) {
   return {.seeds = *seeds, .replicas = options.replicas, .local_node = options.local_node};
 }
 
-bool IsReadOnly(const std::string& token) {
-  return Scope::FromText(Credential::Parse(token).scope).value_or(Scope{}).level < Scope::Level::kWrite;
+net::Identity CheckedIdentity(const ClientOptions& options) {
+  Require(options.token.empty() || options.token_file.empty(), "give a token or a token file, not both");
+  const net::Identity identity{.token = options.token,
+                               .name_space = options.name_space,
+                               .token_file = options.token_file,
+                               .tls_dir = options.tls_dir};
+  Require(options.token_file.empty() || !identity.Tokens().empty(), "cannot read a token from ",
+          options.token_file);
+  const absl::Status tls = identity.Tls(net::TlsSide::kCaller).status();
+  Require(tls.ok(), tls.message());
+  return identity;
+}
+
+bool IsReadOnly(const net::Identity& identity) {
+  const std::vector<std::string> tokens = identity.Tokens();
+  const std::string scope = tokens.empty() ? "" : Credential::Parse(tokens.front()).scope;
+  return Scope::FromText(scope).value_or(Scope{}).level < Scope::Level::kWrite;
 }
 
 // Threads made while this lives inherit a mask that leaves the application's signals to its own threads.
@@ -59,8 +74,8 @@ class Client::Impl {
   explicit Impl(const ClientOptions& options)
       : name_space(options.name_space),
         timeout(options.timeout),
-        read_only(IsReadOnly(options.token)),
-        thread(Checked(options), options) {}
+        identity(CheckedIdentity(options)),
+        thread(Checked(options), identity, options) {}
 
   HashedKey Hash(std::string_view key) const {
     Require(!key.empty() && key.size() <= kMaxKeyBytes, "a key is 1 to ", kMaxKeyBytes,
@@ -104,7 +119,8 @@ class Client::Impl {
 
   // The servers would only hang up.
   void ThrowIfReadOnly() const {
-    if (read_only) throw Rejected("this token may only read; make another with `kvtarn token --write`");
+    if (IsReadOnly(identity))
+      throw Rejected("this token may only read; make another with `kvtarn token --write`");
   }
 
   void ThrowIfRejected() const {
@@ -113,7 +129,7 @@ class Client::Impl {
 
   const std::string name_space;
   const Duration timeout;
-  const bool read_only;
+  const net::Identity identity;
   client::ClientThread thread;
 };
 

@@ -4,18 +4,13 @@
 #include "net/workers.h"
 
 namespace kvtarn::client {
-namespace {
 
-net::Identity IdentityOf(const ClientOptions& options) {
-  return {.token = options.token, .name_space = options.name_space};
-}
-
-}  // namespace
-
-ClientThread::ClientThread(const Settings& settings, const ClientOptions& options)
-    : loop_(IdentityOf(options)),
+ClientThread::ClientThread(const Settings& settings, const net::Identity& identity,
+                           const ClientOptions& options)
+    : seeds_(settings.seeds),
+      loop_(identity),
       workers_(std::make_unique<net::Workers>(options.threads)),
-      mover_(loop_, *workers_, IdentityOf(options), options.max_connections),
+      mover_(loop_, *workers_, identity, options.max_connections),
       logic_(settings, random_, mover_, counters_),
       thread_([this] {
         pthread_setname_np(pthread_self(), "kvtarn-client");
@@ -43,12 +38,19 @@ void ClientThread::Cancel(CallId call) {
 }
 
 void ClientThread::Receive(Instant now, const Address& from, const wire::Message& message) {
+  failed_.clear();
   logic_.Receive(now, from, message);
 }
 
 void ClientThread::Disconnected(Instant now, const Address& peer) {
   logic_.Disconnected(now, peer);
-  if (loop_.rejection()) logic_.CancelAll(StopReason::kUnavailable);
+  // One server's refusal may be that server's fault, so every address gets its chance.
+  failed_.insert(peer);
+  if (loop_.rejection() &&
+      std::ranges::all_of(seeds_, [&](const Address& seed) { return failed_.contains(seed); })) {
+    failed_.clear();
+    logic_.CancelAll(StopReason::kUnavailable);
+  }
 }
 
 Instant ClientThread::Poll(Instant now) {

@@ -1,6 +1,7 @@
 // The client's shell: a ClientActor on its own thread, with sockets and the workers that move its bytes.
 #pragma once
 
+#include <set>
 #include <thread>
 
 #include "client/client_actor.h"
@@ -13,7 +14,7 @@ namespace kvtarn::client {
 // call when closing. Its public methods may be called from any thread.
 class ClientThread : private Actor {
  public:
-  ClientThread(const Settings& settings, const ClientOptions& options);
+  ClientThread(const Settings& settings, const net::Identity& identity, const ClientOptions& options);
   // Cancels the calls in flight and waits for them.
   ~ClientThread() override;
 
@@ -34,6 +35,8 @@ class ClientThread : private Actor {
   bool closing_ = false;
   Random random_{FreshSeed()};
   Counters counters_;
+  const std::vector<Address> seeds_;
+  std::set<Address> failed_;  // Since a server was last heard.
   net::ActorLoop loop_;
   std::unique_ptr<net::Workers> workers_;
   SocketMover mover_;

@@ -8,7 +8,6 @@
 #include <filesystem>
 
 #include "base/status.h"
-#include "meta/control/gateway.h"
 
 namespace kvtarn::launch::etcd {
 namespace {
@@ -17,7 +16,24 @@ namespace fs = std::filesystem;
 using Flags = std::vector<std::string>;
 
 constexpr Duration kCallPatience = 1s;
-std::string Url(const std::string& address) { return "http://" + address; }
+
+std::string Scheme(const Process& member) { return member.tls_dir.empty() ? "http://" : "https://"; }
+std::string ClientUrl(const Process& member) { return Scheme(member) + member.listen; }
+std::string PeerUrl(const Process& member) { return Scheme(member) + member.peer; }
+
+// Clients and peers alike must show the pool's certificate. Only health and metrics are left open.
+Flags TlsFlags(const Process& member) {
+  if (member.tls_dir.empty()) return {};
+  Flags flags = {"--listen-metrics-urls=http://" + member.http};
+  for (const std::string prefix : {"--", "--peer-"}) {
+    flags.push_back(prefix + "trusted-ca-file=" + member.tls_dir + net::kAuthorityFile);
+    flags.push_back(prefix + "cert-file=" + member.tls_dir + net::kCertificateFile);
+    flags.push_back(prefix + "key-file=" + member.tls_dir + net::kKeyFile);
+    flags.push_back(prefix + "client-cert-auth");
+  }
+  return flags;
+}
+
 // The cluster's members, by peer URL.
 struct Listing {
   std::string id;
@@ -64,7 +80,7 @@ absl::Status ChangeRoster(Launcher& launcher, const Process& sponsor, const std:
 
 // The member must be stopped.
 absl::Status Readmit(Launcher& launcher, Process& member, const Process& sponsor) {
-  const std::string peer = Url(member.peer);
+  const std::string peer = PeerUrl(member);
   KVTARN_TRY(ChangeRoster(
       launcher, sponsor, "remove " + member.name, [&](Roster& roster) { return !roster.contains(peer); },
       [&](Roster& roster) {
@@ -75,7 +91,7 @@ absl::Status Readmit(Launcher& launcher, Process& member, const Process& sponsor
   std::vector<Process*> listed = launcher.All(Role::kEtcd);
   const auto is_added = [&](Roster& roster) {
     if (roster.contains(peer))
-      std::erase_if(listed, [&](Process* m) { return !roster.contains(Url(m->peer)); });
+      std::erase_if(listed, [&](Process* m) { return !roster.contains(PeerUrl(*m)); });
     return roster.contains(peer);
   };
   KVTARN_TRY(ChangeRoster(launcher, sponsor, "add " + member.name + " as a learner", is_added, [&](Roster&) {
@@ -108,12 +124,14 @@ absl::StatusOr<std::string> FindProgram() {
       "there is no etcd on PATH; install it (on Debian: apt-get install etcd-server)");
 }
 
-std::vector<std::string> Urls(const PoolFile& pool) {
-  std::vector<std::string> urls;
+meta::EtcdAccess Access(const PoolFile& pool) {
+  meta::EtcdAccess access;
   for (const Process& process : pool.processes) {
-    if (process.role == Role::kEtcd) urls.push_back(Url(process.listen));
+    if (process.role != Role::kEtcd) continue;
+    access.urls.push_back(ClientUrl(process));
+    access.tls_dir = process.tls_dir;
   }
-  return urls;
+  return access;
 }
 
 std::string DataOf(const Process& member) { return member.dir + "/data"; }
@@ -122,19 +140,20 @@ absl::Status Start(Launcher& launcher, Process& member, const Flags& more) {
   const absl::StatusOr<std::string> program = FindProgram();
   KVTARN_TRY(program.status());
   Flags argv = {*program, "--name=" + member.name, "--data-dir=" + DataOf(member),
-                "--listen-client-urls=" + Url(member.listen), "--advertise-client-urls=" + Url(member.listen),
-                "--listen-peer-urls=" + Url(member.peer), "--initial-advertise-peer-urls=" + Url(member.peer),
+                "--listen-client-urls=" + ClientUrl(member), "--advertise-client-urls=" + ClientUrl(member),
+                "--listen-peer-urls=" + PeerUrl(member), "--initial-advertise-peer-urls=" + PeerUrl(member),
                 "--heartbeat-interval=30", "--election-timeout=300", "--pre-vote=true",
                 "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
                 // It would hold up each change of members for five seconds. Rejoin checks the quorum itself.
                 "--strict-reconfig-check=false"};
+  std::ranges::copy(TlsFlags(member), std::back_inserter(argv));
   argv.insert(argv.end(), more.begin(), more.end());
   return launcher.Start(member, argv);
 }
 
 std::string InitialCluster(const std::vector<Process*>& members) {
   const auto entry = [](std::string* out, const Process* m) {
-    absl::StrAppend(out, m->name, "=", Url(m->peer));
+    absl::StrAppend(out, m->name, "=", PeerUrl(*m));
   };
   return "--initial-cluster=" + absl::StrJoin(members, ",", entry);
 }
@@ -143,7 +162,7 @@ void Wipe(const Process& member) { fs::remove_all(DataOf(member)); }
 
 std::optional<Json> Call(const Process& member, const std::string& path, const Json& request) {
   const absl::StatusOr<std::string> answer =
-      meta::PostToEtcd(Url(member.listen), path, request.dump(), kCallPatience);
+      meta::PostToEtcd(ClientUrl(member), member.tls_dir, path, request.dump(), kCallPatience);
   const Json json = Json::parse(answer.value_or(""), nullptr, /*allow_exceptions=*/false);
   return json.is_object() ? std::optional(json) : std::nullopt;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "launch/launcher.h"
+#include "meta/control/gateway.h"
 
 namespace kvtarn::launch::etcd {
 
@@ -17,7 +18,7 @@ inline constexpr Duration kQuorumPatience = 10s;
 inline constexpr Duration kStepPatience = 60s;
 
 absl::StatusOr<std::string> FindProgram();
-std::vector<std::string> Urls(const PoolFile& pool);
+meta::EtcdAccess Access(const PoolFile& pool);
 std::string DataOf(const Process& member);
 void Wipe(const Process& member);
 

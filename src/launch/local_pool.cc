@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "base/status.h"
+#include "launch/certificates.h"
 #include "launch/etcd_members.h"
 #include "launch/etcd_recovery.h"
 #include "launch/launcher.h"
@@ -34,6 +35,9 @@ std::string Letters(int index) {
   return (index >= 26 ? Letters(index / 26 - 1) : "") + static_cast<char>('a' + index % 26);
 }
 
+// Whoever can write to etcd decides who leads, so a token would protect little if etcd were open.
+bool NeedsCertificates(const PoolSpec& spec) { return spec.tls || !spec.token.empty(); }
+
 // A name is never given twice: the folder of a server that was removed keeps it.
 absl::Status Enrol(PoolFile& pool, Role role, int count) {
   const char* prefix = role == Role::kEtcd ? "etcd-" : role == Role::kMeta ? "meta-" : "store-";
@@ -41,10 +45,11 @@ absl::Status Enrol(PoolFile& pool, Role role, int count) {
     Process process = {.name = prefix + Letters(index), .role = role};
     process.dir = pool.dir + "/" + process.name;
     if (pool.Find(process.name) != nullptr || (pool.was_ever_ready && fs::exists(process.dir))) continue;
-    const absl::StatusOr<std::vector<std::string>> addresses = FreeAddresses(2);
+    if (role == Role::kEtcd && NeedsCertificates(pool.spec)) process.tls_dir = pool.tls_dir();
+    const absl::StatusOr<std::vector<std::string>> addresses = FreeAddresses(process.tls_dir.empty() ? 2 : 3);
     KVTARN_TRY(addresses.status());
     process.listen = addresses->front();
-    process.http = role == Role::kEtcd ? addresses->front() : addresses->back();
+    process.http = role == Role::kEtcd && process.tls_dir.empty() ? process.listen : (*addresses)[1];
     process.peer = role == Role::kEtcd ? addresses->back() : "";
     pool.processes.push_back(process);
     --count;
@@ -59,6 +64,7 @@ absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
   KVTARN_TRY(Enrol(pool, Role::kNode, spec.nodes));
   fs::remove(pool.token_file());
   if (!spec.token.empty()) KVTARN_TRY(ReplaceFile(pool.token_file(), spec.token, 0600));
+  if (NeedsCertificates(spec)) KVTARN_TRY(MakeCertificates(pool.tls_dir()));
   KVTARN_TRY(SavePoolFile(pool));
   return pool;
 }
@@ -83,8 +89,11 @@ std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& se
   add({server.role == Role::kMeta ? "meta" : "node", "--name", server.name});
   add({"--listen", server.listen, "--http", server.http});
   if (!pool.spec.token.empty()) add({"--token-file", pool.token_file()});
+  if (pool.spec.tls) add({"--tls-dir", pool.tls_dir()});
   if (server.role == Role::kMeta) {
-    add({"--etcd", absl::StrJoin(etcd::Urls(pool), ","), "--replicas", absl::StrCat(pool.spec.replicas)});
+    const meta::EtcdAccess etcd = etcd::Access(pool);
+    add({"--etcd", absl::StrJoin(etcd.urls, ","), "--replicas", absl::StrCat(pool.spec.replicas)});
+    if (!etcd.tls_dir.empty()) add({"--etcd-tls-dir", etcd.tls_dir});
     add(pool.spec.meta_flags);
   } else {
     add({"--address", pool.address(), "--memory", absl::StrCat(pool.spec.memory_bytes)});
@@ -106,7 +115,7 @@ absl::Status StartListening(Launcher& launcher, Process& server) {
 
 // What the pool is still waiting for, if anything. Also says how far its shard map has come.
 std::string Lack(const PoolFile& pool, uint64_t& map_version) {
-  const absl::StatusOr<Survey> survey = TakeSurvey(pool.address(), {.token = pool.spec.token});
+  const absl::StatusOr<Survey> survey = TakeSurvey(pool.address(), pool.identity());
   if (!survey.ok()) return std::string(survey.status().message());
   map_version = survey->map.version();
   for (const Process& process : pool.processes) {
@@ -169,8 +178,13 @@ absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const 
   KVTARN_TRY(lock.status());
   absl::StatusOr<PoolFile> pool = OldOrNewPool(dir, spec);
   KVTARN_TRY(pool.status());
-  if (!spec.token.empty() && spec.token != pool->spec.token) {
+  if (!std::ranges::all_of(net::Identity{.token = spec.token}.Tokens(), [&](const std::string& token) {
+        return std::ranges::count(pool->identity().Tokens(), token) > 0;
+      })) {
     return absl::InvalidArgumentError(absl::StrCat("the pool in ", dir, " was not made with this token"));
+  }
+  if (spec.tls && !pool->spec.tls) {
+    return absl::InvalidArgumentError(absl::StrCat("the pool in ", dir, " was not made with --tls"));
   }
   Launcher launcher(*std::move(lock), *std::move(pool), options);
   return Conclude(launcher, StartWhatIsMissing(launcher));

@@ -22,6 +22,7 @@ void FromJson(const Json& json, PoolFile& pool) {
   spec.at("replicas").get_to(pool.spec.replicas);
   spec.at("meta_flags").get_to(pool.spec.meta_flags);
   spec.at("node_flags").get_to(pool.spec.node_flags);
+  pool.spec.tls = spec.value("tls", false);
   json.at("was_ever_ready").get_to(pool.was_ever_ready);
   pool.spec.meta = pool.spec.nodes = 0;
   for (const Json& entry : json.at("processes")) {
@@ -33,6 +34,7 @@ void FromJson(const Json& json, PoolFile& pool) {
         .http = entry.at("http"),
         .peer = entry.value("peer", ""),
         .dir = absl::StrCat(pool.dir, "/", entry.at("name").get<std::string>()),
+        .tls_dir = entry.value("demands_certificates", false) ? pool.tls_dir() : "",
     });
     pool.spec.meta += process.role == Role::kMeta;
     pool.spec.nodes += process.role == Role::kNode;
@@ -46,14 +48,13 @@ Json ToJson(const PoolFile& pool) {
                   {"listen", process.listen}, {"http", process.http}, {"dir", process.dir},
                   {"birth", process.id.birth}};
     if (!process.peer.empty()) entry["peer"] = process.peer;
+    if (!process.tls_dir.empty()) entry["demands_certificates"] = true;
     json["processes"].push_back(entry);
   }
   json["was_ever_ready"] = pool.was_ever_ready;
-  json["settings"] = {{"memory", pool.spec.memory_bytes},
-                      {"ssd", pool.spec.ssd_bytes},
-                      {"replicas", pool.spec.replicas},
-                      {"meta_flags", pool.spec.meta_flags},
-                      {"node_flags", pool.spec.node_flags}};
+  json["settings"] = {{"memory", pool.spec.memory_bytes},   {"ssd", pool.spec.ssd_bytes},
+                      {"replicas", pool.spec.replicas},     {"tls", pool.spec.tls},
+                      {"meta_flags", pool.spec.meta_flags}, {"node_flags", pool.spec.node_flags}};
   return json;
 }
 

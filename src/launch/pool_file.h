@@ -1,4 +1,4 @@
-// What is known of a pool on this machine: DIR/pool.json, and DIR/token beside it.
+// What is known of a pool on this machine: DIR/pool.json, and DIR/token and DIR/tls beside it.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "launch/process.h"
+#include "net/identity.h"
 
 namespace kvtarn::launch {
 
@@ -18,6 +19,7 @@ struct PoolSpec {
   uint64_t ssd_bytes = 0;
   int replicas = 2;
   std::string token;
+  bool tls = false;
   // Further arguments for every `kvtarn meta` and every `kvtarn node`, such as "--shards=16".
   std::vector<std::string> meta_flags;
   std::vector<std::string> node_flags;
@@ -33,6 +35,7 @@ struct Process {
   std::string http;
   std::string peer;  // etcd only: where the members talk to each other.
   std::string dir;
+  std::string tls_dir;  // etcd only: set if it demands certificates, as in any pool with a token or TLS.
 
   std::string log() const { return dir + "/log"; }
 };
@@ -48,6 +51,9 @@ struct PoolFile {
   std::string address() const;
   Process* Find(const std::string& name);
   std::string token_file() const { return dir + "/token"; }
+  std::string tls_dir() const { return dir + "/tls"; }
+  // What lets a tool in.
+  net::Identity identity() const { return {.token = spec.token, .tls_dir = spec.tls ? tls_dir() : ""}; }
 };
 
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir);

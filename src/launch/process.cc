@@ -52,13 +52,15 @@ bool AwaitNone(const std::vector<ProcessId>& processes, bool (*is)(const Process
   return true;
 }
 
-// Ours, less etcd's settings: it refuses to start if a variable repeats a flag.
+// Ours, less etcd's settings: it refuses to start if a variable repeats a flag. And less credentials, which
+// come from the pool's folder alone.
 std::vector<char*> ChildEnvironment() {
   std::vector<char*> entries;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
     const bool is_setting = text.starts_with("ETCD_") && !text.starts_with("ETCD_UNSUPPORTED_ARCH=");
-    if (!is_setting) entries.push_back(*entry);
+    const bool is_credential = text.starts_with("KVTARN_TOKEN") || text.starts_with("KVTARN_TLS_DIR=");
+    if (!is_setting && !is_credential) entries.push_back(*entry);
   }
   entries.push_back(nullptr);
   return entries;

@@ -18,9 +18,8 @@ namespace {
 constexpr Duration kEtcdPatience = 15s;
 
 // Returns Cancelled if told to stop meanwhile.
-absl::Status AwaitEtcd(const std::vector<std::string>& urls,
-                       const std::function<bool(Duration)>& await_stop) {
-  Gateway gateway(urls);
+absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration)>& await_stop) {
+  Gateway gateway(etcd);
   const Instant began = Now();
   for (bool warned = false;;) {
     const absl::Status status = gateway.Read(1s).status();
@@ -40,11 +39,11 @@ absl::Status AwaitEtcd(const std::vector<std::string>& urls,
 
 absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<wire::MetaStatus>& window,
                      std::function<bool(Duration)> await_stop) {
-  if (const absl::Status status = AwaitEtcd(options.etcd_urls, await_stop); !status.ok()) {
+  if (const absl::Status status = AwaitEtcd(options.etcd, await_stop); !status.ok()) {
     return absl::IsCancelled(status) ? absl::OkStatus() : status;
   }
   net::ActorLoop loop(options.identity);
-  GatewayEtcd etcd(options.etcd_urls, loop);
+  GatewayEtcd etcd(options.etcd, loop);
   Random random(FreshSeed());
   MetaServer server(options.config, random, etcd);
   loop.Serve(std::move(listener), options.socket_threads);

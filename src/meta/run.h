@@ -4,8 +4,8 @@
 #include <absl/status/status.h>
 
 #include <functional>
-#include <vector>
 
+#include "meta/control/gateway.h"
 #include "meta/meta_config.h"
 #include "net/identity.h"
 #include "net/socket.h"
@@ -15,7 +15,7 @@ namespace kvtarn::meta {
 
 struct MetaOptions {
   MetaConfig config;
-  std::vector<std::string> etcd_urls;
+  EtcdAccess etcd;
   net::Identity identity;
   int socket_threads = 0;  // As ActorLoop::Serve takes it.
 };

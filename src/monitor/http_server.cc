@@ -6,7 +6,7 @@
 
 #include "base/token.h"
 #include "net/clock.h"
-#include "net/stream.h"
+#include "net/handshake.h"
 
 namespace kvtarn::monitor {
 namespace {
@@ -85,7 +85,9 @@ class HttpServer::Impl {
   }
 
   net::Task<void> Serve(uint64_t id, std::shared_ptr<net::Stream> stream) {
-    const std::string head = co_await ReadHead(*stream);
+    const absl::Status secured = co_await net::AcceptTls(*stream, identity_);
+    std::string head;
+    if (secured.ok()) head = co_await ReadHead(*stream);
     if (!head.empty()) {
       const Reply reply = co_await Answer(id, head);
       const std::string text = FormatReply(head, reply);

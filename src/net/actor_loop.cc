@@ -2,6 +2,7 @@
 
 #include "net/porter.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <asio/dispatch.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -89,6 +90,10 @@ class ActorLoop::Impl {
     });
   }
 
+  void CheckTokens() {
+    asio::post(io_, [this] { stations_.front()->porter.Sweep(); });
+  }
+
   std::optional<std::string> rejection() const {
     const std::lock_guard lock(rejection_mutex_);
     return rejection_;
@@ -144,6 +149,7 @@ class ActorLoop::Impl {
     if (arrival.ended) {
       line.known = true;
       lines_.erase(line.peer);
+      admitted_by_.erase(line.peer);
       return actor_->Disconnected(now, line.peer);
     }
     if (line.hung_up) return;
@@ -176,7 +182,8 @@ class ActorLoop::Impl {
     auto line = std::make_shared<Line>();
     line->peer = peer;
     line->known = true;
-    stations_.front()->porter.Dial(line, [this](const absl::Status& outcome) { NoteHandshake(outcome); });
+    stations_.front()->porter.Dial(
+        line, [this, peer](const absl::Status& outcome) { NoteHandshake(peer, outcome); });
     return line;
   }
 
@@ -203,11 +210,14 @@ class ActorLoop::Impl {
     });
   }
 
-  void NoteHandshake(const absl::Status& outcome) {
+  void NoteHandshake(const Address& server, const absl::Status& outcome) {
+    const std::string reason(outcome.message());
+    if (outcome.ok()) admitted_by_.insert(server);
+    if (std::exchange(last_reasons_[server], reason) != reason && !outcome.ok()) {
+      KVTARN_LOG(kError, "turned away", {"reason", reason});
+    }
     const std::lock_guard lock(rejection_mutex_);
-    const auto rejection = outcome.ok() ? std::nullopt : std::optional(std::string(outcome.message()));
-    if (rejection && rejection != rejection_) KVTARN_LOG(kError, "turned away", {"reason", *rejection});
-    rejection_ = rejection;
+    rejection_ = admitted_by_.empty() ? std::optional(reason) : std::nullopt;
   }
 
   const Identity identity_;
@@ -222,6 +232,8 @@ class ActorLoop::Impl {
   uint64_t accepted_ = 0;
   absl::flat_hash_map<Address, LinePtr> lines_;
   std::vector<std::unique_ptr<Station>> stations_;
+  absl::flat_hash_set<Address> admitted_by_;
+  absl::flat_hash_map<Address, std::string> last_reasons_;
   mutable std::mutex rejection_mutex_;
   std::optional<std::string> rejection_;
 };
@@ -232,6 +244,7 @@ void ActorLoop::Serve(Fd listener, int threads) { impl_->Serve(std::move(listene
 void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }
 void ActorLoop::Stop() { impl_->Stop(); }
 void ActorLoop::Post(std::function<void(Instant)> event) { impl_->Post(std::move(event)); }
+void ActorLoop::CheckTokens() { impl_->CheckTokens(); }
 std::optional<std::string> ActorLoop::rejection() const { return impl_->rejection(); }
 
 }  // namespace kvtarn::net

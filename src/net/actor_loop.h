@@ -31,7 +31,10 @@ class ActorLoop {
   void Stop();
   // Runs `event` on the loop's thread, as part of a turn: the actor is polled afterwards.
   void Post(std::function<void(Instant now)> event);
-  // Why the server that last answered a handshake turned this process away, if it did.
+  // Hangs up at once, and not within half a second, on servers that were dialled with a token now withdrawn.
+  void CheckTokens();
+  // Why the server that last answered a handshake turned this process away, if it did and no other had it
+  // connected.
   std::optional<std::string> rejection() const;
 
  private:

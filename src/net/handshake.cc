@@ -10,9 +10,35 @@ namespace {
 
 constexpr uint32_t kMaxHandshakeBytes = 16384;
 
-std::string Prove(std::string_view side, const std::string& secret, const wire::Hello& hello,
+constexpr char kTlsWanted[] = "this pool uses TLS; give --tls-dir or KVTARN_TLS_DIR";
+constexpr char kNoTls[] = "this server does not use TLS; give no TLS folder";
+
+// Under TLS a proof is good for one session only, so that not even a holder of a certificate can pass it on.
+std::string Prove(const Stream& stream, std::string side, const std::string& secret, const wire::Hello& hello,
                   const wire::Welcome& welcome) {
+  if (stream.tls() != nullptr) side += stream.tls()->Binding();
   return Mac(secret, {side, hello.name_space(), hello.scope(), hello.nonce(), welcome.nonce()});
+}
+
+// Any error but Unavailable is a reason to stop trying.
+Task<absl::Status> Open(Stream& stream, const std::string& address, const Identity& identity) {
+  const absl::StatusOr<TlsContext> tls = identity.Tls(TlsSide::kCaller);
+  if (!tls.ok()) co_return tls.status();
+  const bool connected = co_await stream.Connect(address);
+  if (!connected) co_return absl::UnavailableError(absl::StrCat("cannot connect to ", address));
+  if (*tls == nullptr) co_return absl::OkStatus();
+  const std::string host = ParseAddress(address)->host;
+  const absl::Status started = co_await stream.StartTls(*tls, host);
+  co_return absl::IsInvalidArgument(started) ? absl::InvalidArgumentError(kNoTls) : started;
+}
+
+// For a peer that speaks something else, and may or may not understand.
+Task<void> Protest(Stream& stream, const char* why) {
+  wire::Welcome welcome;
+  welcome.set_version(kProtocolVersion);
+  welcome.set_rejection(why);
+  stream.QueueFrame(welcome);
+  co_await stream.Flush();
 }
 
 Task<bool> Exchange(Stream& stream, const google::protobuf::MessageLite& ours,
@@ -36,18 +62,19 @@ std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {
 }
 
 // Fills in `reply`, and returns the caller's rights unless that is a rejection.
-std::optional<Rights> Judge(const std::vector<std::string>& tokens, const wire::Hello& hello,
-                            const wire::Welcome& welcome, const wire::Proof& proof, wire::Proof& reply) {
+std::optional<Rights> Judge(const Stream& stream, const std::vector<std::string>& tokens,
+                            const wire::Hello& hello, const wire::Welcome& welcome, const wire::Proof& proof,
+                            wire::Proof& reply) {
   const std::optional<Scope> scope = Scope::FromText(hello.scope());
   for (const std::string& token : tokens) {
     const std::string secret = Credential::Derive(token, hello.scope()).secret;
-    if (!scope || !SameSecret(proof.mac(), Prove("caller", secret, hello, welcome))) continue;
+    if (!scope || !SameSecret(proof.mac(), Prove(stream, "caller", secret, hello, welcome))) continue;
     if (!scope->Covers(hello.name_space()) &&
         (scope->level != Scope::Level::kMonitor || !hello.name_space().empty())) {
       reply.set_rejection("this token is not for that namespace, or not for administration");
       return std::nullopt;
     }
-    reply.set_mac(Prove("server", secret, hello, welcome));
+    reply.set_mac(Prove(stream, "server", secret, hello, welcome));
     return Rights(scope->level, HashNamespace(hello.name_space()), token);
   }
   reply.set_rejection("the token is wrong, or has been replaced");
@@ -59,7 +86,7 @@ Task<bool> SendVerdict(Stream& stream, const google::protobuf::MessageLite& verd
   if (!rejection.empty()) KVTARN_LOG(kWarn, "turned a peer away", {"reason", rejection});
   stream.QueueFrame(verdict);
   const bool sent = co_await stream.Flush();
-  co_return sent&& rejection.empty();
+  co_return rejection.empty() && sent;
 }
 
 }  // namespace
@@ -71,8 +98,8 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   const auto refusal = [&](const std::string& why) {
     return absl::PermissionDeniedError(absl::StrCat(address, ": ", why));
   };
-  const bool connected = co_await stream.Connect(address);
-  if (!connected) co_return absl::UnavailableError(absl::StrCat("cannot connect to ", address));
+  const absl::Status opened = co_await Open(stream, address, identity);
+  if (!opened.ok()) co_return absl::IsUnavailable(opened) ? opened : refusal(std::string(opened.message()));
 
   const std::vector<std::string> tokens = identity.Tokens();
   const Credential credential = Credential::Parse(tokens.empty() ? "" : tokens.front());
@@ -88,20 +115,31 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   if (tokens.empty()) co_return absl::OkStatus();
 
   wire::Proof proof;
-  proof.set_mac(Prove("caller", credential.secret, hello, welcome));
+  proof.set_mac(Prove(stream, "caller", credential.secret, hello, welcome));
   wire::Proof reply;
   const bool judged = co_await Exchange(stream, proof, reply);
   if (!judged) co_return silence();
   if (!reply.rejection().empty()) co_return refusal(reply.rejection());
-  if (!SameSecret(reply.mac(), Prove("server", credential.secret, hello, welcome))) {
+  if (!SameSecret(reply.mac(), Prove(stream, "server", credential.secret, hello, welcome))) {
     co_return refusal("this server does not know the pool's token");
   }
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity) {
+  const absl::StatusOr<TlsContext> tls = identity.Tls(TlsSide::kServer);
+  if (!tls.ok() || *tls == nullptr) co_return tls.status();
+  const std::string no_host;
+  co_return co_await stream.StartTls(*tls, no_host);
+}
+
 Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity) {
+  const absl::Status secured = co_await AcceptTls(stream, identity);
+  if (absl::IsInvalidArgument(secured)) co_await Protest(stream, kTlsWanted);
+  if (!secured.ok()) co_return std::nullopt;
   wire::Hello hello;
   const bool heard = co_await stream.ReadFrame(hello, kMaxHandshakeBytes);
+  if (!heard && stream.HasInput()) co_await Protest(stream, "that was not the greeting of kvtarn's protocol");
   if (!heard) co_return std::nullopt;
 
   const std::vector<std::string> tokens = identity.Tokens();
@@ -117,7 +155,7 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity) {
   const bool proved = co_await stream.ReadFrame(proof, kMaxHandshakeBytes);
   if (!proved) co_return std::nullopt;
   wire::Proof reply;
-  const std::optional<Rights> rights = Judge(tokens, hello, welcome, proof, reply);
+  const std::optional<Rights> rights = Judge(stream, tokens, hello, welcome, proof, reply);
   const bool admitted = co_await SendVerdict(stream, reply, reply.rejection());
   if (!admitted) co_return std::nullopt;
   co_return rights;

@@ -1,4 +1,4 @@
-// The first exchange on every connection: the protocol's version, and a credential.
+// The first exchange on every connection: TLS if the pool uses it, the protocol's version, and a credential.
 #pragma once
 
 #include <absl/status/status.h>
@@ -15,10 +15,14 @@ inline constexpr uint32_t kProtocolVersion = 1;
 // Servers hang up on a peer that takes longer over it.
 inline constexpr Duration kHandshakeTimeout = 5s;
 
-// Connects and says hello. The error is PermissionDenied if the server said no, and otherwise Unavailable.
+// Connects and says hello. The error is PermissionDenied if the server said no or is not to be trusted, and
+// otherwise Unavailable.
 Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity);
 
-// The server's side. Returns what the peer may do, unless it must go.
+// Starts TLS on a connection that the peer opened, if this server uses it.
+Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity);
+
+// The server's side, which begins with that. Returns what the peer may do, unless it must go.
 Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity);
 
 }  // namespace kvtarn::net

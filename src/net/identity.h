@@ -1,19 +1,31 @@
 // Who a process says that it is when it opens a connection, and what it demands of those who connect to it.
 #pragma once
 
+#include <absl/status/statusor.h>
+
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "net/tls.h"
+
 namespace kvtarn::net {
 
+// Thread-safe. Its files may be replaced at any time. While one cannot be read, what it last held stands.
 struct Identity {
   // One token a line, or none. The first is presented, and a server accepts any: that is how one is replaced.
   std::string token;
   std::string name_space;  // Clients only.
-  // If set, it is read afresh whenever the tokens are needed. `token` stands in while it is empty or missing.
-  std::string token_file;
+  std::string token_file;  // Overrides `token`.
+  std::string tls_dir;     // If set, every connection uses TLS.
 
   std::vector<std::string> Tokens() const;
+  // Null without TLS.
+  absl::StatusOr<TlsContext> Tls(TlsSide side) const;
+
+  struct LastRead;
+  static std::shared_ptr<LastRead> NothingRead();
+  std::shared_ptr<LastRead> last_read = NothingRead();  // Copies share it.
 };
 
 }  // namespace kvtarn::net

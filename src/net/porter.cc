@@ -15,6 +15,8 @@ constexpr size_t kReadBytes = 64 << 10;
 // A peer that takes nothing for this long, or lets this much pile up, loses its connection.
 constexpr Duration kSendTimeout = 5s;
 constexpr size_t kMaxUnsentBytes = 64 << 20;
+// So does one that takes this long over a frame.
+constexpr Duration kFrameTimeout = 15s;
 // While a peer that called us leaves this much unread, we read no more of its requests.
 constexpr size_t kPushBackBytes = 1 << 20;
 
@@ -22,7 +24,7 @@ constexpr size_t kPushBackBytes = 1 << 20;
 
 Porter::Porter(asio::io_context& io, const Identity& identity, Inbox& inbox)
     : io_(io), identity_(identity), inbox_(inbox) {
-  Spawn(io_, Sweep());
+  Spawn(io_, KeepSweeping());
 }
 
 void Porter::Accept(LinePtr line, Fd socket) {
@@ -53,6 +55,10 @@ Task<void> Porter::RunOutbound(LinkPtr link, std::function<void(const absl::Stat
   const Address& peer = link->line->peer;
   if (recently_failed_.contains(peer)) co_await Sleep(kRedialPause);
   const Address server = peer.substr(0, peer.find('/'));
+  // A server that has proved only a revoked token is cut off, like a caller.
+  if (const auto tokens = identity_.Tokens(); !tokens.empty()) {
+    link->line->rights = Rights(Scope::Level::kPool, {}, tokens.front());
+  }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
   if (!absl::IsUnavailable(dialled)) answered(dialled);
   if (dialled.ok()) co_await ReceiveAll(link);
@@ -79,13 +85,17 @@ Task<void> Porter::ReceiveAll(LinkPtr link) {
 }
 
 // Hands over the frames that are now complete, and leaves the rest in `partial`.
-bool Porter::Deliver(const Link& link, std::string_view received, std::string& partial) {
+bool Porter::Deliver(Link& link, std::string_view received, std::string& partial) {
   std::string_view input = partial.empty() ? received : partial.append(received);
   std::string_view frame;
   wire::FrameState state;
-  while ((state = wire::TakeFrame(input, wire::kMaxFrameBytes, frame)) == wire::FrameState::kComplete) {
+  const uint32_t max_bytes =
+      link.line->rights.unlimited() ? wire::kMaxFrameBytes : wire::kMaxClientFrameBytes;
+  while ((state = wire::TakeFrame(input, max_bytes, frame)) == wire::FrameState::kComplete) {
     inbox_.Add(link.line, frame);
+    link.frame_due = kNever;
   }
+  if (!input.empty() && link.frame_due == kNever) link.frame_due = Now() + kFrameTimeout;
   if (state == wire::FrameState::kMalformed) {
     KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
     return false;
@@ -105,7 +115,11 @@ void Porter::Send(const Shipment& shipment) {
     }
     line->rights.SignTickets(*batch);
     frame_.clear();
-    wire::AppendFrame(*batch, frame_);
+    if (identity_.name_space.empty()) {
+      wire::AppendFrame(*batch, frame_);
+    } else {
+      wire::AppendFrames(*batch, wire::kMaxClientFrameBytes, frame_);
+    }
     const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frame_) : 0;
     link->unsent.append(frame_, sent);
     StartSending(link);
@@ -139,15 +153,20 @@ void Porter::HangUpAll() {
   for (const auto& [line, link] : links_) link->stream->Abort();
 }
 
-Task<void> Porter::Sweep() {
+void Porter::Sweep() {
+  const Instant now = Now();
+  const std::vector<std::string> tokens = identity_.Tokens();
+  for (const auto& [line, link] : links_) {
+    if (now >= std::min(link->abort_at, link->frame_due) || line->rights.RevokedBy(tokens))
+      link->stream->Abort();
+  }
+  absl::erase_if(recently_failed_, [&](const auto& entry) { return now - entry.second > kSweepInterval; });
+}
+
+Task<void> Porter::KeepSweeping() {
   while (true) {
     co_await Sleep(kSweepInterval);
-    const Instant now = Now();
-    const std::vector<std::string> tokens = identity_.Tokens();
-    for (const auto& [line, link] : links_) {
-      if (now >= link->abort_at || line->rights.RevokedBy(tokens)) link->stream->Abort();
-    }
-    absl::erase_if(recently_failed_, [&](const auto& entry) { return now - entry.second > kSweepInterval; });
+    Sweep();
   }
 }
 

@@ -36,6 +36,8 @@ class Porter {
   void Send(const Shipment& shipment);
   void HangUpAll();
   size_t size() const { return links_.size(); }
+  // Hangs up on peers that are too slow, or whose token has been revoked. It is also done twice a second.
+  void Sweep();
 
  private:
   struct Link {
@@ -43,6 +45,7 @@ class Porter {
     std::shared_ptr<Stream> stream;
     Instant abort_at = kNever;  // Set while the handshake or a send is under way.
     bool inbound = false;
+    Instant frame_due = kNever;  // Set while part of a frame has come.
     bool open = false;
     bool sending = false;
     std::string unsent;
@@ -53,11 +56,11 @@ class Porter {
   Task<void> RunInbound(LinkPtr link);
   Task<void> RunOutbound(LinkPtr link, std::function<void(const absl::Status&)> answered);
   Task<void> ReceiveAll(LinkPtr link);
-  bool Deliver(const Link& link, std::string_view received, std::string& partial);
+  bool Deliver(Link& link, std::string_view received, std::string& partial);
   void StartSending(const LinkPtr& link);
   Task<void> SendUnsent(LinkPtr link);
   void Drop(Link& link);
-  Task<void> Sweep();
+  Task<void> KeepSweeping();
 
   asio::io_context& io_;
   const Identity& identity_;

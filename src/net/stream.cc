@@ -12,6 +12,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "net/clock.h"
 #include "wire/frame.h"
@@ -36,35 +37,7 @@ void Tune(int fd) {
   SetOption(fd, IPPROTO_TCP, TCP_KEEPINTVL, 2);
 }
 
-// These return a count, or minus the error. Not inlined: errno belongs to a thread, and a coroutine may not.
-[[gnu::noinline]] ssize_t SendNow(int fd, std::span<const std::span<const std::byte>> pieces) {
-  std::array<iovec, kMaxPiecesPerCall> vectors;
-  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
-  for (size_t i = 0; i < header.msg_iovlen; ++i) {
-    vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
-  }
-  const ssize_t sent = sendmsg(fd, &header, MSG_NOSIGNAL | MSG_DONTWAIT);
-  return sent >= 0 ? sent : -errno;
-}
-
-[[gnu::noinline]] ssize_t ReceiveNow(int fd, std::span<std::byte> into) {
-  const ssize_t got = recv(fd, into.data(), into.size(), MSG_DONTWAIT);
-  return got >= 0 ? got : -errno;
-}
-
-[[gnu::noinline]] ssize_t AppendNow(int fd, std::string& input, size_t max_bytes) {
-  std::array<char, kMaxReadAheadBytes> scratch;
-  const ssize_t got = recv(fd, scratch.data(), std::min(max_bytes, scratch.size()), MSG_DONTWAIT);
-  if (got < 0) return -errno;
-  input.append(scratch.data(), got);
-  return got;
-}
-
-[[gnu::noinline]] ssize_t DiscardNow(int fd, uint64_t max_bytes) {
-  const ssize_t got = recv(fd, nullptr, max_bytes, MSG_TRUNC | MSG_DONTWAIT);
-  return got >= 0 ? got : -errno;
-}
-
+// Here and below, not inlined: errno and the scratch belong to a thread, and a coroutine may not.
 [[gnu::noinline]] std::span<std::byte> ThreadScratch() {
   thread_local std::vector<std::byte> scratch(kScratchBytes);
   return scratch;
@@ -125,6 +98,52 @@ Task<bool> Stream::Connect(std::string address) {
   co_return false;
 }
 
+Task<absl::Status> Stream::StartTls(TlsContext context, std::string host) {
+  auto session = std::make_unique<TlsSession>(context, socket_.get(), host);
+  while (true) {
+    const absl::StatusOr<TlsSession::Progress> progress = session->Handshake();
+    if (!progress.ok()) co_return progress.status();
+    if (*progress == TlsSession::Progress::kDone) break;
+    const auto readiness =
+        *progress == TlsSession::Progress::kMustRead ? watch_.wait_read : watch_.wait_write;
+    const bool ready = co_await Wait(readiness);
+    if (!ready) co_return absl::UnavailableError("the TLS handshake was cut off");
+  }
+  tls_ = std::move(session);
+  co_return absl::OkStatus();
+}
+
+[[gnu::noinline]] ssize_t Stream::SendNow(std::span<const std::span<const std::byte>> pieces) {
+  if (tls_) return tls_->Send(pieces);
+  std::array<iovec, kMaxPiecesPerCall> vectors;
+  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
+  for (size_t i = 0; i < header.msg_iovlen; ++i) {
+    vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+  }
+  const ssize_t sent = sendmsg(socket_.get(), &header, MSG_NOSIGNAL | MSG_DONTWAIT);
+  return sent >= 0 ? sent : -errno;
+}
+
+[[gnu::noinline]] ssize_t Stream::ReceiveNow(std::span<std::byte> into) {
+  if (tls_) return tls_->Receive(into);
+  const ssize_t got = recv(socket_.get(), into.data(), into.size(), MSG_DONTWAIT);
+  return got >= 0 ? got : -errno;
+}
+
+[[gnu::noinline]] ssize_t Stream::ReadAheadNow(size_t max_bytes) {
+  std::array<char, kMaxReadAheadBytes> scratch;
+  const ssize_t got =
+      ReceiveNow(std::as_writable_bytes(std::span(scratch)).first(std::min(max_bytes, scratch.size())));
+  if (got > 0) input_.append(scratch.data(), got);
+  return got;
+}
+
+[[gnu::noinline]] ssize_t Stream::DiscardNow(uint64_t max_bytes) {
+  if (tls_) return tls_->Receive(ThreadScratch().first(std::min<uint64_t>(max_bytes, kScratchBytes)));
+  const ssize_t got = recv(socket_.get(), nullptr, max_bytes, MSG_TRUNC | MSG_DONTWAIT);
+  return got >= 0 ? got : -errno;
+}
+
 Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
   asio::error_code error;
   if (!watch_.is_open()) watch_.assign(socket_.get(), error);
@@ -147,7 +166,7 @@ Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t ma
     if (state == wire::FrameState::kComplete) co_return true;
 
     input_.erase(0, std::exchange(input_begin_, 0));
-    const ssize_t got = AppendNow(socket_.get(), input_, max_bytes);
+    const ssize_t got = ReadAheadNow(max_bytes);
     if (got > 0) continue;
     if (got != -EAGAIN) co_return false;
     if (input_.empty() && input_.capacity() > 1024) std::string().swap(input_);  // Idle connections are many.
@@ -161,7 +180,7 @@ Task<bool> Stream::Skip(uint64_t bytes) {
   const uint64_t buffered = std::min<uint64_t>(bytes, input_.size() - input_begin_);
   input_begin_ += buffered;
   for (bytes -= buffered; bytes > 0 && !aborted_;) {
-    const ssize_t got = DiscardNow(socket_.get(), bytes);
+    const ssize_t got = DiscardNow(bytes);
     if (got > 0) {
       bytes -= got;
       continue;
@@ -182,7 +201,7 @@ Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes) {
   while (!aborted_) {
     std::span<std::byte> scratch = ThreadScratch();
     scratch = scratch.first(std::min(max_bytes, scratch.size()));
-    const ssize_t got = ReceiveNow(socket_.get(), scratch);
+    const ssize_t got = ReceiveNow(scratch);
     if (got != -EAGAIN) co_return scratch.first(std::max<ssize_t>(got, 0));
     const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
     if (!ready) break;
@@ -191,6 +210,7 @@ Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes) {
 }
 
 Task<bool> Stream::Lend(Lender& lender, ConstPieces bytes) {
+  KVTARN_CHECK(!tls_);
   const bool flushed = co_await Flush();
   if (!flushed) co_return false;
   for (auto rest = Advance(std::span(bytes), 0); !rest.empty();) {
@@ -215,7 +235,7 @@ Task<bool> Stream::Write(ConstPieces bytes) {
   std::span<std::span<const std::byte>> rest(bytes);
   while (!rest.empty()) {
     if (aborted_) co_return false;
-    const ssize_t sent = SendNow(socket_.get(), rest);
+    const ssize_t sent = SendNow(rest);
     if (sent >= 0) {
       rest = Advance(rest, sent);
       continue;
@@ -228,10 +248,11 @@ Task<bool> Stream::Write(ConstPieces bytes) {
 }
 
 size_t Stream::WriteNow(std::string_view bytes) {
-  return std::max<ssize_t>(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT), 0);
+  const std::span<const std::byte> piece = std::as_bytes(std::span(bytes));
+  return std::max<ssize_t>(SendNow({&piece, 1}), 0);
 }
 
-bool Stream::Spoiled() { return aborted_ || HasInput() || AppendNow(socket_.get(), input_, 1) != -EAGAIN; }
+bool Stream::Spoiled() { return aborted_ || HasInput() || ReadAheadNow(1) != -EAGAIN; }
 
 void Stream::Abort() {
   const std::lock_guard lock(adoption_mutex_);

@@ -18,6 +18,7 @@
 #include "base/time.h"
 #include "net/lender.h"
 #include "net/socket.h"
+#include "net/tls.h"
 
 namespace kvtarn::net {
 
@@ -33,22 +34,27 @@ class Stream {
   ~Stream() { Unwatch(); }
 
   Task<bool> Connect(std::string address);
+  // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
+  // may still be told, in the clear, what is wrong.
+  Task<absl::Status> StartTls(TlsContext context, std::string host);
+  // Null on a plain connection.
+  const TlsSession* tls() const { return tls_.get(); }
 
   // False if the connection ends, or the frame is malformed or longer than `max_bytes`.
   Task<bool> ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes);
   // At least one byte, or none if the connection has ended. They are in a small buffer of the calling
   // thread's, and so in its cache, and are valid only until the caller next suspends.
   Task<std::span<const std::byte>> ReadSome(size_t max_bytes);
-  // Discards the next `bytes`, without copying them out of the kernel.
+  // Discards the next `bytes`: on a plain connection, without copying them out of the kernel.
   Task<bool> Skip(uint64_t bytes);
 
   // Adds a frame to those that the next Write or Flush sends first.
   void QueueFrame(const google::protobuf::MessageLite& message);
   Task<bool> Write(ConstPieces bytes);
-  // Write without a copy. Read lender.h for what that obliges the caller to.
+  // Write without a copy. Read lender.h for what that obliges the caller to. Not under TLS.
   Task<bool> Lend(Lender& lender, ConstPieces bytes);
-  // With nothing queued: sends what the socket takes at once, and says how much. A failure shows at the next
-  // Write.
+  // With nothing queued: sends what the socket takes at once, and says how much. The next Write must begin
+  // with the rest, and shows any failure.
   size_t WriteNow(std::string_view bytes);
   Task<bool> Flush() { return Write({}); }
   size_t queued_bytes() const { return queued_.size(); }
@@ -70,10 +76,16 @@ class Stream {
  private:
   Task<bool> Wait(asio::posix::descriptor_base::wait_type readiness);
   bool Adopt(Fd socket);
+  // These return a count, or minus the error.
+  ssize_t SendNow(std::span<const std::span<const std::byte>> pieces);
+  ssize_t ReceiveNow(std::span<std::byte> into);
+  ssize_t ReadAheadNow(size_t max_bytes);
+  ssize_t DiscardNow(uint64_t max_bytes);
 
   asio::io_context& io_;
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
   Fd socket_;
+  std::unique_ptr<TlsSession> tls_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.
   std::atomic<bool> aborted_ = false;
   std::atomic<Instant> waiting_since_ = kNever;

@@ -29,10 +29,13 @@ wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice) {
 
 }  // namespace
 
-bool Connection::Stalled(Instant now) const { return !idle_ && stream_->waiting_since() < now - kPatience; }
+bool Connection::Stalled(Instant now) const {
+  const bool trickling = !admitted_ && accepted_ < now - 2 * kPatience;
+  return trickling || (!idle_ && stream_->waiting_since() < now - kPatience);
+}
 
-net::Task<void> Connection::Serve(const net::Identity& identity) {
-  const std::optional<Rights> rights = co_await net::Admit(*stream_, identity);
+net::Task<void> Connection::Serve() {
+  const std::optional<Rights> rights = co_await net::Admit(*stream_, identity_);
   if (!rights) co_return;
   rights_ = *rights;
   admitted_ = true;
@@ -57,7 +60,7 @@ net::Task<void> Connection::Serve(const net::Identity& identity) {
 }
 
 net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
-  if (!rights_.Allows(request)) {
+  if (!rights_.Allows(request, node_.address(), [this] { return identity_.Tokens(); })) {
     KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
     co_return false;
   }
@@ -121,7 +124,7 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
 // A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
 // stored in them later. So they go only to peers that may read everything anyway.
 bool Connection::MayLend(uint64_t bytes) const {
-  return rights_.unlimited() && bytes >= net::kLeastLoanBytes &&
+  return rights_.unlimited() && stream_->tls() == nullptr && bytes >= net::kLeastLoanBytes &&
          (!loans_ || loans_->readings.size() < kMostLoans);
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <string>
 
+#include "net/identity.h"
 #include "net/signal.h"
 #include "net/stream.h"
 #include "node/shared_node.h"
@@ -23,11 +24,11 @@ struct Link {
 
 class Connection {
  public:
-  Connection(SharedNode& node, Link& link, std::shared_ptr<net::Stream> stream)
-      : node_(node), link_(link), stream_(std::move(stream)) {}
+  Connection(SharedNode& node, Link& link, const net::Identity& identity, std::shared_ptr<net::Stream> stream)
+      : node_(node), link_(link), identity_(identity), stream_(std::move(stream)) {}
 
   // Until the peer hangs up, breaks the protocol or is cut off.
-  net::Task<void> Serve(const net::Identity& identity);
+  net::Task<void> Serve();
 
   // These may be called from any thread.
   bool idle() const { return idle_; }
@@ -69,6 +70,8 @@ class Connection {
 
   SharedNode& node_;
   Link& link_;
+  const net::Identity& identity_;
+  const Instant accepted_ = Now();
   std::shared_ptr<net::Stream> stream_;
   Rights rights_;  // Fixed once admitted.
   std::atomic<bool> admitted_ = false;

@@ -24,13 +24,13 @@ DataServer::DataServer(SharedNode& node, Link& link, net::Workers& workers, net:
 }
 
 net::Task<void> DataServer::Serve(std::shared_ptr<net::Stream> stream) {
-  Connection connection(node_, link_, std::move(stream));
+  Connection connection(node_, link_, identity_, std::move(stream));
   {
     const std::lock_guard lock(mutex_);
     if (finishing_) co_return;
     connections_.insert(&connection);
   }
-  co_await connection.Serve(identity_);
+  co_await connection.Serve();
   const std::lock_guard lock(mutex_);
   connections_.erase(&connection);
 }

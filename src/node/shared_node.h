@@ -25,7 +25,9 @@ class SharedNode final : public Actor, private Mover {
   using Held = std::unique_ptr<Handle, Release>;
 
   SharedNode(NodeConfig config, std::span<std::byte> memory, net::ActorLoop& loop, Mover& mover, Disk* disk)
-      : loop_(loop), mover_(mover), node_(std::move(config), memory, *this, disk) {}
+      : address_(config.address), loop_(loop), mover_(mover), node_(std::move(config), memory, *this, disk) {}
+
+  const Address& address() const { return address_; }
 
   // From any thread: calls `action(node, now)` under the mutex, and has the node polled if it then needs
   // that.
@@ -59,6 +61,7 @@ class SharedNode final : public Actor, private Mover {
   void Cancel(TransferId transfer) override { mover_.Cancel(transfer); }
   uint64_t BytesMoved(TransferId transfer) const override { return mover_.BytesMoved(transfer); }
 
+  const Address address_;
   net::ActorLoop& loop_;
   Mover& mover_;
   std::mutex mutex_;

@@ -55,7 +55,8 @@ Instant Leaders::Poll(Instant now, Outbox& outbox) {
   for (const Address& seed : seeds_) {
     if (std::ranges::find(rota, seed) == rota.end()) rota.push_back(seed);
   }
-  if (rota.size() > 1) std::erase(rota, doubted_);
+  // Skipped and not erased, which would shift the rest, so that two dead servers could take turns for ever.
+  if (!rota.empty() && rota[next_server_ % rota.size()] == doubted_) ++next_server_;
   if (!rota.empty()) outbox.To(rota[next_server_++ % rota.size()]).mutable_map_request();
 
   in_doubt_ = false;

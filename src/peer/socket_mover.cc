@@ -22,6 +22,7 @@ struct Job {
   std::vector<PartResult> results;
   std::shared_ptr<net::Stream> stream;  // Null while the job waits for a connection.
   std::atomic<uint64_t> moved = 0;
+  bool outdated = false;  // Its connection was opened under an earlier token. Only the loop uses this.
 };
 
 // Both return whether the connection is fit for another transfer.
@@ -78,7 +79,7 @@ net::Task<bool> DoWrites(Job& job) {
     PayloadSummer summer(0, SizeOf(part.from));
     // The node's answer is the receipt. Without one, no seal comes of these bytes: see docs/client.md.
     std::optional<net::Lender> lender;
-    if (SizeOf(part.from) >= net::kLeastLoanBytes) lender.emplace();
+    if (SizeOf(part.from) >= net::kLeastLoanBytes && stream.tls() == nullptr) lender.emplace();
     const bool sent =
         co_await SendPayload(stream, part.from, &summer, progress, pace, lender ? &*lender : nullptr);
     if (!sent) co_return false;
@@ -114,6 +115,7 @@ class SocketMover::Impl {
         inbound_(inbound) {}
 
   TransferId Start(Transfer transfer, Done done) {
+    FollowToken();
     const TransferId id{++started_};
     const size_t parts = transfer.reads.size() + transfer.writes.size();
     auto& job = jobs_[id];
@@ -144,6 +146,17 @@ class SocketMover::Impl {
     Address node;
     std::shared_ptr<net::Stream> stream;
   };
+
+  // Leaves the old token's connections between transfers, so that its revocation later cuts none short.
+  void FollowToken() {
+    if (identity_.token_file.empty()) return;
+    std::vector<std::string> tokens = identity_.Tokens();
+    if (tokens == tokens_) return;
+    tokens_ = std::move(tokens);
+    idle_.clear();
+    for (const auto& [id, job] : jobs_) job->outdated = job->stream != nullptr;
+    loop_.CheckTokens();  // Tickets are signed with the token of the connection that asked for them.
+  }
 
   void LaunchWaiting() {
     while (!waiting_.empty() && busy_ < max_connections_) {
@@ -192,7 +205,7 @@ class SocketMover::Impl {
   void Report(Instant now, TransferId id, bool reusable) {
     const std::unique_ptr<Job> job = std::move(jobs_.extract(id).mapped());
     if (job->stream) --busy_;
-    if (reusable) idle_.push_front({job->transfer.node, std::move(job->stream)});
+    if (reusable && !job->outdated) idle_.push_front({job->transfer.node, std::move(job->stream)});
     job->stream.reset();
     LaunchWaiting();
     job->done(now, std::move(job->results));
@@ -201,6 +214,7 @@ class SocketMover::Impl {
   net::ActorLoop& loop_;
   net::Workers& workers_;
   const net::Identity identity_;
+  std::vector<std::string> tokens_ = identity_.Tokens();
   const size_t max_connections_;
   Throttle* const inbound_;
   uint64_t started_ = 0;

@@ -10,10 +10,15 @@ namespace kvtarn::wire {
 
 // The longest frame to or from a metadata server.
 inline constexpr uint32_t kMaxFrameBytes = 32 << 20;
+// The longest from a client. Parsing takes the server's one thread, and many times the frame's size in
+// memory.
+inline constexpr uint32_t kMaxClientFrameBytes = 256 << 10;
 
 enum class FrameState { kComplete, kIncomplete, kMalformed };
 
 void AppendFrame(const google::protobuf::MessageLite& message, std::string& output);
+// The same for a batch of independent items, which goes in as many frames as `max_bytes` calls for.
+void AppendFrames(const google::protobuf::MessageLite& batch, uint32_t max_bytes, std::string& output);
 
 // If `input` begins with a complete frame, takes it off and gives its message, unparsed or parsed.
 FrameState TakeFrame(std::string_view& input, uint32_t max_bytes, std::string_view& message);

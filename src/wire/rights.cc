@@ -5,8 +5,19 @@
 #include <algorithm>
 
 namespace kvtarn {
+namespace {
 
 using Level = Scope::Level;
+
+std::string ProofOf(const std::string& pool_token, const wire::Object& object, const wire::Target& target) {
+  const wire::Key& key = object.key();
+  const std::string numbers = absl::StrCat(key.name_space(), " ", key.high(), " ", key.low(), " ",
+                                           object.generation(), " ", object.id(), " ", object.size_bytes(),
+                                           " ", object.wanted_replicas(), " ", target.replica());
+  return Mac(pool_token, {"ticket", numbers, target.node()});
+}
+
+}  // namespace
 
 bool Rights::RevokedBy(const std::vector<std::string>& pool_tokens) const {
   return !pool_token_.empty() && std::ranges::find(pool_tokens, pool_token_) == pool_tokens.end();
@@ -59,28 +70,25 @@ bool Rights::Screen(wire::Message& batch) const {
   return std::ranges::all_of(fields, allowed);
 }
 
-bool Rights::Allows(const wire::NodeMessage& request) const {
+bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
+                    absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
   if (unlimited()) return true;
   if (request.has_read()) return MayUse(request.read().key(), Level::kRead);
   if (!request.has_write()) return request.has_status_request() && level_ == Level::kMonitor;
   const wire::Write& write = request.write();
-  return MayUse(write.object().key(), Level::kWrite) &&
-         SameSecret(write.target().proof(), ProofOf(write.object(), write.target()));
+  const auto signed_with = [&](const std::string& token) {
+    return SameSecret(write.target().proof(), ProofOf(token, write.object(), write.target()));
+  };
+  return MayUse(write.object().key(), Level::kWrite) && write.target().node() == node &&
+         (signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
 }
 
 void Rights::SignTickets(wire::Message& batch) const {
   if (unlimited()) return;
   for (wire::ClaimAnswer& answer : *batch.mutable_claim_answers()) {
-    for (wire::Target& target : *answer.mutable_targets()) target.set_proof(ProofOf(answer.object(), target));
+    for (wire::Target& target : *answer.mutable_targets())
+      target.set_proof(ProofOf(pool_token_, answer.object(), target));
   }
-}
-
-std::string Rights::ProofOf(const wire::Object& object, const wire::Target& target) const {
-  const wire::Key& key = object.key();
-  const std::string numbers = absl::StrCat(key.name_space(), " ", key.high(), " ", key.low(), " ",
-                                           object.generation(), " ", object.id(), " ", object.size_bytes(),
-                                           " ", object.wanted_replicas(), " ", target.replica());
-  return Mac(pool_token_, {"ticket", numbers, target.node()});
 }
 
 }  // namespace kvtarn

@@ -2,6 +2,8 @@
 // behind them never sees a request that it should not act on.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "base/ids.h"
 #include "base/token.h"
 #include "wire/message.pb.h"
@@ -10,7 +12,7 @@ namespace kvtarn {
 
 class Rights {
  public:
-  // Everything: for a pool without a token, and for a server that this process dialled.
+  // Everything: for a pool without a token.
   Rights() = default;
   // `pool_token` is the one that the peer's credential was derived from.
   Rights(Scope::Level level, NamespaceId name_space, std::string pool_token)
@@ -22,14 +24,15 @@ class Rights {
 
   // A reader's complaints are softened to requests for a recheck, so that it cannot evict anything.
   bool Screen(wire::Message& batch) const;
-  bool Allows(const wire::NodeMessage& request) const;
+  // A write needs a ticket for this very `node`. During a rotation its proof may be under any of the tokens.
+  bool Allows(const wire::NodeMessage& request, std::string_view node,
+              absl::FunctionRef<std::vector<std::string>()> pool_tokens) const;
 
   // Adds to each ticket for this peer the proof that a node will demand of it.
   void SignTickets(wire::Message& batch) const;
 
  private:
   bool MayUse(const wire::Key& key, Scope::Level needed) const;
-  std::string ProofOf(const wire::Object& object, const wire::Target& target) const;
 
   Scope::Level level_ = Scope::Level::kPool;
   NamespaceId name_space_{};

@@ -3,10 +3,10 @@
 import contextlib
 import random
 import socket
-import struct
 
 import pytest
 from harness import KIB, MIB, missing, run, save, start, wait_until
+from harness.wire import frame, varint
 
 NODE = ["node", "--address=127.0.0.1:1", "--memory=1MiB", "--listen=127.0.0.1:0"]
 META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
@@ -37,6 +37,8 @@ META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
         ([*NODE, "--name=two words"], "--name"),
         ([*NODE, "--log-level=loud"], "--log-level"),
         ([*NODE, "--listen=0.0.0.0:7101"], "--insecure"),
+        ([*NODE, "--listen=0.0.0.0:7101", "--token= "], "--token"),
+        ([*NODE, "--token=kvt1.bW9uaXRvcg.c2VjcmV0"], "the pool's own token"),
         ([*NODE, "--listen=0.0.0.0:7101", "--insecure"], "--advertise"),
         ([*META, "--shards=0"], "--shards"),
         ([*META, "--replicas=4"], "--replicas"),
@@ -113,10 +115,6 @@ def test_misuse_of_the_client_raises_and_harms_nothing(pool):
     assert not missing(client, objects)
 
 
-def frame(body: bytes) -> bytes:
-    return struct.pack("<I", len(body)) + body
-
-
 def hello(version: int) -> bytes:
     return frame(bytes([0x08, version]))
 
@@ -155,10 +153,6 @@ def random_fields(draw: random.Random, depth: int = 0) -> bytes:
             )
         encoded += varint(number << 3 | kind) + value
     return encoded
-
-
-def varint(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
 def test_bad_frames_harm_nothing(pool):

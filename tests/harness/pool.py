@@ -55,7 +55,8 @@ class Pool:
         flags = []
         for name, value in self.settings.items():
             values = value if isinstance(value, list) else [value]
-            flags += [f"--{name.replace('_', '-')}={one}" for one in values]
+            flag = "--" + name.replace("_", "-")
+            flags += [flag if one is True else f"{flag}={one}" for one in values]
         self.run("up", "--detach", *flags)
 
     def down(self) -> None:
@@ -86,8 +87,14 @@ class Pool:
         import kvtarn
 
         options = {"timeout": PATIENCE_S, "token": self.settings.get("token"), "threads": 2} | options
+        if "tls" in self.settings:
+            options.setdefault("tls_dir", self.dir / "tls")
         self._clients.append(kvtarn.Client(self.address, **options))
         return self._clients[-1]
+
+    def token(self, *flags: str) -> str:
+        """A narrower one: token("--read=chat")."""
+        return self.run("token", *flags).stdout.strip()
 
     # Processes.
 
@@ -160,6 +167,10 @@ class Pool:
             folder or self.dir / name,
         ]
         sizes = ["--memory", self.settings["memory"], "--ssd-writes-per-day", 0]
+        if "token" in self.settings:
+            where += ["--token-file", self.dir / "token"]
+        if "tls" in self.settings:
+            where += ["--tls-dir", self.dir / "tls"]
         with open(self.dir / name / "log", "a") as log:
             self._children.append(
                 start("node", "--name", name, *where, *sizes, *flags, stdout=log, stderr=log)

@@ -14,6 +14,8 @@ class Valve:
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self._changed = threading.Condition()
         self._held = threading.Event()
+        self.tapes: dict[tuple[socket.socket, str], bytearray] | None = None
+        """Set it to {}, and it keeps what each connection has "sent" and "received"."""
         self.release()
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -61,6 +63,8 @@ class Valve:
     def _pump(self, caller: socket.socket, way: str, source: socket.socket, sink: socket.socket) -> None:
         with contextlib.suppress(OSError):
             while data := memoryview(source.recv(1 << 20)):
+                if self.tapes is not None:
+                    self.tapes.setdefault((caller, way), bytearray()).extend(data)
                 while data:
                     count = self._allow(caller, way, len(data))
                     sink.sendall(data[:count])

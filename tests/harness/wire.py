@@ -1,16 +1,17 @@
 """Talking to one chosen server, with none of a client's retries. protoc does the encoding."""
 
+import base64
 import contextlib
 import functools
 import hashlib
+import hmac
+import os
 import socket
 import struct
 import subprocess
 from typing import Self
 
 from harness.program import TREE
-
-_HELLO = bytes([0x08, 1])  # Version 1.
 
 
 @functools.cache
@@ -29,7 +30,9 @@ def _parse(lines) -> dict:
         if value == "{":
             fields.setdefault(name, []).append(_parse(lines))
         else:
-            fields[name.rstrip(":")] = int(value) if value.isdigit() else value.strip('"')
+            fields[name.rstrip(":")] = (
+                int(value) if value.isdigit() else value.removeprefix('"').removesuffix('"')
+            )
     return fields
 
 
@@ -38,28 +41,70 @@ def _digest(key: str, namespace: str = "default") -> tuple[int, int]:
     return struct.unpack_from("<QQ", hashlib.sha256(text).digest())
 
 
-def key_field(key: str) -> str:
-    """The `key` field of a request, in the default namespace."""
-    high, low = _digest(key)
-    return f"key {{ name_space: {_digest('')[0]} high: {high} low: {low} }}"
+def namespace_id(namespace: str) -> int:
+    return _digest("", namespace)[0]
+
+
+def key_field(key: str, namespace: str = "default", *, labelled: str = "") -> str:
+    """The `key` field of a request. With `labelled`, it lies about its namespace."""
+    high, low = _digest(key, namespace)
+    return f"key {{ name_space: {namespace_id(labelled or namespace)} high: {high} low: {low} }}"
 
 
 def shard_of(key: str, shard_count: int) -> int:
     return _digest(key)[0] % shard_count
 
 
-class Line:
-    """One connection. Messages are written in protobuf's text format; a node's `kind` is NodeMessage."""
+def connect(address: str) -> socket.socket:
+    host, _, port = address.rpartition(":")
+    return socket.create_connection((host, int(port)), timeout=60)
 
-    def __init__(self, address: str, kind: str = "Message") -> None:
+
+def frame(body: bytes) -> bytes:
+    return struct.pack("<I", len(body)) + body
+
+
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def field(number: int, value: bytes) -> bytes:
+    return varint(number << 3 | 2) + varint(len(value)) + value
+
+
+def split_token(token: str) -> tuple[bytes, bytes]:
+    """Its scope and its secret."""
+    if not token.startswith("kvt1."):
+        return b"", token.encode()
+    _, scope, secret = (base64.urlsafe_b64decode(part + "==") for part in token.split("."))
+    return scope, secret
+
+
+class Line:
+    """One connection. Messages are written in protobuf's text format; a node's `kind` is NodeMessage.
+
+    It carries on whatever the server made of its token, as an attacker would; `admitted` tells.
+    """
+
+    def __init__(self, address: str, kind: str = "Message", token: str = "", namespace: str = "") -> None:
         self._kind = kind
-        host, _, port = address.rpartition(":")
-        self._socket = socket.create_connection((host, int(port)), timeout=60)
-        self._send_frame(_HELLO)
-        self._receive_frame()
+        self._socket = connect(address)
+        scope, secret = split_token(token)
+        nonce = os.urandom(32) if token else b""
+        self._send_frame(b"\x08\x01" + field(2, namespace.encode()) + field(3, scope) + field(4, nonce))
+        verdict = self._receive_frame()
+        self.admitted = not verdict.startswith(b"\x08\x01\x12")  # No rejection follows the version.
+        if token and self.admitted:
+            proved = [b"caller", namespace.encode(), scope, nonce, verdict[-32:]]
+            mac = hmac.digest(secret, b"".join(b"%d:%s" % (len(each), each) for each in proved), "sha256")
+            self._send_frame(field(1, mac))
+            self.admitted = self._receive_frame().startswith(b"\x0a")
 
     def send(self, message: str) -> None:
         self._send_frame(_protoc("encode", self._kind, message.encode()))
+
+    def send_bytes(self, data: bytes) -> None:
+        self._socket.sendall(data)
 
     def receive(self, timeout: float = 60) -> dict:
         """The next message, which is empty if none comes in time."""
@@ -81,7 +126,7 @@ class Line:
         return data
 
     def _send_frame(self, body: bytes) -> None:
-        self._socket.sendall(struct.pack("<I", len(body)) + body)
+        self._socket.sendall(frame(body))
 
     def _receive_frame(self) -> bytes:
         return self._receive_exactly(*struct.unpack("<I", self._receive_exactly(4)))
@@ -101,7 +146,7 @@ class Line:
         self._socket.close()
 
 
-def ask(address: str, message: str, timeout: float = 60) -> dict:
-    with Line(address) as line:
+def ask(address: str, message: str, timeout: float = 60, **who: str) -> dict:
+    with Line(address, **who) as line:
         line.send(message)
         return line.receive(timeout)

@@ -111,6 +111,8 @@ class Cache:
             settings.replicas,
             settings.timeout,
             token,
+            token_file=None if token else os.environ.get("KVTARN_TOKEN_FILE"),
+            tls_dir=os.environ.get("KVTARN_TLS_DIR"),
             local_node=settings.local_node,
         )
         self._lookup_timeout = settings.lookup_timeout

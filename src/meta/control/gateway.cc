@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "net/clock.h"
 #include "net/socket.h"
+#include "net/tls.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -30,7 +31,8 @@ long ToMillis(Duration duration) { return std::chrono::ceil<std::chrono::millise
 // One HTTP request.
 class Attempt {
  public:
-  Attempt(const std::string& url, std::string_view path, const std::string& body) : url_(url) {
+  Attempt(const std::string& url, const std::string& tls_dir, std::string_view path, const std::string& body)
+      : url_(url) {
     [[maybe_unused]] static const CURLcode kInitialised = curl_global_init(CURL_GLOBAL_DEFAULT);
     static curl_slist* const kHeaders = curl_slist_append(nullptr, "Expect:");  // Saves a round trip.
     easy_ = curl_easy_init();
@@ -43,6 +45,12 @@ class Attempt {
     curl_easy_setopt(easy_, CURLOPT_QUICK_EXIT, 1L);  // Never waits for a name lookup that was given up.
     curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &Attempt::Collect);
     curl_easy_setopt(easy_, CURLOPT_WRITEDATA, &answer_);
+    curl_easy_setopt(easy_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);  // A hedge gets its own connection.
+    if (tls_dir.empty()) return;
+    curl_easy_setopt(easy_, CURLOPT_CAINFO, (tls_dir + net::kAuthorityFile).c_str());
+    curl_easy_setopt(easy_, CURLOPT_CAPATH, nullptr);
+    curl_easy_setopt(easy_, CURLOPT_SSLCERT, (tls_dir + net::kCertificateFile).c_str());
+    curl_easy_setopt(easy_, CURLOPT_SSLKEY, (tls_dir + net::kKeyFile).c_str());
   }
   Attempt(const Attempt&) = delete;
   ~Attempt() { curl_easy_cleanup(easy_); }
@@ -97,8 +105,9 @@ class Gateway::Race {
   bool empty() const { return attempts_.empty(); }
   const std::string* last_url() const { return last_url_; }
 
-  void Enter(const std::string& url, std::string_view path, const std::string& body) {
-    curl_multi_add_handle(multi_, attempts_.emplace_back(url, path, body).easy());
+  void Enter(const std::string& url, const std::string& tls_dir, std::string_view path,
+             const std::string& body) {
+    curl_multi_add_handle(multi_, attempts_.emplace_back(url, tls_dir, path, body).easy());
   }
 
   // The outcome of the next attempt to end, if one does in time.
@@ -124,7 +133,8 @@ class Gateway::Race {
   const std::string* last_url_ = nullptr;
 };
 
-Gateway::Gateway(std::vector<std::string> urls) : urls_(std::move(urls)), multi_(curl_multi_init()) {
+Gateway::Gateway(EtcdAccess etcd)
+    : urls_(std::move(etcd.urls)), tls_dir_(std::move(etcd.tls_dir)), multi_(curl_multi_init()) {
   KVTARN_CHECK(multi_ != nullptr && !urls_.empty());
 }
 
@@ -137,7 +147,7 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
   for (size_t tried = 0; Now() < deadline; ++tried) {
     const bool all_tried = tried >= urls_.size();
     if (all_tried && race.empty()) break;
-    race.Enter(urls_[(preferred_ + tried) % urls_.size()], path, body);
+    race.Enter(urls_[(preferred_ + tried) % urls_.size()], tls_dir_, path, body);
 
     const Instant hedge_at = std::min(deadline, Now() + kHedgeAfter);
     while (auto outcome = race.Await(hedge_at)) {
@@ -177,9 +187,9 @@ absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string
   return ValueIn(answer, "/responses/0/response_range");
 }
 
-absl::StatusOr<std::string> PostToEtcd(const std::string& url, std::string_view path, const std::string& body,
-                                       Duration timeout) {
-  Attempt attempt(url, path, body);
+absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string& tls_dir,
+                                       std::string_view path, const std::string& body, Duration timeout) {
+  Attempt attempt(url, tls_dir, path, body);
   curl_easy_setopt(attempt.easy(), CURLOPT_TIMEOUT_MS, std::max(ToMillis(timeout), 1L));
   return attempt.Outcome(curl_easy_perform(attempt.easy()));
 }

@@ -12,11 +12,15 @@
 
 namespace kvtarn::meta {
 
+struct EtcdAccess {
+  std::vector<std::string> urls;  // Of each member, such as http://10.0.0.1:2379.
+  std::string tls_dir;            // For https: whom to trust, and the certificate to present (net/tls.h).
+};
+
 // For one thread at a time. Connections are kept between calls.
 class Gateway {
  public:
-  // Each URL is that of one member, such as http://10.0.0.1:2379.
-  explicit Gateway(std::vector<std::string> urls);
+  explicit Gateway(EtcdAccess etcd);
   ~Gateway();
 
   // Posts JSON and returns the first successful answer. It asks the member that answered last, and one more
@@ -30,14 +34,15 @@ class Gateway {
  private:
   class Race;
 
-  std::vector<std::string> urls_;
+  const std::vector<std::string> urls_;
+  const std::string tls_dir_;
   size_t preferred_ = 0;
   void* multi_;  // libcurl's CURLM.
 };
 
 // One request to one member, sent once. The error carries etcd's own message.
-absl::StatusOr<std::string> PostToEtcd(const std::string& url, std::string_view path, const std::string& body,
-                                       Duration timeout);
+absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string& tls_dir,
+                                       std::string_view path, const std::string& body, Duration timeout);
 
 // URLs separated by commas; "http://" may be left out.
 absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls);

@@ -10,8 +10,8 @@ constexpr Duration kCallTimeout = 1s;
 
 }  // namespace
 
-GatewayEtcd::GatewayEtcd(std::vector<std::string> urls, net::ActorLoop& loop)
-    : gateway_(std::move(urls)), loop_(loop), thread_([this](std::stop_token stop) { Work(stop); }) {}
+GatewayEtcd::GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop)
+    : gateway_(std::move(etcd)), loop_(loop), thread_([this](std::stop_token stop) { Work(stop); }) {}
 
 void GatewayEtcd::Read(Done done) {
   Submit([this] { return gateway_.Read(kCallTimeout); }, std::move(done));

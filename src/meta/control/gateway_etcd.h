@@ -14,7 +14,7 @@ namespace kvtarn::meta {
 class GatewayEtcd : public Etcd {
  public:
   // Calls end on `loop`, which must outlive this object.
-  GatewayEtcd(std::vector<std::string> urls, net::ActorLoop& loop);
+  GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop);
 
   void Read(Done done) override;
   void Swap(std::string expected, std::string desired, Done done) override;

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "meta/control/gateway.h"
 #include "net/clock.h"
 
 namespace kvtarn::meta {
@@ -16,14 +15,14 @@ PoolRecord Recovered(PoolRecord record, uint64_t floor) {
   return record;
 }
 
-absl::Status RecoverPool(const std::vector<std::string>& etcd_urls) {
+absl::Status RecoverPool(const EtcdAccess& etcd) {
   // 128 a second outruns any pool's epochs, and stays below 2^40 until the year 2242. A wrong clock leaves
   // the leap.
   const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
   const uint64_t floor =
       std::min(static_cast<uint64_t>(std::max(ToSeconds(since_1970), 0.0) * 128), uint64_t{1} << 39);
 
-  Gateway gateway(etcd_urls);
+  Gateway gateway(etcd);
   absl::Status failure =
       absl::UnavailableError("the pool's record keeps changing: stop every metadata server");
   for (const Instant deadline = Now() + 15s; Now() < deadline; std::this_thread::sleep_for(100ms)) {

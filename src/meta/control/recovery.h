@@ -3,9 +3,7 @@
 
 #include <absl/status/status.h>
 
-#include <string>
-#include <vector>
-
+#include "meta/control/gateway.h"
 #include "meta/control/record.h"
 
 namespace kvtarn::meta {
@@ -17,6 +15,6 @@ PoolRecord Recovered(PoolRecord record, uint64_t floor);
 
 // Blocks. Every metadata server must have been stopped first, for that is what fences the shards (R10). An
 // etcd that holds no pool is left alone.
-absl::Status RecoverPool(const std::vector<std::string>& etcd_urls);
+absl::Status RecoverPool(const EtcdAccess& etcd);
 
 }  // namespace kvtarn::meta

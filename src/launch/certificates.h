@@ -1,0 +1,14 @@
+// Certificates for a pool on this machine.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <string>
+
+namespace kvtarn::launch {
+
+// Fills a TLS folder (net/tls.h) with a new authority, and one certificate from it, for 127.0.0.1 and
+// localhost, that serves and calls alike. The authority's own key is never written, so it signs nothing else.
+absl::Status MakeCertificates(const std::string& dir);
+
+}  // namespace kvtarn::launch

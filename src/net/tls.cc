@@ -1,0 +1,183 @@
+#include "net/tls.h"
+
+#include <absl/strings/str_cat.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+#include <sys/socket.h>
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace kvtarn::net {
+namespace {
+
+// A record holds 16 KiB, and a system call for each would cost more than the cipher.
+constexpr size_t kSendBytes = 256 << 10;
+constexpr size_t kReceiveBytes = 64 << 10;
+
+absl::Status Unusable(const std::string& path) {
+  const unsigned long error = ERR_peek_error();
+  const char* reason =
+      ERR_SYSTEM_ERROR(error) ? std::strerror(ERR_GET_REASON(error)) : ERR_reason_error_string(error);
+  ERR_clear_error();
+  return absl::InvalidArgumentError(
+      absl::StrCat("cannot use ", path, ": ", reason ? reason : "it is not PEM"));
+}
+
+// Lent to whichever session is sending, since idle connections are many.
+[[gnu::noinline]] std::string& SpareRecords() {
+  thread_local std::string spare;
+  return spare;
+}
+
+}  // namespace
+
+absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
+  const TlsContext owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  KVTARN_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context,
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kReceiveBytes);
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });  // Never prompts.
+
+  if (side == TlsSide::kCaller) {
+    const std::string authority = dir + kAuthorityFile;
+    if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1) return Unusable(authority);
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+    return owner;
+  }
+  const std::string certificate = dir + kCertificateFile;
+  const std::string key = dir + kKeyFile;
+  if (SSL_CTX_use_certificate_chain_file(context, certificate.c_str()) != 1) return Unusable(certificate);
+  if (SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return Unusable(key);
+  }
+  return owner;
+}
+
+// OpenSSL reads the socket, but writes only to `records_`. So no call of its ever has to wait for room, and
+// none raises SIGPIPE.
+BIO_METHOD* TlsSession::SocketMethod() {
+  BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "kvtarn");
+  KVTARN_CHECK(method != nullptr);
+  BIO_meth_set_write(method, [](BIO* bio, const char* bytes, int size) {
+    static_cast<TlsSession*>(BIO_get_data(bio))->records_.append(bytes, size);
+    return size;
+  });
+  BIO_meth_set_read(method, [](BIO* bio, char* into, int size) {
+    TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+    const ssize_t got = recv(session.socket_, into, size, MSG_DONTWAIT);
+    session.would_block_ = got < 0 && errno == EAGAIN;
+    session.would_block_ ? BIO_set_retry_read(bio) : BIO_clear_retry_flags(bio);
+    return static_cast<int>(got);
+  });
+  BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
+  return method;
+}
+
+TlsSession::TlsSession(const TlsContext& context, int socket, const std::string& host)
+    : ssl_(SSL_new(context.get())), socket_(socket) {
+  static const BIO_METHOD* const kMethod = SocketMethod();
+  BIO* bio = BIO_new(kMethod);
+  KVTARN_CHECK(ssl_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_, bio, bio);
+  if (host.empty()) {
+    SSL_set_accept_state(ssl_);
+    return;
+  }
+  SSL_set_connect_state(ssl_);
+  SSL_set_hostflags(ssl_, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+  failed_ = SSL_set1_host(ssl_, host.c_str()) != 1;  // It takes an IP address too.
+}
+
+TlsSession::~TlsSession() { SSL_free(ssl_); }
+
+absl::StatusOr<TlsSession::Progress> TlsSession::Handshake() {
+  would_block_ = false;
+  if (failed_ || (SSL_do_handshake(ssl_) != 1 && !would_block_)) return HandshakeFailure();
+  const int flushed = Flush();
+  if (flushed == -EAGAIN) return Progress::kMustWrite;
+  if (flushed != 0) return HandshakeFailure();
+  return SSL_is_init_finished(ssl_) ? Progress::kDone : Progress::kMustRead;
+}
+
+absl::Status TlsSession::HandshakeFailure() {
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  ERR_clear_error();
+  failed_ = true;
+  if (reason == SSL_R_WRONG_VERSION_NUMBER) return absl::InvalidArgumentError("the peer does not speak TLS");
+  Flush();  // The alert.
+  const long verdict = SSL_get_verify_result(ssl_);
+  if (verdict == X509_V_OK) return absl::UnavailableError("the TLS handshake failed");
+  return absl::PermissionDeniedError(
+      absl::StrCat("its certificate is not trusted: ", X509_verify_cert_error_string(verdict)));
+}
+
+ssize_t TlsSession::Send(std::span<const std::span<const std::byte>> pieces) {
+  if (failed_) return -EPIPE;
+  if (plain_bytes_ == 0) {
+    if (records_.empty()) records_.swap(SpareRecords());
+    for (const std::span<const std::byte> piece : pieces) {
+      const int size = static_cast<int>(std::min(piece.size(), kSendBytes - plain_bytes_));
+      if (size > 0 && SSL_write(ssl_, piece.data(), size) != size) {
+        ERR_clear_error();
+        failed_ = true;
+        return -EPIPE;
+      }
+      if ((plain_bytes_ += size) == kSendBytes) break;
+    }
+  }
+  const int flushed = Flush();
+  return flushed != 0 ? flushed : static_cast<ssize_t>(std::exchange(plain_bytes_, 0));
+}
+
+int TlsSession::Flush() {
+  while (sent_bytes_ < records_.size()) {
+    const ssize_t sent = send(socket_, records_.data() + sent_bytes_, records_.size() - sent_bytes_,
+                              MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (sent < 0) return -errno;
+    sent_bytes_ += sent;
+  }
+  sent_bytes_ = 0;
+  std::string emptied;
+  emptied.swap(records_);
+  emptied.clear();
+  if (emptied.capacity() > SpareRecords().capacity()) emptied.swap(SpareRecords());
+  return 0;
+}
+
+ssize_t TlsSession::Receive(std::span<std::byte> into) {
+  size_t filled = 0;
+  would_block_ = false;
+  while (filled < into.size() && !failed_ && !would_block_) {
+    size_t got = 0;
+    if (SSL_read_ex(ssl_, into.data() + filled, into.size() - filled, &got) == 1) {
+      filled += got;
+    } else if (!would_block_) {
+      ERR_clear_error();
+      failed_ = true;
+    }
+  }
+  return filled > 0 ? static_cast<ssize_t>(filled) : failed_ ? -ECONNRESET : -EAGAIN;
+}
+
+std::string TlsSession::Binding() const {
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
+  std::string binding(32, '\0');
+  KVTARN_CHECK(SSL_export_keying_material(ssl_, reinterpret_cast<unsigned char*>(binding.data()),
+                                          binding.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1);
+  return binding;
+}
+
+}  // namespace kvtarn::net

@@ -1,0 +1,262 @@
+"""A wrong, missing, replayed, altered or out-of-scope credential reads and changes nothing.
+
+The attacks are made in the raw protocol, since the real client declines to make them. They go beside
+requests that succeed, so that silence means a refusal and not a mistake in the test.
+"""
+
+import base64
+import contextlib
+import socket
+import threading
+
+import kvtarn
+import pytest
+from harness import KIB, Pool, Valve, missing, run, save, wait_until
+from harness.wire import Line, ask, connect, field, frame, key_field, namespace_id
+
+TOKEN = "the-pool-token-of-these-tests"
+VICTIM = key_field("victim-0", "theirs")
+
+
+@pytest.fixture(scope="module")
+def locked_pool(tmp_path_factory):
+    pool = Pool(tmp_path_factory.mktemp("locked") / "pool", meta=1, nodes=2, replicas=1, token=TOKEN)
+    try:
+        pool.up()
+        yield pool
+    finally:
+        assert not pool.close()
+
+
+@pytest.fixture(scope="module")
+def victims(locked_pool):
+    return save(locked_pool.client(namespace="theirs"), "victim", 4, KIB)
+
+
+@pytest.fixture
+def pool(locked_pool, victims):
+    """Holds another tenant's objects, and must be as it was when the test ends."""
+    yield locked_pool
+    status = locked_pool.status()
+    assert not missing(locked_pool.client(namespace="theirs"), victims)
+    assert [(node["name"], node["draining"]) for node in status["nodes"]] == [
+        ("store-a", False),
+        ("store-b", False),
+    ]
+    assert status["ready"] and not status["problems"]
+
+
+def altered(token: str, scope: bytes) -> str:
+    prefix, _, secret = token.split(".")
+    return f"{prefix}.{base64.urlsafe_b64encode(scope).decode().rstrip('=')}.{secret}"
+
+
+def outcome(address: str, message: str, kind: str = "Message", then: bytes = b"", **who: str) -> bytes:
+    """All that the server says before it hangs up of its own accord."""
+    with Line(address, kind, **who) as line:
+        with contextlib.suppress(ConnectionError):
+            line.send(message)
+            line.send_bytes(then)
+        return line.receive_rest()
+
+
+def locate(pool: Pool) -> tuple[str, int]:
+    """The node and replica of the first victim."""
+    (answer,) = ask(pool.address, f"lookups {{ {VICTIM} }}", token=TOKEN)["lookup_answers"]
+    return answer["locations"][0]["node"], answer["locations"][0]["replica"]
+
+
+def bad_credentials(pool: Pool) -> list[dict[str, str]]:
+    ours = pool.token("--write=ours")
+    foreign = run("token", "--token=another-pool", "--write=theirs").stdout.strip()
+    secret_alone = base64.urlsafe_b64decode(ours.split(".")[2] + "==").hex()
+    tokens = ["", "wrong", TOKEN[:-1], TOKEN + "x", foreign, secret_alone, ours, pool.token("--monitor")]
+    tokens += [altered(ours, scope) for scope in (b"write\ntheirs", b"write\n*", b"write\nours\ntheirs", b"")]
+    tokens += [pool.token("--write=their"), pool.token("--write=theirs/*")]
+    return [{"token": token, "namespace": "theirs"} for token in tokens]
+
+
+def test_a_bad_credential_is_not_admitted(pool):
+    node, replica = locate(pool)
+    read = f"read {{ {VICTIM} replica: {replica} length: {KIB} }}"
+    for who in bad_credentials(pool):
+        assert outcome(pool.address, f"lookups {{ {VICTIM} }} removes {{ {VICTIM} }}", **who) == b"", who
+        assert outcome(node, read, "NodeMessage", **who) == b"", who
+    for token in (TOKEN, pool.token("--read=theirs"), pool.token("--read=the*")):
+        assert (
+            ask(node, read, kind="NodeMessage", token=token, namespace="theirs")["read_answer"][0]["status"]
+            == "OK"
+        )
+
+
+def test_python_raises_and_commands_exit_with_4(pool):
+    for who in bad_credentials(pool):
+        client = pool.client(**who)
+        for call, arguments in [
+            (client.get, ["victim-0"]),
+            (client.lookup, [["victim-0"]]),
+            (client.restore, [["victim-0"], [bytearray(KIB)]]),
+            (client.put, ["new", b"x"]),
+            (client.remove, ["victim-0"]),
+            (client.clear, []),
+        ]:
+            with pytest.raises(kvtarn.Rejected):
+                call(*arguments)
+    for command in (["status"], ["get", "victim-0"], ["clear", "theirs"], ["drain", "store-a"]):
+        run(*command, "--address", pool.address, code=4)
+        run(*command, "--address", pool.address, "--token=wrong", code=4)
+
+
+def test_narrow_tokens_do_what_they_say(pool, victims):
+    writer = pool.client(namespace="ours/llama", token=pool.token("--write=ours/*"))
+    reader = pool.client(namespace="ours/llama", token=pool.token("--read=ours/llama"))
+    objects = save(writer, "key", 3, 600 * KIB)
+    assert not missing(reader, objects)
+    assert missing(reader, victims) == list(victims)
+    assert writer.lookup(["key-0"] * kvtarn._native.MAX_KEYS_PER_CALL) == kvtarn._native.MAX_KEYS_PER_CALL
+    for change in (lambda: reader.put("new", b"x"), lambda: reader.remove("key-0"), reader.clear):
+        with pytest.raises(kvtarn.Rejected):
+            change()
+    assert writer.remove("key-0") and missing(reader, objects) == ["key-0"]
+    assert writer.clear() and missing(reader, objects) == list(objects)
+    run("status", "--address", pool.address, "--token", pool.token("--monitor"))
+
+
+CHANGES = [
+    f"removes {{ {VICTIM} }}",
+    f"clears {{ name_space: {namespace_id('theirs')} generation: 7 }}",
+    f"claims {{ {key_field('new', 'theirs')} attempt: 1 size_bytes: 1 }}",
+    f"publishes {{ object {{ {VICTIM} }} }}",
+    f"abandons {{ {VICTIM} }}",
+]
+READS = [f"lookups {{ {VICTIM} }}", f"explain {{ {VICTIM} }}", f"complaints {{ {VICTIM} }}"]
+SERVERS_ONLY = [
+    'node: "intruder" heartbeat { name: "intruder" incarnation: 1 address: "127.0.0.1:1" }',
+    'node: "store-a"',
+    f"replica_reports {{ {VICTIM} }}",
+    f"evictions {{ {VICTIM} }}",
+    "inventories {}",
+    "replication {}",
+    'retire { server: "meta-a" dead: true }',
+    "map { version: 1000000 }",
+]
+
+
+@pytest.mark.parametrize(
+    ("scope", "namespace", "forbidden"),
+    [
+        ("--read=theirs", "theirs", [*CHANGES, "status_request {}"]),
+        ("--write=ours", "ours", [*CHANGES, *READS, "status_request {}"]),
+        ("--write=*", "", [*CHANGES, *READS, "status_request {}"]),
+        ("--monitor", "", [*CHANGES, *READS]),
+    ],
+)
+def test_a_request_beyond_the_scope_ends_the_connection(pool, scope, namespace, forbidden):
+    who = {"token": pool.token(scope), "namespace": namespace}
+    assert "map" in ask(pool.address, "map_request {}", **who)
+    for request in forbidden + SERVERS_ONLY:
+        assert outcome(pool.address, "map_request {} " + request, **who) == b"", request
+    for node in pool.servers("node"):
+        assert outcome(node.listen, "drain {}", "NodeMessage", **who) == b""
+
+
+def test_a_reader_cannot_complain_a_replica_away(pool):
+    _, replica = locate(pool)
+    complaint = f"complaints {{ {VICTIM} replica: {replica} wrong_object: true }} map_request {{}}"
+    assert "map" in ask(pool.address, complaint, token=pool.token("--read=theirs"), namespace="theirs")
+    assert locate(pool)[1] == replica
+
+
+def test_a_known_replica_id_opens_no_other_namespace(pool):
+    node, replica = locate(pool)
+    who = {"token": pool.token("--write=ours"), "namespace": "ours"}
+    disguised = key_field("victim-0", "theirs", labelled="ours")
+    for relay in ("false", "true"):
+        rest = f"replica: {replica} length: {KIB} relay: {relay}"
+        assert outcome(node, f"read {{ {VICTIM} {rest} }}", "NodeMessage", **who) == b""
+        answer = ask(node, f"read {{ {disguised} {rest} }}", kind="NodeMessage", **who)
+        assert answer["read_answer"] in ([{"status": "NO_REPLICA"}], [{"status": "BUSY"}])
+    assert ask(pool.address, f"lookups {{ tag: 1 {disguised} }}", **who) == {"lookup_answers": [{"tag": 1}]}
+    complaint = f"complaints {{ {disguised} replica: {replica} wrong_object: true }}"
+    assert "dones" in ask(pool.address, f"removes {{ {disguised} }} {complaint}", **who)
+
+
+def test_a_write_needs_the_very_ticket(pool):
+    who = {"token": pool.token("--write=ours"), "namespace": "ours"}
+    key = key_field("ticketed", "ours")
+    claim = f"claims {{ {key} attempt: 1 size_bytes: 8 }}"
+    (answer,) = ask(pool.address, claim, **who)["claim_answers"]
+    ticket = {"key": key, "generation": 0} | answer["object"][0] | answer["targets"][0] | {"key": key}
+    other_node = next(node.listen for node in pool.servers("node") if node.listen != ticket["node"])
+    payload_and_end = bytes(8) + frame(field(4, b""))
+
+    def write(**changes: object) -> str:
+        return (
+            "write {{ object {{ {key} generation: {generation} id: {id} size_bytes: {size_bytes} "
+            "wanted_replicas: {wanted_replicas} }} "
+            'target {{ node: "{node}" replica: {replica} proof: "{proof}" }} }}'
+        ).format(**ticket | changes)
+
+    forgeries = [{"proof": ""}, {"proof": "x" * 32}, {"key": key_field("other", "ours")}, {"key": VICTIM}]
+    forgeries += [{"generation": 1}, {"id": 1}, {"size_bytes": 7}, {"wanted_replicas": 3}, {"replica": 1}]
+    for changes in forgeries:
+        assert outcome(ticket["node"], write(**changes), "NodeMessage", payload_and_end, **who) == b"", (
+            changes
+        )
+    for named in (ticket["node"], other_node):
+        assert outcome(other_node, write(node=named), "NodeMessage", payload_and_end, **who) == b""
+    for thief in (
+        {**who, "token": pool.token("--read=ours")},
+        {"token": pool.token("--write=x"), "namespace": "x"},
+    ):
+        assert outcome(ticket["node"], write(), "NodeMessage", payload_and_end, **thief) == b""
+    with Line(ticket["node"], "NodeMessage", **who) as line:
+        line.send(write())
+        line.send_bytes(payload_and_end)
+        assert "write_answer" in line.receive()
+
+
+def test_a_recorded_connection_cannot_be_replayed(pool):
+    node, replica = locate(pool)
+    requests = [
+        (pool.address, "Message", f"lookups {{ {VICTIM} }}"),
+        (node, "NodeMessage", f"read {{ {VICTIM} replica: {replica} length: {KIB} }}"),
+    ]
+    for address, kind, request in requests:
+        with contextlib.closing(Valve(address)) as tap:
+            tap.tapes = {}
+            assert ask(tap.address, request, kind=kind, token=TOKEN)
+        (recording,) = [tape for (_, way), tape in tap.tapes.items() if way == "sent"]
+        heard = b""
+        with connect(address) as link, contextlib.suppress(ConnectionError):
+            link.sendall(recording)
+            while more := link.recv(65536):
+                heard += more
+        assert heard.endswith(b"the token is wrong, or has been replaced")
+
+
+@pytest.mark.parametrize("trick", ["no challenge", "echo", "empty proof"])
+def test_a_fake_server_is_found_out_and_asked_nothing(trick):
+    asked = []
+
+    def impersonate():
+        with contextlib.suppress(OSError):
+            while True:
+                with listener.accept()[0] as link:
+                    link.recv(65536)
+                    link.sendall(
+                        frame(b"\x08\x01" + (b"" if trick == "no challenge" else field(3, bytes(32))))
+                    )
+                    proof = link.recv(65536)
+                    link.sendall(proof if trick == "echo" else frame(b""))
+                    asked.append(link.recv(65536))
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=impersonate, daemon=True).start()
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        client = kvtarn.Client(address, token=TOKEN, timeout=30)
+        with client, pytest.raises(kvtarn.Rejected, match="does not know the pool's token"):
+            client.get("key")
+        wait_until(lambda: asked, "the client to hang up")
+        listener.shutdown(socket.SHUT_RDWR)
+    assert not any(asked)

@@ -1,0 +1,185 @@
+"""TLS on every link, and etcd's demand for certificates."""
+
+import contextlib
+import http.client
+import shutil
+import socket
+import ssl
+import threading
+import urllib.request
+from pathlib import Path
+
+import kvtarn
+import pytest
+from harness import KIB, MIB, Pool, Valve, missing, payload, run, save, wait_until
+from harness.wire import connect
+
+TOKEN = "the-pool-token-of-these-tests"
+
+
+def trusting(folder: Path, *, present: bool = False) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=folder / "ca.crt")
+    if present:
+        context.load_cert_chain(folder / "tls.crt", folder / "tls.key")
+    return context
+
+
+def fetch(
+    url: str, context: ssl.SSLContext | None = None, data: bytes | None = None, **headers: str
+) -> bytes:
+    handlers = [urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)]
+    with urllib.request.build_opener(*handlers).open(
+        urllib.request.Request(url, data, headers), timeout=60
+    ) as reply:
+        return reply.read()
+
+
+@pytest.fixture(scope="module")
+def foreign_tls(tmp_path_factory) -> Path:
+    """Certificates for the same address, from another authority."""
+    pool = Pool(tmp_path_factory.mktemp("foreign") / "pool", meta=1, nodes=0, tls=True)
+    pool.up()
+    pool.close()
+    return pool.dir / "tls"
+
+
+def test_the_main_job_survives_deaths_and_shows_nothing_on_the_wire(make_pool):
+    pool = make_pool(nodes=2, memory="256MiB", tls=True, token=TOKEN)
+    tap = pool.add_valved_node("tapped")
+    tap.tapes = {}
+    client = pool.client()
+    objects = {}
+    for size in (1, 16 * KIB - 1, 16 * KIB + 1, 256 * KIB, 9 * MIB + 7):
+        objects |= save(client, f"of-{size}", 6, size)
+    pieces = [payload(f"piece-{i}", 1 + i * 37) for i in range(600)]
+    assert client.publish(["pieces"], [pieces])[0].value == "stored"
+    objects["pieces"] = b"".join(pieces)
+    assert not missing(pool.client(token=pool.token("--read=default")), objects)
+
+    pool.kill("store-a", pool.busiest_leader())
+    wait_until(lambda: pool.status()["under_replicated"] == 0 and not missing(client, objects), "repair")
+    wire = b"".join(list(tap.tapes.values()))
+    assert len(wire) > sum(map(len, objects.values()))
+    assert b"default" not in wire
+    assert not any(data[:64] in wire for data in objects.values() if len(data) >= 64)
+
+
+def test_a_refused_write_leaves_the_connection_in_step(make_pool):
+    client = make_pool(meta=1, nodes=1, memory="8MiB", tls=True).client()
+    keys = [f"key-{i}" for i in range(40)]
+    results = client.publish(keys, [payload(key, MIB) for key in keys], timeout=3)
+    assert {result.value for result in results} <= {"stored", "refused", "unknown"}
+    assert all(client.get(key) in (None, payload(key, MIB)) for key in keys)
+    assert not missing(client, save(client, "later", 2, MIB))
+
+
+def test_a_mismatch_is_named(make_pool, foreign_tls, tmp_path):
+    secure, plain = make_pool(meta=1, nodes=1, tls=True), make_pool(meta=1, nodes=0)
+    with pytest.raises(kvtarn.Rejected, match="uses TLS"):
+        secure.client(tls_dir=None).get("key")
+    with pytest.raises(kvtarn.Rejected, match="does not use TLS"):
+        plain.client(tls_dir=foreign_tls).get("key")
+    with pytest.raises(kvtarn.Rejected, match="certificate is not trusted"):
+        secure.client(tls_dir=foreign_tls).get("key")
+    with pytest.raises(ValueError, match=r"ca\.crt"):
+        secure.client(tls_dir=tmp_path)
+    assert "--tls" in plain.run("up", "--detach", "--tls", code=2).stderr
+
+    shutil.copy(secure.dir / "tls/ca.crt", tmp_path)  # All that a caller needs, and too little for a server.
+    run("status", "--address", secure.address.replace("127.0.0.1", "localhost"), "--tls-dir", tmp_path)
+    node = ["node", "--address", secure.address, "--listen=127.0.0.1:0", "--tls-dir", tmp_path]
+    assert "tls.crt" in run(*node, code=2).stderr
+    shutil.copy(secure.dir / "tls/tls.crt", tmp_path)
+    shutil.copy(foreign_tls / "tls.key", tmp_path)
+    assert "tls.key" in run(*node, code=2).stderr
+
+
+@contextlib.contextmanager
+def interceptor(host: str, target: str, folder: Path):
+    """Holds the pool's own certificate, and passes on what it has decrypted. Yields its address."""
+    serving = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    serving.load_cert_chain(folder / "tls.crt", folder / "tls.key")
+
+    def relay():
+        while True:
+            try:
+                link = listener.accept()[0]
+            except OSError:
+                return
+            with (
+                contextlib.suppress(OSError),
+                serving.wrap_socket(link, server_side=True) as caller,
+                trusting(folder).wrap_socket(connect(target), server_hostname="127.0.0.1") as server,
+            ):
+                while data := caller.recv(65536):
+                    server.sendall(data)
+                    caller.sendall(server.recv(65536))
+
+    with socket.create_server((host, 0)) as listener:
+        threading.Thread(target=relay, daemon=True).start()
+        yield f"{host}:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_certificate_is_good_for_its_host_only_and_cannot_relay_a_proof(make_pool):
+    pool = make_pool(meta=1, nodes=0, tls=True, token=TOKEN)
+    options = {"token": TOKEN, "tls_dir": pool.dir / "tls", "timeout": 30}
+    for host, complaint in [("127.0.0.2", "IP address mismatch"), ("127.0.0.1", "the token is wrong")]:
+        with (
+            interceptor(host, pool.address, pool.dir / "tls") as address,
+            kvtarn.Client(address, **options) as client,
+            pytest.raises(kvtarn.Rejected, match=complaint),
+        ):
+            client.get("key")
+    with contextlib.closing(Valve(pool.address)) as relay, kvtarn.Client(relay.address, **options) as client:
+        assert client.get("key") is None
+
+
+def test_http_uses_tls_and_nothing_older_than_1_3(make_pool):
+    pool = make_pool(meta=1, nodes=1, tls=True, token=TOKEN)
+    context, old = trusting(pool.dir / "tls"), trusting(pool.dir / "tls")
+    old.maximum_version = ssl.TLSVersion.TLSv1_2
+    for server in pool.servers("meta") + pool.servers("node"):
+        assert b"kvtarn_" in fetch(f"https://{server.http}/metrics", context, Authorization=f"Bearer {TOKEN}")
+        with pytest.raises(OSError):
+            fetch(f"http://{server.http}/healthz")
+        for address in (server.listen, server.http):
+            with connect(address) as link, pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
+                old.wrap_socket(link, server_hostname="127.0.0.1")
+
+
+def test_certificates_are_replaced_without_a_restart(make_pool, foreign_tls):
+    pool = make_pool(meta=1, nodes=2, tls=True)
+    client, folder = pool.client(), pool.dir / "tls"
+    objects = save(client, "key", 4, KIB)
+    (folder / "ca.crt").write_text((folder / "ca.crt").read_text() + (foreign_tls / "ca.crt").read_text())
+    shutil.copy(foreign_tls / "tls.crt", folder)
+    assert not missing(pool.client(), objects)  # Half a change is ignored.
+    shutil.copy(foreign_tls / "tls.key", folder)
+    assert not missing(pool.client(tls_dir=foreign_tls), objects)
+    assert not missing(client, objects)
+
+
+def test_etcd_is_closed_in_a_pool_with_a_token_and_still_recovers(make_pool, foreign_tls):
+    pool = make_pool(meta=1, nodes=2, token=TOKEN)
+    objects = save(pool.client(), "key", 4, KIB)
+    folder, query = pool.dir / "tls", b'{"key": "AA=="}'
+    stranger = trusting(folder)
+    stranger.load_cert_chain(foreign_tls / "tls.crt", foreign_tls / "tls.key")
+    for member in pool.servers("etcd"):
+        url = f"https://{member.listen}/v3/kv/range"
+        assert b"header" in fetch(url, trusting(folder, present=True), query)
+        for attempt, context in [
+            (url, trusting(folder)),
+            (url, stranger),
+            (url.replace("https", "http"), None),
+            (f"http://{member.http}/v3/kv/range", None),
+        ]:
+            with pytest.raises((OSError, http.client.HTTPException)):
+                fetch(attempt, context, query)
+
+    pool.kill("etcd-a")
+    pool.restart("etcd-a")
+    pool.kill("etcd-b", "etcd-c")
+    pool.up()
+    assert not missing(pool.client(), objects)
