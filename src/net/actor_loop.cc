@@ -49,7 +49,7 @@ class ActorLoop::Impl {
   explicit Impl(Identity identity) : identity_(std::move(identity)) { AddStation(io_); }
 
   void Serve(Fd listener, int threads) {
-    if (threads == 0) threads = std::min(UsableCores() / 4, 4);
+    if (threads == 0) threads = std::min(UsableCores() / 4, 2);
     for (int i = 0; i < threads; ++i) {
       auto io = std::make_unique<asio::io_context>(1);
       Station& station = AddStation(*io);

@@ -20,7 +20,7 @@ class ActorLoop {
   ~ActorLoop();
 
   // Before Run: also takes connections on this listening socket. Their system calls are left to so many more
-  // threads. Zero means one for every four cores, up to four; on a smaller machine the actor's thread makes
+  // threads. Zero means one for every four cores, up to two; on a smaller machine the actor's thread makes
   // them.
   void Serve(Fd listener, int threads);
 

@@ -17,6 +17,9 @@ namespace kvtarn::bench {
 namespace {
 
 constexpr int kMaxDrivers = 16;
+// In lookups a second; a Put counts as eight. Drivers that are mostly idle add the time it takes to wake
+// them.
+constexpr double kWorkPerDriver = 60'000;
 // How long a server stays dead, paused or cut off.
 constexpr Duration kOutage = 3s;
 constexpr Duration kPatience = 900s;
@@ -24,6 +27,7 @@ constexpr Duration kPatience = 900s;
 struct Panel {
   std::atomic<Stage> stage = Stage::kLoading;
   std::atomic<int> load = 1;
+  std::atomic<bool> pinning = false;
   Gauges gauges[2 * kMaxDrivers];
 };
 
@@ -49,8 +53,10 @@ class MetaBench {
     if (absl::Status status = StartServers(); !status.ok()) return status;
     if (absl::Status status = Load(); !status.ok()) return status;
     panel_->stage = Stage::kRunning;
-    Pass(options_.leases > 0 ? Timing().max_lease : 1s, "warming up");
+    Pass(1s, "warming up");
+    if (options_.faults.empty()) TakeLongLeases();
     if (absl::Status status = Measure(); !status.ok()) return status;
+    if (!options_.faults.empty()) TakeLongLeases();
     for (const std::string& fault : options_.faults) {
       if (absl::Status status = Suffer(fault); !status.ok()) return status;
     }
@@ -83,15 +89,18 @@ class MetaBench {
   }
 
   absl::Status Load() {
-    const int by_cores = std::clamp(Cores() / 4, 1, kMaxDrivers);
+    const double work =
+        options_.ramp * (options_.lookups_per_s + 8 * options_.puts_per_s) + options_.leases / 10.0;
+    const int needed = std::min({static_cast<int>(work / kWorkPerDriver), Cores() / 4, kMaxDrivers});
     const uint32_t drivers =
-        std::min<uint32_t>(options_.drivers > 0 ? options_.drivers : by_cores, options_.nodes);
+        std::min<uint32_t>(options_.drivers > 0 ? options_.drivers : std::max(needed, 1), options_.nodes);
     const std::vector<Address> seeds = net::ParseAddressList(file_.address()).value();
     gauges_ = std::span(panel_->gauges).first(2 * drivers);
     crew_.emplace(2 * drivers, [&](const Member& member) {
       const auto index = static_cast<uint32_t>(member.index());
       Drive(member,
-            {options_, seeds, ledger_, panel_->stage, panel_->load, gauges_[index], index / 2, drivers},
+            {options_, seeds, ledger_, panel_->stage, panel_->load, panel_->pinning, gauges_[index],
+             index / 2, drivers},
             index % 2);
       return std::string();
     });
@@ -104,6 +113,11 @@ class MetaBench {
     });
     load_s_ = ToSeconds(Now() - began);
     return loaded;
+  }
+
+  void TakeLongLeases() {
+    panel_->pinning = true;
+    if (options_.leases > 0) Pass(Timing().max_lease, "taking leases");
   }
 
   absl::Status Measure() {

@@ -20,7 +20,7 @@ struct MetaBenchOptions {
   // keep up.
   int ramp = 1;
   bool all_leaders_on_one = false;
-  int drivers = 0;  // Processes that play the clients, and again the nodes. Zero goes by the cores.
+  int drivers = 0;  // Processes that play the clients, and again the nodes. Zero goes by the rates.
   std::vector<std::string> meta_flags;
 };
 

@@ -112,7 +112,8 @@ class StandInClients : public Actor {
   // Starts the batches that are due, and returns when the next one is.
   Instant Arrive(Instant now) {
     const MetaBenchOptions& options = part_.options;
-    const double pins_per_s = options.leases * kPinMargin / ToSeconds(timing_.max_lease);
+    const double pins_per_s =
+        (part_.pinning ? options.leases : 0) * kPinMargin / ToSeconds(timing_.max_lease);
     const std::pair<Kind, double> streams[] = {
         {Kind::kPrompt, part_.load * options.lookups_per_s / kMeanPromptChunks},
         {Kind::kPins, pins_per_s / kMaxPromptChunks},

@@ -18,7 +18,8 @@ struct Part {
   std::vector<Address> seeds;
   Ledger& ledger;
   const std::atomic<Stage>& stage;
-  const std::atomic<int>& load;  // A multiple of the options' rates.
+  const std::atomic<int>& load;      // A multiple of the options' rates.
+  const std::atomic<bool>& pinning;  // Whether the long leases are being taken.
   Gauges& gauges;
   uint32_t index;  // It plays the machines whose number leaves this remainder, divided by `count`.
   uint32_t count;
