@@ -19,7 +19,7 @@ constexpr uint32_t kMaxPutChunks = 15;
 constexpr double kMeanPromptChunks = (kMaxPromptChunks + 1) / 2.0;
 constexpr double kMeanPutChunks = (kMaxPutChunks + 1) / 2.0;
 // Long leases are taken this much faster than they end, since some of their objects will have been evicted.
-constexpr double kPinMargin = 1.25;
+constexpr double kPinMargin = 1.3;
 constexpr Duration kTimeout = 5s;
 // The audit looks up every object that the run has Put, and this many of the first ones.
 constexpr uint32_t kFirstObjectsAudited = 1'000'000;
@@ -145,9 +145,10 @@ class StandInClients : public Actor {
       const auto rank = static_cast<uint64_t>(std::pow(prompts, random_.Fraction()));
       look_up(Mix(rank) >> 1, 1 + random_.Below(kMaxPromptChunks), timing_.restore_lease);
     } else if (kind == Kind::kPins) {
-      // From the middle of the pool onwards, to keep clear of what is being evicted or written.
-      const uint64_t pinned = (pin_batches_++ * part_.count + part_.index) * kMaxPromptChunks;
-      look_up(part_.options.objects / 2 + pinned, kMaxPromptChunks, timing_.max_lease);
+      // From the objects of middle age onwards, clear of those being evicted. The drivers take turns.
+      const uint64_t stride = uint64_t{part_.count} * kMaxPromptChunks;
+      if (pin_turn_ == 0) pin_turn_ = (ledger_.size() + part_.options.objects / 2) / stride;
+      look_up(pin_turn_++ * stride + part_.index * kMaxPromptChunks, kMaxPromptChunks, timing_.max_lease);
     } else {
       batch.items.resize(1 + random_.Below(kMaxPutChunks));
       for (Item& item : batch.items) item = {ledger_.Add(), Step::kClaim};
@@ -318,7 +319,7 @@ class StandInClients : public Actor {
   Batches batches_;
   absl::btree_set<std::pair<Instant, uint64_t>> resends_;
   uint64_t last_batch_ = 0;
-  uint64_t pin_batches_ = 0;
+  uint64_t pin_turn_ = 0;
   ObjectNumber audited_ = part_.index;
 };
 
