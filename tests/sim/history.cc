@@ -194,7 +194,7 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const auto& namespaces = etcd_.record().namespaces;
   const auto name_space = namespaces.find(object.key.name_space);
   if (name_space != namespaces.end() && name_space->second.generation != object.generation) return true;
-  // A rebuilt index takes the first object that a node offers for a key, and evicts the others (R11).
+  // A rebuilt index shows the first object that a node offers for a key, and keeps the youngest (R11).
   const auto rival = [&](const ObjectFacts* other) { return other != &object && other->listed_at >= since; };
   if (absences_.RebuiltSince(object.key, since) && std::ranges::any_of(key.listed, rival)) return true;
 

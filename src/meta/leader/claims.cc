@@ -95,7 +95,7 @@ std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
   Commons& commons = tenure_.commons();
   Ticket ticket{.object = {.key = key,
                            .generation = tenure_.GenerationOf(key.name_space),
-                           .id = commons.random.NewId<ObjectId>(),
+                           .id = ids_.Next(tenure_.epoch(), commons.random),
                            .size_bytes = writer.size_bytes,
                            .wanted_replicas = writer.replicas}};
   const auto suits = [&](NodeId node) {

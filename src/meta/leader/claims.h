@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "meta/leader/object_ids.h"
 #include "meta/leader/removals.h"
 #include "meta/leader/timers.h"
 
@@ -79,6 +80,7 @@ class Claims {
   absl::flat_hash_map<Key, LiveClaim> claims_;
   Timers<Key> lapses_;
   std::deque<Ticket> dead_;
+  ObjectIds ids_;
 };
 
 }  // namespace kvtarn::meta

@@ -82,8 +82,15 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const auto& ghosts = tenure_.index().ghosts();
   const auto ghost = ghosts.find(replica.id);
   const bool condemned = ghost != ghosts.end() && ghost->second.condemned;
+  const Instant leased_until = ghost != ghosts.end() ? ghost->second.leased_until : kLongAgo;
+  const bool unfit = condemned || !object.IsValid() || tenure_.IsCleared(object);
+  // A node that was away may have been first to report, with an object that had been given up and put again.
+  if (!unfit && record && tenure_.rebuilding() && ObjectIds::IsYounger(object.id, record->object.id)) {
+    removals_.DropAll(*record, Cause::kSuperseded);
+    record.reset();
+  }
   const bool displaced = record && (record->object != object || record->replicas.size() >= kMaxReplicas);
-  if (condemned || displaced || !object.IsValid() || tenure_.IsCleared(object)) {
+  if (unfit || displaced) {
     if (displaced) KVTARN_REACHED("offered_replica_displaced");
     ++tenure_.counters().replicas_not_adopted;
     return removals_.Condemn(object.key, replica.id, attachments_.NodeOf(slot).name, kLongAgo);
@@ -93,8 +100,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   ++tenure_.counters().replicas_adopted;
   if (!record) record = Record{.object = object};
   record->replicas.push_back(replica);
-  if (ghost != ghosts.end())
-    record->leased_until = std::max(record->leased_until, ghost->second.leased_until);
+  record->leased_until = std::max(record->leased_until, leased_until);
   tenure_.Commit(SetRecord{*record});
   if (claims_.Live(object.key) != nullptr) {
     KVTARN_REACHED("adoption_ends_claim");

@@ -25,6 +25,8 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
       return counters.replicas_damaged;
     case Cause::kDrained:
       return counters.replicas_drained;
+    case Cause::kSuperseded:
+      return counters.replicas_not_adopted;
   }
   KVTARN_UNREACHABLE();
 }
@@ -32,7 +34,8 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
 }  // namespace
 
 std::string_view NameOf(Cause cause) {
-  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared", "lost", "damaged", "drained"};
+  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared",   "lost",
+                                         "damaged", "drained", "superseded"};
   return kNames[Raw(cause)];
 }
 

@@ -13,7 +13,7 @@
 
 namespace kvtarn::meta {
 
-enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained };
+enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained, kSuperseded };
 
 std::string_view NameOf(Cause cause);
 

@@ -80,6 +80,25 @@ TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {
   EXPECT_EQ(Publish(publish)->outcome(), wire::PublishAnswer::STORED);
 }
 
+TEST_F(LeaderTest, ARebuildKeepsAKeysYoungerObjectThoughAnOlderIsOfferedFirst) {
+  AddNodes({"a"});
+  const auto older = Put(1, 1);
+  AddNodes({"b", "c"});
+  nodes_["a"].silent = true;
+  Pass(2 * timing_.grace);
+  const auto younger = Put(1);
+
+  nodes_["b"].silent = nodes_["c"].silent = true;
+  Rebuild();
+  nodes_["a"].silent = false;
+  Pass(1s);
+  EXPECT_EQ(Readable(1).size(), 1);
+  nodes_["b"].silent = nodes_["c"].silent = false;
+  Pass(2 * timing_.grace);
+  EXPECT_TRUE(Holds(younger[0]) && Holds(younger[1]));
+  EXPECT_FALSE(Holds(older[0]));
+}
+
 TEST_F(LeaderTest, ALateNodesReplicasAreAdoptedUnlessTheKeyHasAnotherObject) {
   AddNodes({"late"});
   const auto kept = Put(1, 1);
