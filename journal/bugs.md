@@ -75,3 +75,11 @@ inventory. *Found by* `./dev test faults` (`removed`, `winners`). *Missed by* th
 Their FREE was sent once. The node kept the bytes until it needed the space. Now it is repeated until the node confirms it, for
 up to 2,048 replicas of a shard at a time. *Found by* `./dev test faults`, whose pool with room to spare did not end empty.
 *Missed by* every test with a full pool, where eviction hides it.
+
+## In a rebuild, an outdated object displaced a saved one
+
+A node is cut off beyond its grace, one of its keys is put again elsewhere, and the node returns just as every metadata server
+dies. The rebuilt shard kept whichever object it heard of first and freed the other, so a saved object with two sound
+replicas could give way to one with a single replica, and then miss when that node paused. Object ids now carry their order
+(`meta/leader/object_ids.h`), and a rebuild keeps the younger. *Found by* `./dev test faults` (`winners`, `saved`). *Missed by*
+the simulator and the models, which took "first come" as the rule; the checker knew only the promise.

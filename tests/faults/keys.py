@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
 from history import Call, Drop
-from outages import LOSES_MEMORY, Outages
+from outages import GRACE_S, LOSES_MEMORY, Outages
 
 LEASE_S = 2
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
@@ -106,8 +106,17 @@ class KeyCheck:
 
     def _winners(self) -> Iterator[Violation]:
         for (one, first), (other, second) in pairwise(self._sightings):
-            if first != second and not self._ending(min(one.begin, other.begin), other.end):
+            span = min(one.begin, other.begin), other.end
+            if first != second and not self._ending(*span) and not self._stand_in(first, second, *span):
                 yield "winners", f"it held one write for {one}, and another for {other}, with no end between"
+
+    def _stand_in(self, first: int, second: int, begin: float, end: float) -> bool:
+        """A rebuilt shard shows an older object from a node that was away, until it hears of the younger."""
+        superseded = [drop.time for drop in self._key.drops if drop.reason == "superseded"]
+        if self._published_by[first] < self._published_by[second]:
+            in_time = any(begin - self._skew <= time <= end + self._skew for time in superseded)
+            return in_time and self._outages.rebuilding(begin - GRACE_S, end)
+        return self._outages.rebuilding(end, end) and any(begin <= t <= end + GRACE_S for t in superseded)
 
     def _misses(self) -> Iterator[Violation]:
         for call, reason in self._key.misses:

@@ -57,7 +57,17 @@ class Story:
         return {promise for promise, _ in checker.check(self.history, **options)[0]}
 
 
+def outdated() -> Story:
+    """Write 1 is given up with its nodes and write 2 is stored. Then the nodes return as the index dies."""
+    story = Story().fault("cut", 1, 20, "store-a", "store-b").lose(15).put(16, 2)
+    return story.fault("kill", 30, 31, *METAS)
+
+
 ALLOWED = {
+    "an older object, until the younger is reported": outdated()
+    .hit(32, 1)
+    .drop(33, "superseded", None)
+    .hit(34, 2),
     "a hit": Story().hit(1),
     "a miss that overlaps the put": Story().miss(0.05),
     "an eviction, and a new winner": Story().evict(1).miss(2).put(3, 2).hit(4, 2),
@@ -80,6 +90,7 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "an older object that stays": ("winners", outdated().hit(32, 1).hit(50, 1)),
     "bytes of nobody": ("bytes", Story().hit(1, "wrong")),
     "bytes of another key": ("bytes", Story().hit(1, 77)),
     "bytes from the future": ("bytes", Story().evict(1).hit(2, 2).put(3, 2)),
