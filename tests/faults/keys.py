@@ -178,8 +178,9 @@ class KeyCheck:
         if reasons & {"lost", "damaged"} and len(self._gone(born, end)) >= self._key.replicas:
             return "lost"
         # A shard that is being rebuilt knows nothing of replicas that it never hears of, so it logs none.
-        if self._outages.rebuilding(born, end):
-            harmed = self._outages.nodes_hit(LOSES_MEMORY, born, end) | self._outages.nodes_out(begin, end)
+        if (rebuilt := self._outages.first_rebuild(born, end)) is not None:
+            harmed = self._outages.nodes_hit(LOSES_MEMORY, born, end)
+            harmed |= self._outages.nodes_out(max(begin, rebuilt), end)
             if harmed and len(harmed | self._gone(born, end)) >= self._key.replicas:
                 return "lost in a rebuild"
         return None

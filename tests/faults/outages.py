@@ -112,6 +112,9 @@ class Outages:
         """Whether a shard may have had no copy, and so have known only what the nodes had told it since."""
         return overlaps(self._rebuilds, begin, end)
 
+    def first_rebuild(self, begin: float, end: float) -> float | None:
+        return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)
+
     def nodes_out(self, begin: float, end: float) -> set[str]:
         return {node for node in self._nodes if overlaps(self._out[node], begin, end)}
 
