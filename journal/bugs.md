@@ -83,3 +83,10 @@ dies. The rebuilt shard kept whichever object it heard of first and freed the ot
 replicas could give way to one with a single replica, and then miss when that node paused. Object ids now carry their order
 (`meta/leader/object_ids.h`), and a rebuild keeps the younger. *Found by* `./dev test faults` (`winners`, `saved`). *Missed by*
 the simulator and the models, which took "first come" as the rule; the checker knew only the promise.
+- **One node's bad SSD evicted healthy replicas on others,** first while it was failing and then once it had failed. See
+  [ssd-tier.md](ssd-tier.md). *Found by* `tests/cluster/test_bad_disks.py`; the second only on a loaded machine. *Missed by* the
+  simulator, to which any eviction is a fair reason for a miss.
+- **A disk that failed every write was never given up,** because each failed write was followed by a successful erasure, which
+  reset the count of errors. *Found by* `tests/cluster/test_bad_disks.py`, before the logic had unit tests.
+- **A restarted node exceeded its memory bound** by 24 MiB. *Found by* hand, after the test's margin had shrunk. *Missed by* that
+  test, which did not load the node after its restart; now it does.

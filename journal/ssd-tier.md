@@ -1,0 +1,72 @@
+# The SSD tier
+
+Seven objects in eight live on SSD at the target's size. The tier had to add no second read path, keep everything that was
+published through a power cut, and cost a bad disk's node no more than that disk. [The results](../docs/results/ssd.md) have the
+hardware and the commands.
+
+## Decisions made on paper (45a4829, 8828fde)
+
+**The row is durable before the copy is sealed.** The first protocol wrote it after the leader had published, so that the
+catalogue listed only published replicas. But then a crash between the two loses a replica that the index shows. The price is
+that a restart may offer a copy that was never published. That is harmless, since it has its object's bytes, unless the key was
+removed meanwhile; so a remove also condemns demotions that are under way.
+
+**The eviction asks for the demotion.** At first a node was to copy, and then evict. With two replicas, a node does not see the
+reads that go to the other, so it would have written hot objects to SSD and then been refused their eviction. Now the leader's
+check for leases and lookups comes first, and costs no further message.
+
+**Exclusive tiers, and free memory as the way to run ahead.** Keeping a copy in both tiers gives up a fifth of the pool. Cleaning
+cold replicas early while they stay in memory costs as much capacity as freeing them, and needs another state. So an eighth of
+memory is kept free. The hit rate came out half a point under an ideal LRU's on the real trace, and we looked no further.
+
+**Promotion at the second read.** At the first, a restore from SSD would read everything twice.
+
+**Every byte goes through staging buffers.** Direct I/O into the memory tier would save a copy, but needs aligned extents there,
+and the bytes are to be verified anyway. A first draft streamed with coroutines on the network threads; it was rewritten as a
+`Reading` like any other before it landed, which left the data server with no knowledge of disks.
+
+**A disk's time counts only while the process runs.** Otherwise a node that had been paused would declare its SSD dead.
+
+## One bad disk destroyed healthy replicas, twice
+
+A node that could not demote evicted as usual, and an eviction takes the other replica too. A real-process test with one failing
+disk in three lost four objects while the pool was nearly empty. a2bfb02 lets such a replica go alone, as a loss to be repaired,
+and sends repairs to nodes with room first. We thought that a node whose SSD had failed for good was simply a small node, and
+could evict as one. The same test failed again on a loaded machine: its memory was full of replicas that had been placed there on
+the promise of an SSD. Since d41b5c2 it too sheds replicas alone, and takes repairs only into free space, or they would never end.
+
+## The restore rate: a miss
+
+The aim was 80% of the lower of the disk's and the socket's rate. Our first measurement said 126% to 202%, which only showed that
+the yardstick was wrong: it read into small pages, and the disk is about three times as fast into huge ones. Against the best of
+three queue shapes, on a quiet machine, we had 62%.
+
+| Tried | Restore, GB/s | |
+|---|---|---|
+| 8 buffers of 512 KiB for each read, 56 in all (4e898b2) | 2.4-3.2 | |
+| 4 of 1 MiB, 40 in all | 3.1-3.4 | against 3.0-3.2 in the same run |
+| **8 of 512 KiB, of which 3 at the disk; 64 in all** (6771f1e) | 2.7-3.7, median 3.4 | chosen |
+| The same with 2 or 4 at the disk, or 256 KiB to 2 MiB buffers | 2.8-3.6 | |
+| Blocking threads in place of io_uring | 3.2-3.8 | the fallback costs no speed here |
+| 150 MiB of buffers | 3.2-3.9 | over the memory bound |
+
+Two guesses were wrong, by direct test: that freshly written data reads more slowly, and that eight interleaved streams do. A trace
+showed the real cause of part of it. The disk finishes all it has been given in one burst, and every buffer was then busy being
+sent, so the disk idled for a fifth of the time. Holding buffers back, to ask for the next burst before sending this one, gave
+about 15%.
+
+That leaves 3.4 GB/s against 4.7, or 72%. The disk is virtual: its rate is one host thread copying memory, and a plain reader that
+merely looks at the bytes it has read gets 3.7-4.2 from it. We are at about 83% of that. A physical drive has not been measured.
+
+## Memory after a restart
+
+The first test of the memory bound passed at 94 MiB of the 129 allowed, but never combined its worst cases. A full table, a
+restart, and then enough readers to touch every buffer came to 153 MiB. The catalogue's rows and 64 inventory pages had been freed,
+and malloc had kept them. A fixed mmap threshold, pages of 256 replicas and slightly smaller limits bring it to about 100
+(6771f1e), and the test now does all three.
+
+## What the power-cut test can see
+
+It shuts ext4 down without flushing its journal. With SQLite's flush switched off, it fails at once. With the payload's flush
+removed it still passes, because SQLite's flush commits the same journal and a loop device has no write cache. So that ordering
+rests on reading `committer.cc`; if it were wrong, the checksum would turn the damage into misses.
