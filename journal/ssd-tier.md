@@ -17,7 +17,7 @@ check for leases and lookups comes first, and costs no further message.
 
 **Exclusive tiers, and free memory as the way to run ahead.** Keeping a copy in both tiers gives up a fifth of the pool. Cleaning
 cold replicas early while they stay in memory costs as much capacity as freeing them, and needs another state. So an eighth of
-memory is kept free. The hit rate came out half a point under an ideal LRU's on the real trace, and we looked no further.
+memory is kept free. The hit rate came out within half a point of an ideal LRU's on the real trace, and we looked no further.
 
 **Promotion at the second read.** At the first, a restore from SSD would read everything twice.
 
@@ -55,8 +55,8 @@ showed the real cause of part of it. The disk finishes all it has been given in 
 sent, so the disk idled for a fifth of the time. Holding buffers back, to ask for the next burst before sending this one, gave
 about 15%.
 
-That leaves 3.4 GB/s against 4.7, or 72%. The disk is virtual: its rate is one host thread copying memory, and a plain reader that
-merely looks at the bytes it has read gets 3.7-4.2 from it. We are at about 83% of that. A physical drive has not been measured.
+That leaves 3.4 GB/s against 4.7-5.5, or about two thirds. The disk is virtual: its rate is one host thread copying memory, and a plain reader that
+merely looks at the bytes it has read gets 3.7-4.2 from it. We are at about 85% of that. A physical drive has not been measured.
 
 ## Memory after a restart
 
