@@ -9,6 +9,7 @@ set(KVTARN_SANITIZE "" CACHE STRING "A list for -fsanitize=")
 include(cmake/compiler.cmake)
 include(cmake/libraries.cmake)
 include(cmake/parts.cmake)
+include(cmake/status_page.cmake)
 
 # The parts, from the bottom up. Each may use only those that it names.
 kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree

@@ -21,7 +21,8 @@ install(EXPORT kvtarn NAMESPACE kvtarn:: FILE kvtarn-config.cmake DESTINATION ${
 install(FILES ${PROJECT_BINARY_DIR}/kvtarn-config-version.cmake DESTINATION ${package_folder})
 install(FILES deploy/systemd/kvtarn-meta.service deploy/systemd/kvtarn-node.service
         DESTINATION lib/systemd/system)
-install(FILES LICENSE docs/operations.md docs/settings.md deploy/systemd/meta.toml deploy/systemd/node.toml
+install(DIRECTORY deploy/monitoring TYPE DOC)
+install(FILES LICENSE docs/monitoring.md docs/operations.md docs/settings.md deploy/systemd/meta.toml deploy/systemd/node.toml
         TYPE DOC)
 
 # cpack --config build/release/CPackConfig.cmake

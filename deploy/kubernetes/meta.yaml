@@ -53,8 +53,10 @@ spec:
             - {name: http, containerPort: 7002}
           readinessProbe:
             httpGet: {path: /readyz, port: http}
+            timeoutSeconds: 5
           livenessProbe:
             httpGet: {path: /healthz, port: http}
+            timeoutSeconds: 5
           resources:
             requests: {cpu: "4", memory: 8Gi}
           volumeMounts:

@@ -39,14 +39,13 @@ spec:
           ports:
             - {name: pool, containerPort: 7101}
             - {name: http, containerPort: 7102}
-          # Taking 96 GB from the kernel is not instant.
-          startupProbe:
-            httpGet: {path: /healthz, port: http}
-            failureThreshold: 30
+          # While it takes its memory from the kernel, it is healthy but not ready.
           readinessProbe:
             httpGet: {path: /readyz, port: http}
+            timeoutSeconds: 5
           livenessProbe:
             httpGet: {path: /healthz, port: http}
+            timeoutSeconds: 5
           resources:
             requests: {cpu: "2", memory: 98G}
             limits: {memory: 98G}

@@ -82,8 +82,10 @@ absl::Status Explain(AdminFlags& flags) {
                                                 {"  shard", absl::StrCat(shard, ", led by ", server->name)}};
   if (found.replicas_size() > 0) {
     const Duration lease = FromMicros(found.leased_for_us());
+    const Duration idle = FromMicros(found.idle_us());
     rows.push_back({"  size", FormatSize(found.object().size_bytes())});
-    rows.push_back({"  last used", FormatDuration(FromMicros(found.idle_us())) + " ago"});
+    rows.push_back(
+        {"  last lookup", idle > 0s ? FormatDuration(idle) + " ago" : "none that its leader knows of"});
     rows.push_back({"  leased", lease > 0s ? "for another " + FormatDuration(lease) : "no"});
   }
   for (const wire::Explanation::Replica& replica : found.replicas()) {

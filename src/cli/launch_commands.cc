@@ -41,6 +41,8 @@ void Describe(const launch::PoolFile& pool, const std::string& dir) {
   absl::PrintF("  storage nodes     %d, each with %s of memory and %s SSD\n", spec.nodes,
                FormatSize(spec.memory_bytes), spec.ssd_bytes > 0 ? FormatSize(spec.ssd_bytes) + " of" : "no");
   if (spec.tls) absl::PrintF("  TLS folder        %s/tls\n", dir);
+  const auto meta = std::ranges::find(pool.processes, launch::Role::kMeta, &launch::Process::role);
+  if (meta != pool.processes.end()) absl::PrintF("  status page       http://%s/\n", meta->http);
   absl::PrintF("  logs              %s/*/log\n", dir);
   absl::PrintF("  try               kvtarn status --dir %s\n", dir);
 }

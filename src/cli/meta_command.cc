@@ -22,7 +22,9 @@ absl::Status Serve(MetaFlags& flags) {
   flags.options.config.address = flags.server.advertise;
   flags.options.identity = flags.server.identity;
   net::Window<wire::MetaStatus> window;
-  const auto http = ServeHttp(flags.server, monitor::MetaRoutes(window));
+  const auto http = ServeHttp(
+      flags.server,
+      monitor::MetaRoutes(window, flags.server.name, flags.server.advertise, flags.server.identity));
   if (!http.ok()) return http.status();
   return meta::RunMeta(flags.options, *std::move(listener), window, WaitForStopSignal);
 }

@@ -89,7 +89,7 @@ void AddServerFlags(Command& command, ServerFlags& flags) {
   AddAddress(command, "--listen", flags.listen, "Where to take the pool's connections");
   AddAddress(command, "--advertise", flags.advertise, "Where others reach this server (default: --listen)");
   AddAddress(command, "--http", flags.http,
-             "Where to serve /metrics, /healthz and /readyz (default: nowhere)");
+             "Where to serve /metrics, /healthz, /readyz and any status page (default: nowhere)");
   AddTokenFlags(command, flags.identity.token, &flags.identity.token_file);
   AddTlsFlag(command, flags.identity.tls_dir);
   command.Add("--insecure", flags.insecure, "Listen beyond loopback even without a token");

@@ -1,7 +1,6 @@
 // status: a survey of the pool, for a person or for a script.
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
-#include <absl/strings/str_join.h>
 
 #include <nlohmann/json.hpp>
 
@@ -10,17 +9,17 @@
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/table.h"
-#include "launch/survey.h"
+#include "launch/problems.h"
 
 namespace kvtarn::cli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using launch::Count;
 using launch::Survey;
 
-// In a larger pool, the table lists only the nodes that need attention.
+// In a larger pool, the table lists only nodes that need attention, and only so many.
 constexpr size_t kMaxListedNodes = 40;
-constexpr size_t kMaxNamed = 8;
 
 struct StatusFlags {
   PoolFlags pool;
@@ -28,57 +27,6 @@ struct StatusFlags {
   bool all = false;
   Duration patience = 1s;
 };
-
-std::string Count(uint64_t count, const std::string& noun) {
-  return absl::StrCat(count, " ", noun, count == 1 ? "" : "s");
-}
-
-template <typename Server, typename Test>
-std::string Naming(const std::vector<Server>& servers, const Test& test) {
-  std::vector<std::string> names;
-  for (const Server& server : servers) {
-    if (!test(server)) continue;
-    if constexpr (std::is_same_v<Server, Survey::Meta>) {
-      names.push_back(server.name.empty() ? server.address : server.name);
-    } else {
-      names.push_back(server.name());
-    }
-  }
-  const size_t more = names.size() - std::min(names.size(), kMaxNamed);
-  names.resize(names.size() - more);
-  return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
-}
-
-bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
-
-// What is wrong, the worst first, each with its consequence.
-std::vector<std::string> Problems(const Survey& survey) {
-  if (std::ranges::none_of(survey.meta, &Survey::Meta::up)) {
-    return {"No metadata server answers, so every read misses. Are they running, and at these addresses?"};
-  }
-  std::vector<std::string> problems;
-  const auto note = [&](uint64_t count, const std::string& noun, const char* trouble) {
-    if (count > 0) problems.push_back(absl::StrCat(Count(count, noun), " ", trouble));
-  };
-  const auto name = [&](const std::string& names, const char* trouble) {
-    if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
-  };
-  if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
-  note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
-  note(survey.rebuilding_shards, "shard",
-       "being rebuilt: Puts there are refused until old leases have run out.");
-  name(Naming(survey.meta, [](const auto& m) { return !m.up; }), "not answering. Restart it, or retire it.");
-  name(Naming(survey.meta, [](const auto& m) { return m.up && !m.status.etcd_reachable(); }),
-       "etcd is out of reach. Shards keep serving, but cannot fail over.");
-  note(survey.short_shards, "shard", "short of an in-sync copy.");
-  if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
-  name(Naming(survey.nodes, [](const auto& n) { return !n.up(); }), "absent. Its replicas cannot be read.");
-  name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_ailing(); }),
-       "its SSD is slow or has failed; see its log.");
-  name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
-  note(survey.under_replicated, "object", "short of a replica.");
-  return problems;
-}
 
 Json NodeJson(const wire::NodeStatus& node) {
   Json json = {{"name", node.name()},         {"up", node.up()},
@@ -102,6 +50,7 @@ std::string ToJson(const Survey& survey) {
                {"under_replicated", survey.under_replicated},
                {"shards", survey.shards},
                {"problems", Problems(survey)},
+               {"warnings", Warnings(survey)},
                {"meta", Json::array()},
                {"nodes", Json::array()}};
   for (const Survey::Meta& server : survey.meta) {
@@ -134,7 +83,8 @@ std::string Headline(const Survey& survey) {
   }
   if (survey.leaderless_shards == survey.shards) return "The pool is DOWN.\n";
   const bool serves_all = survey.leaderless_shards + survey.rebuilding_shards == 0;
-  const char* state = survey.ready() ? "ready" : serves_all ? "serving, but DEGRADED" : "PARTLY DOWN";
+  const char* ready = Problems(survey).empty() ? "ready" : "ready, but NOT HEALTHY";
+  const char* state = survey.ready() ? ready : serves_all ? "serving, but DEGRADED" : "PARTLY DOWN";
   return absl::StrCat("The pool is ", state, ": ", Count(survey.objects, "object"),
                       memory > 0 ? ", memory " + Fill(memory_used, memory) : "",
                       ssd > 0 ? ", SSD " + Fill(ssd_used, ssd) : "", ".\n");
@@ -156,12 +106,9 @@ std::string NodeTable(const Survey& survey, bool all) {
       {"NODE", "ADDRESS", "STATE", "REPLICAS", "MEMORY", "SSD", "SENT", "RECEIVED"}};
   size_t unlisted = 0;
   for (const wire::NodeStatus& node : survey.nodes) {
-    const std::string state = !node.up()          ? "DOWN"
-                              : node.draining()   ? "draining"
-                              : IsAttaching(node) ? "attaching"
-                                                  : "up";
+    const std::string state = node.up() ? launch::StateOf(node) : "DOWN";
     const wire::NodeStats& stats = node.stats();
-    if (state == "up" && !all && survey.nodes.size() > kMaxListedNodes) {
+    if (!all && survey.nodes.size() > kMaxListedNodes && (state == "up" || rows.size() > kMaxListedNodes)) {
       ++unlisted;
     } else if (!node.up()) {
       rows.push_back({node.name(), node.address(), state});
@@ -173,7 +120,7 @@ std::string NodeTable(const Survey& survey, bool all) {
     }
   }
   return (rows.size() > 1 ? FormatTable(rows) : "") +
-         (unlisted > 0 ? Count(unlisted, "healthy node") + "; --all lists them.\n" : "");
+         (unlisted > 0 ? Count(unlisted, "more node") + "; --all lists them.\n" : "");
 }
 
 absl::Status ShowStatus(StatusFlags& flags) {
@@ -187,6 +134,7 @@ absl::Status ShowStatus(StatusFlags& flags) {
   }
   absl::PrintF("%s", Headline(*survey));
   for (const std::string& problem : Problems(*survey)) absl::PrintF("  ! %s\n", problem);
+  for (const std::string& warning : Warnings(*survey)) absl::PrintF("  - %s\n", warning);
   absl::PrintF("\n%s", MetaTable(*survey));
   if (!survey->nodes.empty()) absl::PrintF("\n%s", NodeTable(*survey, flags.all));
   return survey->ready() ? absl::OkStatus() : absl::UnavailableError("");

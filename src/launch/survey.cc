@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -117,7 +118,7 @@ void CountShards(const wire::ShardMap& map, Survey& survey) {
   }
 }
 
-void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) {
+void ListNodes(Survey& survey) {
   std::map<std::string, wire::NodeStatus> by_name;
   for (const Survey::Meta& server : survey.meta) {
     for (const wire::NodeStatus& node : server.status.nodes()) {
@@ -125,7 +126,10 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     }
   }
   for (auto& [name, node] : by_name) survey.nodes.push_back(std::move(node));
+}
 
+void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) {
+  std::mutex mutex;
   InParallel(survey.nodes.size(), [&](size_t i) {
     wire::NodeStatus& node = survey.nodes[i];
     if (!node.up()) return;
@@ -136,6 +140,8 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     const bool answered = answer.ok() && answer->node_status().name() == node.name();
     if (answered) node = answer->node_status();
     node.set_up(answered);
+    const std::lock_guard lock(mutex);
+    if (!answered) survey.unanswering.insert(node.name());
   });
 }
 
@@ -153,6 +159,7 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
   survey.map = NewestMap(survey);
   NameServers(survey.map, survey);
   CountShards(survey.map, survey);
+  ListNodes(survey);
   return survey;
 }
 

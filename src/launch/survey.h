@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct Survey {
   std::vector<Meta> meta;  // By name.
   // By name. One is `up` if it answered and the metadata servers hear it; then its counters are its own.
   std::vector<wire::NodeStatus> nodes;
+  std::set<std::string> unanswering;  // The names of those that the servers hear, but that did not answer.
 
   wire::ShardMap map;  // The newest that any server has.
   uint32_t shards = 0;
@@ -40,7 +42,7 @@ struct Survey {
 // address or a refused credential: a pool that is wholly out of reach is a survey with nothing up.
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
-// The same without the nodes.
+// The same without asking the nodes, which are as the metadata servers last heard them.
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
 

@@ -9,6 +9,7 @@ from harness.payload import KIB, MIB, missing, payload, save
 from harness.pool import PATIENCE_S, Pool, Server
 from harness.program import BINARY, free_address, is_running, repeatedly, run, start, wait_until
 from harness.valve import Valve
+from harness.web import fetch, scrape
 
 __all__ = [
     "BINARY",
@@ -20,6 +21,7 @@ __all__ = [
     "Valve",
     "all_paused",
     "all_stopped",
+    "fetch",
     "free_address",
     "is_running",
     "missing",
@@ -27,6 +29,7 @@ __all__ = [
     "repeatedly",
     "run",
     "save",
+    "scrape",
     "start",
     "wait_until",
 ]

@@ -1,6 +1,7 @@
 // What a leader tells an operator, about one key or the whole shard.
 #include <absl/strings/str_format.h>
 
+#include "base/units.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
 
@@ -18,8 +19,8 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
 std::string SummariseMiss(const Leader& leader, const Key& key) {
   if (leader.claims.Live(key) != nullptr) return "A writer has claimed it, but has not yet published it.";
   if (const auto departure = leader.removals.Recall(key)) {
-    return absl::StrFormat("It was %s %.1f s ago.", NameOf(departure->cause),
-                           ToSeconds(leader.tenure.now() - departure->at));
+    return absl::StrFormat("It was %s %s ago.", NameOf(departure->cause),
+                           FormatDuration(leader.tenure.now() - departure->at));
   }
   if (leader.tenure.rebuilding()) return "Its shard is being rebuilt, and no node has offered it so far.";
   return "It was never published, or it went longer ago than its leader remembers.";
@@ -37,7 +38,8 @@ void Explain(Leader& leader, const Address& from, const wire::Explain& request) 
   explanation.set_summary(SummariseRecord(leader, *record));
   ToWire(record->object, explanation.mutable_object());
   explanation.set_leased_for_us(ToMicros(record->leased_until - now));
-  if (record->used_at > kLongAgo) explanation.set_idle_us(ToMicros(now - record->used_at));
+  if (record->used_at > kLongAgo)
+    explanation.set_idle_us(ToMicros(std::max<Duration>(now - record->used_at, 1us)));
   for (const Replica& replica : record->replicas) {
     const Node& node = leader.attachments.NodeOf(replica.slot);
     wire::Explanation::Replica& out = *explanation.add_replicas();

@@ -39,7 +39,7 @@ TEST_F(LeaderTest, ReplicasLeaveTogether) {
 
   wire::Message message;
   *message.mutable_explain()->mutable_key() = KeyOf(1);
-  EXPECT_EQ(Send("operator", message).explanation().summary(), "It was evicted 0.0 s ago.");
+  EXPECT_EQ(Send("operator", message).explanation().summary(), "It was evicted 0s ago.");
 }
 
 TEST_F(LeaderTest, ALookupThatTheNodeDidNotSeeRefreshesIt) {

@@ -1,0 +1,10 @@
+# Joins src/monitor/page into one file, and writes that as a string literal for the binary to include.
+block()
+  set(folder ${PROJECT_SOURCE_DIR}/src/monitor/page)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${folder}/page.css ${folder}/page.html ${folder}/page.js)
+  file(READ ${folder}/page.css style)
+  file(READ ${folder}/page.js script)
+  file(READ ${folder}/page.html html)
+  string(CONFIGURE "${html}" page @ONLY)
+  file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/monitor/page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
+endblock()

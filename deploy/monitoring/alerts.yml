@@ -1,0 +1,110 @@
+# A critical alert means that users are affected or that a promise is in doubt. A warning can wait for the
+# morning. The failure of one node is neither: the pool repairs itself.
+groups:
+  - name: kvtarn
+    rules:
+      - alert: KvtarnShardsWithoutLeader
+        expr: max by (pool) (kvtarn_meta_pool_shards) - sum by (pool) (kvtarn_meta_led_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader that can be scraped. Run `kvtarn status`."
+
+      - alert: KvtarnNoMetadataServer
+        expr: max by (pool) (up{job="kvtarn-meta"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No metadata server can be scraped. If they are down, every read misses.
+
+      - alert: KvtarnEtcdUnreachable
+        expr: max by (pool) (kvtarn_meta_etcd_reachable) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No metadata server reaches etcd. The pool serves, but cannot fail over.
+
+      - alert: KvtarnManyNodesAbsent
+        expr: max by (pool) (kvtarn_meta_nodes{state="up"}) / max by (pool) (sum without (state) (kvtarn_meta_nodes)) < 0.9
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the nodes are up."
+
+      - alert: KvtarnGuardFiredUnderLease
+        expr: sum by (pool) (increase(kvtarn_meta_complaints_under_lease_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A leased replica was missing or damaged. No wrong byte was returned. Unless a node or disk has just failed, report a bug.
+
+      - alert: KvtarnMetadataServerDown
+        expr: up{job="kvtarn-meta"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped. Restart it, or retire it."
+
+      - alert: KvtarnShardsShortOfCopies
+        expr: sum by (pool) (kvtarn_meta_short_shards) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards are short of an in-sync copy."
+
+      - alert: KvtarnRepeatedFailovers
+        # One failure moves at most every shard once.
+        expr: sum by (pool) (increase(kvtarn_meta_failovers_total[30m])) > 1.5 * max by (pool) (kvtarn_meta_pool_shards)
+        labels: {severity: warning}
+        annotations:
+          summary: Leaders keep failing. Look for a metadata server that is starved of CPU or losing packets.
+
+      - alert: KvtarnRequestsShed
+        expr: sum by (pool) (rate(kvtarn_meta_deferred_requests_total{reason="shed"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The metadata servers are overloaded and turn requests away. Add one.
+
+      - alert: KvtarnSlowLookups
+        expr: histogram_quantile(0.99, sum by (pool, le) (rate(kvtarn_meta_lookup_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One lookup in a hundred waits over 50 ms for the other metadata servers.
+
+      - alert: KvtarnRepairStuck
+        expr: >-
+          sum by (pool) (kvtarn_meta_under_replicated_objects) > 0
+          and sum by (pool) (rate(kvtarn_meta_made_copies_total{purpose="repair"}[5m])) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} objects are short of a replica, and none is being repaired. Are enough nodes up?"
+
+      - alert: KvtarnEarlyEviction
+        expr: histogram_quantile(0.5, sum by (pool, le) (rate(kvtarn_meta_eviction_age_seconds_bucket[15m]))) < 60
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Most objects are evicted within a minute of their last use. The pool is too small for its traffic.
+
+      - alert: KvtarnSsdFailed
+        expr: kvtarn_node_ssd_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running without its SSD. Its log says why."
+
+      - alert: KvtarnDamagedReplicas
+        expr: increase(kvtarn_node_damaged_replicas_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Stored bytes changed on {{ $labels.instance }}. Check its disk and memory."
+
+      - alert: KvtarnSsdWear
+        # Above the default of --ssd-writes-per-day. Set it to your drives' rating.
+        expr: >-
+          increase(kvtarn_node_ssd_written_bytes_total[1d])
+          / ignoring (tier) (kvtarn_node_capacity_bytes{tier="ssd"} > 0) > 3.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} overwrote its SSD more than 3.5 times in a day."

@@ -1,0 +1,78 @@
+#include "launch/problems.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+namespace kvtarn::launch {
+namespace {
+
+constexpr size_t kMaxNamed = 8;
+
+template <typename Server, typename Test>
+std::string Naming(const std::vector<Server>& servers, const Test& test) {
+  std::vector<std::string> names;
+  for (const Server& server : servers) {
+    if (!test(server)) continue;
+    if constexpr (std::is_same_v<Server, Survey::Meta>) {
+      names.push_back(server.name.empty() ? server.address : server.name);
+    } else {
+      names.push_back(server.name());
+    }
+  }
+  const size_t more = names.size() - std::min(names.size(), kMaxNamed);
+  names.resize(names.size() - more);
+  return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
+}
+
+bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
+
+}  // namespace
+
+std::vector<std::string> Problems(const Survey& survey) {
+  if (std::ranges::none_of(survey.meta, &Survey::Meta::up)) {
+    return {"No metadata server answers, so every read misses. Are they running, and at these addresses?"};
+  }
+  std::vector<std::string> problems;
+  const auto note = [&](uint64_t count, const std::string& noun, const char* trouble) {
+    if (count > 0) problems.push_back(absl::StrCat(Count(count, noun), " ", trouble));
+  };
+  const auto name = [&](const std::string& names, const char* trouble) {
+    if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
+  };
+  if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
+  note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
+  note(survey.rebuilding_shards, "shard",
+       "being rebuilt: Puts there are refused until old leases have run out.");
+  name(Naming(survey.meta, [](const auto& m) { return !m.up; }), "not answering. Restart it, or retire it.");
+  name(Naming(survey.meta, [](const auto& m) { return m.up && !m.status.etcd_reachable(); }),
+       "etcd is out of reach. Shards keep serving, but cannot fail over.");
+  note(survey.short_shards, "shard", "short of an in-sync copy.");
+  if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
+  const auto unanswering = [&](const auto& n) { return survey.unanswering.contains(n.name()); };
+  name(Naming(survey.nodes, [&](const auto& n) { return !n.up() && !unanswering(n); }),
+       "absent. Replicas there cannot be read.");
+  name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
+  name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
+  note(survey.under_replicated, "object", "short of a replica.");
+  return problems;
+}
+
+std::vector<std::string> Warnings(const Survey& survey) {
+  const std::string names =
+      Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_failed(); });
+  if (names.empty()) return {};
+  return {absl::StrCat(names, ": the SSD has failed, so only memory is used. The log says why.")};
+}
+
+std::string StateOf(const wire::NodeStatus& node) {
+  if (!node.up()) return "absent";
+  if (node.stats().ssd_failed()) return "SSD failed";
+  if (node.draining()) return "draining";
+  return IsAttaching(node) ? "attaching" : "up";
+}
+
+std::string Count(uint64_t count, const std::string& noun) {
+  return absl::StrCat(count, " ", noun, count == 1 ? "" : "s");
+}
+
+}  // namespace kvtarn::launch

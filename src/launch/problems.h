@@ -1,0 +1,23 @@
+// What a survey means, in the words that `kvtarn status` and the status page share.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launch/survey.h"
+
+namespace kvtarn::launch {
+
+// What is wrong, the worst first, each with its consequence.
+std::vector<std::string> Problems(const Survey& survey);
+
+// What wants an operator some day, but puts no object at risk, and so need not hold up a rolling restart.
+std::vector<std::string> Warnings(const Survey& survey);
+
+// "up", or the worst of "absent", "SSD failed", "draining" and "attaching".
+std::string StateOf(const wire::NodeStatus& node);
+
+// "1 shard", "2 shards".
+std::string Count(uint64_t count, const std::string& noun);
+
+}  // namespace kvtarn::launch
