@@ -90,3 +90,6 @@ the simulator and the models, which took "first come" as the rule; the checker k
   reset the count of errors. *Found by* `tests/cluster/test_bad_disks.py`, before the logic had unit tests.
 - **A restarted node exceeded its memory bound** by 24 MiB. *Found by* hand, after the test's margin had shrunk. *Missed by* that
   test, which did not load the node after its restart; now it does.
+- **`kvtarn status` could call a ready pool not ready while leaders were being evened out.** It asked up to six times, but
+  each time caught another shard in mid-handover. It now remembers leaders from one asking to the next. *Found by*
+  `tests/cluster/test_launch.py`, once, on a busy machine. *Missed by* the simulator, which does not run the survey.

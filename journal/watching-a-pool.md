@@ -41,6 +41,4 @@ survey the pool for ever, for a page that is seldom open.
   tail. That is safe, since a new leader applies its whole tail; but `kvtarn_meta_records` lags.
 - Among stand-in nodes, which have no data port, `kvtarn status` called all 1,800 absent and listed each. An operator behind
   a firewall would have been told the same. It now tells "absent" from "not answering this machine", and lists 40.
-- A failed SSD showed only in the node's log. It is now a warning and not a problem, because a rolling restart waits for
-  `problems` to be empty, and among 1,800 drives one is always dead.
 - The case "nothing fires" first passed while no alert could fire at all: `promtool` 2.42 needs each test's `interval`.

@@ -50,7 +50,6 @@ std::string ToJson(const Survey& survey) {
                {"under_replicated", survey.under_replicated},
                {"shards", survey.shards},
                {"problems", Problems(survey)},
-               {"warnings", Warnings(survey)},
                {"meta", Json::array()},
                {"nodes", Json::array()}};
   for (const Survey::Meta& server : survey.meta) {
@@ -134,7 +133,6 @@ absl::Status ShowStatus(StatusFlags& flags) {
   }
   absl::PrintF("%s", Headline(*survey));
   for (const std::string& problem : Problems(*survey)) absl::PrintF("  ! %s\n", problem);
-  for (const std::string& warning : Warnings(*survey)) absl::PrintF("  - %s\n", warning);
   absl::PrintF("\n%s", MetaTable(*survey));
   if (!survey->nodes.empty()) absl::PrintF("\n%s", NodeTable(*survey, flags.all));
   return survey->ready() ? absl::OkStatus() : absl::UnavailableError("");

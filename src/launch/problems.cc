@@ -52,16 +52,12 @@ std::vector<std::string> Problems(const Survey& survey) {
   name(Naming(survey.nodes, [&](const auto& n) { return !n.up() && !unanswering(n); }),
        "absent. Replicas there cannot be read.");
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
+  name(Naming(survey.nodes,
+              [](const auto& n) { return n.up() && (n.stats().ssd_ailing() || n.stats().ssd_failed()); }),
+       "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
   return problems;
-}
-
-std::vector<std::string> Warnings(const Survey& survey) {
-  const std::string names =
-      Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_failed(); });
-  if (names.empty()) return {};
-  return {absl::StrCat(names, ": the SSD has failed, so only memory is used. The log says why.")};
 }
 
 std::string StateOf(const wire::NodeStatus& node) {

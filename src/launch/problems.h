@@ -11,9 +11,6 @@ namespace kvtarn::launch {
 // What is wrong, the worst first, each with its consequence.
 std::vector<std::string> Problems(const Survey& survey);
 
-// What wants an operator some day, but puts no object at risk, and so need not hold up a rolling restart.
-std::vector<std::string> Warnings(const Survey& survey);
-
 // "up", or the worst of "absent", "SSD failed", "draining" and "attaching".
 std::string StateOf(const wire::NodeStatus& node);
 

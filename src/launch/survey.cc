@@ -85,36 +85,33 @@ void NameServers(const wire::ShardMap& map, Survey& survey) {
   survey.meta.erase(twins.begin(), twins.end());
 }
 
+using Reports = std::map<uint32_t, wire::MetaStatus::Shard>;  // By shard.
+
 // A deposed leader may not know it yet, so each shard is believed only at its highest epoch.
-std::map<uint32_t, const wire::MetaStatus::Shard*> LeadersReports(const wire::ShardMap& map,
-                                                                  const Survey& survey) {
-  std::map<uint32_t, const wire::MetaStatus::Shard*> reports;
+void AddLeadersReports(const Survey& survey, Reports& reports) {
   for (const Survey::Meta& server : survey.meta) {
     for (const wire::MetaStatus::Shard& shard : server.status.leads()) {
-      if (shard.id() >= survey.shards || shard.epoch() < map.shards(shard.id()).epoch()) continue;
-      const wire::MetaStatus::Shard*& best = reports[shard.id()];
-      if (best == nullptr || best->epoch() < shard.epoch()) best = &shard;
+      if (shard.id() >= survey.shards || shard.epoch() < survey.map.shards(shard.id()).epoch()) continue;
+      wire::MetaStatus::Shard& best = reports[shard.id()];
+      if (best.epoch() <= shard.epoch()) best = shard;
     }
   }
-  return reports;
 }
 
-void CountShards(const wire::ShardMap& map, Survey& survey) {
+void CountShards(const Reports& reports, Survey& survey) {
   // A leader lists a backup for a moment after it has died or restarted. So each listing must be matched by a
   // copy that the server itself reports.
   std::map<std::string, int64_t> unmatched_copies;
   for (const Survey::Meta& server : survey.meta) unmatched_copies[server.name] = server.status.in_sync();
 
-  survey.shards = map.shards_size();
-  const auto reports = LeadersReports(map, survey);
   survey.leaderless_shards = survey.shards - reports.size();
   for (const auto& [id, shard] : reports) {
     uint32_t copies = 0;
-    for (const std::string& name : shard->in_sync()) copies += unmatched_copies[name]-- > 0;
-    survey.rebuilding_shards += !shard->takes_puts();
-    survey.short_shards += copies < shard->wanted_copies();
-    survey.objects += shard->objects();
-    survey.under_replicated += shard->under_replicated();
+    for (const std::string& name : shard.in_sync()) copies += unmatched_copies[name]-- > 0;
+    survey.rebuilding_shards += !shard.takes_puts();
+    survey.short_shards += copies < shard.wanted_copies();
+    survey.objects += shard.objects();
+    survey.under_replicated += shard.under_replicated();
   }
 }
 
@@ -151,30 +148,35 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
                                   Duration patience) {
   const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
   if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
-  Survey survey;
-  absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
-  status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
-  if (!status.ok()) return status;
 
-  survey.map = NewestMap(survey);
-  NameServers(survey.map, survey);
-  CountShards(survey.map, survey);
-  ListNodes(survey);
-  return survey;
+  // The servers answer at slightly different moments, so a shard that is being handed over may seem to have
+  // no leader. That is over in milliseconds, but by then the next may be on its way. So reports are kept from
+  // one asking to the next, and a shard is leaderless only if it is so in all of them.
+  Reports reports;
+  for (int retakes = 0;; ++retakes) {
+    Survey survey;
+    absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
+    status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
+    if (!status.ok()) return status;
+    survey.map = NewestMap(survey);
+    survey.shards = survey.map.shards_size();
+    NameServers(survey.map, survey);
+
+    const bool all_up = std::ranges::all_of(survey.meta, &Survey::Meta::up);
+    if (!all_up || survey.shards == 0) reports.clear();
+    AddLeadersReports(survey, reports);
+    if (reports.size() == survey.shards || !all_up || retakes == kMaxRetakes) {
+      CountShards(reports, survey);
+      ListNodes(survey);
+      return survey;
+    }
+    std::this_thread::sleep_for(kRetakePause);
+  }
 }
 
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
                                   Duration patience) {
   absl::StatusOr<Survey> survey = SurveyMeta(addresses, identity, patience);
-  // The servers answer at slightly different moments, so a shard that is being handed over may seem to have
-  // no leader. That is over in milliseconds.
-  const auto torn = [](const Survey& s) {
-    return s.leaderless_shards > 0 && std::ranges::all_of(s.meta, &Survey::Meta::up);
-  };
-  for (int retake = 0; retake < kMaxRetakes && survey.ok() && torn(*survey); ++retake) {
-    std::this_thread::sleep_for(kRetakePause);
-    survey = SurveyMeta(addresses, identity, patience);
-  }
   if (survey.ok()) AskNodes(identity, patience, *survey);
   return survey;
 }

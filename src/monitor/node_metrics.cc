@@ -43,6 +43,7 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
               stats.stale_reads());
   out.Counter("damaged_replicas", "Replicas found not to match their checksums.", stats.damaged_replicas());
   out.Counter("ssd_written_bytes", "Payload written to the SSD.", stats.ssd_bytes_written());
+  out.Gauge("ssd_ailing", "1 if its SSD lags, gives errors or has failed in use.", stats.ssd_ailing());
   out.Gauge("ssd_failed", "1 if it was given an SSD and has had to go on without.", stats.ssd_failed());
 }
 

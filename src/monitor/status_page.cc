@@ -73,8 +73,7 @@ std::string_view StatusPage() {
 }
 
 std::string StatusJson(const Survey& survey, const std::string& server, Instant taken) {
-  std::vector<std::string> problems = launch::Problems(survey);
-  std::ranges::move(launch::Warnings(survey), std::back_inserter(problems));
+  const std::vector<std::string> problems = launch::Problems(survey);
   Json json = {{"server", server},
                {"time_ms", taken.time_since_epoch() / 1ms},
                {"state", StateOf(survey, !problems.empty())},

@@ -135,7 +135,7 @@ def test_failures_show_in_the_metrics_and_the_status(make_pool):
     save(pool.client(), "key", 30, KIB)
     pool.add_node("diskless", "--ssd", "8MiB", "--http", address := free_address(), folder="/proc/nowhere")
     assert scrape(address)["kvtarn_node_ssd_failed"] == 1 and totals(pool)["kvtarn_node_ssd_failed"] == 0
-    assert "diskless: the SSD has failed" in pool.status()["warnings"][0]
+    assert "diskless: its SSD" in pool.run("status", code=None).stdout
 
     pool.kill("store-a", pool.busiest_leader())
     wait_until(lambda: totals(pool)["kvtarn_meta_failovers_total"] > 0, "a failover")
