@@ -42,7 +42,9 @@ void Describe(const launch::PoolFile& pool, const std::string& dir) {
                FormatSize(spec.memory_bytes), spec.ssd_bytes > 0 ? FormatSize(spec.ssd_bytes) + " of" : "no");
   if (spec.tls) absl::PrintF("  TLS folder        %s/tls\n", dir);
   const auto meta = std::ranges::find(pool.processes, launch::Role::kMeta, &launch::Process::role);
-  if (meta != pool.processes.end()) absl::PrintF("  status page       http://%s/\n", meta->http);
+  if (meta != pool.processes.end()) {
+    absl::PrintF("  status page       %s://%s/\n", spec.tls ? "https" : "http", meta->http);
+  }
   absl::PrintF("  logs              %s/*/log\n", dir);
   absl::PrintF("  try               kvtarn status --dir %s\n", dir);
 }

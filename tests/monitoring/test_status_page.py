@@ -35,6 +35,7 @@ def page(tmp_path):
         "--headless=new",
         "--no-sandbox",
         "--disable-dev-shm-usage",
+        "--ignore-certificate-errors",
         "--window-size=1400,1300",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     ]:
@@ -82,9 +83,11 @@ def test_it_follows_a_pool_through_the_death_of_a_node(make_pool, page, tmp_path
     page.wait_for("#verdict", "healthy")
 
 
-def test_it_asks_for_a_token_and_shows_names_only_as_text(make_pool, page):
-    pool = make_pool(meta=1, nodes=1, token="secret", node_flag=["--rack=<img src=x onerror=alert(1)>"])
-    page.browser.get(f"http://{pool['meta-a'].http}/")
+def test_over_tls_it_asks_for_a_token_and_shows_names_only_as_text(make_pool, page):
+    pool = make_pool(
+        meta=1, nodes=1, token="secret", tls=True, node_flag=["--rack=<img src=x onerror=alert(1)>"]
+    )
+    page.browser.get(f"https://{pool['meta-a'].http}/")
     page.log_in("a guess")
     page.wait_for("#refusal", "refused")
     assert "store-a" not in page.browser.page_source
