@@ -67,10 +67,10 @@ TEST_F(NodeTest, NoPutOvertakesAnInventory) {
 TEST_F(NodeTest, AnInventoryComesInPages) {
   for (uint64_t n = 1; n <= 2048; ++n) Put(2 * n, 1);
   std::set<uint64_t> listed;
-  for (const uint32_t page : {0, 0, 1}) {
+  for (const uint32_t page : {0, 0, 1, 2, 3, 4, 5, 6, 7}) {
     TakeSent();
     AskInventory(0, 2, page);
-    EXPECT_EQ(sent_.inventories(0).last(), page == 1);
+    EXPECT_EQ(sent_.inventories(0).last(), page == 7);
     for (const auto& replica : sent_.inventories(0).replicas()) listed.insert(replica.id());
   }
   EXPECT_EQ(listed.size(), 2048);
