@@ -15,6 +15,8 @@ add_compile_definitions(KVTARN_VERSION="${PROJECT_VERSION}" $<$<BOOL:${KVTARN_PR
 if(KVTARN_SANITIZE)
   add_compile_options(-fsanitize=${KVTARN_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${KVTARN_SANITIZE})
+  # ThreadSanitizer does not model fences. Asio's only repeat what its mutex gives.
+  add_compile_definitions(ASIO_DISABLE_FENCED_BLOCK)
 endif()
 
 find_program(CCACHE ccache)
