@@ -194,9 +194,10 @@ bool ChunkRead::WantsLookup() const {
   return object_ && !outcome_ && !looked_since_failure_ && std::ranges::none_of(sources_, Usable);
 }
 
-bool ChunkRead::HasAlternativeTo(Instant now, const Address& node) const {
+bool ChunkRead::LeaveIfBetterElsewhere(Instant now, const Address& node, bool begun) {
+  for (Source& source : sources_) source.was_slow |= source.location.node() == node;
   return std::ranges::any_of(sources_, [&](const Source& source) {
-    return Usable(source) && source.location.node() != node &&
+    return Usable(source) && source.location.node() != node && !(begun && source.was_slow) &&
            !context_.health.IsSuspect(now, source.location.node());
   });
 }

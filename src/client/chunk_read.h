@@ -35,8 +35,10 @@ class ChunkRead {
   // `cancelled`: the transfer was stopped on purpose, so its breaking is no news about the replica.
   void Finish(Instant now, const Stripe& stripe, const PartResult& result, bool cancelled);
 
-  // Whether a stripe that is slow at `node` could be had from a node in better standing.
-  bool HasAlternativeTo(Instant now, const Address& node) const;
+  // Whether a stripe that is slow at `node` should move to a node in better standing. A stripe that has
+  // `begun` does not go back to one that was slow before: if all are swamped, moving only loses its last
+  // block.
+  bool LeaveIfBetterElsewhere(Instant now, const Address& node, bool begun);
   // Every replica that it knows of has failed, and only a new lookup can help; or a relay has.
   bool WantsLookup() const;
   // A relay's readers are too many to fall on the replicas. Each reports it in a lookup, and reads nothing
@@ -58,6 +60,7 @@ class ChunkRead {
     wire::Location location;
     Instant lease_until;
     bool listed = true;  // By the latest lookup.
+    bool was_slow = false;
     int failures = 0;
     Instant rest_until = Instant::min();
     uint64_t bytes_given = 0;  // Toward the present sum.

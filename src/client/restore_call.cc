@@ -116,7 +116,7 @@ void RestoreCall::Watch(Instant now, Stream& stream) {
   const bool slow = !stream.relayed && context_.health.Slow(transfer.bytes_moved, now - transfer.started_at);
   for (const auto& [index, stripe] : stream.stripes) {
     ChunkRead& read = chunks_[index].read;
-    if (slow && read.HasAlternativeTo(now, transfer.node)) {
+    if (slow && read.LeaveIfBetterElsewhere(now, transfer.node, transfer.bytes_moved > 0)) {
       KVTARN_REACHED("client_left_a_slow_replica");
       ++context_.counters.slow_transfers_moved;
       context_.health.Suspect(now, transfer.node);
