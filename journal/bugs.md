@@ -93,3 +93,8 @@ the simulator and the models, which took "first come" as the rule; the checker k
 - **`kvtarn status` could call a ready pool not ready while leaders were being evened out.** It asked up to six times, but
   each time caught another shard in mid-handover. It now remembers leaders from one asking to the next. *Found by*
   `tests/cluster/test_launch.py`, once, on a busy machine. *Missed by* the simulator, which does not run the survey.
+- **Readers of swamped replicas moved between them for ever** and finished no block; see [fan-out.md](fan-out.md). *Found by*
+  `kvtarn bench fanout` on 100 machines with fan-out off. *Missed by* the overload tests and the simulator.
+- **A node with a low `--max-rate` refused Puts.** The socket buffers took the whole object at once, and the writer mistook
+  their slow draining for a stall. Both buffers are now bounded. *Found by* a cluster test of stopping a node, by accident.
+  *Missed by* the unit tests and the simulator, which have no sockets.

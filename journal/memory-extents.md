@@ -38,4 +38,19 @@ of the 392 allowed (`tests/cluster/test_node.py`).
 
 ## On real pools
 
-FILL
+Four nodes taking 2 to 4 GB/s, on a busy machine; the median fill. No Put was refused in any run.
+
+```sh
+kvtarn bench replay --nodes 4 --memory 512MiB --replicas 2 --clients 4 --load 16 --workload scan --seconds 14 --seed 1
+```
+
+| Each node | One replica | Two, placed by dice | Two, placed in turns |
+|---|---|---|---|
+| 256 MiB | 95.1% | 94.5% in one short run | **86.6%** |
+| 512 MiB | 97.4% | 88.0% | 95.1% |
+| 2 GB | 98.0% | 87.4%, still filling | 96.5% |
+
+We had overlooked that replicas leave in pairs: a full node frees space on another that did not need it, and only placement can
+fill that again. So with two replicas, a node that holds just a dozen objects misses 95%. In a toy model, choosing the node with
+the most room (by its last heartbeat, and what the leader has placed and freed since) reached 95% there too. It is not built,
+because it would give up the even striping and ages that turns bring to nodes of every size.

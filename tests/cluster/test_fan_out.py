@@ -67,3 +67,10 @@ def test_a_storm_on_a_full_pool_reads_right_and_leaves_the_replicas_sound(make_p
     wait_until(lambda: pool.total("reserved_bytes") == 0, "the copies to go")
     assert len(missing(client, objects)) < len(objects)
     assert pool.status()["under_replicated"] == 0
+
+
+def test_readers_of_swamped_replicas_do_not_flit_between_them(make_pool):
+    """Each stream gets under a checksum block before the other replica looks better again."""
+    pool = make_pool(meta=1, nodes=2, node_flag=["--max-rate=4MiB"], meta_flag=["--no-fan-out"])
+    crowd = ["--readers=24", "--chunk-bytes=5MiB", "--other-reads=0", "--timeout=120", "--json"]
+    assert json.loads(pool.run("bench", "fanout", *crowd).stdout)["failed_readers"] == 0
