@@ -157,11 +157,11 @@ absl::Status Storm::Prepare(Client& client, FanoutSamples& samples) const {
   }
   for (const std::string& key : lone.keys) client.Remove(key);
 
-  absl::Status status = Publish(client, hot_);
-  for (uint32_t i = 0; i < kOtherChunks && status.ok(); ++i) {
-    status = Publish(client, MakePrompt(2 + i, 1, kOtherChunkBytes));
+  for (uint32_t i = 0; i < kOtherChunks && options_.other_reads_per_s > 0; ++i) {
+    if (absl::Status status = Publish(client, MakePrompt(2 + i, 1, kOtherChunkBytes)); !status.ok())
+      return status;
   }
-  return status;
+  return Publish(client, hot_);  // Last, so that a small pool does not evict it.
 }
 
 // One process's readers, each with a thread and a client of its own.
