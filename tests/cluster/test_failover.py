@@ -5,6 +5,7 @@ import contextlib
 import datetime
 import itertools
 import json
+import os
 import signal
 import subprocess
 import time
@@ -197,15 +198,19 @@ def test_moving_the_wall_clock_changes_nothing(make_pool, tmp_path, monkeypatch,
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
         patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
-        patch.setenv("SHIFTED_CLOCK", str(tmp_path / "shift"))
+        patch.setenv("SHIFTED_CLOCK", str(tmp_path))
         pool.up()
+        preloaded = {name: os.environ[name] for name in ("LD_PRELOAD", "ASAN_OPTIONS", "SHIFTED_CLOCK")}
     client = pool.client()
     objects = save(client, "leased", 1, OBJECT_BYTES)
     lease = Lease.take(pool, *objects)
 
-    (tmp_path / "shift").symlink_to(str(hours * 3600))
+    old_leader = name_of_leader(pool, lease.key)
+    for i, server in enumerate(pool.servers("meta") + pool.servers("node")):  # No two agree afterwards.
+        shift = hours if server.name == old_leader else hours * (i + 2) * (-1) ** i
+        (tmp_path / str(server.pid)).symlink_to(str(shift * 3600))
     lease.check(pool)
-    with pool.paused(old_leader := name_of_leader(pool, lease.key)):  # Only a timeout can replace it.
+    with pool.paused(old_leader):  # Only a timeout can replace it.
         flood(client, "flood", 2)
     lease.check(pool)
     lost = missing(client, objects)
@@ -220,6 +225,15 @@ def test_moving_the_wall_clock_changes_nothing(make_pool, tmp_path, monkeypatch,
         dict(pool.logs())[old_leader][-1].split()[0].removeprefix("time=")
     )
     assert round((logged - datetime.datetime.now(datetime.UTC)) / datetime.timedelta(hours=1)) == hours
+
+    # A client's clock moves in mid-call. The call neither gives up early nor waits for hours.
+    with pool.paused(*pool.names("node")):
+        began = time.monotonic()
+        reader = pool.start("get", "later-127", "--timeout=1s", env=preloaded)
+        time.sleep(0.3)
+        (tmp_path / str(reader.pid)).symlink_to(str(hours * 3600))
+        assert reader.wait(30) != 0
+        assert time.monotonic() - began > 0.9
 
 
 def test_the_pool_serves_while_etcd_hangs_and_fails_over_when_it_returns(pool):

@@ -40,6 +40,7 @@ def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, disti
     print(f"capacity {CAPACITY_GBIT_PER_S} Gbit/s:", surge, report["most_resident_bytes"])
     assert surge["offered_gbit_per_s"] > 2.9 * CAPACITY_GBIT_PER_S
     assert surge["goodput_gbit_per_s"] > 0.8 * CAPACITY_GBIT_PER_S
+    assert surge["early_goodput_gbit_per_s"] > 0.8 * CAPACITY_GBIT_PER_S
     assert surge["longest_call_ms"] < (TIMEOUT_S + SCHEDULING_SLACK_S) * 1000
     assert not any(row["errors"] for row in report["series"] if row["second"] >= 18 + 2)
     assert not [line for _, lines in pool.logs() for line in lines if "absent" in line]

@@ -283,8 +283,9 @@ class Summary {
     return Ratio(bytes * 8 / kGB, until_s - from_s);
   }
 
-  // Goodput is taken in the surge's second half, when the queues have filled. The pool has recovered once no
-  // restore waits over twice as long as the longest before the surge.
+  // Goodput is taken in the surge's second half, when the queues have filled; and early, from its start
+  // to a timeout before its end, when no call can owe its success to the load dropping. The pool has
+  // recovered once no restore waits over twice as long as the longest before the surge.
   Report SurgeCost() const {
     const double from_s = setup_.seconds() * kSurgeFrom;
     const double until_s = setup_.seconds() * kSurgeUntil;
@@ -299,6 +300,8 @@ class Summary {
     };
     return {{"offered_gbit_per_s", Figure(Ratio(Total(during, PromptBytes) * 8 / kGB, until_s - from_s))},
             {"goodput_gbit_per_s", Figure(GoodGbitPerS((from_s + until_s) / 2, until_s))},
+            {"early_goodput_gbit_per_s",
+             Figure(GoodGbitPerS(from_s + ToSeconds(kPublishDelay), until_s - setup_.timeout_s()))},
             {"restores", during.size()},
             {"errors", Count(during, Failed)},
             {"longest_call_ms", Figure(Percentile(Each(all_, call_ms), 1))},
