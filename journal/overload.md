@@ -45,4 +45,6 @@ still share a link too thinly. In a fleet, where every client is also a node, th
 
 A wrong turn in measuring: goodput was first counted by when calls ended, over the whole surge. Calls last up to their
 deadline, so that read 79% of capacity while the nodes' links were storing 98% and wasting one chunk in 500. It is now taken in
-the surge's second half, with each call's bytes spread over its time.
+the surge's second half, with each call's bytes spread over its time. A review found that alone too kind: two of those three
+seconds belong to calls that may finish after the load has dropped. So the test also holds the time from the surge's start until
+a timeout before its end to the same 80%. That reads 101% (spreading blurs the window's edges), and 8 to 11% with admission off.
