@@ -98,3 +98,17 @@ the simulator and the models, which took "first come" as the rule; the checker k
 - **A node with a low `--max-rate` refused Puts.** The socket buffers took the whole object at once, and the writer mistook
   their slow draining for a stall. Both buffers are now bounded. *Found by* a cluster test of stopping a node, by accident.
   *Missed by* the unit tests and the simulator, which have no sockets.
+## Holes in the first credentials
+
+All were *found by* reading the code as an attacker, and shown by the tests that `credentials.md` lists before they were fixed,
+except the last, which a test found. All were *missed by* every earlier layer: the simulator has no handshake, and no
+cluster test used a token.
+
+- **A ticket was good on every node.** Its proof named a node, but no node checked that it was the one named.
+- **A read-only token could swell a metadata server from 24 MB to 1.4 GB,** with 30 MB frames of empty lookups, which were
+  parsed before they were screened.
+- **Losing the token file revived a revoked token,** the one that the server had started with.
+- **One server's refusal failed a client's calls,** although the rest of the pool had admitted it.
+- **A stranger could stay on a node** by trickling its greeting, and half a frame stayed on a metadata server for ever.
+- **`KVTARN_TOKEN` passed from `kvtarn restart` to the server's environment.**
+- **Ending the nodes' connections refused Puts** until their next heartbeats, so 5 of 12 rotations under load failed a call.
