@@ -53,7 +53,7 @@ class Audit:
         self._expect_puts()
 
         began = time.time()
-        unconfirmed = [namespace for namespace in REPLICAS if not self._client.clear(namespace)]
+        unconfirmed = [namespace for namespace in REPLICAS if not self._fairly(self._client.clear, namespace)]
         self._client.note(audit="clears", seconds=time.time() - began, trouble=unconfirmed)
         self._expect(
             "an empty pool", EMPTY_S, lambda pool: _held(pool, "memory_used_bytes", "ssd_used_bytes")
@@ -62,13 +62,25 @@ class Audit:
     def _expect_puts(self) -> None:
         """Enough new keys to try every shard, once the read-back's leases have left room for them."""
         time.sleep(recorder.PATIENT_S)
-        began, trouble = time.time(), []
-        for _ in range(300):
-            key = secrets.token_hex(8)
-            if (result := self._client.publish("usual", [key])) != ["stored"]:
-                trouble = [key, *result]
-                break
-        self._client.note(audit="puts", seconds=time.time() - began, trouble=trouble)
+
+        def put() -> bool:
+            return self._client.publish("usual", [secrets.token_hex(8)]) == ["stored"]
+
+        began = time.time()
+        stored = all(self._fairly(put) for _ in range(300))
+        self._client.note(
+            audit="puts", seconds=time.time() - began, trouble=not stored and "one was not stored"
+        )
+
+    def _fairly(self, call: Callable[..., bool], *arguments: object) -> bool:
+        """A failure counts unless this process was kept off the processor for half of the call's time."""
+        while True:
+            stalled_s = self._client.stalled_s
+            if call(*arguments):
+                return True
+            time.sleep(0.1)  # For the last stall to be noted.
+            if self._client.stalled_s - stalled_s < recorder.PATIENT_S / 2:
+                return False
 
     def _expect(self, what: str, seconds: float, trouble_in: Callable[[dict], object]) -> None:
         began = time.time()

@@ -40,6 +40,7 @@ class Recorder:
         self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         self._ids = itertools.count()
         self._returned = collections.deque()
+        self.stalled_s = 0.0
         threading.Thread(target=self._watch, daemon=True).start()
 
     def note(self, **fields: object) -> None:
@@ -116,6 +117,7 @@ class Recorder:
             time.sleep(_TICK_S)
             before, last = last, time.time()
             if last - before > _TICK_S + _STALL_S:
+                self.stalled_s += last - before - _TICK_S
                 self.note(stall=[before + _TICK_S, last])
             if tick % 50 == 0:
                 self.note(alive=last)

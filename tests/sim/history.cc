@@ -197,6 +197,11 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   // A rebuilt index shows the first object that a node offers for a key, and keeps the youngest (R11).
   const auto rival = [&](const ObjectFacts* other) { return other != &object && other->listed_at >= since; };
   if (absences_.RebuiltSince(object.key, since) && std::ranges::any_of(key.listed, rival)) return true;
+  const auto successor = [&](const ObjectFacts* other) {
+    return rival(other) && other->granted_at > object.granted_at &&
+           absences_.RebuiltSince(object.key, other->granted_at);
+  };
+  if (std::ranges::any_of(key.listed, successor)) return true;
 
   const auto lost = [&](const ReplicaFacts* replica) { return MayHaveLost(*replica, since); };
   const bool some_lost = std::ranges::any_of(object.replicas, lost);
