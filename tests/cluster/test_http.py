@@ -57,10 +57,10 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
     assert not [secret for secret in (TOKEN, monitor, "private-") if secret in seen]
 
 
-def test_a_token_that_leaves_the_file_stops_working(make_pool, tmp_path):
-    tokens, address = tmp_path / "tokens", free_address()
+def test_a_token_that_leaves_the_file_stops_working(make_pool):
+    pool = make_pool(meta=1, nodes=1, token=TOKEN)
+    tokens, address = pool.dir / "token", pool["store-a"].http
     tokens.write_text(f"{TOKEN}\nold\n")
-    make_pool(meta=1, nodes=1, token=TOKEN).add_node("extra", "--http", address, "--token-file", tokens)
     assert fetch(address, "/metrics", "old")[0] == 200
     tokens.write_text(f"{TOKEN}\n")
     assert fetch(address, "/metrics", "old")[0] == 401
