@@ -37,7 +37,7 @@ cluster tests missed it.
 - **Two repairs waited for each other for ever.** Each needed the memory that the other's source held, and a source
   could not be evicted. Now a repair protects its source only for half a claim term, by when it has pinned it if it is
   going to. *Found by* the simulator (`liveness`, 1 of 30,000 seeds, and none of 300,000 before that, in which the check
-  came later in the run, after reads and Puts had broken the tie). *Missed by* the unit and cluster tests.
+  came later in the run, after reads and Puts that could break the tie). *Missed by* the unit and cluster tests.
 
 ## A confirmed Remove was undone by a node that had been there for it
 
@@ -54,7 +54,7 @@ tests, whose node came back at once, and by the simulator, which has no check th
 - **A node could be given up one tick before its grace period ended.** Its silence is counted in ticks, and the overshoot
   of the tick that made it absent counted toward the grace period. It showed only because a heartbeat from an earlier life
   had the real ones ignored until then. The period now starts when the node is hidden. *Found by* the simulator (`saved`,
-  seed 345832 at 632ae3b). *Missed by* the unit tests; the models have no clocks.
+  seeds 345832 and 659846 at 632ae3b). *Missed by* the unit tests; the models have no clocks.
 - **Each copy of a shard stretched its leases by up to 2 ms of rounding,** and repeated failovers added that up; see
   [who-owns-space-and-leases.md](who-owns-space-and-leases.md). *Found by* `tests/cluster/test_failover.py`, on a busy
   machine. *Missed by* the leader's unit tests, whose clock moved in whole milliseconds.
