@@ -112,3 +112,12 @@ cluster test used a token.
 - **A stranger could stay on a node** by trickling its greeting, and half a frame stayed on a metadata server for ever.
 - **`KVTARN_TOKEN` passed from `kvtarn restart` to the server's environment.**
 - **Ending the nodes' connections refused Puts** until their next heartbeats, so 5 of 12 rotations under load failed a call.
+- **Space was freed under a lease.** A remove condemned the SSD copy that was being made of its key, but left that copy's
+  ticket live. A node that had been given up came back with the same object, which was adopted; the copy was then published
+  and leased, while the leader went on telling its node to free it. The remove now ends the ticket. *Found by* the simulator
+  (`lease`, seed 41942 at d680cb7, the only one of about 600,000). *Missed by* the million seeds before it, the unit test
+  of that very remove, and the model, which has no second way to condemn a replica.
+- **A writer could trip over its own dead tickets for ever.** With room for one object on each node, an attempt sealed one
+  replica and found the other node still holding the last attempt's, whose fate that node would ask about only later than
+  a writer waits. Production's durations ruled it out by luck; a node now asks within half a claim term whatever they are.
+  *Found by* the simulator (`liveness`, seeds 369723 and 529846 at d680cb7). No other layer varies the durations.

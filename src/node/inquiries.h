@@ -12,9 +12,12 @@ namespace kvtarn::node {
 class Inquiries {
  public:
   Inquiries(ReplicaTable& table, Attachments& attachments, const Timing& timing)
-      : table_(table), attachments_(attachments), wait_(timing.verdict_wait) {}
+      : table_(table),
+        attachments_(attachments),
+        wait_(std::min(timing.verdict_wait, timing.claim_term / 2)) {}
 
-  // Asks after each Timing::verdict_wait, until the replica is gone or is listed and sound.
+  // Asks after each Timing::verdict_wait, until the replica is gone or is listed and sound. It asks sooner if
+  // that is what it takes to free a dead ticket's space for the next writer, who waits for only a claim term.
   void Add(Instant now, ReplicaId id) { due_.emplace_back(now + wait_, id); }
   void Tick(Instant now);
 

@@ -66,11 +66,13 @@ bool CopyTickets::IsDemoting(const Key& key) const {
 }
 
 void CopyTickets::CondemnDemotions(const Key& key) {
-  for (auto ticket = tickets_.lower_bound({key, ReplicaId{}});
-       ticket != tickets_.end() && ticket->first.first == key; ++ticket) {
-    if (ticket->second.tier != Tier::kSsd) continue;
+  const auto demotes = [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; };
+  for (auto ticket = FindTicket(key, demotes); ticket != tickets_.end(); ticket = FindTicket(key, demotes)) {
     KVTARN_REACHED("removed_while_being_demoted");
     removals_.Condemn(key, ticket->first.second, tenure_.fleet()[ticket->second.target_node].name, kLongAgo);
+    // An inventory may bring the object back, and a condemned replica must not be published even then (R8).
+    if (KVTARN_MUTANT("condemned_copy_published")) return;
+    End(tickets_.find(ticket->first));
   }
 }
 

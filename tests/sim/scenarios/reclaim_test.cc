@@ -79,6 +79,33 @@ TEST_F(Reclaim, PromotionIsRequestedAgainAfterItHasHappened) {
   EXPECT_EQ(ReplicasOf(item).size(), 1u);
 }
 
+TEST_F(Reclaim, RemovedObjectIsAdoptedAgainWhileItsDemotionIsUnderWay) {
+  Boot({.nodes = 2, .memory_bytes = 1500, .ssd_bytes = 8 * node::kSectorBytes});
+  const Item item = Saved();
+  Separate({&world().nodes[1]}, Metas());
+  RunFor(2 * kTiming.grace);
+
+  Hold([&](const Packet& packet) {
+    const bool about_the_copy = !packet.message->copy_progress().empty() || Says(packet, wire::Verdict::FREE);
+    return about_the_copy && (&packet.from == &world().nodes[0] || &packet.to == &world().nodes[0]);
+  });
+  client(1).settings.replicas = 1;
+  Restart({&client(1)});
+  BeginPut(NewItem(), 5s, 1);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  const Packet sealed = held_.front();
+  client().Remove(item.key.key, 1s, [](bool) {});
+  ASSERT_TRUE(RunUntil([&] { return Reached("removed_while_being_demoted"); }));
+  world().network.MendAll();
+  ASSERT_TRUE(RunUntil([&] { return Reached("replica_adopted"); }));
+
+  world().network.Deliver(sealed);
+  RunFor(10ms);
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  Release();
+  RunFor(kTiming.lookup_lease);
+}
+
 TEST_F(Reclaim, TwoRepairsEachWaitForTheSpaceOfTheOthersSource) {
   Boot({.nodes = 3, .memory_bytes = 1000});
   // The first two nodes each get one object, and the third, which had the other replicas, goes for good.
