@@ -5,12 +5,17 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
-# GCC 12 reports -Wrestrict for ordinary std::string appends (its bug 105329), and
-# -Wmaybe-uninitialized for every move of an absl::InlinedVector.
-add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers
+# GCC 12 builds all but the fuzzers, and its warnings are errors. It reports -Wrestrict for ordinary std::string
+# appends (its bug 105329), and -Wmaybe-uninitialized for every move of an absl::InlinedVector.
+add_compile_options(-Wall -Wextra -Wshadow $<$<CXX_COMPILER_ID:GNU>:-Werror> -Wno-missing-field-initializers
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict> $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>
                     -fno-omit-frame-pointer)
 add_compile_definitions(KVTARN_VERSION="${PROJECT_VERSION}" $<$<BOOL:${KVTARN_PROBES}>:KVTARN_PROBES>)
+
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  # Asio 1.22 does not see that Clang has coroutines.
+  add_compile_definitions(ASIO_HAS_CO_AWAIT ASIO_HAS_STD_COROUTINE)
+endif()
 
 if(KVTARN_SANITIZE)
   add_compile_options(-fsanitize=${KVTARN_SANITIZE} -fno-sanitize-recover=all)

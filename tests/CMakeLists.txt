@@ -12,3 +12,6 @@ foreach(part IN LISTS folders)
 endforeach()
 
 add_subdirectory(sim)
+if(KVTARN_SANITIZE MATCHES fuzzer)
+  add_subdirectory(fuzz)
+endif()

@@ -73,10 +73,21 @@ build_python_module() {
 
 # run_pool_tests PRESET FOLDER [PYTEST_ARGUMENT...]
 # Runs tests that start pools through tests/harness. A pool is ten processes, so each gets four cores if it can.
+# A sanitizer's report ends its process. It also fails the run, even if a test was about to kill that process.
 run_pool_tests() {
   build_python_module "$1"
+  local reports=$PWD/build/$1/reports status=0
+  rm -rf "$reports" && mkdir "$reports"
+  local options=halt_on_error=1:log_path=$reports/report
+  export ASAN_OPTIONS=$options:${ASAN_OPTIONS:-} TSAN_OPTIONS=$options:${TSAN_OPTIONS:-}
+  export UBSAN_OPTIONS=$options:print_stacktrace=1
   KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest "$2" --quiet --timeout 600 \
-    --numprocesses $((($(nproc) + 7) / 4)) --dist worksteal "${@:3}"
+    --numprocesses $((($(nproc) + 7) / 4)) --dist worksteal "${@:3}" || status=$?
+  if [[ -n $(ls "$reports") ]]; then
+    head -n 60 "$reports"/*
+    fail "the sanitizer's reports are in $reports"
+  fi
+  return $status
 }
 
 install_python_package() {

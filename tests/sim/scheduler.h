@@ -43,11 +43,14 @@ class Scheduler {
   // Ends the run. `check` names what was violated, in one word. Only the first failure is kept.
   template <typename... Words>
   void Fail(const char* check, const Words&... words) {
+    if (excuses && excuses(check)) return;
     if (failure_.empty()) failure_ = absl::StrCat(check, ": ", words...);
     Trace("FAILED ", failure_);
     StopTracing();
   }
   const std::string& failure() const { return failure_; }
+  // If set, says which checks do not apply to this run.
+  std::function<bool(std::string_view check)> excuses;
 
   bool tracing() const { return tracing_; }
   void StopTracing() { tracing_ = false; }

@@ -1,0 +1,10 @@
+# Each .cc file is one libFuzzer target.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_custom_target(fuzzers)
+foreach(source IN LISTS sources)
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(fuzz_${name} ${source})
+  target_link_libraries(fuzz_${name} PRIVATE kvtarn_sim kvtarn_cli)
+  target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers fuzz_${name})
+endforeach()

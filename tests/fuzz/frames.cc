@@ -1,0 +1,49 @@
+// Bytes from the network or from etcd, up to the point where an actor would see them.
+#include <google/protobuf/stubs/logging.h>
+
+#include "fuzz/target.h"
+#include "meta/control/record.h"
+#include "meta/index/entries.h"
+#include "wire/frame.h"
+#include "wire/rights.h"
+
+namespace kvtarn::fuzz {
+namespace {
+
+template <typename Message, typename Use>
+void ForEachFrame(std::string_view input, Use use) {
+  Message message;
+  if (message.ParseFromArray(input.data(), static_cast<int>(input.size()))) use(message);
+  while (wire::TakeFrame(input, 4096, message) == wire::FrameState::kComplete) use(message);
+}
+
+}  // namespace
+
+void Fuzz(std::string_view input) {
+  const google::protobuf::LogSilencer silence;
+  const Rights reader(Scope::Level::kRead, NamespaceId{}, "secret");
+  const Rights writer(Scope::Level::kWrite, NamespaceId{}, "secret");
+  ForEachFrame<wire::Message>(input, [&](wire::Message& batch) {
+    if (reader.Screen(batch)) {
+      KVTARN_CHECK(batch.claims().empty() && batch.publishes().empty() && batch.removes().empty() &&
+                   batch.clears().empty() && !batch.has_heartbeat() && !batch.has_replication());
+    }
+    if (writer.Screen(batch)) KVTARN_CHECK(batch.evictions().empty() && !batch.has_retire());
+    writer.SignTickets(batch);
+  });
+  ForEachFrame<wire::NodeMessage>(input, [&](const wire::NodeMessage& request) {
+    const bool allowed = writer.Allows(request, "node", [] { return std::vector<std::string>{"secret"}; });
+    KVTARN_CHECK(!allowed || !request.has_write());  // No ticket can be guessed.
+  });
+  ForEachFrame<wire::Hello>(input, [](const wire::Hello& hello) {
+    if (const auto scope = Scope::FromText(hello.scope())) scope->Covers(hello.name_space());
+  });
+  KVTARN_CHECK(
+      !MayMonitor({"8d41b0c7a95e"}, Credential::Derive("another", Credential::Parse(input).scope).ToToken()));
+
+  if (const auto record = meta::ParseRecord(std::string(input))) meta::MapOf(*record);
+  for (std::string_view rest = input; !rest.empty() && meta::Decode(Instant() + 1h, rest);) {
+  }
+}
+
+}  // namespace kvtarn::fuzz

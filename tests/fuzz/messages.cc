@@ -1,0 +1,44 @@
+// Well-formed messages with hostile values. A simulated pool runs its usual traffic, and the input says which
+// fields of which messages to spoil, so the ids around them are real and the logic is reached in depth.
+// Meanwhile an intruder reads and writes at the nodes.
+//
+// Answers may then be anything, but no process may crash or spin, and every call must end in time and then
+// leave its buffers alone. What metadata servers tell each other is left alone: replication tolerates
+// failures, not lies. FUZZ_TRACE=1 prints all that happens.
+#include "fuzz/intruder.h"
+#include "fuzz/target.h"
+#include "sim/workload.h"
+
+namespace kvtarn::fuzz {
+
+void Fuzz(std::string_view bytes) {
+  FuzzedDataProvider input(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  const uint64_t seed = input.ConsumeIntegral<uint8_t>();
+  // Rare lies let the pool get further.
+  const int rarity = input.PickValueInArray({3, 15, 63, 255});
+  sim::World world(seed, sim::Settings::Draw(seed), /*tracing=*/std::getenv("FUZZ_TRACE") != nullptr);
+  world.network.on_sent.clear();  // The checks of the promises, which believe what they hear.
+  world.network.on_received.clear();
+  world.scheduler.excuses = [](std::string_view check) {
+    return check != "spin" && check != "deadline" && check != "buffer" && check != "etcd";
+  };
+  Intruder intruder(world, input);
+  world.network.filter = [&](sim::Packet& packet) {
+    intruder.Overhear(*packet.message);
+    if (!packet.message->has_replication() && input.ConsumeIntegralInRange(0, rarity) == rarity) {
+      Spoil(*packet.message, input);
+      if (world.scheduler.tracing()) world.scheduler.Trace("  spoilt: ", packet.message->ShortDebugString());
+    }
+    return true;
+  };
+  sim::Workload workload(world);
+  for (sim::Process* process : world.network.processes()) process->Start();
+  workload.Start();
+  intruder.Step();
+  world.scheduler.RunUntil(2s, [&] { return input.remaining_bytes() == 0; });
+  world.scheduler.RunFor(300ms);
+  std::fputs(world.scheduler.failure().c_str(), stderr);
+  KVTARN_CHECK(world.scheduler.failure().empty());
+}
+
+}  // namespace kvtarn::fuzz
