@@ -101,7 +101,7 @@ the simulator and the models, which took "first come" as the rule; the checker k
 ## Holes in the first credentials
 
 All were *found by* reading the code as an attacker, and shown by the tests that `credentials.md` lists before they were fixed,
-except the last, which a test found. All were *missed by* every earlier layer: the simulator has no handshake, and no
+except the last two, which tests found. All were *missed by* every earlier layer: the simulator has no handshake, and no
 cluster test used a token.
 
 - **A ticket was good on every node.** Its proof named a node, but no node checked that it was the one named.
@@ -121,3 +121,5 @@ cluster test used a token.
   replica and found the other node still holding the last attempt's, whose fate that node would ask about only later than
   a writer waits. Production's durations ruled it out by luck; a node now asks within half a claim term whatever they are.
   *Found by* the simulator (`liveness`, seeds 369723 and 529846 at d680cb7). No other layer varies the durations.
+- **A monitoring token could make every node absent:** ten thousand requests for the status queued ahead of the heartbeats.
+  It showed only under AddressSanitizer, which is slow enough. Such requests now have a queue of their own.

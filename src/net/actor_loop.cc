@@ -129,7 +129,7 @@ class ActorLoop::Impl {
     if (crowded_ != (lines_.size() >= kLinesOfACrowd)) crowded_ = !crowded_;
     inbox_.Collect();
     Instant now = Now();
-    for (const Urgency urgency : {kReplication, kNewLookups, kWorkUnderWay, kNewPuts}) {
+    for (const Urgency urgency : {kReplication, kNewLookups, kWorkUnderWay, kNewPuts, kMonitoring}) {
       // Each Put that is begun brings several more frames, so few are while those are behind.
       const bool held_back = urgency == kNewPuts && inbox_.Has(kWorkUnderWay);
       for (const Instant end = now + (held_back ? 1ns : kSliceOfTurn); inbox_.Has(urgency) && now < end;

@@ -4,7 +4,7 @@ namespace kvtarn::net {
 namespace {
 
 // A client's share is about a millisecond's work, so one that floods the server delays the others by no more.
-constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20, 256 << 10, 32 << 10, 32 << 10};
+constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20, 256 << 10, 32 << 10, 32 << 10, 1 << 10};
 // Counted for each frame, so that empty ones are bounded too.
 constexpr size_t kOverheadBytes = 128;
 
@@ -26,7 +26,8 @@ Urgency UrgencyOf(std::string_view frame) {
 }  // namespace
 
 void Inbox::Add(const LinePtr& line, std::string_view frame) {
-  const Urgency urgency = UrgencyOf(frame);
+  // A status is dear, and a queue of them would hold up the nodes' heartbeats.
+  const Urgency urgency = line->rights.monitors() ? kMonitoring : UrgencyOf(frame);
   Add(urgency == kReplication && !line->rights.unlimited() ? kNewPuts : urgency, {line, std::string(frame)});
 }
 

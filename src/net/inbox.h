@@ -19,7 +19,7 @@
 
 namespace kvtarn::net {
 
-enum Urgency { kReplication, kWorkUnderWay, kNewLookups, kNewPuts, kUrgencies };
+enum Urgency { kReplication, kWorkUnderWay, kNewLookups, kNewPuts, kMonitoring, kUrgencies };
 
 // One connection, as far as both the actor's thread and its porter's know it.
 struct Line {

@@ -19,6 +19,7 @@ class Rights {
       : level_(level), name_space_(name_space), pool_token_(std::move(pool_token)) {}
 
   bool unlimited() const { return level_ == Scope::Level::kPool; }
+  bool monitors() const { return level_ == Scope::Level::kMonitor; }
   // Whether the token behind these rights is no longer among the pool's.
   bool RevokedBy(const std::vector<std::string>& pool_tokens) const;
 
