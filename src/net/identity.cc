@@ -47,8 +47,8 @@ std::shared_ptr<Identity::LastRead> Identity::NothingRead() { return std::make_s
 std::vector<std::string> Identity::Tokens() const {
   if (token_file.empty()) return Lines(token);
   const std::lock_guard lock(last_read->mutex);
-  if (std::error_code ignored;
-      std::filesystem::is_regular_file(token_file, ignored)) {  // A pipe would block.
+  // A pipe can be read only once, and has been.
+  if (std::error_code ignored; std::filesystem::is_regular_file(token_file, ignored)) {
     if (auto tokens = Lines(ReadFile(token_file).value_or("")); !tokens.empty()) last_read->tokens = tokens;
   }
   return last_read->tokens.empty() ? Lines(token) : last_read->tokens;
