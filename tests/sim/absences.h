@@ -19,6 +19,9 @@ class Absences {
   // grace period.
   bool WrittenOffSince(const Key& key, const Process& node, Time since);
   bool RebuiltSince(const Key& key, Time since) const { return shards_[IndexOf(key)].emptied_at >= since; }
+  bool RecoveredBetween(Time from, Time until) const {
+    return std::ranges::any_of(recoveries_, [&](Time time) { return from <= time && time <= until; });
+  }
   // When the node first sent that shard an inventory after `since`, if it has.
   Time FirstInventorySince(const Key& key, const Process& node, Time since);
 
@@ -47,6 +50,7 @@ class Absences {
   EtcdCluster& etcd_;
   const Settings& settings_;
   std::vector<Shard> shards_;
+  std::vector<Time> recoveries_;                               // Of etcd (R12).
   absl::btree_map<std::pair<size_t, size_t>, Time> heard_at_;  // By metadata server and node.
 };
 

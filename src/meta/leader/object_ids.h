@@ -1,8 +1,8 @@
 // Object ids that tell which of two objects of one key is the younger.
 //
 // An id is the end of its leader's epoch, a count of that leader's tickets, and random bits. The first two
-// wrap round, so the order holds for objects under 2,048 epochs and 134 million tickets apart. A wrong order
-// costs no more than having none.
+// wrap round, so the order holds for objects under 2,048 epochs and 134 million tickets apart, and not
+// across a recovery of etcd (R12). A wrong order costs no more than having none.
 #pragma once
 
 #include "base/ids.h"
