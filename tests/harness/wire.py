@@ -7,6 +7,7 @@ import hashlib
 import hmac
 import os
 import socket
+import ssl
 import struct
 import subprocess
 from typing import Self
@@ -86,9 +87,18 @@ class Line:
     It carries on whatever the server made of its token, as an attacker would; `admitted` tells.
     """
 
-    def __init__(self, address: str, kind: str = "Message", token: str = "", namespace: str = "") -> None:
+    def __init__(
+        self,
+        address: str,
+        kind: str = "Message",
+        token: str = "",
+        namespace: str = "",
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
         self._kind = kind
         self._socket = connect(address)
+        if tls:  # Without a token only: Python cannot bind a proof to the session.
+            self._socket = tls.wrap_socket(self._socket, server_hostname=address.rpartition(":")[0])
         scope, secret = split_token(token)
         nonce = os.urandom(32) if token else b""
         self._send_frame(b"\x08\x01" + field(2, namespace.encode()) + field(3, scope) + field(4, nonce))
