@@ -123,3 +123,7 @@ cluster test used a token.
   *Found by* the simulator (`liveness`, seeds 369723 and 529846 at d680cb7). No other layer varies the durations.
 - **A monitoring token could make every node absent:** ten thousand requests for the status queued ahead of the heartbeats.
   It showed only under AddressSanitizer, which is slow enough. Such requests now have a queue of their own.
+- **A large rebuild outlasted its grace period.** At 30 M objects the inventories took 48 s, and for the last 36 the leaders
+  called saved objects missing and would have let their keys be Put again. The period is now prolonged while inventories keep
+  coming. *Found by* the audit of `kvtarn bench meta --fault lose-all` at full size. *Missed by* every other layer, and by the
+  same benchmark on a small pool: their rebuilds take a moment.

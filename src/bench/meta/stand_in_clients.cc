@@ -21,6 +21,7 @@ constexpr double kMeanPutChunks = (kMaxPutChunks + 1) / 2.0;
 // Long leases are taken this much faster than they end, since some of their objects will have been evicted.
 constexpr double kPinMargin = 1.3;
 constexpr Duration kTimeout = 5s;
+constexpr uint8_t kMaxAttempts = 16;  // A claim and a publish are one each.
 // The audit looks up every object that the run has Put, and this many of the first ones.
 constexpr uint32_t kFirstObjectsAudited = 1'000'000;
 constexpr size_t kAuditBatchesAtOnce = 16;
@@ -299,8 +300,10 @@ class StandInClients : public Actor {
   }
 
   // A ticket that a failover has voided is given up, and its chunk is Put again under another key.
-  void Published(Batch&, Item& item, const wire::PublishAnswer& answer) {
+  void Published(Batch& batch, Item& item, const wire::PublishAnswer& answer) {
     if (answer.outcome() != wire::PublishAnswer::STORED) {
+      batch.failed |= item.attempt >= kMaxAttempts;
+      if (batch.failed) return void(item.step = Step::kDone);
       item = {ledger_.Add(), Step::kClaim, static_cast<uint8_t>(item.attempt + 1)};
       return;
     }

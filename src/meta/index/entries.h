@@ -45,6 +45,7 @@ struct EraseGhost {
 };
 
 // A shard's first entry: when the grace period of its rebuild ends (R10), or the past if it needs none.
+// A later one prolongs it.
 struct SetGrace {
   Instant until;
 };

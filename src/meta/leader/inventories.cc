@@ -43,6 +43,7 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto taking = std::ranges::find(taking_, attachments_.IdOf(from), &Taking::attachment);
   if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
     return;
+  progressed_at_ = tenure_.now();
 
   for (int begin = 0; begin < page.replicas_size(); begin += kReplicasAtOnce) {
     const int end = std::min(begin + kReplicasAtOnce, page.replicas_size());
@@ -111,6 +112,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
 Instant Inventories::Poll() {
   const Instant now = tenure_.now();
   if (settled()) return kNever;
+  ProlongRebuild();
   if (!tenure_.Admits(Tenure::Priority::kBackground)) return now + tenure_.timing().copy_heartbeat;
 
   std::vector<NodeId> interrupted;
@@ -141,6 +143,18 @@ Instant Inventories::Poll() {
     ++awaited;
   }
   return taking_.empty() ? kNever : std::ranges::min(taking_, {}, &Taking::ask_at).ask_at;
+}
+
+// A large shard's inventories outlast the grace period. Ending it then would call saved objects missing, and
+// let their keys be Put again. A node that is heard but gives no inventory holds it up for one more period at
+// most.
+void Inventories::ProlongRebuild() {
+  const Instant now = tenure_.now();
+  const Timing& timing = tenure_.timing();
+  const bool ending = tenure_.rebuilding() && *tenure_.index().grace_until() - now < timing.node_absent;
+  if (!ending || now - progressed_at_ > timing.grace) return;
+  KVTARN_REACHED("rebuild_prolonged");
+  tenure_.Commit(SetGrace{now + 2 * timing.node_absent});
 }
 
 // Nothing if the inventory can no longer be finished.

@@ -37,6 +37,7 @@ class Inventories {
 
   bool IsAttached(NodeId node) const;
   std::optional<Slot> SlotOf(const Taking& taking) const;
+  void ProlongRebuild();
   void Ask(Slot slot, Taking& taking);
   void Adopt(Slot slot, const wire::Inventory::Replica& offered);
 
@@ -47,6 +48,7 @@ class Inventories {
   std::deque<NodeId> waiting_;
   std::vector<Taking> taking_;
   absl::flat_hash_set<NodeId> enlisted_;  // In either.
+  Instant progressed_at_ = tenure_.now();
 };
 
 }  // namespace kvtarn::meta

@@ -68,6 +68,25 @@ TEST_F(LeaderTest, ARebuildServesLookupsButFreesAndAcceptsNothingThroughItsGrace
   EXPECT_EQ(AskVerdict(2, unpublished.targets(0)), Verdict::FREE);
 }
 
+TEST_F(LeaderTest, ARebuildLastsWhileInventoriesKeepComingAndNoLonger) {
+  AddNodes({"slow"});
+  for (uint64_t key = 0; key < 30; ++key) Put(key, 1);
+  nodes_["slow"].pages = nodes_["mute"].pages = 0;
+  AddNodes({"prompt"});
+  Rebuild();
+  for (int page = 0; page < 10; ++page) {
+    Pass(timing_.grace / 2);
+    for (uint64_t key = 0; key < 30; ++key) {
+      ASSERT_EQ(Lookup(key).outcome(), LookupAnswer::UNAVAILABLE);
+      ASSERT_EQ(Claim(key, 1, 1).outcome(), ClaimAnswer::REFUSED);
+    }
+    nodes_["slow"].pages = 1;
+  }
+  Pass(timing_.grace + 3 * timing_.node_absent);
+  EXPECT_EQ(Lookup(29).outcome(), LookupAnswer::HIT);
+  Put(30, 1);
+}
+
 TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {
   AddNodes({"a", "b"});
   const wire::Publish publish = Write(Claim(1, 1));

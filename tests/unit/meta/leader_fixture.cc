@@ -113,6 +113,8 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
       node.listed.clear();
       for (const auto& [id, replica] : node.published) node.listed.push_back(replica);
     }
+    if (node.pages == 0) continue;
+    --node.pages;
     wire::Inventory& page = *reply.add_inventories();
     *page.mutable_scope() = request.scope();
     page.set_page(request.page());

@@ -22,6 +22,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     bool draining = false;
     bool silent = false;  // Neither sends nor hears.
     bool copies = true;   // Carries out copy orders at once.
+    int pages = 1 << 30;  // Of inventory, that it will still send.
 
     uint64_t attachment = 0;
     bool attached = false;
