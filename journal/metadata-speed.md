@@ -1,8 +1,8 @@
 # What a metadata server spends its time on
 
 **Problem.** The first `kvtarn bench meta` with 1,800 nodes (5c3f23d) never finished. At the target load the server's one
-thread was saturated, heartbeats waited, nodes were declared absent, and resent requests did the rest. The index was under 1%
-of the profile's top entries; the allocator and protobuf's destructors were 45%.
+thread was saturated, heartbeats waited, nodes were declared absent, and resent requests did the rest. The index hardly showed in the
+profile; the allocator and protobuf's destructors were about half of it.
 
 **The wrong guess** was that the cost is per key. It is per frame. A node sees 17 Puts a second, so nothing that it says or
 hears is batched: each Put and its eviction are seven small frames, at several microseconds of system calls apiece. The
