@@ -6,7 +6,6 @@
 
 #include "client/client_actor.h"
 #include "net/actor_loop.h"
-#include "peer/socket_mover.h"
 
 namespace kvtarn::client {
 
@@ -38,8 +37,7 @@ class ClientThread : private Actor {
   const std::vector<Address> seeds_;
   std::set<Address> failed_;  // Since a server was last heard.
   net::ActorLoop loop_;
-  std::unique_ptr<net::Workers> workers_;
-  SocketMover mover_;
+  std::unique_ptr<Mover> mover_;
   ClientActor logic_;
   std::thread thread_;
 };

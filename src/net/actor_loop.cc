@@ -11,7 +11,7 @@
 
 #include "base/log.h"
 #include "net/clock.h"
-#include "net/workers.h"
+#include "net/thread.h"
 
 namespace kvtarn::net {
 namespace {
@@ -56,6 +56,7 @@ class ActorLoop::Impl {
       station.own_io = std::move(io);
       station.thread = std::jthread([this, &station] {
         pthread_setname_np(pthread_self(), "kvtarn-porter");
+        PreferShortWaits();
         RunEagerly(station.io, crowded_);
       });
     }
@@ -73,6 +74,7 @@ class ActorLoop::Impl {
 
   void Run(Actor& actor) {
     actor_ = &actor;
+    PreferShortWaits();
     ScheduleTurn();
     stations_.size() > 1 ? RunEagerly(io_, crowded_) : void(io_.run());
     for (const auto& station : stations_) {

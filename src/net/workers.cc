@@ -1,20 +1,15 @@
 #include "net/workers.h"
 
-#include <sched.h>
 #include <asio/executor_work_guard.hpp>
 
 namespace kvtarn::net {
 
-int UsableCores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
-Workers::Workers(int threads) {
+Workers::Workers(int threads, Scheduling scheduling) {
   if (threads == 0) threads = std::min(UsableCores(), 8);
   for (int i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, work = asio::make_work_guard(io_)] {
+    threads_.emplace_back([this, scheduling, work = asio::make_work_guard(io_)] {
       pthread_setname_np(pthread_self(), "kvtarn-bytes");
+      if (scheduling == kShortWaits) PreferShortWaits();
       io_.run();
     });
   }

@@ -6,15 +6,16 @@
 #include <vector>
 
 #include "net/stream.h"
+#include "net/thread.h"
 
 namespace kvtarn::net {
 
-int UsableCores();
-
 class Workers {
  public:
+  enum Scheduling { kOrdinary, kShortWaits };  // See PreferShortWaits.
+
   // Zero threads means one for each core, up to eight.
-  explicit Workers(int threads);
+  explicit Workers(int threads, Scheduling scheduling = kOrdinary);
   ~Workers() { Stop(); }
 
   asio::io_context& io() { return io_; }
