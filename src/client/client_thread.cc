@@ -1,7 +1,7 @@
 #include "client/client_thread.h"
 
-#include "client/two_lanes.h"
 #include "net/clock.h"
+#include "net/workers.h"
 
 namespace kvtarn::client {
 
@@ -9,8 +9,9 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
                            const ClientOptions& options)
     : seeds_(settings.seeds),
       loop_(identity),
-      mover_(std::make_unique<TwoLanes>(loop_, identity, options.threads, options.max_connections)),
-      logic_(settings, random_, *mover_, counters_),
+      workers_(std::make_unique<net::Workers>(options.threads)),
+      mover_(loop_, *workers_, identity, options.max_connections),
+      logic_(settings, random_, mover_, counters_),
       thread_([this] {
         pthread_setname_np(pthread_self(), "kvtarn-client");
         loop_.Run(*this);
@@ -19,6 +20,7 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
 ClientThread::~ClientThread() {
   loop_.Post([this](Instant) { closing_ = true; });
   thread_.join();
+  workers_->Stop();
 }
 
 CallId ClientThread::Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin) {

@@ -6,6 +6,7 @@
 
 #include "client/client_actor.h"
 #include "net/actor_loop.h"
+#include "peer/socket_mover.h"
 
 namespace kvtarn::client {
 
@@ -37,7 +38,8 @@ class ClientThread : private Actor {
   const std::vector<Address> seeds_;
   std::set<Address> failed_;  // Since a server was last heard.
   net::ActorLoop loop_;
-  std::unique_ptr<Mover> mover_;
+  std::unique_ptr<net::Workers> workers_;
+  SocketMover mover_;
   ClientActor logic_;
   std::thread thread_;
 };

@@ -4,8 +4,6 @@
 #include "client/lookup_call.h"
 #include "wire/convert.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -13,7 +11,6 @@ namespace {
 // split over the streams, and the streams of a long restore end together.
 constexpr uint64_t kMinStripeBytes = 2 << 20;
 constexpr uint64_t kMaxStripeBytes = 32 << 20;
-constexpr uint64_t kMostExpressBytes = 64 << 20;
 // All of a transfer's requests are sent before any answer is read, so they must fit in the socket's buffer.
 constexpr size_t kMaxStripesPerStream = 128;
 
@@ -139,7 +136,6 @@ void RestoreCall::StartStreams(Instant now) {
     wanted_bytes += chunks_[end].read.wanted_bytes();
   }
   if (!Admit(now, wanted_bytes)) return;
-  long_ |= wanted_bytes > kMostExpressBytes || !KVTARN_TRIAL("express", 1);
   const size_t streams = context_.settings.streams;
   const uint64_t stripe_bytes = std::clamp(wanted_bytes / streams, kMinStripeBytes, kMaxStripeBytes);
   for (size_t i = settled_; i < end && streams_.size() < streams;) {
@@ -176,7 +172,7 @@ void RestoreCall::SetBacklog(uint64_t bytes) {
 
 // Takes a stripe of chunk `first`, and as many later small chunks on the same node as make a full load.
 void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes) {
-  Transfer transfer{.node = chunks_[first].read.NextSource(now)->node(), .express = !long_};
+  Transfer transfer{.node = chunks_[first].read.NextSource(now)->node()};
   const auto stream = streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now}});
   stream->mark = context_.reading.MarkAt(now);
   uint64_t bytes = 0;

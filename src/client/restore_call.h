@@ -52,7 +52,6 @@ class RestoreCall final : public Call {
   std::function<void(ReadResult)> done_;
   std::vector<Chunk> chunks_;
   size_t settled_ = 0;  // The chunks before this one have their outcome.
-  bool long_ = false;
   std::list<Stream> streams_;
   enum class Admission { kUnasked, kHeldBack, kAdmitted } admission_ = Admission::kUnasked;
   uint64_t backlog_bytes_ = 0;  // This call's part of the client's.

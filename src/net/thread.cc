@@ -6,8 +6,6 @@
 
 #include <cstdint>
 
-#include "base/trial.h"
-
 namespace kvtarn::net {
 namespace {
 
@@ -35,7 +33,7 @@ void PreferShortWaits() {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
       attributes.policy != SCHED_OTHER)
     return;
-  attributes.slice_ns = KVTARN_TRIAL("slice", 300) * 1000;
+  attributes.slice_ns = 300'000;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

@@ -2,14 +2,15 @@
 
 #include <asio/executor_work_guard.hpp>
 
+#include "net/thread.h"
+
 namespace kvtarn::net {
 
-Workers::Workers(int threads, Scheduling scheduling) {
+Workers::Workers(int threads) {
   if (threads == 0) threads = std::min(UsableCores(), 8);
   for (int i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, scheduling, work = asio::make_work_guard(io_)] {
+    threads_.emplace_back([this, work = asio::make_work_guard(io_)] {
       pthread_setname_np(pthread_self(), "kvtarn-bytes");
-      if (scheduling == kShortWaits) PreferShortWaits();
       io_.run();
     });
   }

@@ -6,16 +6,13 @@
 #include <vector>
 
 #include "net/stream.h"
-#include "net/thread.h"
 
 namespace kvtarn::net {
 
 class Workers {
  public:
-  enum Scheduling { kOrdinary, kShortWaits };  // See PreferShortWaits.
-
   // Zero threads means one for each core, up to eight.
-  explicit Workers(int threads, Scheduling scheduling = kOrdinary);
+  explicit Workers(int threads);
   ~Workers() { Stop(); }
 
   asio::io_context& io() { return io_; }

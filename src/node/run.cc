@@ -12,8 +12,6 @@
 #include "node/ssd/file_disk.h"
 #include "peer/socket_mover.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::node {
 namespace {
 
@@ -61,8 +59,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
     net::LimitReceiveBuffers(listener, 128 << 10);
   }
   Link link(options.max_bytes_per_s);
-  net::Workers workers(options.threads,
-                       KVTARN_TRIAL("nodeslice", 1) ? net::Workers::kShortWaits : net::Workers::kOrdinary);
+  net::Workers workers(options.threads);
   net::ActorLoop loop(options.identity);
   SharedNode* shared = nullptr;
   const auto post = [&](std::function<void(Instant)> event) {

@@ -33,7 +33,6 @@ struct Transfer {
   Address node;
   std::vector<ReadPart> reads;
   std::vector<WritePart> writes;
-  bool express = false;  // Part of a restore so short that it should not queue behind long ones.
 };
 
 struct PartResult {
