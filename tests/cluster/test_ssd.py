@@ -126,13 +126,13 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
             client.publish(keys, [key.encode() for key in keys])
 
     def use_every_buffer(prefix: str) -> None:
-        large = save(client, prefix, 32, 4 * MIB)
+        large = save(client, prefix, 64, 4 * MIB)
         with repeatedly(*[lambda: missing(client, large)] * 24):
             time.sleep(2)
 
     use_every_buffer("before")
-    put_tiny(range(160))
-    assert 100_000 < pool.status()["objects"] < 160_000
+    put_tiny(range(200))
+    assert 100_000 < pool.status()["objects"] < 190_000
 
     def peak_bytes() -> int:
         status = Path(f"/proc/{pool['store-a'].pid}/status").read_text()
@@ -141,11 +141,11 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     peaks = [peak_bytes()]
     pool.kill("store-a")
     pool.restart("store-a")
-    wait_until(lambda: client.get("tiny-100-0") == b"tiny-100-0", "the node to serve again")
+    wait_until(lambda: client.get("tiny-150-0") == b"tiny-150-0", "the node to serve again")
     pool.wait_healthy()
     assert pool.status()["objects"] > 100_000
     use_every_buffer("after")
-    put_tiny(range(160, 180))
+    put_tiny(range(200, 220))
     peaks.append(peak_bytes())
     print("MiB over the donation:", [(peak - memory) // MIB for peak in peaks])
     if not any(f"lib{name}san" in Path(f"/proc/{pool['store-a'].pid}/maps").read_text() for name in "at"):
