@@ -160,7 +160,22 @@ absl::Status Retire(AdminFlags& flags) {
   } else if (!flags.dead) {
     KVTARN_TRY(Drain(flags, *survey));
   }
-  return flags.pool.dir.empty() ? absl::OkStatus() : launch::RemoveServer(flags.pool.dir, flags.name);
+  if (flags.pool.dir.empty()) return absl::OkStatus();
+  KVTARN_TRY(launch::RemoveServer(flags.pool.dir, flags.name));
+  absl::PrintF("%s is stopped, and no longer in %s\n", flags.name, flags.pool.dir);
+  return absl::OkStatus();
+}
+
+absl::Status Recover(const meta::EtcdAccess& etcd) {
+  KVTARN_TRY(CheckEtcd(etcd));
+  const absl::StatusOr<bool> found = meta::RecoverPool(etcd);
+  KVTARN_TRY(found.status());
+  if (!*found) {
+    return absl::FailedPreconditionError(
+        "this etcd holds no pool; a metadata server that is started on it makes a new, empty one");
+  }
+  absl::PrintF("Every epoch is raised. Now start the metadata servers.\n");
+  return absl::OkStatus();
 }
 
 AdminFlags& AddMovingFlags(Command& command, const std::string& what, const std::string& help) {
@@ -205,15 +220,11 @@ void AddRecover(Command& kvtarn) {
   Command& recover =
       kvtarn.Subcommand("recover", "Make a pool safe to start on an etcd that has been restored");
   recover.Footer(
-      "Stop every metadata server first, and start them afterwards. This raises every epoch, and has every "
-      "shard\n"
-      "rebuilt from the nodes. For a local pool, `kvtarn up` does all of that.");
+      "Stop every metadata server first, and start them afterwards. This raises every epoch, and has\n"
+      "every shard rebuilt from the nodes. For a local pool, `kvtarn up` does all of that.");
   auto& etcd = recover.Keep<meta::EtcdAccess>();
   AddEtcdFlags(recover, etcd);
-  recover.Run([&etcd] {
-    KVTARN_TRY(CheckEtcd(etcd));
-    return meta::RecoverPool(etcd);
-  });
+  recover.Run([&etcd] { return Recover(etcd); });
 }
 
 }  // namespace

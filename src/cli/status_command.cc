@@ -143,9 +143,8 @@ absl::Status ShowStatus(StatusFlags& flags) {
 void AddStatusCommand(Command& kvtarn) {
   Command& status = kvtarn.Subcommand("status", "Show the pool's servers, and what is wrong");
   status.Footer(
-      "Ready means that every shard has a leader that takes Puts, and all its copies in sync. Exits 3 if "
-      "the\n"
-      "pool is not ready; with --json, exits 0 whenever it prints a status.");
+      "Ready means that every shard has a leader that takes Puts, and all its copies in sync. Exits 3\n"
+      "if the pool is not ready; with --json, exits 0 whenever it prints a status.");
   auto& flags = status.Keep<StatusFlags>();
   AddPoolFlags(status, flags.pool);
   status.Add("--json", flags.json, "For scripts, with every counter");

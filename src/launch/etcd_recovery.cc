@@ -155,7 +155,7 @@ absl::Status BringUp(Launcher& launcher) {
   // This is also safe, and needed, after a recovery that was cut short with etcd already running.
   const auto is_running = [](const Process* server) { return IsRunning(server->id); };
   if (std::ranges::none_of(launcher.All(Role::kMeta), is_running)) {
-    KVTARN_TRY(meta::RecoverPool(Access(launcher.pool())));
+    KVTARN_TRY(meta::RecoverPool(Access(launcher.pool())).status());
   }
   for (Process* member : members) {
     if (!IsRunning(member->id)) KVTARN_TRY(Rejoin(launcher, *member));

@@ -9,7 +9,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import KIB, missing, save, wait_until
+from harness import KIB, missing, run, save, wait_until, wire
 
 KEY = base64.b64encode(b"a write that was acknowledged").decode()
 
@@ -124,6 +124,28 @@ def test_the_pool_serves_without_etcd_and_recovers_with_its_objects_and_its_clea
     pool.up()
     assert not missing(client, objects | save(client, "after", 100, KIB))
     assert missing(cleared, gone) == list(gone)
+
+
+def test_recovery_by_hand_raises_every_epoch_and_keeps_the_objects(make_pool):
+    pool = make_pool(nodes=2)
+    client, etcd = pool.client(), pool["etcd-a"]
+
+    def epochs() -> list[int]:
+        answer = wire.ask(pool["meta-a"].listen, "status_request {}")
+        return [shard["epoch"] for shard in answer["meta_status"][0]["map"][0]["shards"]]
+
+    objects, before = save(client, "before", 100, KIB), epochs()
+    pool.kill(*pool.names("meta"))
+    assert "start the metadata servers" in run("recover", "--etcd", f"http://{etcd.listen}").stdout
+    for name in pool.names("meta"):
+        pool.restart(name)
+    pool.wait_healthy()
+    assert min(epochs()) > max(before) + 1_000_000
+    assert not missing(client, objects | save(client, "after", 100, KIB))
+
+    pool.kill(*pool.names("meta"))
+    call(etcd, "kv/deleterange", key="AA==", range_end="AA==")
+    assert "holds no pool" in run("recover", "--etcd", f"http://{etcd.listen}", code=3).stderr
 
 
 def test_recovery_from_the_one_disk_that_is_left(make_pool):

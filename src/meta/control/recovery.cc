@@ -15,7 +15,7 @@ PoolRecord Recovered(PoolRecord record, uint64_t floor) {
   return record;
 }
 
-absl::Status RecoverPool(const EtcdAccess& etcd) {
+absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd) {
   // 128 a second outruns any pool's epochs, and stays below 2^40 until the year 2242. A wrong clock leaves
   // the leap.
   const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
@@ -31,12 +31,12 @@ absl::Status RecoverPool(const EtcdAccess& etcd) {
       failure = current.status();
       continue;
     }
-    if (current->empty()) return absl::OkStatus();
+    if (current->empty()) return false;
     const auto record = ParseRecord(*current);
     if (!record) return absl::DataLossError("the key kvtarn/pool in etcd does not hold a pool's record");
     const std::string desired = Serialize(Recovered(*record, floor));
     const auto result = gateway.Swap(*current, desired, 2s);
-    if (result.ok() && *result == desired) return absl::OkStatus();
+    if (result.ok() && *result == desired) return true;
     if (!result.ok()) failure = result.status();
   }
   return failure;

@@ -1,7 +1,7 @@
 // The explicit recovery of a pool whose etcd has lost its quorum and been restored from one disk (R12).
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include "meta/control/gateway.h"
 #include "meta/control/record.h"
@@ -14,7 +14,7 @@ namespace kvtarn::meta {
 PoolRecord Recovered(PoolRecord record, uint64_t floor);
 
 // Blocks. Every metadata server must have been stopped first, for that is what fences the shards (R10). An
-// etcd that holds no pool is left alone.
-absl::Status RecoverPool(const EtcdAccess& etcd);
+// etcd that holds no pool is left alone, and the result is then false.
+absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd);
 
 }  // namespace kvtarn::meta
