@@ -49,7 +49,8 @@ std::vector<std::string> Problems(const Survey& survey) {
   note(survey.short_shards, "shard", "short of an in-sync copy.");
   if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
   const auto unanswering = [&](const auto& n) { return survey.unanswering.contains(n.name()); };
-  name(Naming(survey.nodes, [&](const auto& n) { return !n.up() && !unanswering(n); }),
+  // A draining node is meant to leave. Whatever it took with it counts as short of a replica.
+  name(Naming(survey.nodes, [&](const auto& n) { return !n.up() && !n.draining() && !unanswering(n); }),
        "absent. Replicas there cannot be read.");
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
   name(Naming(survey.nodes,

@@ -180,6 +180,7 @@ def test_servers_are_added_and_retired_while_the_pool_serves(make_pool):
     status = wait_until(lambda: (status := pool.status())["ready"] and status, "a ready pool")
     assert [server["in_sync"] for server in status["meta"]] == [64] * 3
     assert (status["objects"], status["under_replicated"]) == (200, 0)
+    pool.wait_healthy()  # A node that was told to leave is not missed.
 
 
 def test_a_dead_metadata_server_is_retired(pool):
