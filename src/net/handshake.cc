@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint32_t kMaxHandshakeBytes = 16384;
 
-constexpr char kTlsWanted[] = "this pool uses TLS; give --tls-dir or KVTARN_TLS_DIR";
+constexpr char kTlsWanted[] = "this pool uses TLS; give --tls-dir or KVTARN_TLS_DIR (in code, tls_dir)";
 constexpr char kNoTls[] = "this server does not use TLS; give no TLS folder";
 
 // Under TLS a proof is good for one session only, so that not even a holder of a certificate can pass it on.
@@ -55,7 +55,7 @@ std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {
                         "; use the same release of kvtarn on both sides");
   }
   if (pool_has_token && hello.nonce().empty())
-    return "this pool needs a token; give --token-file or KVTARN_TOKEN";
+    return "this pool needs a token; give --token-file or KVTARN_TOKEN (in code, token_file)";
   if (!pool_has_token && !hello.nonce().empty())
     return "this pool has no token, so it cannot prove itself; give none";
   return "";
