@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "base/status.h"
 #include "bench/crew.h"
 #include "bench/fanout.pb.h"
 #include "bench/stats.h"
@@ -150,7 +151,7 @@ double Storm::Restore(Client& client, const Prompt& prompt, std::span<std::byte>
 
 absl::Status Storm::Prepare(Client& client, FanoutSamples& samples) const {
   const Prompt lone = LonePrompt();
-  if (absl::Status status = Publish(client, lone); !status.ok()) return status;
+  KVTARN_TRY(Publish(client, lone));
   const Prefaulted memory(lone.bytes());
   for (int run = 0; run < kLoneRuns; ++run) {
     samples.add_lone_ms(Restore(client, lone, memory.bytes(), Now(), samples));
@@ -283,17 +284,17 @@ void Storm::AddPoolFigures(const launch::Survey& before, Report& report) const {
 
 absl::StatusOr<Report> Storm::Run() {
   Crew crew(static_cast<int>(processes_), [this](const Member& member) { return Read(member); });
-  if (absl::Status ready = crew.AwaitReady(5min); !ready.ok()) return ready;
+  KVTARN_TRY(crew.AwaitReady(5min));
   const std::unique_ptr<Client> client = Connect(0);
   FanoutSamples samples;
   launch::Survey before;
   if (options_.part == 0) {
-    if (absl::Status prepared = Prepare(*client, samples); !prepared.ok()) return prepared;
+    KVTARN_TRY(Prepare(*client, samples));
     before = pool_.Survey();
   }
 
   const auto start = SharedStart(options_.start_at);
-  if (!start.ok()) return start.status();
+  KVTARN_TRY(start.status());
   crew.Start(*start);
   std::vector<FanoutSamples> others(kBystanderLanes);
   {
@@ -316,7 +317,7 @@ absl::StatusOr<Report> Storm::Run() {
     if (!result || !samples.MergeFromString(*result)) return absl::AbortedError("a reader's process failed");
   }
 
-  if (absl::Status gathered = Gather(*client, samples); !gathered.ok()) return gathered;
+  KVTARN_TRY(Gather(*client, samples));
   Report report = Summarize(samples);
   if (options_.part != 0) return report;
   AddPoolFigures(before, report);

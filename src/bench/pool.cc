@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/status.h"
 #include "base/token.h"
 #include "launch/local_pool.h"
 
@@ -44,7 +45,7 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Join(const std::string& address, con
   pool->address_ = address;
   pool->identity_ = identity;
   pool->dir_ = dir;
-  if (absl::Status status = pool->Inspect(); !status.ok()) return status;
+  KVTARN_TRY(pool->Inspect());
   return pool;
 }
 
@@ -56,11 +57,11 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(const launch::PoolSpec& spec) 
   }
   pool->sweeper_ = SweepLater(pool->dir_);
   const auto file = launch::Up(pool->dir_, spec, {.bound = true});
-  if (!file.ok()) return file.status();
+  KVTARN_TRY(file.status());
   pool->address_ = file->address();
   pool->identity_ = file->identity();
   if (spec.nodes == 0) return pool;
-  if (absl::Status status = pool->Inspect(); !status.ok()) return status;
+  KVTARN_TRY(pool->Inspect());
   return pool;
 }
 
@@ -70,7 +71,7 @@ Pool::~Pool() {
 
 absl::Status Pool::Inspect() {
   const auto survey = launch::TakeSurvey(address_, identity_, 5s);
-  if (!survey.ok()) return survey.status();
+  KVTARN_TRY(survey.status());
   capacity_bytes_ =
       Total(*survey, &wire::NodeStats::memory_bytes) + Total(*survey, &wire::NodeStats::ssd_bytes);
   if (capacity_bytes_ == 0) {
@@ -78,7 +79,7 @@ absl::Status Pool::Inspect() {
   }
   if (dir_.empty()) return absl::OkStatus();
   const auto file = launch::LoadPoolFile(dir_);
-  if (!file.ok()) return file.status();
+  KVTARN_TRY(file.status());
   for (const launch::Process& process : file->processes) {
     if (launch::IsRunning(process.id))
       servers_.push_back({process.name, RoleName(process.role), process.id.pid});

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <ctime>
-#include <filesystem>
 #include <fstream>
 
 namespace kvtarn::bench {
@@ -40,15 +39,6 @@ uint64_t ResidentBytes(pid_t pid) {
   uint64_t mapped_pages = 0, resident_pages = 0;
   table >> mapped_pages >> resident_pages;
   return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
-int OpenSockets(pid_t pid) {
-  int count = 0;
-  std::error_code ignored;
-  for (const auto& file : std::filesystem::directory_iterator(absl::StrCat("/proc/", pid, "/fd"), ignored)) {
-    if (file.is_socket(ignored)) ++count;
-  }
-  return count;
 }
 
 int Cores() {

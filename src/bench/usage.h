@@ -24,7 +24,6 @@ double MachineCpuSeconds();
 
 // Zero if the process is gone.
 uint64_t ResidentBytes(pid_t pid);
-int OpenSockets(pid_t pid);
 
 // The cores that this process may run on.
 int Cores();

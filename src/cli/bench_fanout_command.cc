@@ -1,3 +1,4 @@
+#include "base/status.h"
 #include "bench/fanout.h"
 #include "cli/bench_flags.h"
 
@@ -14,9 +15,9 @@ struct FanoutFlags {
 };
 
 absl::Status Fanout(FanoutFlags& flags) {
-  if (absl::Status checked = Check(flags.parts, flags.pool); !checked.ok()) return checked;
+  KVTARN_TRY(Check(flags.parts, flags.pool));
   const auto pool = OpenPool(flags.pool);
-  if (!pool.ok()) return pool.status();
+  KVTARN_TRY(pool.status());
 
   bench::FanoutOptions& options = flags.options;
   options.replicas = flags.pool.spec.replicas;
@@ -31,12 +32,12 @@ absl::Status Fanout(FanoutFlags& flags) {
   }
   if (!flags.fault.empty()) {
     const auto fault = bench::Fault::Parse(flags.fault, (*pool)->servers());
-    if (!fault.ok()) return fault.status();
+    KVTARN_TRY(fault.status());
     options.fault = *fault;
   }
 
   const auto report = bench::RunFanout(**pool, options);
-  if (!report.ok()) return report.status();
+  KVTARN_TRY(report.status());
   bench::PrintReport(*report, flags.json);
   return report->at("wrong_chunks") == 0 ? absl::OkStatus()
                                          : absl::DataLossError("wrong bytes were restored");

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "base/status.h"
 #include "bench/replay/replay.h"
 #include "bench/replay/workload.h"
 #include "bench/stats.h"
@@ -151,15 +152,15 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
     subject = PoolSubject(*pool, flags);
   } else if (flags.store == "sockets") {
     reference = bench::Reference::Start(tape, spec.nodes, spec.memory_bytes);
-    if (!reference.ok()) return reference.status();
+    KVTARN_TRY(reference.status());
     subject = {reference->Opener(spec.replicas), reference->servers()};
   } else {
     subject = {bench::PluginOpener(flags.store, flags.pool.named.address)};
   }
-  if (absl::Status named = NameServers(flags, subject); !named.ok()) return named;
+  KVTARN_TRY(NameServers(flags, subject));
 
   const auto record = bench::Replay(plan, tape, subject, flags.replay);
-  if (!record.ok()) return record.status();
+  KVTARN_TRY(record.status());
   bench::Part part;
   *part.mutable_replay() = *record;
   return Finish(std::move(part), flags.parts, flags.result);
@@ -176,15 +177,15 @@ absl::Status CheckFlags(const ReplayFlags& flags) {
 }
 
 absl::Status Replay(ReplayFlags& flags) {
-  if (absl::Status checked = CheckFlags(flags); !checked.ok()) return checked;
+  KVTARN_TRY(CheckFlags(flags));
   auto trace = flags.trace.empty() ? bench::Trace() : LoadTrace(flags);
-  if (!trace.ok()) return trace.status();
+  KVTARN_TRY(trace.status());
   if (flags.seed == 0) flags.seed = 1 + RunId(flags.parts) % 999'999'999;
 
   absl::StatusOr<std::unique_ptr<bench::Pool>> pool = nullptr;
   if (flags.store == "kvtarn" && (!flags.dump || flags.pool.named.names_a_pool()))
     pool = OpenPool(flags.pool);
-  if (!pool.ok()) return pool.status();
+  KVTARN_TRY(pool.status());
   const launch::PoolSpec& spec = flags.pool.spec;
   const uint64_t capacity_bytes = flags.pool.named.names_a_pool() && *pool != nullptr
                                       ? (*pool)->capacity_bytes()

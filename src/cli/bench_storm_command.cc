@@ -1,4 +1,5 @@
 // kvtarn bench storm.
+#include "base/status.h"
 #include "bench/storm/storm.h"
 #include "cli/bench_flags.h"
 
@@ -16,9 +17,9 @@ struct StormFlags {
 };
 
 absl::Status Storm(StormFlags& flags) {
-  if (absl::Status checked = Check(flags.parts, flags.pool); !checked.ok()) return checked;
+  KVTARN_TRY(Check(flags.parts, flags.pool));
   const auto pool = OpenPool(flags.pool);
-  if (!pool.ok()) return pool.status();
+  KVTARN_TRY(pool.status());
 
   bench::StormSetup& setup = flags.storm.setup;
   setup.set_run(RunId(flags.parts));
@@ -30,7 +31,7 @@ absl::Status Storm(StormFlags& flags) {
   setup.set_start_at(flags.parts.start_at);
   flags.storm.part = flags.parts.part;
   const auto record = bench::Storm(**pool, flags.storm);
-  if (!record.ok()) return record.status();
+  KVTARN_TRY(record.status());
   bench::Part part;
   *part.mutable_storm() = *record;
   return Finish(std::move(part), flags.parts, flags.result);

@@ -99,7 +99,7 @@ void AddServerFlags(Command& command, ServerFlags& flags) {
 
 absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
   if (flags.name.empty()) flags.name = HostName();
-  if (absl::Status status = Check(flags); !status.ok()) return status;
+  KVTARN_TRY(Check(flags));
   SetLogLevel(static_cast<LogLevel>(std::ranges::find(kLogLevels, flags.log_level) - kLogLevels.begin()));
   HoldStopSignals();
   std::signal(SIGPIPE, SIG_IGN);

@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "base/log.h"
+#include "base/status.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -87,7 +88,7 @@ absl::Status ReadVariables(std::list<Option>& options) {
     const std::string variable = VariableOf(option);
     const char* text = std::getenv(variable.c_str());
     if (text == nullptr || *text == '\0') continue;
-    if (absl::Status status = SetOption(option, text, variable); !status.ok()) return status;
+    KVTARN_TRY(SetOption(option, text, variable));
   }
   return absl::OkStatus();
 }

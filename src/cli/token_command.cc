@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "base/status.h"
 #include "base/token.h"
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
@@ -25,7 +26,7 @@ absl::StatusOr<std::string> MakeToken(TokenFlags& flags) {
   if (flags.fresh) return absl::BytesToHexString(RandomSecret());
 
   if (!flags.pool.dir.empty()) {
-    if (absl::Status resolved = Resolve(flags.pool); !resolved.ok()) return resolved;
+    KVTARN_TRY(Resolve(flags.pool));
   }
   const std::vector<std::string> tokens = net::Identity{.token = flags.pool.token}.Tokens();
   if (tokens.empty() || !Credential::Parse(tokens.front()).scope.empty()) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/status.h"
 #include "bench/crew.h"
 #include "bench/floor.h"
 #include "bench/replay/player.h"
@@ -62,7 +63,7 @@ class Run {
   absl::Status TimeFloor() {
     progress_.Show(record_.samples().empty() ? 0 : 1, "measuring the floor");
     const auto floor = MeasureFloor(plan_.floor_bytes, options_.floor_source);
-    if (!floor.ok()) return floor.status();
+    KVTARN_TRY(floor.status());
     record_.set_floor_bytes(plan_.floor_bytes);
     const double floor_ms = Percentile(floor->copies_ms, 0.5);
     if (record_.floor_ms() == 0 || floor_ms < record_.floor_ms()) record_.set_floor_ms(floor_ms);
@@ -85,9 +86,9 @@ class Run {
       std::this_thread::sleep_until(start + FromSeconds(setup_.seconds()) + 500ms);
       return record.SerializeAsString();
     });
-    if (absl::Status ready = crew.AwaitReady(kGettingReady); !ready.ok()) return ready;
+    KVTARN_TRY(crew.AwaitReady(kGettingReady));
     const auto start = SharedStart(setup_.start_at());
-    if (!start.ok()) return start.status();
+    KVTARN_TRY(start.status());
     crew.Start(*start);
 
     std::jthread saboteur;
@@ -137,7 +138,7 @@ class Run {
       record.mutable_idle_one_chunk_ms()->Add(waits.begin(), waits.end());
       return record.SerializeAsString();
     });
-    if (absl::Status ready = crew.AwaitReady(kGettingReady); !ready.ok()) return ready;
+    KVTARN_TRY(crew.AwaitReady(kGettingReady));
     crew.Start(Now());
     crew.AwaitEnd(Now() + 2 * timeout_ + 2min);
     return Collect(crew);

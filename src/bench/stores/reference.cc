@@ -6,6 +6,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/status.h"
 #include "bench/blocking_io.h"
 #include "bench/stores/lanes.h"
 
@@ -104,7 +105,7 @@ absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64
   std::vector<net::Fd> listeners;
   for (int i = 0; i < servers; ++i) {
     auto listener = net::Listen("127.0.0.1:0");
-    if (!listener.ok()) return listener.status();
+    KVTARN_TRY(listener.status());
     reference.addresses_.push_back(absl::StrCat("127.0.0.1:", net::LocalPort(*listener)));
     listeners.push_back(*std::move(listener));
   }
@@ -119,7 +120,7 @@ absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64
           .detach();
     }
   });
-  if (absl::Status ready = reference.crew_->AwaitReady(5min); !ready.ok()) return ready;
+  KVTARN_TRY(reference.crew_->AwaitReady(5min));
   reference.crew_->Start(Instant());
   return reference;
 }

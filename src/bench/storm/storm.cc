@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/status.h"
 #include "bench/crew.h"
 #include "bench/stats.h"
 #include "bench/stores/store.h"
@@ -108,9 +109,9 @@ absl::StatusOr<StormRecord> Storm(const Pool& pool, const StormOptions& options)
   const Tape tape(kTapeSpreadBytes, setup.chunk_bytes());
   Crew crew(static_cast<int>(setup.writers() / setup.parts()),
             [&](const Member& member) { return Write(member, pool, tape, options).SerializeAsString(); });
-  if (absl::Status ready = crew.AwaitReady(5min); !ready.ok()) return ready;
+  KVTARN_TRY(crew.AwaitReady(5min));
   const auto start = SharedStart(setup.start_at());
-  if (!start.ok()) return start.status();
+  KVTARN_TRY(start.status());
   crew.Start(*start);
   progress.Show(0.5, "publishing");
   const std::set<int> victims = KillSome(crew, *start, options);
