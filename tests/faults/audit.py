@@ -20,6 +20,7 @@ SPACE_RETURNS_S = 10  # An abandoned write's space is free within 5 s.
 HEALTHY_S = 45  # A rebuilt shard takes Puts after 15 s, and repair follows.
 EMPTY_S = 15  # A lease ends within 10.2 s.
 READ_BACK_S = 60
+STARVED_TRIES = 3
 
 
 def status(binary: str, address: str) -> dict | None:
@@ -36,9 +37,8 @@ class Audit:
 
     def note_fill(self) -> None:
         nodes = [node for node in (self._status() or {}).get("nodes", []) if node["up"]]
-        tier = (
-            "ssd" if any(node["ssd_bytes"] for node in nodes) else "memory"
-        )  # The one that evicts for good.
+        # The tier that evicts for good. In front of an SSD, a node keeps an eighth of its memory free.
+        tier = "ssd" if any(node["ssd_bytes"] for node in nodes) else "memory"
         if capacity := sum(node[f"{tier}_bytes"] for node in nodes):
             self._client.note(fill=sum(node[f"{tier}_used_bytes"] for node in nodes) / capacity)
 
@@ -74,13 +74,14 @@ class Audit:
 
     def _fairly(self, call: Callable[..., bool], *arguments: object) -> bool:
         """A failure counts unless this process was kept off the processor for half of the call's time."""
-        while True:
+        for _ in range(STARVED_TRIES):
             stalled_s = self._client.stalled_s
             if call(*arguments):
                 return True
             time.sleep(0.1)  # For the last stall to be noted.
             if self._client.stalled_s - stalled_s < recorder.PATIENT_S / 2:
-                return False
+                break
+        return False
 
     def _expect(self, what: str, seconds: float, trouble_in: Callable[[dict], object]) -> None:
         began = time.time()
