@@ -22,6 +22,9 @@ class Absences {
   bool RecoveredBetween(Time from, Time until) const {
     return std::ranges::any_of(recoveries_, [&](Time time) { return from <= time && time <= until; });
   }
+  // A rebuilt shard grants no claim in its grace period, so the first grant shows that it is over.
+  void GrantedClaim(const Key& key, const Process& leader);
+  bool MayHaveBeenInGraceSince(const Key& key, Time since) const;
   // When the node first sent that shard an inventory after `since`, if it has.
   Time FirstInventorySince(const Key& key, const Process& node, Time since);
 
@@ -36,6 +39,7 @@ class Absences {
     Time leader_started_at{};
     Epoch emptied_in{};
     Time emptied_at = kNotYet;
+    Time reopened_at = kNotYet;  // Its first grant since then, if this is later.
     absl::btree_map<size_t, Standing> nodes;
   };
 

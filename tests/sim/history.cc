@@ -64,7 +64,10 @@ void History::Sent(const Packet& packet) {
   }
   for (const auto& answer : message.claim_answers()) {
     const Request& request = requests_.at(answer.tag());
-    if (answer.outcome() == wire::ClaimAnswer::GRANTED) Saw(request, nullptr);
+    if (answer.outcome() == wire::ClaimAnswer::GRANTED) {
+      absences_.GrantedClaim(request.key, packet.from);
+      Saw(request, nullptr);
+    }
     if (answer.outcome() == wire::ClaimAnswer::EXISTS) Saw(request, &ledger_.object(answer.object().id()));
     rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
   }
@@ -204,7 +207,8 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
     return rival(other) && younger &&
            absences_.RebuiltSince(object.key, std::max(other->granted_at, object.granted_at));
   };
-  if (std::ranges::any_of(key.listed, successor)) return true;
+  if (absences_.MayHaveBeenInGraceSince(object.key, since) && std::ranges::any_of(key.listed, successor))
+    return true;
 
   const auto lost = [&](const ReplicaFacts* replica) { return MayHaveLost(*replica, since); };
   const bool some_lost = std::ranges::any_of(object.replicas, lost);
