@@ -167,7 +167,7 @@ class Pool:
             folder or self.dir / name,
         ]
         sizes = ["--memory", self.settings["memory"], "--ssd-writes-per-day", 0]
-        if "token" in self.settings:
+        if "token" in self.settings and "--token-file" not in flags:
             where += ["--token-file", self.dir / "token"]
         if "tls" in self.settings:
             where += ["--tls-dir", self.dir / "tls"]
