@@ -86,7 +86,10 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const Instant leased_until = ghost != ghosts.end() ? ghost->second.leased_until : kLongAgo;
   const bool unfit = condemned || !object.IsValid() || tenure_.IsCleared(object);
   // A node that was away may have been first to report, with an object that had been given up and put again.
-  if (!unfit && record && tenure_.rebuilding() && ObjectIds::IsYounger(object.id, record->object.id)) {
+  const bool younger =
+      record && record->object.id != object.id &&
+      ObjectIds::IsYounger(object.id, record->object.id) != KVTARN_MUTANT("older_object_wins");
+  if (!unfit && younger && (tenure_.rebuilding() || KVTARN_MUTANT("superseded_after_grace"))) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }
