@@ -76,6 +76,12 @@ def test_a_refused_write_leaves_the_connection_in_step(make_pool):
     client = pool.client()
     assert not missing(client, save(client, "later", 2, MIB))
 
+    # A real client, offering five times what fits. Any object may be evicted, and none may be wrong.
+    keys = [f"key-{i}" for i in range(40)]
+    client.publish(keys, [payload(key, MIB) for key in keys], timeout=3)
+    assert all(client.get(key) in (None, payload(key, MIB)) for key in keys)
+    wait_until(lambda: client.put("last", payload("last", MIB)).cached, "a Put after the refusals")
+
 
 def test_a_mismatch_is_named(make_pool, foreign_tls, tmp_path):
     secure, plain = make_pool(meta=1, nodes=1, tls=True), make_pool(meta=1, nodes=0)
