@@ -14,7 +14,7 @@ function(kvtarn_part name)
     list(APPEND sources ${stem}.cc)
   endforeach()
 
-  add_library(kvtarn_${name} STATIC ${sources} ${PROJECT_SOURCE_DIR}/src/base/check.cc)
+  add_library(kvtarn_${name} STATIC ${sources})
   target_include_directories(kvtarn_${name} PUBLIC ${source_root} ${PROJECT_SOURCE_DIR}/include)
   target_include_directories(kvtarn_${name} SYSTEM PUBLIC ${generated_root})
   target_link_libraries(kvtarn_${name} PUBLIC ${ARGN})
