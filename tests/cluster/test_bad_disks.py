@@ -203,6 +203,11 @@ class OwnFileSystem:
         wait_until(
             lambda: subprocess.run(["umount", self.path], capture_output=True).returncode == 0, "umount"
         )
+        # A mount namespace that anyone made meanwhile keeps the dead file system alive, and mounting the same
+        # file again would only bring that one back.
+        survivor = self._image.with_name("survivor")
+        subprocess.run(["cp", "--sparse=always", self._image, survivor], check=True)
+        survivor.replace(self._image)
         subprocess.run(["mount", "-o", "loop", self._image, self.path], check=True)
 
     def __exit__(self, *_) -> None:

@@ -7,7 +7,7 @@ import time
 
 import numpy
 import pytest
-from harness import KIB, MIB, missing, payload, repeatedly, save, wait_until
+from harness import KIB, MIB, missing, pause, payload, repeatedly, save, wait_until
 
 # docs/operations.md states it: a stalled write is cancelled after 2 s, and a lapsed claim is noticed as soon.
 RESERVATION_BOUND_S = 5
@@ -104,7 +104,7 @@ def test_a_writer_paused_until_its_space_is_reused_harms_nothing(valved):
     valve.hold(sent=16 * MIB)
     writer = pool.start("put", "victim", file, "--timeout=5m")
     valve.wait_until_holding()
-    writer.send_signal(signal.SIGSTOP)
+    pause(writer.pid)
     wait_until(lambda: pool.total("reserved_bytes") == 0, "the node to cancel the reservation")
 
     objects = {}
@@ -135,7 +135,7 @@ def test_a_reader_paused_past_its_lease_gets_the_right_bytes_or_a_miss(valved, t
     valve.hold(**held_at)
     reader = pool.start("get", "victim", "--output", tmp_path / "got", "--timeout=5m")
     valve.wait_until_holding()
-    reader.send_signal(signal.SIGSTOP)
+    pause(reader.pid)
     valve.release()
 
     client, numbers = pool.client(), itertools.count()

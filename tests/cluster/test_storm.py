@@ -6,7 +6,7 @@ import signal
 import time
 
 import pytest
-from harness import MIB, payload, wait_until
+from harness import MIB, pause, payload, wait_until
 
 TAKEOVER_BOUND_S = 2
 RESERVATION_BOUND_S = 5
@@ -23,6 +23,10 @@ def storm(pool, *flags: object) -> dict:
 
 def counter(pool, name: str) -> int:
     return sum(server["counters"][name] for server in pool.status()["meta"])
+
+
+def kill(pid: int) -> None:
+    os.kill(pid, signal.SIGKILL)
 
 
 def test_one_writer_wins_each_key_and_only_its_bytes_move(pool):
@@ -45,7 +49,7 @@ def test_with_a_quarter_of_the_writers_killed_the_rest_finish_and_the_space_come
     assert pool.status()["objects"] == CHUNKS
 
 
-@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.parametrize("fate", [kill, pause], ids=["killed", "paused"])
 @pytest.mark.parametrize("step", ["claimed", "copying", "sealed", "publishing"])
 def test_a_waiter_takes_over_from_a_winner_that_stops(make_pool, tmp_path, step, fate):
     size = 8 * MIB
@@ -66,8 +70,9 @@ def test_a_waiter_takes_over_from_a_winner_that_stops(make_pool, tmp_path, step,
         with pool.paused(*pool.names("meta")):
             valve.release()
             time.sleep(0.1)  # For the publish to leave. If it has not, this repeats the step before.
-            winner.send_signal(fate)
-    winner.send_signal(fate)
+            fate(winner.pid)
+    else:
+        fate(winner.pid)
     valve.release()
 
     stopped_at = time.monotonic()

@@ -7,7 +7,7 @@ tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
 from harness.outages import all_paused, all_stopped
 from harness.payload import KIB, MIB, missing, payload, save
 from harness.pool import PATIENCE_S, Pool, Server
-from harness.program import BINARY, free_address, is_running, repeatedly, run, start, wait_until
+from harness.program import BINARY, free_address, is_running, pause, repeatedly, run, start, wait_until
 from harness.valve import Valve
 from harness.web import fetch, scrape
 
@@ -25,6 +25,7 @@ __all__ = [
     "free_address",
     "is_running",
     "missing",
+    "pause",
     "payload",
     "repeatedly",
     "run",

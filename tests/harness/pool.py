@@ -10,7 +10,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.program import free_address, is_running, run, start, wait_until
+from harness.program import free_address, is_running, pause, run, start, wait_until
 from harness.valve import Valve
 
 PATIENCE_S = 30  # For calls that are meant to succeed, however busy the machine is.
@@ -140,7 +140,7 @@ class Pool:
     def pause(self, *names: str) -> None:
         """Returns once every thread has stopped."""
         for pid in self.send_signal(signal.SIGSTOP, *names):
-            wait_until(lambda pid=pid: _is_stopped(pid), f"{names} to pause")
+            pause(pid)
 
     def resume(self, *names: str) -> None:
         self.send_signal(signal.SIGCONT, *names)
@@ -221,14 +221,3 @@ class Pool:
                 shutil.rmtree(path)
             elif path.name != "log":
                 path.unlink()
-
-
-def _is_stopped(pid: int) -> bool:
-    try:
-        states = [
-            stat.read_text().rpartition(")")[2].split()[0]
-            for stat in Path(f"/proc/{pid}/task").glob("*/stat")
-        ]
-    except OSError:  # A thread ended meanwhile.
-        return False
-    return all(state in "Tt" for state in states)

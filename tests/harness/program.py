@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import signal
 import socket
 import subprocess
 import threading
@@ -80,6 +81,26 @@ def is_running(pid: int) -> bool:
     except OSError:
         return False
     return fields[0] not in "ZX" or int(fields[17]) > 1
+
+
+def pause(pid: int) -> None:
+    """Returns once every thread has stopped.
+
+    The signal alone is not enough: the other threads run on until the one that was given it gets a core.
+    """
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: _is_stopped(pid) or not is_running(pid), f"process {pid} to pause")
+
+
+def _is_stopped(pid: int) -> bool:
+    try:
+        states = [
+            stat.read_text().rpartition(")")[2].split()[0]
+            for stat in Path(f"/proc/{pid}/task").glob("*/stat")
+        ]
+    except OSError:  # A thread ended meanwhile.
+        return False
+    return all(state in "Tt" for state in states)
 
 
 def free_address() -> str:
