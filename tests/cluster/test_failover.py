@@ -6,6 +6,7 @@ import datetime
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -14,13 +15,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from harness import KIB, Valve, free_address, is_running, missing, repeatedly, save, start, wait_until
+from harness import KIB, Valve, free_address, is_running, missing, pause, repeatedly, save, start, wait_until
 from harness.wire import Line, ask, key_field, shard_of
 
 TERM = 10.0  # The longest lease, in seconds.
 MARGIN = TERM * 0.02 + 0.001
 OBJECT_BYTES = 256 * KIB
 TINY = {"nodes": 1, "replicas": 1, "memory": "16MiB"}
+LOG_COPIES = "--log-level=debug"  # For Lease.in_transit.
 POOLFUL = 64
 
 
@@ -45,9 +47,10 @@ def ask_leader(pool, key: str, request: str, answer: str) -> tuple[float, dict, 
     """Returns the answer, between a time before it was asked for and a time after it came."""
 
     def attempt():
-        asked = time.monotonic()
         with contextlib.suppress(OSError):
-            reply = ask(leader, request, timeout=1) if (leader := leader_of(key, read_map(pool))) else {}
+            leader = leader_of(key, read_map(pool))
+            asked = time.monotonic()
+            reply = ask(leader, request, timeout=1) if leader else {}
             return answer in reply and (asked, reply[answer][0], time.monotonic())
 
     return wait_until(attempt, f"the leader of {key} to answer")
@@ -66,6 +69,12 @@ class Lease:
         assert answer.get("outcome") == "HIT"
         return cls(key, asked + TERM, answered + TERM + MARGIN)
 
+    def in_transit(self, pool) -> float:
+        """A joiner cannot tell how long its snapshot was on the way, so it counts that time again (R5)."""
+        shard = shard_of(self.key, len(read_map(pool)["shards"]))
+        logs = "\n".join(line for _, lines in pool.logs() for line in lines)
+        return sum(map(int, re.findall(rf'"a shard was copied" shard={shard} took_us=(\d+)', logs))) / 1e6
+
     def check(self, pool) -> None:
         """Compares the leader's deadline with both bounds."""
         asked, answer, answered = ask_leader(
@@ -73,7 +82,7 @@ class Lease:
         )
         left = answer.get("leased_for_us", 0) / 1e6
         assert answered + left >= self.holds_until, "the lease was cut short"
-        assert left == 0 or asked + left <= self.ends_by, "the lease was stretched"
+        assert left == 0 or asked + left <= self.ends_by + self.in_transit(pool), "the lease was stretched"
 
 
 def flood(client, prefix: str, poolfuls: int) -> None:
@@ -129,7 +138,7 @@ def test_a_deposed_leader_answers_nothing_stale(pool, valved_leader, paused, cut
         for valve in valves if cut_off else []:
             valve.hold(sent=0, received=0)
         if paused:
-            process.send_signal(signal.SIGSTOP)
+            pause(process.pid)
         wait_until(lambda: client.remove(replaced), "the successor to remove the key")
         save_through_trouble(client, replaced, b"newer")
         save_through_trouble(client, added, b"newer")
@@ -172,7 +181,7 @@ def test_a_node_paused_across_a_failover_frees_nothing_under_a_lease(make_pool):
 
 
 def test_repeated_failovers_neither_stretch_a_lease_nor_cut_it_short(make_pool):
-    pool = make_pool(**TINY, meta_flag=["--shards=4"])
+    pool = make_pool(**TINY, meta_flag=["--shards=4", LOG_COPIES])
     client = pool.client()
     objects = save(client, "leased", 1, OBJECT_BYTES)
     lease, failovers = Lease.take(pool, *objects), 0
@@ -186,6 +195,9 @@ def test_repeated_failovers_neither_stretch_a_lease_nor_cut_it_short(make_pool):
         lease.check(pool)
         failovers += 1
     assert failovers >= 3
+    print(
+        f"{failovers} failovers; the lease was in transit for at most {lease.in_transit(pool) * 1000:.1f} ms"
+    )
     flood(client, "flood", 2)
     assert missing(client, objects) == list(objects)
 
@@ -194,7 +206,7 @@ def test_repeated_failovers_neither_stretch_a_lease_nor_cut_it_short(make_pool):
 def test_moving_the_wall_clock_changes_nothing(make_pool, tmp_path, monkeypatch, hours):
     library, source = tmp_path / "shifted_clock.so", Path(__file__).with_name("shifted_clock.cc")
     subprocess.run(["g++", "-shared", "-fPIC", "-o", library, source], check=True)
-    pool = make_pool(**TINY, up=False)
+    pool = make_pool(**TINY, meta_flag=[LOG_COPIES], up=False)
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
         patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")

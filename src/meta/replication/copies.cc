@@ -90,7 +90,7 @@ void Copies::Receive(Instant now, const wire::Replication& frame) {
   for (const wire::LogBatch& batch : frame.batches()) Accept(now, frame, batch);
   for (const wire::LogAck& ack : frame.acks()) {
     const Copy* copy = Find(ack.shard(), ack.epoch());
-    if (copy == nullptr || !copy->leader || copy->leader->Acknowledge(from, ack)) continue;
+    if (copy == nullptr || !copy->leader || copy->leader->Acknowledge(now, from, ack)) continue;
     dismissals_.emplace_back(from, ack);
   }
   for (const wire::LogAck& dismissal : frame.dismissals()) {

@@ -1,5 +1,6 @@
 #include "meta/replication/leader_log.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -55,6 +56,7 @@ bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
   Follower& follower = followers_.back();
   if (follower.joined_at == 0) {
     follower.joined_at = last() + 1;
+    follower.snapshot_began = now;
     follower.acked = follower.sent = last();
   }
   Batch part{.made_in = epoch_, .is_part = true, .sealed_at = peers_.awake()};
@@ -111,11 +113,16 @@ void LeaderLog::Nudge() {
   }
 }
 
-bool LeaderLog::Acknowledge(Incarnation from, const wire::LogAck& ack) {
+bool LeaderLog::Acknowledge(Instant now, Incarnation from, const wire::LogAck& ack) {
   const auto follower = std::ranges::find(followers_, from, &Follower::id);
   if (follower == followers_.end() || follower->joined_at != ack.joined_at()) return false;
   if (follower->standing == Standing::kCopying && follower->joined_at == 0) return false;
   if (ack.matched() < follower->acked || ack.matched() > last()) return true;
+  if (follower->acked < follower->snapshot_end && ack.matched() >= follower->snapshot_end) {
+    // A joiner counts a lease from when it arrives (R5), so its leases end later than ours by at most this.
+    KVTARN_LOG(kDebug, "a shard was copied", {"shard", shard_},
+               {"took_us", ToMicros(now - follower->snapshot_began)});
+  }
   if (ack.matched() > follower->acked) {
     follower->acked = ack.matched();
     follower->sent = std::max(follower->sent, follower->acked);

@@ -23,6 +23,7 @@ struct Follower {
   Standing standing = Standing::kListed;
   uint64_t joined_at = 0;
   uint64_t snapshot_end = 0;  // Zero while parts remain to be made.
+  Instant snapshot_began{};
   uint64_t cursor = 0;
   uint64_t acked = 0;
   uint64_t sent = 0;
@@ -53,7 +54,7 @@ class LeaderLog {
   // Each heartbeat: prompts followers whose acknowledgement is late, and gives up joiners that are stuck.
   void Nudge();
   // Returns false if the sender is not one of the followers.
-  bool Acknowledge(Incarnation from, const wire::LogAck& ack);
+  bool Acknowledge(Instant now, Incarnation from, const wire::LogAck& ack);
   // Returns whether more rounds are done.
   bool Commit();
   // Returns whether a joiner has just become ready.
