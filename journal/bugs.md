@@ -127,3 +127,13 @@ cluster test used a token.
   called saved objects missing and would have let their keys be Put again. The period is now prolonged while inventories keep
   coming. *Found by* the audit of `kvtarn bench meta --fault lose-all` at full size. *Missed by* every other layer, and by the
   same benchmark on a small pool: their rebuilds take a moment.
+- **`kvtarn status` called a shard leaderless while it was being handed over,** if the swap in etcd took over 50 ms.
+  A survey now waits out a handover for as long as a swap may take. *Found by* polling
+  the status during restarts; with etcd paused for 120 ms at a time, 19 of 216 calls said so before, and none after.
+  *Missed by* the tests, which wait for `ready` and then stop asking.
+- **Three tests failed with the system in the right,** each once, on a busy machine. *Found by* the cluster suite.
+  A "paused" writer published, because SIGSTOP stops a process only when the thread that was given it gets a core; starving
+  that thread gave 5 failures in 5, and none once the harness waited for every thread. A disk came back from a power cut
+  still dead, because another suite's mount namespace had kept the old file system alive; a copy of the image is now mounted.
+  And a lease was 0.2 ms too long after repeated failovers, by the snapshots' time in transit, which no joiner can know.
+  That test now allows the measured round trips of the shard's snapshots, and nothing else.

@@ -7,13 +7,16 @@
 #include <thread>
 
 #include "net/ask.h"
+#include "net/clock.h"
 #include "net/socket.h"
 
 namespace kvtarn::launch {
 namespace {
 
 constexpr size_t kMaxAskers = 256;
-constexpr int kMaxRetakes = 5;
+// A handover lasts as long as its swap in etcd, which a slow disk can hold up, and which is given up after
+// this.
+constexpr Duration kLongestHandover = 1s;
 constexpr Duration kRetakePause = 10ms;
 
 template <typename Work>
@@ -150,10 +153,10 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
   if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
 
   // The servers answer at slightly different moments, so a shard that is being handed over may seem to have
-  // no leader. That is over in milliseconds, but by then the next may be on its way. So reports are kept from
-  // one asking to the next, and a shard is leaderless only if it is so in all of them.
+  // no leader. That is soon over, but by then the next may be on its way. So reports are kept from one asking
+  // to the next, and a shard is leaderless only if it is so in all of them.
   Reports reports;
-  for (int retakes = 0;; ++retakes) {
+  for (const Instant give_up_at = Now() + kLongestHandover;;) {
     Survey survey;
     absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
     status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
@@ -165,7 +168,9 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
     const bool all_up = std::ranges::all_of(survey.meta, &Survey::Meta::up);
     if (!all_up || survey.shards == 0) reports.clear();
     AddLeadersReports(survey, reports);
-    if (reports.size() == survey.shards || !all_up || retakes == kMaxRetakes) {
+    const bool can_hand_over =
+        all_up && std::ranges::any_of(survey.meta, [](const auto& m) { return m.status.etcd_reachable(); });
+    if (reports.size() == survey.shards || !can_hand_over || Now() >= give_up_at) {
       CountShards(reports, survey);
       ListNodes(survey);
       return survey;
