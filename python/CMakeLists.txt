@@ -6,7 +6,7 @@ find_package(nanobind CONFIG REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
 nanobind_add_module(_native NOMINSIZE NOSTRIP NB_SUPPRESS_WARNINGS ${sources})
 target_compile_options(nanobind-static PRIVATE -w)
-target_link_libraries(_native PRIVATE kvtarn_client absl::synchronization)
+target_link_libraries(_native PRIVATE kvtarn_client)
 # An engine's process holds many libraries; keep our symbols out of their way.
 target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
 

@@ -79,8 +79,8 @@ run_pool_tests() {
   local reports=$PWD/build/$1/reports status=0
   rm -rf "$reports" && mkdir "$reports"
   local options=halt_on_error=1:log_path=$reports/report
-  export ASAN_OPTIONS=$options:${ASAN_OPTIONS:-} TSAN_OPTIONS=$options:${TSAN_OPTIONS:-}
-  export UBSAN_OPTIONS=$options:print_stacktrace=1
+  export ASAN_OPTIONS=$options:${ASAN_OPTIONS:-} UBSAN_OPTIONS=$options:print_stacktrace=1
+  export TSAN_OPTIONS=$options:suppressions=$PWD/tests/harness/tsan.supp:${TSAN_OPTIONS:-}
   KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest "$2" --quiet --timeout 600 \
     --numprocesses $((($(nproc) + 7) / 4)) --dist worksteal "${@:3}" || status=$?
   if [[ -n $(ls "$reports") ]]; then

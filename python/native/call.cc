@@ -10,7 +10,7 @@ namespace kvtarn::python {
 namespace {
 
 // How long Ctrl-C can go unnoticed.
-constexpr absl::Duration kSignalCheckInterval = absl::Milliseconds(50);
+constexpr std::chrono::milliseconds kSignalCheckInterval{50};
 
 }  // namespace
 
@@ -34,7 +34,7 @@ std::vector<uint64_t> Inbox::Drain() {
 }
 
 void Outcome::End() {
-  ended.Notify();
+  end.set_value();
   if (inbox != nullptr) inbox->Post(tag);
 }
 
@@ -61,7 +61,7 @@ const Outcome& Call::Wait() {
   while (!done()) {
     {
       const WithoutGil unlocked;
-      if (outcome_->ended.WaitForNotificationWithTimeout(kSignalCheckInterval)) break;
+      if (outcome_->ended.wait_for(kSignalCheckInterval) == std::future_status::ready) break;
     }
     if (PyErr_CheckSignals() != 0) {
       nb::python_error raised;
@@ -78,7 +78,7 @@ void Call::Cancel() {
   if (id_ && !done() && !inherited()) {
     if (const auto client = client_.lock()) client->Cancel(*id_);
     const WithoutGil unlocked;
-    outcome_->ended.WaitForNotification();
+    outcome_->ended.wait();
   }
   memory_.Clear();
 }

@@ -3,11 +3,11 @@
 
 #include <sys/types.h>
 
+#include <future>
 #include <memory>
 #include <mutex>
 #include <vector>
 
-#include "absl/synchronization/notification.h"
 #include "arguments.h"
 #include "kvtarn/client.h"
 
@@ -40,7 +40,9 @@ struct Outcome {
   std::unique_ptr<std::byte[]> object;
   size_t object_bytes = 0;
 
-  absl::Notification ended;
+  // Not absl::Notification: Debian's is built without ThreadSanitizer, which then cannot see the handover.
+  std::promise<void> end;
+  const std::shared_future<void> ended = end.get_future();
   std::shared_ptr<Inbox> inbox;  // May be null.
   uint64_t tag = 0;
 };
@@ -58,7 +60,7 @@ class Call {
   const std::shared_ptr<Outcome>& outcome() const { return outcome_; }
   void Started(const std::shared_ptr<Client>& client, CallId id);
 
-  bool done() const { return outcome_->ended.HasBeenNotified(); }
+  bool done() const { return outcome_->ended.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
 
   // Returns once the call has ended. If a signal handler raises, cancels the call and passes that on.
   // Throws Rejected if the pool turned the client away.

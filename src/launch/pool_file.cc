@@ -15,11 +15,14 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kEtcd, "etcd"}, {Role::kMeta, "meta"}
 
 namespace {
 
+// Throws for any other number. A plain conversion would accept 1e30, with undefined behaviour.
+uint64_t Natural(const Json& json) { return json.get_ref<const Json::number_unsigned_t&>(); }
+
 void FromJson(const Json& json, PoolFile& pool) {
   const Json& spec = json.at("settings");
-  spec.at("memory").get_to(pool.spec.memory_bytes);
-  spec.at("ssd").get_to(pool.spec.ssd_bytes);
-  spec.at("replicas").get_to(pool.spec.replicas);
+  pool.spec.memory_bytes = Natural(spec.at("memory"));
+  pool.spec.ssd_bytes = Natural(spec.at("ssd"));
+  pool.spec.replicas = static_cast<int>(Natural(spec.at("replicas")));
   spec.at("meta_flags").get_to(pool.spec.meta_flags);
   spec.at("node_flags").get_to(pool.spec.node_flags);
   pool.spec.tls = spec.value("tls", false);
@@ -29,7 +32,7 @@ void FromJson(const Json& json, PoolFile& pool) {
     const Process& process = pool.processes.emplace_back(Process{
         .name = entry.at("name"),
         .role = entry.at("role"),
-        .id = {.pid = entry.at("pid"), .birth = entry.at("birth")},
+        .id = {.pid = static_cast<pid_t>(Natural(entry.at("pid"))), .birth = entry.at("birth")},
         .listen = entry.at("listen"),
         .http = entry.at("http"),
         .peer = entry.value("peer", ""),

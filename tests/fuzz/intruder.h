@@ -11,7 +11,7 @@ namespace kvtarn::fuzz {
 
 class Intruder {
  public:
-  // It must not outlive the nodes, which must stay up.
+  // It must not outlive the nodes.
   Intruder(sim::World& world, FuzzedDataProvider& input) : world_(world), input_(input) {}
 
   void Overhear(const wire::Message& message) {
@@ -42,6 +42,9 @@ class Intruder {
       connection.reading ? Read(now, connection) : Write(connection);
     });
   }
+
+  // Call before a node stops.
+  void HangUp() { connections_ = {}; }
 
  private:
   static constexpr size_t kRemembered = 8;

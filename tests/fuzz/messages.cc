@@ -35,7 +35,15 @@ void Fuzz(std::string_view bytes) {
   for (sim::Process* process : world.network.processes()) process->Start();
   workload.Start();
   intruder.Step();
-  world.scheduler.RunUntil(2s, [&] { return input.remaining_bytes() == 0; });
+  while (world.scheduler.now() < 2s && input.remaining_bytes() > 0 && world.scheduler.failure().empty()) {
+    world.scheduler.RunFor(100ms);
+    // So that lies come back from a backup, an inventory or a disk.
+    const size_t victim = input.ConsumeIntegral<uint8_t>() % 64;
+    if (victim == 0 || victim > world.metas.size() + world.nodes.size()) continue;
+    intruder.HangUp();
+    world.network.processes()[victim - 1]->Kill();
+    world.network.processes()[victim - 1]->Start();
+  }
   world.scheduler.RunFor(300ms);
   std::fputs(world.scheduler.failure().c_str(), stderr);
   KVTARN_CHECK(world.scheduler.failure().empty());
