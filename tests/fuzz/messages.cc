@@ -10,11 +10,22 @@
 #include "sim/workload.h"
 
 namespace kvtarn::fuzz {
+namespace {
+
+bool Holds(const Message& message, const FieldDescriptor* field) {
+  const auto& access = *message.GetReflection();
+  return field->is_repeated() ? access.FieldSize(message, field) > 0 : access.HasField(message, field);
+}
+
+}  // namespace
 
 void Fuzz(std::string_view bytes) {
   FuzzedDataProvider input(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
   const uint64_t seed = input.ConsumeIntegral<uint8_t>();
-  // Rare lies let the pool get further.
+  // Most lies go to one kind of message, or heartbeats would get them all. With few others, the pool gets
+  // further.
+  const auto& kinds = *wire::Message::descriptor();
+  const FieldDescriptor* aim = kinds.field(input.ConsumeIntegralInRange(0, kinds.field_count() - 1));
   const int rarity = input.PickValueInArray({3, 15, 63, 255});
   sim::World world(seed, sim::Settings::Draw(seed), /*tracing=*/std::getenv("FUZZ_TRACE") != nullptr);
   world.network.on_sent.clear();  // The checks of the promises, which believe what they hear.
@@ -25,10 +36,12 @@ void Fuzz(std::string_view bytes) {
   Intruder intruder(world, input);
   world.network.filter = [&](sim::Packet& packet) {
     intruder.Overhear(*packet.message);
-    if (!packet.message->has_replication() && input.ConsumeIntegralInRange(0, rarity) == rarity) {
-      Spoil(*packet.message, input);
-      if (world.scheduler.tracing()) world.scheduler.Trace("  spoilt: ", packet.message->ShortDebugString());
-    }
+    if (packet.message->has_replication()) return true;
+    const bool aimed = Holds(*packet.message, aim);
+    if (const int odds = aimed ? 2 : rarity; input.ConsumeIntegralInRange(0, odds) != odds) return true;
+    for (int n = input.ConsumeIntegralInRange(1, 3); n > 0; --n)
+      Spoil(*packet.message, input, aimed ? aim : nullptr);
+    if (world.scheduler.tracing()) world.scheduler.Trace("  spoilt: ", packet.message->ShortDebugString());
     return true;
   };
   sim::Workload workload(world);

@@ -35,8 +35,8 @@ inline void SpoilScalar(Message& message, const FieldDescriptor* field, FuzzedDa
   }
 }
 
-// Changes, adds or removes one field, at any depth.
-inline void Spoil(Message& message, FuzzedDataProvider& input) {
+// Changes, adds or removes one field, at any depth: within `field`, if that is given.
+inline void Spoil(Message& message, FuzzedDataProvider& input, const FieldDescriptor* field = nullptr) {
   const auto& access = *message.GetReflection();
   // Mostly a field that is set; otherwise any.
   std::vector<const FieldDescriptor*> fields;
@@ -46,7 +46,7 @@ inline void Spoil(Message& message, FuzzedDataProvider& input) {
       fields.push_back(message.GetDescriptor()->field(i));
   }
   if (fields.empty()) return;
-  const FieldDescriptor* field = fields[input.ConsumeIntegralInRange<size_t>(0, fields.size() - 1)];
+  if (field == nullptr) field = fields[input.ConsumeIntegralInRange<size_t>(0, fields.size() - 1)];
   if (field->message_type() == wire::Replication::descriptor() || field->is_map()) return;
 
   if (field->message_type() == nullptr) {
