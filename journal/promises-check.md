@@ -1,0 +1,108 @@
+# The promises, checked from outside
+
+The list and the checker (`tests/faults`, cfb5800) were written from the requirements, `docs/` and the client's header, before
+their author had read the source or the simulator. To repeat the check on one machine:
+
+```
+./dev test faults --seconds 600
+```
+
+[Its README](../tests/faults/README.md) says how to run it on several.
+
+## What is promised
+
+| Promise | Bound | Held by |
+|---|---|---|
+| A read returns one completed Put of its key, or nothing | no wrong byte | `bytes` |
+| A stored object stays until evicted, removed, or every replica is lost | r − 1 nodes may fail | `saved` |
+| A silent node's replicas are kept; a rotten one is caught and dropped | 1.5 s + 12 s | `replicas`, `bytes` |
+| Leased space is not freed, across failovers too | 2 s from a lookup | `lease` |
+| Leases end | 10.2 s | `liveness`: empty within 15 s of a Clear |
+| One winner; "exists" needs another Put | 1 | `winners`, `exists` |
+| "Refused" and "exists" bytes are never read | 0 | `losers` |
+| A call ends, and leaves its buffers alone | its timeout | `deadline` (1 s of slack), `buffers` |
+| One or two metadata servers, or etcd, may fail with nothing lost | 0.35 s, 0.65 s, 0 s | `saved`: no read with 5 s may fail |
+| A shard with no copy is rebuilt from the nodes | lookups in 3 s, Puts 12 s later | `saved` (8 s), `liveness` |
+| A dead writer's space returns | 5 s | `liveness` (10 s) |
+| Lost replicas are made again | "a bounded rate" | `liveness`: no problems within 45 s |
+| A Clear is final, and a Remove nearly so | 0 reads | `cleared`, `removed` |
+| An etcd member replaced as a learner harms nothing | | all, with that fault |
+| SIGTERM ends a server cleanly; none dies by itself | | the nemesis, `crash` |
+
+Promised, but left to `tests/cluster` and the benchmarks: the sub-second times; that a dead writer's key is free in 1 s; that
+a restarted node brings back its SSD (clients cannot see tiers); `kvtarn recover`; drains; tokens and TLS.
+
+## Choices
+
+- **Misses are explained from the leaders' debug logs, but the logs are not trusted.** A "lost" line needs a fault on that node,
+  an eviction needs a full pool and no lease, and a removal needs a caller. `absent_means_gone` logs its losses faithfully, and is
+  caught only by the first of these.
+- **A pool with room to spare** runs beside the full ones, in which nothing may be evicted. In a full pool most objects go before a
+  fault can reach them. The roomy one found two of the four bugs.
+- **Leases are judged by reads,** 1 to 1.8 s after a lookup, and not by the log: a deposed leader may log an eviction that never commits.
+- **Keys follow the clock,** so clients race for the same ones without talking, on any number of machines.
+
+## Results
+
+Four bugs, all fixed; [bugs.md](bugs.md) has each. A Remove was undone by a returning node (7413653) and by a rebuild (d680cb7);
+cleared space leaked (d680cb7); and in a rebuild an outdated object displaced a saved one (8ac2cfd). No wrong byte, early free,
+second winner of a race or late call was ever seen.
+
+| Commit | Where | Run | Violations |
+|---|---|---|---|
+| d680cb7, with the change of 8ac2cfd | ten virtual machines | 30 min 42 s; see below | 0 |
+| 4471e3e | 32 shared cores, namespaces | seeds 909864335 and 910631832; three pools for 240 s each | 0 |
+| 8a7c90b | the same | the default run, seed 330857038; 2 min 34 s with its build | 0 |
+| 8a7c90b | the same, on loopback | seed 83061819, 120 s | 0 |
+| 8a7c90b | pinned to 2 busy cores | the default run, seed 906464104 | 0 |
+
+The ten machines were three for etcd and metadata, five nodes (four with SSD) and two for clients, of 2 to 4 cores, with
+`--skew 0.05`. The pool was 95.6% full at the median. There were 516,777 calls, 1,080,144 hits and 80,415 stored Puts; the latest
+call ended 11 ms past its deadline. Machines lost power, and with it their unsynced writes, 80 times; in five events all ten did. They
+were cut off 47 times, for 3 to 16 s and some one way, and given delays of up to 150 ms, with loss or reordering, which excuse
+nothing. Processes were also killed, stopped, paused and restarted on empty disks. Partitions were entered in the fault log from pings
+between the machines. Later commits have not been run there.
+
+On one machine, the SSD pool is 94 to 96% full at the median. The memory pool is 89 to 92%, and peaks at 96 to 98%: its nodes hold only eight of
+the largest objects.
+
+Deliberate bugs, each in one run of 100 s (60dde63):
+
+| Caught | By |
+|---|---|
+| `no_checksum` | `bytes`, 21 times. An earlier run of 60 s drew no rot, and missed it. |
+| `early_free` | `lease`, 36 |
+| `two_winners` | `winners`, 2,094 |
+| `absent_means_gone` | `replicas`, 811 |
+| `stale_backup_promoted` | `saved`, 83, and three other checks |
+| `tickets_never_die` | `liveness` |
+| `call_ends_before_its_transfers` | A client crashed. |
+
+Not caught: `leases_dropped_at_failover`, `answer_before_round`, `rejected_means_refused`, `clear_confirmed_early` and
+`cancel_ignored`. The first four need a coincidence of milliseconds, and the load never cancels. The simulator is their catcher.
+
+## Where the check itself was changed after failing
+
+- It demanded 95% of *memory* in the SSD pool, which peaked at 94.0%. It now measures the tier that evicts for good, and that pool
+  is written at 25 prompts a second and not 15.
+- On two cores of a machine at load 168, the audit's Put was refused while the auditor itself was off the processor for 4.6 of its
+  5 s. Such a call is now repeated. Reads already had that rule.
+- With the fixes above it learned two things that they leave: a Remove may be undone if a server fails during it and the shard is
+  then rebuilt, and a rebuild may show an older object until the younger is reported. Each has a forbidden twin in `test_checker.py`.
+
+## Tests that their authors replaced
+
+| Test | Verdict |
+|---|---|
+| Moving the wall clock | Too weak: every server moved alike, and no client. Now each server moves differently, and a client in mid-call. It fails if the monotonic clock is moved too. |
+| Goodput at three times the capacity | Too kind: see [overload.md](overload.md). A second window is now held to the same 80%. The test fails with admission off. Recovery of p99 is printed (0 and 1.0 s), not asserted. |
+| Paused reader, held at 1 MiB | As strict. It fails if the hold is never reached. |
+| Paused writer | Stricter. It fails under `late_write_accepted`. |
+| A metadata server without etcd; a node whose reads fail; a node's memory bound; placement's refusal | As strict, by reading: no bound or assertion was lost. |
+| The simulator's excuse for a recovery between two Puts | Limited to that case, but it excuses a real weakness: see below. |
+
+## Still open
+
+Object ids do not order two Puts with `kvtarn recover` between them, so a later rebuild may keep the older object and free the saved
+one. The key stays readable, with the other Put's bytes. Rounding the recovered epoch would keep the order, but two recoveries from
+one disk could then share an epoch, which is worse. A fix needs the whole epoch in each record.
