@@ -129,7 +129,7 @@ cluster test used a token.
   same benchmark on a small pool: their rebuilds take a moment.
 - **`kvtarn status` called a shard leaderless while it was being handed over,** if the swap in etcd took over 50 ms.
   A survey now waits out a handover for as long as a swap may take. *Found by* polling
-  the status during restarts; with etcd paused for 120 ms at a time, 19 of 216 calls said so before, and none after.
+  the status during restarts; with etcd paused for 120 ms at a time, 15 of 214 calls said so before, and none after.
   *Missed by* the tests, which wait for `ready` and then stop asking.
 - **Three tests failed with the system in the right,** each once, on a busy machine. *Found by* the cluster suite.
   A "paused" writer published, because SIGSTOP stops a process only when the thread that was given it gets a core; starving
