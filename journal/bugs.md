@@ -137,3 +137,5 @@ cluster test used a token.
   still dead, because another suite's mount namespace had kept the old file system alive; a copy of the image is now mounted.
   And a lease was 0.2 ms too long after repeated failovers, by the snapshots' time in transit, which no joiner can know.
   That test now allows the measured round trips of the shard's snapshots, and nothing else.
+- **The test of deaths under TLS never waited for its repair.** No object counts as short of a replica until the node is
+  missed, so its wait ended at once, and it passed only if enough reads crossed the tapped link. It now waits for the replicas.

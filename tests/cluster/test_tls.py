@@ -57,7 +57,15 @@ def test_the_main_job_survives_deaths_and_shows_nothing_on_the_wire(make_pool):
     assert not missing(pool.client(token=pool.token("--read=default")), objects)
 
     pool.kill("store-a", pool.busiest_leader())
-    wait_until(lambda: pool.status()["under_replicated"] == 0 and not missing(client, objects), "repair")
+    wait_until(lambda: not missing(client, objects), "the failover")
+
+    def repaired() -> bool:  # Until the node is missed, no object counts as short of a replica.
+        status = pool.status()
+        held = [node["replicas"] for node in status["nodes"] if node["up"]]
+        return held == [len(objects)] * 2 and status["under_replicated"] == 0
+
+    wait_until(repaired, "the repair")
+    assert not missing(client, objects)
     wire = b"".join(list(tap.tapes.values()))
     assert len(wire) > sum(map(len, objects.values()))
     assert b"default" not in wire
