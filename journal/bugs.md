@@ -83,6 +83,11 @@ dies. The rebuilt shard kept whichever object it heard of first and freed the ot
 replicas could give way to one with a single replica, and then miss when that node paused. Object ids now carry their order
 (`meta/leader/object_ids.h`), and a rebuild keeps the younger. *Found by* `./dev test faults` (`winners`, `saved`). *Missed by*
 the simulator and the models, which took "first come" as the rule; the checker knew only the promise.
+
+That order held only the end of the epoch, which a recovery of etcd scrambles, so across one a rebuild could still keep the older
+object. *Found by* the simulator, in 3 of 40,000 seeds. Its check was first widened to allow this, which excused the loss of a
+saved object. Ids now begin with the epoch's era, which each recovery raises, and the check is strict again.
+
 - **One node's bad SSD evicted healthy replicas on others,** first while it was failing and then once it had failed. See
   [ssd-tier.md](ssd-tier.md). *Found by* `tests/cluster/test_bad_disks.py`; the second only on a loaded machine. *Missed by* the
   simulator, to which any eviction is a fair reason for a miss.

@@ -31,7 +31,6 @@ void Absences::Sent(const Packet& packet) {
 
 void Absences::FollowEtcd() {
   const meta::PoolRecord& record = etcd_.record();
-  if (record.servers.empty()) recoveries_.push_back(scheduler_.now());
   for (size_t i = 0; i < shards_.size(); ++i) {
     Shard& shard = shards_[i];
     for (const auto& [node, standing] : shard.nodes) Judge(shard, node);

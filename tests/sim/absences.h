@@ -19,9 +19,6 @@ class Absences {
   // grace period.
   bool WrittenOffSince(const Key& key, const Process& node, Time since);
   bool RebuiltSince(const Key& key, Time since) const { return shards_[IndexOf(key)].emptied_at >= since; }
-  bool RecoveredBetween(Time from, Time until) const {
-    return std::ranges::any_of(recoveries_, [&](Time time) { return from <= time && time <= until; });
-  }
   // A rebuilt shard grants no claim in its grace period, so the first grant shows that it is over.
   void GrantedClaim(const Key& key, const Process& leader);
   bool MayHaveBeenInGraceSince(const Key& key, Time since) const;
@@ -54,7 +51,6 @@ class Absences {
   EtcdCluster& etcd_;
   const Settings& settings_;
   std::vector<Shard> shards_;
-  std::vector<Time> recoveries_;                               // Of etcd (R12).
   absl::btree_map<std::pair<size_t, size_t>, Time> heard_at_;  // By metadata server and node.
 };
 

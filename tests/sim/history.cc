@@ -201,11 +201,8 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const auto rival = [&](const ObjectFacts* other) { return other != &object && other->listed_at >= since; };
   if (absences_.RebuiltSince(object.key, since) && std::ranges::any_of(key.listed, rival)) return true;
   const auto successor = [&](const ObjectFacts* other) {
-    // A recovery's leap of epochs hides which is the younger.
-    const bool younger = other->granted_at > object.granted_at ||
-                         absences_.RecoveredBetween(other->granted_at, object.granted_at);
-    return rival(other) && younger &&
-           absences_.RebuiltSince(object.key, std::max(other->granted_at, object.granted_at));
+    return rival(other) && other->granted_at > object.granted_at &&
+           absences_.RebuiltSince(object.key, other->granted_at);
   };
   if (absences_.MayHaveBeenInGraceSince(object.key, since) && std::ranges::any_of(key.listed, successor))
     return true;

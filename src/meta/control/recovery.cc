@@ -2,16 +2,16 @@
 
 #include <thread>
 
+#include "meta/replicated.h"
 #include "net/clock.h"
 
 namespace kvtarn::meta {
 
 PoolRecord Recovered(PoolRecord record, uint64_t floor) {
-  constexpr uint64_t kLeap = 1 << 24;  // A swap every second for half a year.
-  record.version = std::max(record.version + kLeap, floor);
+  record.version = std::max(record.version + kEpochsPerEra, floor);
   record.servers.clear();
   for (ShardRecord& shard : record.shards)
-    shard = {.epoch = Epoch{std::max(Raw(shard.epoch) + kLeap, floor)}};
+    shard = {.epoch = Epoch{std::max(Raw(shard.epoch) + kEpochsPerEra, floor)}};
   return record;
 }
 
