@@ -1,9 +1,14 @@
 """The fixtures of every suite that runs real pools."""
 
+import signal
+
 import pytest
 from harness import Pool
 
 LOG_LINES_SHOWN = 15
+
+# A script's background jobs ignore SIGINT, and so would every process that a test then interrupts.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture
