@@ -20,6 +20,7 @@ from harness.wire import Line, ask, key_field, shard_of
 
 TERM = 10.0  # The longest lease, in seconds.
 MARGIN = TERM * 0.02 + 0.001
+MOST_TRANSIT = 1.0  # The servers report it themselves, so they are believed only this far.
 OBJECT_BYTES = 256 * KIB
 TINY = {"nodes": 1, "replicas": 1, "memory": "16MiB"}
 LOG_COPIES = "--log-level=debug"  # For Lease.in_transit.
@@ -73,7 +74,8 @@ class Lease:
         """A joiner cannot tell how long its snapshot was on the way, so it counts that time again (R5)."""
         shard = shard_of(self.key, len(read_map(pool)["shards"]))
         logs = "\n".join(line for _, lines in pool.logs() for line in lines)
-        return sum(map(int, re.findall(rf'"a shard was copied" shard={shard} took_us=(\d+)', logs))) / 1e6
+        copies_us = re.findall(rf'"a shard was copied" shard={shard} took_us=(\d+)', logs)
+        return min(sum(map(int, copies_us)) / 1e6, MOST_TRANSIT)
 
     def check(self, pool) -> None:
         """Compares the leader's deadline with both bounds."""
