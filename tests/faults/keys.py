@@ -106,17 +106,28 @@ class KeyCheck:
 
     def _winners(self) -> Iterator[Violation]:
         for (one, first), (other, second) in pairwise(self._sightings):
-            span = min(one.begin, other.begin), other.end
-            if first != second and not self._ending(*span) and not self._stand_in(first, second, *span):
+            begin = min(one.begin, other.begin)
+            if first == second or self._ending(begin, other.end):
+                continue
+            if not self._stand_in(first, second, begin, other):
                 yield "winners", f"it held one write for {one}, and another for {other}, with no end between"
 
-    def _stand_in(self, first: int, second: int, begin: float, end: float) -> bool:
-        """A rebuilt shard shows an older object from a node that was away, until it hears of the younger."""
-        superseded = [drop.time for drop in self._key.drops if drop.reason == "superseded"]
-        if self._published_by[first] < self._published_by[second]:
-            in_time = any(begin - self._skew <= time <= end + self._skew for time in superseded)
-            return in_time and self._outages.rebuilding(begin - GRACE_S, end)
-        return self._outages.rebuilding(end, end) and any(begin <= t <= end + GRACE_S for t in superseded)
+    def _stand_in(self, first: int, second: int, begin: float, call: Call) -> bool:
+        """A rebuilt shard shows an older object from a node that was away, until it hears of the younger.
+
+        The key has held the `first` write since `begin`, and `call` saw the `second`.
+        """
+
+        def superseded(since: float, until: float) -> bool:
+            times = (drop.time for drop in self._key.drops if drop.reason == "superseded")
+            return any(since - self._skew <= time <= until + self._skew for time in times)
+
+        older = min(first, second, key=self._published_by.get)
+        if not self._outages.nodes_out(self._key.puts[older][0].begin, call.end):
+            return False
+        if older == first:
+            return superseded(begin, call.end) and self._outages.rebuilding(begin - GRACE_S, call.end)
+        return superseded(call.begin, call.end + GRACE_S) and self._outages.rebuilding(call.end, call.end)
 
     def _misses(self) -> Iterator[Violation]:
         for call, reason in self._key.misses:

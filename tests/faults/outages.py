@@ -10,6 +10,8 @@ RETURN_S = 4  # A process is back in service this long after its fault ends.
 ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
+HANDOVER_S = 2  # A metadata server has lost its shards this long after it began to fail or to stop.
+RECORDED_S = 0.25  # A holder has recorded a Remove this long after it was confirmed.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 LOSES_MEMORY = {"kill", "stop", "wipe", "rewind"}
 
@@ -73,10 +75,14 @@ class Outages:
         suspected = _lingering([(a, b) for a, b in starved if b - a > SUSPECT_S])
 
         no_copy = self._at_once("meta", 3)
-        self._failovers = self._at_once("meta", 1) + suspected
-        no_failover = _common(self._at_once("etcd", 2), self._failovers)
+        no_failover = _common(self._at_once("etcd", 2), self._at_once("meta", 1) + suspected)
         self._no_metadata = _lingering(no_copy) + _lingering(no_failover)
         restarts = [f for f in history.faults if f.kind in LOSES_MEMORY and "meta" in " ".join(f.targets)]
+        self._failovers = [(a, b + HANDOVER_S) for a, b in starved if b - a > SUSPECT_S] + [
+            (f.begin, f.begin + HANDOVER_S)
+            for f in history.faults
+            if f.kind != "slow" and "meta" in " ".join(f.targets)
+        ]
         self._rebuilds = [
             span
             for span in _lingering(no_copy)
@@ -130,10 +136,9 @@ class Outages:
         if self.nodes_out(remove.begin, remove.end) or self.nodes_hit({"rewind"}, remove.begin, time):
             return True
         # Word of it may not have reached a holder's disk, and a rebuilt shard does not remember it.
-        unheard = self.nodes_out(remove.end, remove.end + ABSENT_S) or overlaps(
-            self._failovers, remove.begin, remove.end + SUSPECT_S
-        )
-        return bool(unheard) and self.rebuilding(remove.begin, time)
+        span = remove.begin, remove.end + RECORDED_S
+        unheard = self.nodes_out(*span) or overlaps(self._failovers, *span)
+        return bool(unheard) and self.rebuilding(remove.end, time)
 
     def may_have_lost(self, node: str, time: float) -> bool:
         """Whether a leader had a reason, then, to give up a replica on the node."""

@@ -91,6 +91,14 @@ ALLOWED = {
 
 FORBIDDEN = {
     "an older object that stays": ("winners", outdated().hit(32, 1).hit(50, 1)),
+    "an older object after the younger was reported": (
+        "winners",
+        outdated().hit(32, 2).drop(33, "superseded", None).hit(34, 1),
+    ),
+    "an older object although no node was away": (
+        "winners",
+        Story().evict(1).put(2, 2).fault("kill", 30, 31, *METAS).hit(32, 1).drop(33, "superseded", None),
+    ),
     "bytes of nobody": ("bytes", Story().hit(1, "wrong")),
     "bytes of another key": ("bytes", Story().hit(1, 77)),
     "bytes from the future": ("bytes", Story().evict(1).hit(2, 2).put(3, 2)),
@@ -137,6 +145,14 @@ FORBIDDEN = {
         Story().call("remove", 1, True).fault("kill", 2, 20, "store-a").hit(30),
     ),
     "back from a rebuild": ("removed", Story().call("remove", 1, True).fault("kill", 2, 3, *METAS).hit(9)),
+    "back although the server had failed long before": (
+        "removed",
+        Story().fault("kill", 1, 6, "meta-a").call("remove", 5, True).fault("kill", 20, 21, *METAS).hit(30),
+    ),
+    "back although the node failed a second later": (
+        "removed",
+        Story().call("remove", 1, True).fault("kill", 2.1, 3, *METAS, "store-a").hit(9),
+    ),
     "back from a clear": ("cleared", Story().fault("cut", 0.5, 3, "store-a").call("clear", 1, True).hit(9)),
     "exists after a clear": ("cleared", Story().call("clear", 1, True).put(2, 2, "exists")),
     "a late end": ("deadline", Story().hit(1, took=7)),
