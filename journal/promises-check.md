@@ -29,8 +29,24 @@ their author had read the source or the simulator. To repeat the check on one ma
 | An etcd member replaced as a learner harms nothing | | all, with that fault |
 | SIGTERM ends a server cleanly; none dies by itself | | the nemesis, `crash` |
 
-Promised, but left to `tests/cluster` and the benchmarks: the sub-second times; that a dead writer's key is free in 1 s; that
-a restarted node brings back its SSD (clients cannot see tiers); `kvtarn recover`; drains; tokens and TLS.
+The documents promise more than these histories can show. A second reader went through them again at 85bb820, and found a test
+for each of the rest. All are in `tests/cluster` unless they say otherwise.
+
+| Promise | Held by |
+|---|---|
+| Failover in under a second; a replaced leader gives no answer | `test_failover`, `kvtarn bench meta`, the simulator |
+| A lease is neither cut short nor stretched by failovers, a paused node or the wall clock | `test_failover` |
+| A storm has one winner, whose bytes alone move; a dead writer's key is free in 1 s | `test_storm`. Here only 12 threads race. |
+| Overload is refused early; memory and sockets are bounded | `test_overload`, `test_node`, `test_hostile_peers` |
+| A hot chunk spreads, and a relay's death costs only time | `test_fan_out` |
+| What was on SSD outlives a restart or a power cut; bad disks; the write budget | `test_ssd`, `test_bad_disks`. Clients cannot see tiers. |
+| A rolling restart fails no restore; drains; racks | `test_rolling_restart`, `test_repair` |
+| `kvtarn recover` loses no chunk; a server stops if etcd goes back | `test_etcd`, `test_failover` |
+| A key's objects stay in order across a recovery | the simulator, `tests/unit/meta/object_ids_test.cc` |
+| Tokens, their rotation, and TLS | `test_credentials`, `test_secrets`, `test_tls` |
+| Cancelling, forking and exiting; to an engine, every failure is a miss | the `python` and `engines` suites |
+
+No history was recorded at the operator's size: 1,800 nodes, 900 writers of a key, or 30 million objects. Only benchmarks go there.
 
 ## Choices
 
@@ -55,6 +71,7 @@ second winner of a race or late call was ever seen.
 | 8a7c90b | the same | the default run, seed 330857038; 2 min 34 s with its build | 0 |
 | 8a7c90b | the same, on loopback | seed 83061819, 120 s | 0 |
 | 8a7c90b | pinned to 2 busy cores | the default run, seed 906464104 | 0 |
+| 85bb820, with the narrower excuses below | 32 shared cores at load 190, namespaces | seed 927886515; three pools for 150 s each | 0 |
 
 The ten machines were three for etcd and metadata, five nodes (four with SSD) and two for clients, of 2 to 4 cores, with
 `--skew 0.05`. The pool was 95.6% full at the median. There were 516,777 calls, 1,080,144 hits and 80,415 stored Puts; the latest
@@ -90,6 +107,20 @@ Not caught: `leases_dropped_at_failover`, `answer_before_round`, `rejected_means
 - With the fixes above it learned two things that they leave: a Remove may be undone if a server fails during it and the shard is
   then rebuilt, and a rebuild may show an older object until the younger is reported. Each has a forbidden twin in `test_checker.py`.
 
+A second reader found both of those excuses wider than `docs/promises.md`, and narrowed them. Each row is now a forbidden history,
+which the earlier checker passed.
+
+| It allowed | It now needs |
+|---|---|
+| The older object *after* the younger was reported, as a rebuild that kept the wrong one would show | The report to follow the start of the read |
+| An older object although no node had been away | A node that was out since that object's Put |
+| A Remove undone if a metadata server was down at all, or had been in the last 4 s | Its failure to begin from 2 s before the call to 0.25 s after |
+| A Remove undone if a node failed up to 1.5 s after it | 0.25 s |
+
+The document was also too narrow, twice: a Remove is confirmed before its holders record it, and a node can return with an earlier
+object because it missed an eviction. It now says both. One older excuse is still wider than its words. Clients cannot tell which node
+held a key or missed a verdict, so any node that is out during a Remove, or was in the 4 s before, excuses the key's return.
+
 ## Tests that their authors replaced
 
 | Test | Verdict |
@@ -99,10 +130,10 @@ Not caught: `leases_dropped_at_failover`, `answer_before_round`, `rejected_means
 | Paused reader, held at 1 MiB | As strict. It fails if the hold is never reached. |
 | Paused writer | Stricter. It fails under `late_write_accepted`. |
 | A metadata server without etcd; a node whose reads fail; a node's memory bound; placement's refusal | As strict, by reading: no bound or assertion was lost. |
-| The simulator's excuse for a recovery between two Puts | Limited to that case, but it excuses a real weakness: see below. |
+| The simulator's excuse for a recovery between two Puts | It excused the loss of a saved object. The system was fixed instead (5781e08), and the excuse removed. |
 
 ## Still open
 
-Object ids do not order two Puts with `kvtarn recover` between them, so a later rebuild may keep the older object and free the saved
-one. The key stays readable, with the other Put's bytes. Rounding the recovered epoch would keep the order, but two recoveries from
-one disk could then share an epoch, which is worse. A fix needs the whole epoch in each record.
+Since 5781e08, object ids keep their order across `kvtarn recover`. A rebuild can still keep the older of two objects, and free the
+saved one, if their ids have wrapped round, or if etcd was recovered between them from a disk older than an earlier recovery. The key
+stays readable, with the other Put's bytes. The nemesis never runs `recover`, so no history here tests that fix.
