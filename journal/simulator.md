@@ -54,9 +54,11 @@ All are `./dev test sim --first N --seeds M`, on 12 to 16 cores of a machine tha
 | 9f98fd6 | 300,000 from 100,000 | 445 hours | Clean. The checks were then made stricter, and found two repairs waiting for each other. |
 | 632ae3b | From 1, stopped after about 700,000 | | Two failures with one cause: a grace period one tick short. |
 | 632ae3b, address and undefined-behaviour sanitizers | 6,000 from 500,000 | 9 hours | Clean. |
-MILLION
+| d680cb7 | From 1, stopped after about 600,000 | | Four failures with two causes: space freed under a lease, and a writer that kept meeting its own dead tickets. |
+| 2025078 | From 1, stopped at the first failure, 11,394 | | A rebuild kept the older of two objects that a recovery of etcd lay between. Not fixed: it is now [a stated limit](../docs/promises.md), which the check allows. |
 
-No seed has shown a wrong byte or a lease cut short. [bugs.md](bugs.md) has the four bugs that were found.
+No seed has shown a wrong byte. [bugs.md](bugs.md) has the six bugs that were found. The one early free came in a single seed
+of the first 1.6 million, though its code had been there throughout, so a million is not plenty.
 
 Some failures were the checks' own, and the checks were corrected: a replica that was published and freed within one turn
 seemed never to have been confirmed; a failed disk's replicas counted as freed rather than lost; a restarted leader
