@@ -1,5 +1,6 @@
 """The fixtures of every suite that runs real pools."""
 
+import os
 import signal
 
 import pytest
@@ -9,6 +10,9 @@ LOG_LINES_SHOWN = 15
 
 # A script's background jobs ignore SIGINT, and so would every process that a test then interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+# Where either is set, pytest explains a failed comparison in full, which for megabytes takes many minutes.
+os.environ.pop("CI", None)
+os.environ.pop("BUILD_NUMBER", None)
 
 
 @pytest.fixture

@@ -28,7 +28,7 @@ def test_a_reader_that_dawdles_never_sees_what_took_its_objects_place(make_pool,
         received = line.receive_rest()
 
     assert len(received) > 16384
-    assert received == data[: len(received)]
+    assert data.startswith(received)
 
 
 @pytest.mark.parametrize("misalignment", [0, 1, 4095])
