@@ -118,6 +118,25 @@ TEST_F(LeaderTest, ARebuildKeepsAKeysYoungerObjectThoughAnOlderIsOfferedFirst) {
   EXPECT_FALSE(Holds(older[0]));
 }
 
+TEST_F(LeaderTest, OnceARebuildIsOverEvenAYoungerObjectDisplacesNothing) {
+  AddNodes({"a"});
+  const auto older = Put(1, 1);
+  AddNodes({"b", "c"});
+  nodes_["a"].silent = true;
+  Pass(2 * timing_.grace);
+  const auto younger = Put(1);
+
+  nodes_["b"].silent = nodes_["c"].silent = true;
+  Rebuild();
+  nodes_["a"].silent = false;
+  Pass(timing_.grace + 1min);
+  nodes_["b"].silent = nodes_["c"].silent = false;
+  Pass(2 * timing_.grace);
+  EXPECT_EQ(Readable(1), std::set<std::string>{"a"});
+  EXPECT_TRUE(Holds(older[0]));
+  EXPECT_FALSE(Holds(younger[0]) || Holds(younger[1]));
+}
+
 TEST_F(LeaderTest, ALateNodesReplicasAreAdoptedUnlessTheKeyHasAnotherObject) {
   AddNodes({"late"});
   const auto kept = Put(1, 1);
