@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, Pool, missing, repeatedly, save
+from harness import KIB, MIB, SANITIZED, Pool, missing, repeatedly, save
 from harness.wire import Line, connect, field, frame
 
 TOKEN = "the-pool-token-of-these-tests"
@@ -18,11 +18,6 @@ MOST_GROWTH_BYTES = 128 * MIB
 
 def peak_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * KIB
-
-
-def is_sanitized(pid: int) -> bool:
-    """A sanitizer keeps freed memory, on purpose."""
-    return "san.so" in Path(f"/proc/{pid}/maps").read_text()
 
 
 def our_servers(pool: Pool) -> list:
@@ -49,7 +44,7 @@ def besieged(make_pool):
         yield pool
     assert not missing(client, save(pool.client(), "later", 8, KIB))
     for server, peak in before.items():
-        assert is_sanitized(server.pid) or peak_bytes(server.pid) - peak < MOST_GROWTH_BYTES, server.name
+        assert SANITIZED or peak_bytes(server.pid) - peak < MOST_GROWTH_BYTES, server.name
 
 
 def test_garbage(besieged):

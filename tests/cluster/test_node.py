@@ -10,14 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, MIB, payload, save, wait_until
+from harness import MIB, SANITIZED, payload, save, wait_until
 
 DONATED = 256 * MIB
 ALLOWED = DONATED * 1.03 + 128 * MIB
 # A length, and a Hello with the protocol's version.
 HELLO = b"\x02\0\0\0\x08\x01"
-
-unsanitized = pytest.mark.skipif("san" in BINARY.parent.name, reason="a sanitizer takes memory of its own")
 
 
 def peak_memory(pid: int) -> int:
@@ -29,7 +27,7 @@ def wait_for_a_read(pool) -> None:
     wait_until(lambda: pool.status()["meta"][0]["counters"]["lookup_hits"] > 1, "a read to be under way")
 
 
-@unsanitized
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
 def test_memory_stays_bounded_under_tiny_objects_and_thousands_of_connections(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, memory=DONATED)
     node, client = pool.servers("node")[0], pool.client()

@@ -4,7 +4,8 @@ import itertools
 import time
 from pathlib import Path
 
-from harness import KIB, MIB, missing, payload, repeatedly, save, wait_until
+import pytest
+from harness import KIB, MIB, SANITIZED, missing, payload, repeatedly, save, wait_until
 
 
 def tiers_of(pool, key: str) -> list[str]:
@@ -115,6 +116,7 @@ def test_a_removed_key_does_not_come_back_with_a_restart(make_pool):
     assert missing(client, removed) == list(removed)
 
 
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
 def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make_pool):
     memory = 32 * MIB
     pool = make_pool(meta=1, nodes=1, replicas=1, memory=memory, ssd="1GiB")
@@ -148,5 +150,4 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     put_tiny(range(200, 220))
     peaks.append(peak_bytes())
     print("MiB over the donation:", [(peak - memory) // MIB for peak in peaks])
-    if not any(f"lib{name}san" in Path(f"/proc/{pool['store-a'].pid}/maps").read_text() for name in "at"):
-        assert max(peaks) <= memory * 1.03 + 128 * MIB
+    assert max(peaks) <= memory * 1.03 + 128 * MIB

@@ -7,7 +7,17 @@ tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
 from harness.outages import all_paused, all_stopped
 from harness.payload import KIB, MIB, missing, payload, save
 from harness.pool import PATIENCE_S, Pool, Server
-from harness.program import BINARY, free_address, is_running, pause, repeatedly, run, start, wait_until
+from harness.program import (
+    BINARY,
+    SANITIZED,
+    free_address,
+    is_running,
+    pause,
+    repeatedly,
+    run,
+    start,
+    wait_until,
+)
 from harness.valve import Valve
 from harness.web import fetch, scrape
 
@@ -16,6 +26,7 @@ __all__ = [
     "KIB",
     "MIB",
     "PATIENCE_S",
+    "SANITIZED",
     "Pool",
     "Server",
     "Valve",

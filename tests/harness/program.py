@@ -14,6 +14,8 @@ from pathlib import Path
 
 TREE = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KVTARN_TEST_BINARY", TREE / "build/release/kvtarn")).resolve()
+# A sanitizer takes memory of its own and keeps what is freed, so no bound on memory holds under it.
+SANITIZED = BINARY.parent.name in ("asan", "tsan")
 
 
 def _environment(extra: dict[str, str] | None) -> dict[str, str]:
