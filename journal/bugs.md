@@ -144,3 +144,5 @@ cluster test used a token.
   That test now allows the measured round trips of the shard's snapshots, and nothing else.
 - **The test of deaths under TLS never waited for its repair.** No object counts as short of a replica until the node is
   missed, so its wait ended at once, and it passed only if enough reads crossed the tapped link. It now waits for the replicas.
+- **A number such as 1e28 in `pool.json` was converted with undefined behaviour.** Now the file is refused. *Found by*
+  `./dev test fuzz`, in a campaign's first minutes. *Missed by* its default run, and by the tests of bad input.
