@@ -1,12 +1,15 @@
 """An address for each process and, where namespaces are allowed, a router that can drop packets."""
 
 import contextlib
+import os
 import random
 import subprocess
 from pathlib import Path
 
 # Whatever runs under this has a network of its own, and takes its processes with it when it ends.
 ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+if os.geteuid() != 0:
+    ISOLATE.append("--map-root-user")
 _PREPARE = """
     mount -t tmpfs none /run
     ip link set lo up
