@@ -62,7 +62,9 @@ def test_the_debian_package(tmp_path):
     (database / "info").mkdir(parents=True)
     for file in ("status", "info/format"):
         shutil.copy(f"/var/lib/dpkg/{file}", database / file)
-    dpkg = ["env", "PATH=/usr/sbin:/usr/bin:/sbin:/bin", "dpkg", f"--root={root}", "--force-not-root"]
+    (tmp_path / "ldconfig").symlink_to("/bin/true")  # The real one would rewrite this machine's cache.
+    path = f"PATH={tmp_path}:/usr/sbin:/usr/bin:/sbin:/bin"
+    dpkg = ["env", path, "dpkg", f"--root={root}", "--force-not-root"]
     shell(*dpkg, "--log=/dev/null", "--no-triggers", "--force-script-chrootless", "--install", package)
     use_installation(root / "usr", tmp_path / "consumer")
 
