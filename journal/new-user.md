@@ -1,0 +1,68 @@
+# A new user's first hour
+
+Every suite had only ever run on machines that already had everything. So the README and the guides were followed, to the
+letter, in a bare Debian 12 (`debootstrap --variant=minbase --include=git,ca-certificates`), pinned to 2 cores with `taskset`.
+The machine was busy throughout (load 100 to 600 on 32 cores), so every time below is on the slow side.
+
+## The two commands
+
+`./dev demo` ran at 2d9c347 with nothing cached. It passed in 12 minutes, nearly all of them the build: 14 minutes of CPU.
+
+Then each suite ran at 1f68d62 in its own overlay of what the demo had installed, so that none could lean on a package that
+another suite had brought (but `sim` followed `unit`, and `fuzz` followed lint; `spec` ran a few commits earlier). To fit the
+time, these shared a warm ccache, and `fuzz` and `engines` had 8 cores. `./dev test` was never run as one command on a cold
+cache. Adding up the parts suggests about an hour on 2 cores.
+
+**No suite lacked a package.**
+
+| Suite | Result | Minutes |
+|---|---|---|
+| lint, `fuzz` | passed | 5.5, with the whole Clang build |
+| `spec` | 39 checks passed | 1.2 |
+| `unit`, `sim` | passed | 2.9 |
+| `cluster` | 13 tests could not start their pools (see below) and passed when run again; the rest passed | 13.8 |
+| `faults` | passed | 4.0 |
+| `mutants` | 34 of 34 caught | 1.5 |
+| `./dev python`, the README's example, `python` | 83 passed | 2.9 |
+| `monitoring` | one test hung (see below); 6 passed once it was freed | |
+| `engines` | 42 passed | 14.0 |
+
+A user with sudo also ran the demo, one pool of `faults`, and the tests of packaging and bad disks.
+
+## What went wrong
+
+| Met | Now |
+|---|---|
+| A suite started with `&` from a script ignores SIGINT, and a test that interrupts a benchmark waited for its ten minutes. | The tests restore the signal. |
+| Without root, the test of the Debian package failed in `ldconfig`, and `faults` ran with no partitions. | The test has its own `ldconfig`; `faults` uses a user namespace. |
+| `kvtarn recover` printed nothing, and succeeded on an etcd that held no pool. | It says what it did, fails on such an etcd, and has a test. |
+| After a node was drained and stopped, as the guide says, the pool was "NOT HEALTHY" for an hour. | A drained node's absence is no problem. |
+| The Python client advised setting `KVTARN_TOKEN`, which it does not read. | The message names `token_file` too. |
+| On 2 cores the demo's mixed traffic hit 19% of the time, as did an ideal LRU. | It plays chat: 46% in one run. |
+| The guides left out `--dir`, the flags of `etcdctl snapshot restore`, and Python's TLS options. | Added. |
+
+Starting servers by hand on separate loopback addresses, narrow tokens, TLS, replacing an etcd member, recovering from one
+disk, and the C++ example against an installed library all worked as written.
+
+## Left as it is
+
+- **The first build is slow,** and `./dev test` needs three: release, check and fuzz. Precompiled headers were not tried.
+- **`kvtarn up` can lose a race for a port** to a pool of another user, or of a container that shares the network but not
+  `/tmp`. Each then has its own rotation, and once two meet they keep step. That is what stopped the 13 tests. The error names
+  the port.
+- **`kvtarn recover` does not check that the metadata servers have stopped.** Any that run find themselves retired, and exit.
+
+## Tests that had been changed after they failed
+
+Each was read again by someone who had not changed it.
+
+| Test | Verdict |
+|---|---|
+| The simulator lets a rebuild swap an older object for a younger | Wider than R11: it held at any time after a rebuild. Now only in the grace period, and two planted bugs show that it still bites. |
+| ... and either way round, across a recovery of etcd | This excused the loss of a saved object. The system was fixed and the excuse removed: see [bugs.md](bugs.md). |
+| A node's memory with tiny objects | Weaker: 160,000 objects against a limit of 160,000. Back at 200,000 and 190,000, with its added load: 103 MiB over the donation. |
+| A refused write under TLS | Sharper, but it had lost its real client. It has both now. |
+| A lease's upper bound allows for a snapshot's transit | Wider, by a time that the servers report and a joiner cannot know. Capped at 1 s; it is usually a few ms. |
+| The fault audit repeats a call if the auditor was starved | Wider, and without limit. Now three tries. |
+| The fault suite measures fill on the SSD | Right, since a node with an SSD keeps an eighth of its memory free; its write rate was raised too. In every pool, 95% is asked of the peak only. On 2 cores the medians were 91% and 94%. |
+| A node whose reads fail; placement that refuses; pausing every thread; the power cut; deaths under TLS | As strict or stricter. |
