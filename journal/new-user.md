@@ -58,8 +58,8 @@ Each was read again by someone who had not changed it.
 
 | Test | Verdict |
 |---|---|
-| The simulator lets a rebuild swap an older object for a younger | Wider than R11: it held at any time after a rebuild. Now only in the grace period, and two planted bugs show that it still bites. |
-| ... and either way round, across a recovery of etcd | This excused the loss of a saved object. The system was fixed and the excuse removed: see [bugs.md](bugs.md). |
+| The simulator lets a rebuild swap an older object for a younger | Wider than R11: it held at any time after a rebuild. Now only in the grace period. Of two bugs planted to test that, seeds catch a reversed order; they no longer reach a replacement after the grace period, which a unit test catches. |
+| ... and either way round, across a recovery of etcd | This excused the loss of a saved object. The system was fixed and the excuse removed: see [bugs.md](bugs.md). [promises.md](../docs/promises.md) states the rarer case that remains. |
 | A node's memory with tiny objects | Weaker: 160,000 objects against a limit of 160,000. Back at 200,000 and 190,000, with its added load: 103 MiB over the donation. |
 | A refused write under TLS | Sharper, but it had lost its real client. It has both now. |
 | A lease's upper bound allows for a snapshot's transit | Wider, by a time that the servers report and a joiner cannot know. Capped at 1 s; it is usually a few ms. |
