@@ -146,3 +146,7 @@ cluster test used a token.
   missed, so its wait ended at once, and it passed only if enough reads crossed the tapped link. It now waits for the replicas.
 - **A number such as 1e28 in `pool.json` was converted with undefined behaviour.** Now the file is refused. *Found by*
   `./dev test fuzz`, in a campaign's first minutes. *Missed by* its default run, and by the tests of bad input.
+- **`kvtarn up` could return with one server leading every shard,** just before 40 handovers. It took 150 ms without a move for
+  the end, but an heir first waits to hear every node, which can take a heartbeat. It now waits for the leaders to be even.
+  *Found by* `test_up_returns_a_ready_pool_and_describes_it`, in one run of the suite in three.
+- **The mutants suite took 646 s, not 27:** with `CI` set, pytest diffed megabytes until its timeout, which counted as a catch.

@@ -27,6 +27,9 @@ constexpr Duration kReadyPatience = 3min;
 // A pool is first ready while its leaders are still spreading out. They have finished once none moves for so
 // long.
 constexpr Duration kCalm = 150ms;
+// While they are uneven, a lull may only mean that an heir has yet to hear every node. With --keep-leaders it
+// is the end.
+constexpr Duration kCalmIfUneven = 2s;
 // For a server to hand over its shards, or finish its transfers.
 constexpr Duration kStopPatience = 10s;
 
@@ -113,11 +116,22 @@ absl::Status StartListening(Launcher& launcher, Process& server) {
                         [&] { return IsListening(server.listen); });
 }
 
-// What the pool is still waiting for, if anything. Also says how far its shard map has come.
-std::string Lack(const PoolFile& pool, uint64_t& map_version) {
+struct Spread {
+  uint64_t map_version = 0;
+  bool even = false;
+};
+
+bool LeadersAreEven(const Survey& survey) {
+  std::vector<int> leads;
+  for (const Survey::Meta& server : survey.meta) leads.push_back(server.status.leads_size());
+  return !leads.empty() && std::ranges::max(leads) - std::ranges::min(leads) <= 1;
+}
+
+// What the pool is still waiting for, if anything. Also says how far its leaders have spread.
+std::string Lack(const PoolFile& pool, Spread& spread) {
   const absl::StatusOr<Survey> survey = TakeSurvey(pool.address(), pool.identity());
   if (!survey.ok()) return std::string(survey.status().message());
-  map_version = survey->map.version();
+  spread = {.map_version = survey->map.version(), .even = LeadersAreEven(*survey)};
   for (const Process& process : pool.processes) {
     const auto is_meta = [&](const Survey::Meta& server) { return server.name == process.name && server.up; };
     const auto is_node = [&](const wire::NodeStatus& node) {
@@ -138,14 +152,14 @@ absl::Status StartWhatIsMissing(Launcher& launcher) {
       KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
   }
   std::string lack;
-  uint64_t version = 0;
+  Spread spread;
   Instant calm_since = Now();
   const absl::Status status = launcher.Await("the pool to be ready", kReadyPatience, [&] {
-    const uint64_t previous = version;
-    lack = Lack(launcher.pool(), version);
-    if (!lack.empty() || version != previous) calm_since = Now();
+    const uint64_t previous = spread.map_version;
+    lack = Lack(launcher.pool(), spread);
+    if (!lack.empty() || spread.map_version != previous) calm_since = Now();
     if (lack.empty()) lack = "its shards keep moving";
-    return Now() - calm_since >= kCalm;
+    return Now() - calm_since >= (spread.even ? kCalm : kCalmIfUneven);
   });
   if (absl::IsDeadlineExceeded(status))
     return absl::DeadlineExceededError(absl::StrCat(status.message(), ": ", lack));

@@ -33,6 +33,7 @@ def test_what_is_read_again_is_promoted_and_what_is_read_once_is_not(make_pool):
     client = pool.client()
     hot, once = save(client, "hot", 1, MIB), save(client, "once", 1, MIB)
     save(client, "filler", 40, MIB)
+    wait_until(lambda: tiers_of(pool, "hot-0") == tiers_of(pool, "once-0") == ["ssd"], "the demotions")
     assert not missing(client, once)
 
     wait_until(lambda: not missing(client, hot) and "memory" in tiers_of(pool, "hot-0"), "a promotion")
