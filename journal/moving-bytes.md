@@ -18,6 +18,10 @@ spent 1.65 CPU-seconds per GB, so bursts ran out of cores, and p99 was seven flo
 little better, at 1.2 to 1.3 CPU-seconds and four to seven floors. So the limit was the cost of a byte and not our scheduling.
 `perf` on a plain-socket loop put half of the sender's time in zeroing fresh socket pages and the other half in copying to them.
 
+Its final figures, on three seeds of mixed traffic: p99 of 818, 467 and 807 ms, or 5.6, 6.2 and 9.1 floors; 1.4 CPU-seconds per GB;
+and a hit rate 5 to 8 points under an ideal LRU's, so that no run was valid. [docs/performance.md](../docs/performance.md) sets the
+present code beside it.
+
 ## Options
 
 All are in commit `879db16` behind `KVTARN_TRIAL`, with `tools/trial` to run them. Mixed traffic at 100 Gbit/s, 8 nodes, 24
