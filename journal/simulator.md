@@ -55,9 +55,14 @@ All are `./dev test sim --first N --seeds M`, on 12 to 16 cores of a machine tha
 | 632ae3b | From 1, stopped after about 700,000 | | Two failures with one cause: a grace period one tick short. |
 | 632ae3b, address and undefined-behaviour sanitizers | 6,000 from 500,000 | 9 hours | Clean. |
 | d680cb7 | From 1, stopped after about 600,000 | | Four failures with two causes: space freed under a lease, and a writer that kept meeting its own dead tickets. |
-| 2025078 | From 1, stopped at the first failure, 11,394 | | A rebuild kept the older of two objects that a recovery of etcd lay between. Not fixed: it is now [a stated limit](../docs/promises.md), which the check allows. |
+| 2025078 | From 1, stopped at the first failure, 11,394 | | A rebuild kept the older of two objects that a recovery of etcd lay between. The check was widened to allow that, wrongly: 85bb820 fixed the system and took the allowance back. |
+| 4eb3026 | 1,000,000 from 1 | 1,540 hours | **Clean**, in 11.6 billion events; with that allowance. |
+| 88fec46 | 6,000 from 1, and 4,000 fresh | 16 hours | Clean. |
 
-No seed has shown a wrong byte. [bugs.md](bugs.md) has the six bugs that were found. The one early free came in a single seed
+The logic has changed since the million, notably in how long a rebuild's grace period lasts and in how object ids are
+ordered, and has had only small campaigns since.
+
+No seed has shown a wrong byte. [bugs.md](bugs.md) has the bugs that were found. The one early free came in a single seed
 of the first 1.6 million, though its code had been there throughout, so a million is not plenty.
 
 Some failures were the checks' own, and the checks were corrected: a replica that was published and freed within one turn
