@@ -150,3 +150,13 @@ cluster test used a token.
   the end, but an heir first waits to hear every node, which can take a heartbeat. It now waits for the leaders to be even.
   *Found by* `test_up_returns_a_ready_pool_and_describes_it`, in one run of the suite in three.
 - **The mutants suite took 646 s, not 27:** with `CI` set, pytest diffed megabytes until its timeout, which counted as a catch.
+
+## A metadata server stopped because one read of etcd was old
+
+On a machine that its host was starving, a read gave version 74 of the pool's record after 75, with no member restarted, and the
+server stopped as R12 says. etcd has a known bug that fits, its issue 20418: a paused member can serve a stale read. That is
+inferred, not reproduced. A server now confirms an old answer with a swap that changes nothing, which goes through etcd's log.
+**Still open:** a leader with no backup relies on such reads in its rounds (R9), and cannot notice one that is old but equal to
+what it knows. It could then answer once after being replaced; the node's check and the checksum still guard the bytes. Use an etcd
+with the fix, or make those reads swaps too and measure the cost. *Found by* 1,800 real nodes on 128 machines. *Missed by* the
+simulator and the models, whose etcd is linearizable.
