@@ -73,6 +73,7 @@ second winner of a race or late call was ever seen.
 | 8a7c90b | pinned to 2 busy cores | the default run, seed 906464104 | 0 |
 | 85bb820, with the narrower excuses below | 32 shared cores at load 190, namespaces | seed 927886515; three pools for 150 s each | 0 |
 | 5b29ea0 | 32 shared cores, namespaces | seed 433057756; three pools for 420 s each: 593 faults, 493,125 calls, 889,200 hits, 106,284 stored Puts; the latest call ended 58 ms late | 0 |
+| 6db0004, after the fix in 9f08319 | the same | seed 741263565; three pools for 100 s each | 0 |
 
 The ten machines were three for etcd and metadata, five nodes (four with SSD) and two for clients, of 2 to 4 cores, with
 `--skew 0.05`. The pool was 95.6% full at the median. There were 516,777 calls, 1,080,144 hits and 80,415 stored Puts; the latest
@@ -138,3 +139,6 @@ held a key or missed a verdict, so any node that is out during a Remove, or was 
 Since 5781e08, object ids keep their order across `kvtarn recover`. A rebuild can still keep the older of two objects, and free the
 saved one, if their ids have wrapped round, or if etcd was recovered between them from a disk older than an earlier recovery. The key
 stays readable, with the other Put's bytes. The nemesis never runs `recover`, so no history here tests that fix.
+
+A leader with no backup trusts a read of etcd, which a paused member may answer with an old value: see [bugs.md](bugs.md). Nothing
+here provokes that on purpose.
