@@ -27,7 +27,7 @@ class Ledger {
     kFreed = 4,      // Two bits.
     kStored = 16,    // Its Put has succeeded.
     kProposed = 32,  // A node has offered to evict it.
-    kMissed = 64,    // A lookup that began after it was stored has missed.
+    kMissed = 64,    // A lookup that began after it was stored has missed, with no proposal undeclined.
   };
   static constexpr uint16_t kEitherFreed = kFreed | kFreed << 1;
 
@@ -36,6 +36,9 @@ class Ledger {
     uint64_t replicas[2];
     uint16_t nodes[2];
     std::atomic<uint16_t> flags;
+    // Evictions sent, less those answered KEEP. Any of the rest may have been granted, though nothing is
+    // freed: a FREE can be lost in a failover, and the next inventory then brings the object back.
+    std::atomic<uint16_t> undeclined;
     std::atomic<Millis> leased_until;  // As its holders count: from before they asked.
     std::atomic<Millis> asked_until;   // The same for every request sent, answered or not.
   };

@@ -41,6 +41,7 @@ class StandInClients : public Actor {
         Batch& batch = found->second;
         Item& item = batch.items.at(answer.tag() & 63);
         if (item.step == Step::kDone || TagOf(found->first, batch, item) != answer.tag()) continue;
+        if (IsNotYet(batch, answer)) continue;
         act(batch, item, answer);
         if (item.step != Step::kDone) SendItem(now, found->first, batch, item);
         if (item.step == Step::kDone && --batch.unfinished == 0) Finish(now, found);
@@ -101,6 +102,15 @@ class StandInClients : public Actor {
   static uint64_t TagOf(uint64_t id, const Batch& batch, const Item& item) {
     return id << 8 | (item.attempt & 3) << 6 | static_cast<uint64_t>(&item - batch.items.data());
   }
+
+  // Answers that decide nothing. The request goes again when its batch is next resent.
+  static bool IsNotYet(const Batch& batch, const wire::LookupAnswer& answer) {
+    return batch.kind == Kind::kAudit && answer.outcome() == wire::LookupAnswer::UNAVAILABLE;
+  }
+  static bool IsNotYet(const Batch&, const wire::ClaimAnswer& answer) {
+    return answer.outcome() == wire::ClaimAnswer::WAIT;
+  }
+  static bool IsNotYet(const Batch&, const wire::PublishAnswer&) { return false; }
 
   void Connect() {
     for (uint32_t place = 0; place < part_.machines(); ++place) {
@@ -259,8 +269,8 @@ class StandInClients : public Actor {
       gauges.Add(kHits, hit);
     }
     if (!hit) {
-      const bool denied = answer.outcome() == wire::LookupAnswer::MISS || batch.kind == Kind::kAudit;
-      if (denied && item.was_stored) row.flags |= Ledger::kMissed;
+      const bool denied = answer.outcome() == wire::LookupAnswer::MISS;
+      if (denied && item.was_stored && row.undeclined == 0) row.flags |= Ledger::kMissed;
       batch.failed |= !denied;
       return;
     }

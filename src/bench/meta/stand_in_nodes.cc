@@ -179,10 +179,11 @@ class StandInNodes : public Actor {
   }
 
   void Obey(Instant now, Node& node, const Address& line, const wire::Verdict& verdict) {
-    Shard* shard = Heed(node, verdict.scope());
-    if (shard == nullptr || !shard->attached || verdict.scope().attachment() != shard->attachment) return;
     const ObjectNumber object = Ledger::NumberOf(verdict.key());
     Ledger::Row& row = ledger_[object];
+    if (verdict.outcome() == wire::Verdict::KEEP) --row.undeclined;
+    Shard* shard = Heed(node, verdict.scope());
+    if (shard == nullptr || !shard->attached || verdict.scope().attachment() != shard->attachment) return;
     const int side = SideOf(node, object);
     const bool has = row.replicas[side] == verdict.replica() && Has(node, object);
     if (verdict.outcome() == wire::Verdict::FREE && has) Free(now, node, object);
@@ -290,6 +291,7 @@ class StandInNodes : public Actor {
     proposal.sent_to = leaders_.LeaderOf(id);
     if (!shard.attached || proposal.sent_to.empty()) return;
 
+    ++ledger_[object].undeclined;
     wire::Eviction& eviction = *FrameTo(node, Line(proposal.sent_to, node.number)).add_evictions();
     eviction.mutable_scope()->set_shard(Raw(id));
     eviction.mutable_scope()->set_epoch(shard.epoch);
