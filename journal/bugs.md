@@ -160,9 +160,9 @@ inferred, not reproduced. A server now confirms an old answer with a swap that c
 what it knows. It could then answer once after being replaced; the node's check and the checksum still guard the bytes. Use an etcd
 with the fix, or make those reads swaps too and measure the cost. *Found by* 1,800 real nodes on 128 machines. *Missed by* the
 simulator and the models, whose etcd is linearizable.
-- **`kvtarn bench meta` reports losses and wrong answers that are none, when it is starved.** *Found by* the cluster suite under
+- **`kvtarn bench meta` reported losses and wrong answers that were none, when it was starved.** *Found by* the cluster suite under
   the sanitizers ([fuzzing.md](fuzzing.md)), and reproduced on a release build by pausing its processes with SIGSTOP. Its
-  accounting had three faults. The audit took `UNAVAILABLE` for a loss: 23,144 objects, with the stand-in nodes paused for 15 s.
+  accounting had three faults, now corrected. The audit took `UNAVAILABLE` for a loss: 23,144 objects, with the stand-in nodes paused for 15 s.
   A claim's `WAIT` counted as a wrong answer: up to 986 came in one run. And a miss counted as a loss if the leader had granted an
   eviction whose `FREE` the stand-in never acted on: 128 objects in one run, each of them proposed for eviction. In 28 more runs,
   paused or starved and with the servers' debug logs kept, 30 objects would have been counted so, and the logs show every one as

@@ -58,9 +58,7 @@ All are `./dev test sim --first N --seeds M`, on 12 to 16 cores of a machine tha
 | 2025078 | From 1, stopped at the first failure, 11,394 | | A rebuild kept the older of two objects that a recovery of etcd lay between. The check was widened to allow that, wrongly: 85bb820 fixed the system and took the allowance back. |
 | 4eb3026 | 1,000,000 from 1 | 1,540 hours | **Clean**, in 11.6 billion events; with that allowance. |
 | 88fec46 | 6,000 from 1, and 4,000 fresh | 16 hours | Clean. |
-
-The logic has changed since the million, notably in how long a rebuild's grace period lasts and in how object ids are
-ordered, and has had only small campaigns since.
+| 9f08319, on 64 idle cores | 1,000,000 from 2,000,000 | 1,580 hours | **Clean**, in 11.6 billion events; without the allowance. |
 
 No seed has shown a wrong byte. [bugs.md](bugs.md) has the bugs that were found. The one early free came in a single seed
 of the first 1.6 million, though its code had been there throughout, so a million is not plenty.
