@@ -108,8 +108,9 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
     }
     return;
   }
-  // A ghost goes with the shard's last copy, and a rebuilt shard must not find this replica again.
-  if (cause == Cause::kRemoved && leased && attachments_.IsOpen(replica.slot)) {
+  // A ghost goes with the shard's last copy. By then the key may have been removed, and a rebuilt shard must
+  // not find this replica again.
+  if (leased && attachments_.IsOpen(replica.slot)) {
     attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::WITHDRAWN);
   }
   // If a plain FREE is lost, the node keeps the replica until it proposes it or an inventory offers it again.

@@ -106,6 +106,25 @@ TEST_F(Reclaim, RemovedObjectIsAdoptedAgainWhileItsDemotionIsUnderWay) {
   RunFor(kTiming.lookup_lease);
 }
 
+TEST_F(Reclaim, SpareLeftUnderALeaseAndThenItsKeyIsRemovedAndTheShardRebuilt) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 4 * node::kSectorBytes});
+  const Item item = Saved();
+  Demote(item);
+  ASSERT_TRUE(world().Await(5s, [&] { return Get(item) == StopReason::kNone && !ReplicasOf(item).empty(); }));
+  ASSERT_TRUE(world().Await(5s, [&] {
+    Lookup(item);
+    Put(world().NewItem(), 100ms);
+    return Reached("promoted_replica_left_ssd");
+  }));
+  bool removed = false;
+  client().Remove(item.key.key, 1s, [&](bool confirmed) { removed = confirmed; });
+  ASSERT_TRUE(RunUntil([&] { return removed; }));
+  RunFor(290ms);
+  Restart(Metas());
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Lookup(item), StopReason::kMiss);
+}
+
 TEST_F(Reclaim, TwoRepairsEachWaitForTheSpaceOfTheOthersSource) {
   Boot({.nodes = 3, .memory_bytes = 1000});
   // The first two nodes each get one object, and the third, which had the other replicas, goes for good.
