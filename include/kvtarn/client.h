@@ -23,12 +23,9 @@
 #include <string_view>
 #include <vector>
 
-namespace kvtarn {
+#include "kvtarn/limits.h"
 
-inline constexpr size_t kMaxKeyBytes = 512;
-inline constexpr size_t kMaxObjectBytes = size_t{256} << 20;
-inline constexpr size_t kMaxKeysPerCall = 16384;
-inline constexpr int kMaxReplicas = 3;
+namespace kvtarn {
 
 // The memory of one object, in one piece or many. The object is the pieces end to end.
 using Buffer = std::vector<std::span<std::byte>>;

@@ -57,7 +57,6 @@ class Stream {
   // with the rest, and shows any failure.
   size_t WriteNow(std::string_view bytes);
   Task<bool> Flush() { return Write({}); }
-  size_t queued_bytes() const { return queued_.size(); }
 
   // Takes the socket off the event loop until an operation next has to wait. Otherwise every packet of a long
   // transfer wakes an idle thread for nothing. No operation may be waiting.

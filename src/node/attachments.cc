@@ -68,7 +68,7 @@ void Attachments::SendPage(ShardId id, uint32_t page) {
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);
-    replica->object.To(listed.mutable_object());
+    ToWire(replica->object, listed.mutable_object());
   }
 }
 

@@ -152,7 +152,7 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
 net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   const Instant began = Now();
   const uint64_t size_bytes = request.object().size_bytes();
-  if (size_bytes > kLargestObjectBytes) co_return false;
+  if (size_bytes > kMaxObjectBytes) co_return false;
   if (batch_ && size_bytes >= kBatchBytes) {
     const bool sent = co_await Flush();
     if (!sent) co_return false;

@@ -28,7 +28,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
     const bool fan_out = IsFanOut(order);
     if (fan_out && !relays_.HasRoomFor(order.object().size_bytes())) return nullptr;
     if (!fan_out && !ssd_.TakesRepair(order.object().size_bytes())) return nullptr;
-    auto reservation = intake_.Begin(now, id, Object::From(order.object()),
+    auto reservation = intake_.Begin(now, id, FromWire(order.object()),
                                      fan_out ? Urgency::kFanOut : Urgency::kBackground, {});
     if (reservation) reservation->replica().cold = !fan_out && order.source().tier() == wire::SSD;
     return reservation;

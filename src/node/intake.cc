@@ -26,7 +26,7 @@ Reservation::State Reservation::state() const {
 std::unique_ptr<Reservation> Intake::Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
                                            ReservationEvents events) {
   const uint64_t footprint = table_.space(tier_).Footprint(object.size_bytes);
-  if (id == ReplicaId{} || object.size_bytes == 0 || object.size_bytes > kLargestObjectBytes) return nullptr;
+  if (id == ReplicaId{} || !IsObjectSize(object.size_bytes)) return nullptr;
   if (line_.size() >= kLongestLine || footprint > table_.space(tier_).capacity_bytes()) return nullptr;
   Replica* replica = table_.Add(id, object, tier_);
   if (replica == nullptr) return nullptr;

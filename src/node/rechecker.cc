@@ -35,7 +35,7 @@ bool Rechecker::Step(Instant now) {
     check_->unsummed = std::move(slice.bytes);
   }
   for (const auto piece : Slice(check_->unsummed, 0, kBlockBytes)) check_->summer.Add(piece);
-  check_->unsummed = Slice(check_->unsummed, kBlockBytes, kLargestObjectBytes);
+  check_->unsummed = Slice(check_->unsummed, kBlockBytes, kMaxObjectBytes);
 
   const Replica& replica = check_->pin.replica();
   if (check_->summer.summed_bytes() == replica.object.size_bytes) {

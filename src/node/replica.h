@@ -1,40 +1,12 @@
 // What a node knows of one stored copy.
 #pragma once
 
-#include "base/key.h"
+#include "base/object.h"
 #include "base/time.h"
 #include "node/extents.h"
 #include "wire/convert.h"
 
 namespace kvtarn::node {
-
-inline constexpr uint64_t kLargestObjectBytes = uint64_t{256} << 20;
-
-// wire::Object, in a third of the memory.
-struct Object {
-  Key key;
-  Generation generation{};
-  ObjectId id{};
-  uint32_t size_bytes = 0;
-  uint32_t wanted_replicas = 0;
-  Checksum checksum;
-
-  bool operator==(const Object&) const = default;
-
-  static Object From(const wire::Object& object) {
-    return {FromWire(object.key()), Generation{object.generation()}, ObjectId{object.id()},
-            object.size_bytes(),    object.wanted_replicas(),        FromWire(object.checksum())};
-  }
-
-  void To(wire::Object* out) const {
-    ToWire(key, out->mutable_key());
-    out->set_generation(Raw(generation));
-    out->set_id(Raw(id));
-    out->set_size_bytes(size_bytes);
-    out->set_wanted_replicas(wanted_replicas);
-    ToWire(checksum, out->mutable_checksum());
-  }
-};
 
 // A replica only ever moves down this list, and may skip to the end.
 enum class ReplicaState : uint8_t {

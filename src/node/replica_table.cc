@@ -108,9 +108,8 @@ Replica* ReplicaTable::Restore(ReplicaId id, const Object& object, const Checksu
                                const Extents& extents) {
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
-  if (id == ReplicaId{} || object.size_bytes == 0 || object.size_bytes > kLargestObjectBytes ||
-      bytes != ssd_.Footprint(object.size_bytes) || ssd_replicas_ >= most_ssd_replicas_ ||
-      replicas_.contains(id) || !ssd_.Claim(extents)) {
+  if (id == ReplicaId{} || !IsObjectSize(object.size_bytes) || bytes != ssd_.Footprint(object.size_bytes) ||
+      ssd_replicas_ >= most_ssd_replicas_ || replicas_.contains(id) || !ssd_.Claim(extents)) {
     return nullptr;
   }
   Replica& replica = *Add(id, object, wire::SSD);

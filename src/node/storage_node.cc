@@ -253,7 +253,7 @@ std::unique_ptr<Reading> StorageNode::ReadRange(Replica& replica, uint64_t offse
 
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
                                                      ReservationEvents events) {
-  const Object object = Object::From(request.object());
+  const Object object = FromWire(request.object());
   if (drainer_.draining() || attachments_.OpenAttachment(object.key) == AttachmentId{}) return nullptr;
   const ReplicaId id{request.target().replica()};
   auto reservation = intake_.Begin(now, id, object, Urgency::kPut, std::move(events));

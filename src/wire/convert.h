@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "base/key.h"
+#include "base/object.h"
 #include "wire/common.pb.h"
 
 namespace kvtarn {
@@ -20,6 +21,24 @@ inline void ToWire(const Key& key, wire::Key* out) {
 inline void ToWire(const Checksum& sum, wire::Checksum* out) {
   out->set_high(sum.high);
   out->set_low(sum.low);
+}
+
+inline Object FromWire(const wire::Object& object) {
+  return {.key = FromWire(object.key()),
+          .generation = Generation{object.generation()},
+          .id = ObjectId{object.id()},
+          .size_bytes = object.size_bytes(),
+          .wanted_replicas = object.wanted_replicas(),
+          .checksum = FromWire(object.checksum())};
+}
+
+inline void ToWire(const Object& object, wire::Object* out) {
+  ToWire(object.key, out->mutable_key());
+  out->set_generation(Raw(object.generation));
+  out->set_id(Raw(object.id));
+  out->set_size_bytes(object.size_bytes);
+  out->set_wanted_replicas(object.wanted_replicas);
+  if (object.checksum != Checksum{}) ToWire(object.checksum, out->mutable_checksum());
 }
 
 }  // namespace kvtarn

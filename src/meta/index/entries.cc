@@ -67,7 +67,7 @@ class Reader {
   }
   void Length(Replicas& replicas) {
     const auto length = Next<uint16_t>();
-    ok_ &= length <= kMaxReplicas;
+    ok_ &= length <= kMaxReplicasPerRecord;
     if (ok_) replicas.resize(length);
   }
   void Text(std::string& text) {

@@ -7,35 +7,19 @@
 #include <algorithm>
 #include <string>
 
-#include "base/key.h"
+#include "base/object.h"
 #include "base/time.h"
 
 namespace kvtarn::meta {
 
-inline constexpr uint32_t kMaxObjectBytes = 256 << 20;
-inline constexpr uint32_t kMaxWantedReplicas = 16;
-inline constexpr size_t kMaxReplicas = 1024;
+// Fan-out and repair add to those that the Put asked for.
+inline constexpr size_t kMaxReplicasPerRecord = 1024;
 
 // An attachment's place in its shard's table. It is reused once nothing refers to it.
 enum class Slot : uint32_t {};
 inline constexpr uint32_t kMaxSlots = 1 << 20;
 
 enum class Tier : uint8_t { kMemory, kSsd };
-
-struct Object {
-  Key key;
-  Generation generation{};
-  ObjectId id{};
-  uint32_t size_bytes = 0;
-  uint32_t wanted_replicas = 0;
-  Checksum checksum;
-
-  bool operator==(const Object&) const = default;
-  bool IsValid() const {
-    return size_bytes >= 1 && size_bytes <= kMaxObjectBytes && wanted_replicas >= 1 &&
-           wanted_replicas <= kMaxWantedReplicas;
-  }
-};
 
 struct Replica {
   ReplicaId id{};

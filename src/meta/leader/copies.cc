@@ -142,7 +142,7 @@ void CopyTickets::Renew(Tickets::iterator ticket) {
 
 bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
   std::optional<Record> record = removals_.Find(name.first);
-  if (!record || record->object.id != ticket.object || record->replicas.size() >= kMaxReplicas) {
+  if (!record || record->object.id != ticket.object || record->replicas.size() >= kMaxReplicasPerRecord) {
     KVTARN_REACHED("copy_of_unpublished_object");
     return false;
   }

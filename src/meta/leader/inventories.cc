@@ -93,7 +93,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }
-  const bool displaced = record && (record->object != object || record->replicas.size() >= kMaxReplicas);
+  const bool displaced =
+      record && (record->object != object || record->replicas.size() >= kMaxReplicasPerRecord);
   if (unfit || displaced) {
     if (displaced) KVTARN_REACHED("offered_replica_displaced");
     ++tenure_.counters().replicas_not_adopted;

@@ -35,7 +35,7 @@ int64_t RowSum(ReplicaId replica, const void* bytes, size_t size) {
 std::string Encode(const CatalogueEntry& entry, uint64_t sequence) {
   CatalogueRow row;
   row.set_sequence(sequence);
-  entry.object.To(row.mutable_object());
+  ToWire(entry.object, row.mutable_object());
   ToWire(entry.payload_sum, row.mutable_payload_sum());
   for (const Extent& extent : entry.extents) {
     row.add_extents(extent.offset);
@@ -58,7 +58,7 @@ std::optional<SequencedEntry> Decode(const Statement& select) {
       !row.ParseFromArray(bytes, size)) {
     return std::nullopt;
   }
-  CatalogueEntry entry{replica, Object::From(row.object()), FromWire(row.payload_sum())};
+  CatalogueEntry entry{replica, FromWire(row.object()), FromWire(row.payload_sum())};
   for (int i = 0; i + 1 < row.extents_size(); i += 2) {
     entry.extents.push_back({row.extents(i), row.extents(i + 1)});
   }

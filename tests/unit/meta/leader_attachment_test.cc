@@ -99,42 +99,43 @@ TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {
   EXPECT_EQ(Publish(publish)->outcome(), wire::PublishAnswer::STORED);
 }
 
-TEST_F(LeaderTest, ARebuildKeepsAKeysYoungerObjectThoughAnOlderIsOfferedFirst) {
-  AddNodes({"a"});
-  const auto older = Put(1, 1);
-  AddNodes({"b", "c"});
-  nodes_["a"].silent = true;
-  Pass(2 * timing_.grace);
-  const auto younger = Put(1);
+// A key has an older object on node a, and a younger one on b and c. The shard is rebuilt, and hears from a
+// first.
+class TwoObjectsTest : public LeaderTest {
+ protected:
+  TwoObjectsTest() {
+    AddNodes({"a"});
+    older_ = Put(1, 1);
+    AddNodes({"b", "c"});
+    nodes_["a"].silent = true;
+    Pass(2 * timing_.grace);
+    younger_ = Put(1);
 
-  nodes_["b"].silent = nodes_["c"].silent = true;
-  Rebuild();
-  nodes_["a"].silent = false;
+    nodes_["b"].silent = nodes_["c"].silent = true;
+    Rebuild();
+    nodes_["a"].silent = false;
+  }
+
+  std::vector<wire::Target> older_;
+  std::vector<wire::Target> younger_;
+};
+
+TEST_F(TwoObjectsTest, ARebuildKeepsAKeysYoungerObjectThoughAnOlderIsOfferedFirst) {
   Pass(1s);
   EXPECT_EQ(Readable(1).size(), 1);
   nodes_["b"].silent = nodes_["c"].silent = false;
   Pass(2 * timing_.grace);
-  EXPECT_TRUE(Holds(younger[0]) && Holds(younger[1]));
-  EXPECT_FALSE(Holds(older[0]));
+  EXPECT_TRUE(Holds(younger_[0]) && Holds(younger_[1]));
+  EXPECT_FALSE(Holds(older_[0]));
 }
 
-TEST_F(LeaderTest, OnceARebuildIsOverEvenAYoungerObjectDisplacesNothing) {
-  AddNodes({"a"});
-  const auto older = Put(1, 1);
-  AddNodes({"b", "c"});
-  nodes_["a"].silent = true;
-  Pass(2 * timing_.grace);
-  const auto younger = Put(1);
-
-  nodes_["b"].silent = nodes_["c"].silent = true;
-  Rebuild();
-  nodes_["a"].silent = false;
+TEST_F(TwoObjectsTest, OnceARebuildIsOverEvenAYoungerObjectDisplacesNothing) {
   Pass(timing_.grace + 1min);
   nodes_["b"].silent = nodes_["c"].silent = false;
   Pass(2 * timing_.grace);
   EXPECT_EQ(Readable(1), std::set<std::string>{"a"});
-  EXPECT_TRUE(Holds(older[0]));
-  EXPECT_FALSE(Holds(younger[0]) || Holds(younger[1]));
+  EXPECT_TRUE(Holds(older_[0]));
+  EXPECT_FALSE(Holds(younger_[0]) || Holds(younger_[1]));
 }
 
 TEST_F(LeaderTest, ALateNodesReplicasAreAdoptedUnlessTheKeyHasAnotherObject) {

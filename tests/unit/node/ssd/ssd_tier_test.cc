@@ -85,7 +85,7 @@ class SsdTest : public SsdStartTest {
 
 TEST_F(SsdStartTest, OffersItsCatalogueButServesNothingUntilThatIsChecked) {
   const auto entry = [&](uint64_t replica, Extent extent) {
-    return CatalogueEntry{ReplicaId{replica}, Object::From(ObjectOf(replica % 100, kQuarter)), {}, {extent}};
+    return CatalogueEntry{ReplicaId{replica}, FromWire(ObjectOf(replica % 100, kQuarter)), {}, {extent}};
   };
   Fill({disk_.bytes}, 2);
   disk_.catalogue = {entry(104, {0, kSlotBytes}),             // Overlapped by a newer entry.
