@@ -37,7 +37,9 @@ build() {
   need_build_packages
   [[ $1 == release ]] || need_packages libgtest-dev libgmock-dev
   [[ -f build/$1/build.ninja ]] || cmake --preset "$1" --log-level=WARNING >&2
-  ninja -C "build/$1" -j "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}" "${@:2}" >&2
+  local quiet=()
+  [[ -t 2 ]] || quiet=(--quiet)
+  ninja -C "build/$1" -j "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}" "${quiet[@]}" "${@:2}" >&2
 }
 
 # make_venv FOLDER REQUIREMENTS
