@@ -82,7 +82,7 @@ absl::Status Launcher::Start(Process& process, const std::vector<std::string>& a
   for (const std::string& address : {process.listen, process.http, process.peer}) {
     if (address.empty() || net::Listen(address).ok()) continue;
     return absl::UnavailableError(absl::StrCat(process.name, " needs the port ", address,
-                                               ", which is in use; `ss -ltnp` shows what to stop"));
+                                               ", which is already in use; `ss -ltnp` shows what to stop"));
   }
   std::error_code ignored;  // Opening the log reports it.
   std::filesystem::create_directories(process.dir, ignored);

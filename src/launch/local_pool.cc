@@ -1,5 +1,6 @@
 #include "launch/local_pool.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
@@ -32,6 +33,8 @@ constexpr Duration kCalm = 150ms;
 constexpr Duration kCalmIfUneven = 2s;
 // For a server to hand over its shards, or finish its transfers.
 constexpr Duration kStopPatience = 10s;
+// Any program may take a port between its being chosen and its server's start. A new pool then chooses again.
+constexpr int kPortChoices = 4;
 
 // a, b, ... z, aa, ab, ...
 std::string Letters(int index) {
@@ -180,14 +183,12 @@ absl::Status NoSuchProcess(const PoolFile& pool, const std::string& name) {
                                                  absl::StrJoin(pool.processes, ", ", by_name)));
 }
 
-}  // namespace
+// The launcher, kvtarn's servers and etcd all say so in these words.
+bool PortWasTaken(const absl::Status& status) {
+  return absl::StrContains(status.message(), "already in use");
+}
 
-absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options) {
-  KVTARN_TRY(etcd::FindProgram().status());
-  std::error_code error;
-  if (fs::create_directories(dir, error); error) {
-    return absl::InvalidArgumentError(absl::StrCat("cannot make the folder ", dir, ": ", error.message()));
-  }
+absl::StatusOr<PoolFile> TryUp(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options) {
   absl::StatusOr<net::Fd> lock = LockFolder(dir, options);
   KVTARN_TRY(lock.status());
   absl::StatusOr<PoolFile> pool = OldOrNewPool(dir, spec);
@@ -202,6 +203,22 @@ absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const 
   }
   Launcher launcher(*std::move(lock), *std::move(pool), options);
   return Conclude(launcher, StartWhatIsMissing(launcher));
+}
+
+}  // namespace
+
+absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options) {
+  KVTARN_TRY(etcd::FindProgram().status());
+  std::error_code error;
+  if (fs::create_directories(dir, error); error) {
+    return absl::InvalidArgumentError(absl::StrCat("cannot make the folder ", dir, ": ", error.message()));
+  }
+  for (int choices = 1;; ++choices) {
+    absl::StatusOr<PoolFile> pool = TryUp(dir, spec, options);
+    if (!PortWasTaken(pool.status()) || choices == kPortChoices) return pool;
+    // Clients know the addresses of a pool that has served.
+    if (const auto old = LoadPoolFile(dir); !old.ok() || old->was_ever_ready) return pool;
+  }
 }
 
 absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name,

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -121,6 +122,25 @@ def test_a_taken_port_is_named(pool):
         assert pool["store-a"].listen in pool.run("restart", "store-a", code=3).stderr
     pool.restart("store-a")
     pool.wait_healthy()
+
+
+@pytest.mark.parametrize("victim", ["etcd-a", "store-a"])
+def test_a_new_pool_that_loses_a_port_chooses_again(make_pool, tmp_path, victim):
+    """etcd-a is held after the launcher's last look at its port, and store-a before it."""
+    held, go = tmp_path / "held", tmp_path / "go"
+    gate = tmp_path / "etcd"
+    gate.write_text(
+        f'#!/bin/sh\n: >{held}\nuntil [ -e {go} ]; do sleep 0.05; done\nexec {shutil.which("etcd")} "$@"\n'
+    )
+    gate.chmod(0o755)
+    pool = make_pool(up=False)
+    launcher = pool.start("up", "--detach", "--memory=8MiB", env={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    wait_until(held.exists, "the first etcd member to be started")
+    with occupy(taken := pool[victim].listen):
+        go.touch()
+        assert launcher.wait(240) == 0, launcher.stderr.read()
+    assert pool[victim].listen != taken
+    assert pool.status()["ready"]
 
 
 def test_up_on_a_running_pool_starts_only_what_has_died(pool):

@@ -1,8 +1,9 @@
 """Running the kvtarn program, and waiting for things."""
 
 import contextlib
+import fcntl
+import itertools
 import os
-import random
 import signal
 import socket
 import subprocess
@@ -16,6 +17,7 @@ TREE = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KVTARN_TEST_BINARY", TREE / "build/release/kvtarn")).resolve()
 # A sanitizer takes memory of its own and keeps what is freed, so no bound on memory holds under it.
 SANITIZED = BINARY.parent.name in ("asan", "tsan")
+_PORTS = range(3000, 10000)
 
 
 def _environment(extra: dict[str, str] | None) -> dict[str, str]:
@@ -106,9 +108,18 @@ def _is_stopped(pid: int) -> bool:
 
 
 def free_address() -> str:
-    """A loopback port below those of `kvtarn up`, and of outgoing connections."""
-    while True:
-        port = random.SystemRandom().randrange(3000, 10000)
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", port))
-            return f"127.0.0.1:{port}"
+    """A loopback port below those of `kvtarn up`, and of outgoing connections.
+
+    All of this user's tests take them in rotation, so none gets a port that another has yet to bind.
+    """
+    with open(f"/tmp/kvtarn-next-test-port.{os.getuid()}", "a+") as rotation:
+        fcntl.flock(rotation, fcntl.LOCK_EX)
+        rotation.seek(0)
+        for turn in itertools.count(int(rotation.read() or 0) + 1):
+            port = _PORTS[turn % len(_PORTS)]
+            with socket.socket() as probe, contextlib.suppress(OSError):
+                probe.bind(("127.0.0.1", port))
+                break
+        rotation.truncate(0)
+        rotation.write(str(turn))
+    return f"127.0.0.1:{port}"
