@@ -1,9 +1,6 @@
 // Bytes from the network or from etcd, up to the point where an actor would see them.
-#include <google/protobuf/stubs/logging.h>
-
 #include "fuzz/target.h"
 #include "meta/control/record.h"
-#include "meta/index/entries.h"
 #include "wire/frame.h"
 #include "wire/rights.h"
 
@@ -20,7 +17,6 @@ void ForEachFrame(std::string_view input, Use use) {
 }  // namespace
 
 void Fuzz(std::string_view input) {
-  const google::protobuf::LogSilencer silence;
   const Rights reader(Scope::Level::kRead, NamespaceId{}, "secret");
   const Rights writer(Scope::Level::kWrite, NamespaceId{}, "secret");
   ForEachFrame<wire::Message>(input, [&](wire::Message& batch) {
@@ -42,8 +38,6 @@ void Fuzz(std::string_view input) {
       !MayMonitor({"8d41b0c7a95e"}, Credential::Derive("another", Credential::Parse(input).scope).ToToken()));
 
   if (const auto record = meta::ParseRecord(std::string(input))) meta::MapOf(*record);
-  for (std::string_view rest = input; !rest.empty() && meta::Decode(Instant() + 1h, rest);) {
-  }
 }
 
 }  // namespace kvtarn::fuzz

@@ -3,6 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "meta/control/stored.pb.h"
 #include "wire/message.pb.h"
 
 namespace kvtarn::fuzz {
@@ -14,6 +15,20 @@ inline uint64_t Spoilt(uint64_t value, FuzzedDataProvider& input) {
   const uint64_t choices[] = {0,         1,          value + 1,  value - 1,
                               value * 2, UINT32_MAX, UINT64_MAX, value ^ (1 << 24)};
   return input.PickValueInArray(choices);
+}
+
+inline void Spoil(Message& message, FuzzedDataProvider& input, const FieldDescriptor* field = nullptr);
+
+// Of a log's entries or a pool's record, which keep their form if one byte changes.
+inline std::string Spoilt(std::string bytes, FuzzedDataProvider& input) {
+  if (stored::Pool record; record.ParseFromString(bytes) && record.shards_size() > 0) {
+    Spoil(record, input);
+    return record.SerializeAsString();
+  }
+  if (bytes.empty()) return bytes;
+  char& byte = bytes[input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1)];
+  byte = static_cast<char>(Spoilt(byte, input));
+  return bytes;
 }
 
 inline void SpoilScalar(Message& message, const FieldDescriptor* field, FuzzedDataProvider& input) {
@@ -28,6 +43,8 @@ inline void SpoilScalar(Message& message, const FieldDescriptor* field, FuzzedDa
     case FieldDescriptor::CPPTYPE_ENUM:
       return access.SetEnumValue(&message, field, input.ConsumeIntegralInRange(-1, 7));
     case FieldDescriptor::CPPTYPE_STRING:
+      if (field->type() == FieldDescriptor::TYPE_BYTES && input.ConsumeIntegralInRange(0, 7) > 0)
+        return access.SetString(&message, field, Spoilt(access.GetString(message, field), input));
       return access.SetString(&message, field,
                               input.PickValueInArray({"", "node0", "node1", "meta0", "stranger"}));
     default:
@@ -36,7 +53,7 @@ inline void SpoilScalar(Message& message, const FieldDescriptor* field, FuzzedDa
 }
 
 // Changes, adds or removes one field, at any depth: within `field`, if that is given.
-inline void Spoil(Message& message, FuzzedDataProvider& input, const FieldDescriptor* field = nullptr) {
+inline void Spoil(Message& message, FuzzedDataProvider& input, const FieldDescriptor* field) {
   const auto& access = *message.GetReflection();
   // Mostly a field that is set; otherwise any.
   std::vector<const FieldDescriptor*> fields;

@@ -2,6 +2,7 @@
 // bug.
 #pragma once
 
+#include <google/protobuf/stubs/logging.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -31,6 +32,7 @@ inline void WriteFile(const std::filesystem::path& file, std::string_view bytes)
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   kvtarn::SetLogLevel(kvtarn::LogLevel::kOff);
+  const google::protobuf::LogSilencer silence;
   kvtarn::fuzz::Fuzz({reinterpret_cast<const char*>(data), size});
   return 0;
 }

@@ -1,0 +1,17 @@
+// The label of an SSD folder. Only the very text that a node would write may name a pool.
+#include "base/files.h"
+#include "fuzz/target.h"
+#include "node/ssd/folder.h"
+
+namespace kvtarn::fuzz {
+
+void Fuzz(std::string_view input) {
+  const auto path = EmptyFolder();
+  WriteFile(path / "pool", input);
+  absl::StatusOr<node::Folder> folder = node::Folder::Lock(path);
+  KVTARN_CHECK(folder.ok());
+  if (folder->pool() == PoolId{}) return;
+  KVTARN_CHECK(folder->Label(folder->pool()).ok() && input.starts_with(*ReadFile(path / "pool")));
+}
+
+}  // namespace kvtarn::fuzz
