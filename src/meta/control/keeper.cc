@@ -9,8 +9,10 @@ namespace {
 
 bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
   if (earlier.version == 0) return true;
-  return later.id == earlier.id && std::ranges::equal(later.shards, earlier.shards, std::greater_equal(),
-                                                      &ShardRecord::epoch, &ShardRecord::epoch);
+  const auto follows = [](const ShardRecord& now, const ShardRecord& before) {
+    return now.epoch > before.epoch || (now.epoch == before.epoch && now.leader == before.leader);
+  };
+  return later.id == earlier.id && std::ranges::equal(later.shards, earlier.shards, follows);
 }
 
 }  // namespace

@@ -38,5 +38,19 @@ TEST(Keeper, OnlyEtcdsLogCanShowThatItIsBehind) {
   }
 }
 
+TEST(Keeper, APeerIsNotBelievedThatAnEpochHasASecondLeader) {
+  TwoFacedEtcd etcd;
+  Keeper keeper(etcd, Timing(), {[](Instant, const PoolRecord&) {}, [](Instant) {}});
+  keeper.Overhear(Instant(), Version(1));
+  PoolRecord next = keeper.record();
+  next.version = 2;
+  next.shards[0].leader = Incarnation{7};
+  keeper.Overhear(Instant(), Serialize(next));
+  EXPECT_EQ(keeper.record().version, 1);
+  next.shards[0].epoch = Epoch{1};
+  keeper.Overhear(Instant(), Serialize(next));
+  EXPECT_EQ(keeper.record().version, 2);
+}
+
 }  // namespace
 }  // namespace kvtarn::meta
