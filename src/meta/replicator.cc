@@ -1,6 +1,7 @@
 #include "meta/replicator.h"
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "meta/control/steward.h"
 
 namespace kvtarn::meta {
@@ -112,15 +113,22 @@ bool Replicator::TalkToEtcd(Instant now) {
     roster_.Plan(next);
     keeper_.Propose(std::move(next));
   }
-  if (!keeper_.busy() && keeper_.ReadDue(now, EtcdPollInterval())) keeper_.Read();
-  if (keeper_.busy() && copies_) copies_->EtcdAsked();
+  // Rounds may rest on a glance only where no swap could have replaced their leader. A sole server still
+  // takes one, so that it stops soon if it has wrongly been given up for dead.
+  const bool glance_will_do = roster_.Sole(record()) || KVTARN_MUTANT("lone_leader_trusts_a_glance");
+  const bool rounds_wait = copies_ && copies_->WantsEtcdRead();
+  bool proves = true;
+  if (!keeper_.busy() && keeper_.ReadDue(now, rounds_wait ? Duration::zero() : EtcdPollInterval())) {
+    rounds_wait && !glance_will_do ? keeper_.Read() : keeper_.Glance();
+    proves = rounds_wait;
+  }
+  if (keeper_.busy() && copies_) copies_->EtcdAsked(proves);
   return planned;
 }
 
 // Peers pass on every change, so while all are heard the poll only has to notice a challenge or a rollback.
 // When one goes quiet, this server must know whether etcd is there before it acts.
 Duration Replicator::EtcdPollInterval() const {
-  if (copies_ && copies_->WantsEtcdRead()) return Duration::zero();
   return config_.timing.copy_silence * (copies_ && peers_.calm() ? 3 : 1);
 }
 

@@ -22,7 +22,7 @@ absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration
   Gateway gateway(etcd);
   const Instant began = Now();
   for (bool warned = false;;) {
-    const absl::Status status = gateway.Read(1s).status();
+    const absl::Status status = gateway.Glance(1s).status();
     if (status.ok()) return status;
     if (Now() - began > kEtcdPatience) {
       return absl::UnavailableError(

@@ -126,6 +126,31 @@ def test_the_pool_serves_without_etcd_and_recovers_with_its_objects_and_its_clea
     assert missing(cleared, gone) == list(gone)
 
 
+def test_a_leader_with_no_backup_reads_through_etcds_log_unless_it_is_the_only_server(make_pool):
+    pool = make_pool(nodes=2, meta=2)
+    client = pool.client()
+    objects = save(client, "saved", 1, KIB)
+
+    def cost_of_lookups() -> tuple[int, int]:
+        """The entries that 50 lookups add to etcd's log, and the revisions to its database."""
+        wait_until(lambda: not missing(client, objects), "a leader")
+        before = call(pool["etcd-a"], "maintenance/status")
+        for _ in range(50):
+            assert not missing(client, objects)
+        has_the_write(pool["etcd-a"])  # The member catches up.
+        after = call(pool["etcd-a"], "maintenance/status")
+        revisions = int(after["header"]["revision"]) - int(before["header"]["revision"])
+        return int(after["raftIndex"]) - int(before["raftIndex"]), revisions
+
+    pool.kill("meta-b")
+    entries, revisions = cost_of_lookups()
+    assert entries >= 50 and revisions < 10
+
+    pool.run("retire", "meta-b", "--dead")
+    entries, revisions = cost_of_lookups()
+    assert entries < 25 and revisions < 10
+
+
 def test_recovery_by_hand_raises_every_epoch_and_keeps_the_objects(make_pool):
     pool = make_pool(nodes=2)
     client, etcd = pool.client(), pool["etcd-a"]

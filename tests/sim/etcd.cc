@@ -23,7 +23,7 @@ void EtcdCluster::Mend(const Process& server) {
   if (cuts_[server.index()] > 0) --cuts_[server.index()];
 }
 
-void EtcdCluster::Call(Process& server, Landing landing, meta::Etcd::Done done) {
+void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done) {
   if (cuts_[server.index()] > 0 || scheduler_.Chance(flakiness)) {
     if (landing && cuts_[server.index()] == 0 && scheduler_.Chance(0.7)) {
       scheduler_.After(scheduler_.Spread(latency, timeout * 8), std::move(landing));
@@ -32,19 +32,33 @@ void EtcdCluster::Call(Process& server, Landing landing, meta::Etcd::Done done) 
                             [done](Instant now) { done(now, std::nullopt); });
   }
   const Duration there = scheduler_.Between(latency / 4, latency) + network_.Latency();
-  scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, done] {
+  scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, glance, done] {
     if (landing) landing();
     if (server.life() != life) return;
     std::optional<std::string> value;
-    if (cuts_[server.index()] == 0) value = value_;
+    if (cuts_[server.index()] == 0) value = Show(server, glance);
     server.PostAfter(std::min(network_.Latency(), timeout), [done, value](Instant now) { done(now, value); });
   });
+}
+
+const std::string& EtcdCluster::Show(const Process& server, bool glance) {
+  size_t& shown = shown_[server.index()];
+  if (!glance || !scheduler_.Chance(staleness)) return values_[shown = values_.size() - 1];
+  scheduler_.Trace(server.name(), " glances at the past");
+  return scheduler_.Chance((1 + staleness) / 2) ? values_[shown] : scheduler_.Pick(values_);
+}
+
+// The recovered cluster is a new one, with no past.
+void EtcdCluster::Overwrite(const meta::PoolRecord& record) {
+  values_.clear();
+  shown_.clear();
+  Write(meta::Serialize(record));
 }
 
 void EtcdCluster::Write(const std::string& value) {
   const auto parsed = meta::ParseRecord(value);
   if (!parsed) return scheduler_.Fail("etcd", "a server wrote a record that cannot be read");
-  value_ = value;
+  values_.push_back(value);
   const meta::PoolRecord before = std::exchange(record_, *parsed);
   if (scheduler_.tracing()) scheduler_.Trace("etcd holds ", Describe(record_));
   for (const auto& observer : on_changed) observer(before);
@@ -54,12 +68,12 @@ void EtcdClient::Swap(std::string expected, std::string desired, Done done) {
   EtcdCluster& cluster = cluster_;
   cluster.scheduler_.Trace(server_.name(), " sends a swap");
   const EtcdCluster::Landing landing = [&cluster, expected = std::move(expected), desired] {
-    if (cluster.value_ == expected) cluster.Write(desired);
+    if (cluster.values_.back() == expected) cluster.Write(desired);
   };
   if (cluster.intercept && cluster.intercept(server_, *meta::ParseRecord(desired), landing)) {
     return server_.PostAfter(cluster.latency, [done](Instant now) { done(now, std::nullopt); });
   }
-  cluster.Call(server_, landing, std::move(done));
+  cluster.Call(server_, landing, false, std::move(done));
 }
 
 }  // namespace kvtarn::sim

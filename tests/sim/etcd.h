@@ -1,4 +1,5 @@
-// The simulated etcd: one register, which never goes back but may be slow, out of reach, or late.
+// The simulated etcd: one register, which never goes back but may be slow, out of reach, or late. A glance at
+// it may see the past.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -18,7 +19,7 @@ class EtcdCluster {
 
   const meta::PoolRecord& record() const { return record_; }
   // What an operator's recovery does.
-  void Overwrite(const meta::PoolRecord& record) { Write(meta::Serialize(record)); }
+  void Overwrite(const meta::PoolRecord& record);
 
   // Cuts are counted, like the network's.
   void Cut(const Process& server) { ++cuts_[server.index()]; }
@@ -27,6 +28,9 @@ class EtcdCluster {
 
   // The chance that a call fails although etcd is in reach. Its swap may land all the same, at any time.
   double flakiness = 0;
+  // The chance that a glance sees an old value: mostly the one that its server last had from etcd, which the
+  // server cannot tell from a fresh one.
+  double staleness = 0;
   Duration latency = 2ms;
   Duration timeout = 300ms;
   // Returns true to make the call fail, and to keep `landing` for later.
@@ -36,12 +40,14 @@ class EtcdCluster {
  private:
   friend class EtcdClient;
 
-  void Call(Process& server, Landing landing, meta::Etcd::Done done);
+  void Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done);
+  const std::string& Show(const Process& server, bool glance);
   void Write(const std::string& value);
 
   Scheduler& scheduler_;
   Network& network_;
-  std::string value_;
+  std::vector<std::string> values_{1};     // All that it has held.
+  absl::btree_map<size_t, size_t> shown_;  // To each server: the last of those.
   meta::PoolRecord record_;
   absl::btree_map<size_t, uint32_t> cuts_;
 };
@@ -50,7 +56,8 @@ class EtcdClient final : public meta::Etcd {
  public:
   EtcdClient(EtcdCluster& cluster, Process& server) : cluster_(cluster), server_(server) {}
 
-  void Read(Done done) override { cluster_.Call(server_, nullptr, std::move(done)); }
+  void Read(Done done) override { cluster_.Call(server_, nullptr, false, std::move(done)); }
+  void Glance(Done done) override { cluster_.Call(server_, nullptr, true, std::move(done)); }
   void Swap(std::string expected, std::string desired, Done done) override;
 
  private:

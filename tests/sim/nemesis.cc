@@ -109,6 +109,7 @@ Nemesis::Nemesis(World& world)
 void Nemesis::Start() {
   world_.network.weather = DrawWeather(dice_, 0.15);
   if (dice_.Chance(0.4)) world_.etcd.flakiness = 0.4 * dice_.random().Fraction();
+  if (dice_.Chance(0.4)) world_.etcd.staleness = dice_.random().Fraction();
   if (dice_.Chance(0.25)) unlucky_ = dice_.Pick(kBaits);
   world_.network.filter = [this](const Packet& packet) {
     const bool passes = Passes(packet);

@@ -35,7 +35,7 @@ void World::Heal() {
   network.weather = {};
   network.filter = nullptr;
   etcd.MendAll();
-  etcd.flakiness = 0;
+  etcd.flakiness = etcd.staleness = 0;
   etcd.intercept = nullptr;
   for (Process* process : network.processes()) {
     process->Resume();

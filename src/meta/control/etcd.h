@@ -1,4 +1,4 @@
-// etcd as the logic sees it: one linearizable register, which holds the pool's record.
+// etcd as the logic sees it: one register, which holds the pool's record.
 #pragma once
 
 #include <functional>
@@ -18,7 +18,12 @@ class Etcd {
 
   virtual ~Etcd() = default;
 
+  // Goes through etcd's log, as a swap does, and so costs each member a flush of its disk.
   virtual void Read(Done done) = 0;
+
+  // Costs no disk, but `value` may be any that the register has ever held: a member that was paused can
+  // answer an ordinary read from the past (etcd's issue 20418).
+  virtual void Glance(Done done) = 0;
 
   // Writes `desired` if the register holds `expected`, then reads it. The write of a call that failed may
   // still be tried, at any later time.

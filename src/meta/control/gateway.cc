@@ -162,7 +162,11 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
   return failure;
 }
 
-absl::StatusOr<std::string> Gateway::Read(Duration timeout) {
+// etcd logs a transaction that could write, whether or not it does. No record is this short, so this one
+// never does, and leaves no revision behind.
+absl::StatusOr<std::string> Gateway::Read(Duration timeout) { return Swap("?", "?", timeout); }
+
+absl::StatusOr<std::string> Gateway::Glance(Duration timeout) {
   const auto answer = Post("/v3/kv/range", json{{"key", Base64(kKey)}}.dump(), timeout);
   if (!answer.ok()) return answer;
   return ValueIn(json::parse(*answer, nullptr, false), "");

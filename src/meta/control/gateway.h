@@ -29,6 +29,7 @@ class Gateway {
 
   // The register that control/etcd.h describes.
   absl::StatusOr<std::string> Read(Duration timeout);
+  absl::StatusOr<std::string> Glance(Duration timeout);
   absl::StatusOr<std::string> Swap(std::string_view expected, std::string_view desired, Duration timeout);
 
  private:

@@ -17,6 +17,10 @@ void GatewayEtcd::Read(Done done) {
   Submit([this] { return gateway_.Read(kCallTimeout); }, std::move(done));
 }
 
+void GatewayEtcd::Glance(Done done) {
+  Submit([this] { return gateway_.Glance(kCallTimeout); }, std::move(done));
+}
+
 void GatewayEtcd::Swap(std::string expected, std::string desired, Done done) {
   Submit([this, from = std::move(expected),
           to = std::move(desired)] { return gateway_.Swap(from, to, kCallTimeout); },

@@ -17,6 +17,7 @@ class GatewayEtcd : public Etcd {
   GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop);
 
   void Read(Done done) override;
+  void Glance(Done done) override;
   void Swap(std::string expected, std::string desired, Done done) override;
 
  private:

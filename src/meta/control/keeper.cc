@@ -17,15 +17,16 @@ bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
 
 }  // namespace
 
-// An etcd member that has been starved or paused can answer one read with an old value (etcd's issue 20418).
-// So before etcd is found to be behind, it is asked again by a swap that changes nothing, which goes through
-// its log.
-void Keeper::Read() {
-  etcd_.Read([this, version_when_asked = record_.version, done = BeginCall()](
-                 Instant now, std::optional<std::string> value) {
-    const auto read = value && *value != bytes_ ? ParseRecord(*value) : std::nullopt;
-    if (read && read->version < version_when_asked) return etcd_.Swap(bytes_, bytes_, BeginCall());
-    done(now, std::move(value));
+void Keeper::Read() { etcd_.Read(BeginCall()); }
+
+// Only etcd's log can show that etcd is behind, so an old answer is checked there.
+void Keeper::Glance() {
+  etcd_.Glance([this, version_when_asked = record_.version, done = BeginCall()](
+                   Instant now, std::optional<std::string> value) {
+    const auto seen = value && *value != bytes_ ? ParseRecord(*value) : std::nullopt;
+    if (!seen || seen->version >= version_when_asked) return done(now, std::move(value));
+    KVTARN_REACHED("glance_was_stale");
+    Read();
   });
 }
 

@@ -38,7 +38,9 @@ class Keeper {
   bool ReadDue(Instant now, Duration interval) const {
     return now - call_ended_ >= (reachable_ ? interval : timing_.copy_heartbeat);
   }
+  // As in etcd.h. After a glance, the record may still be out of date.
   void Read();
+  void Glance();
   // Swaps `next` in. If it is no change, does so only to settle an earlier swap that might still land.
   void Propose(PoolRecord next);
 

@@ -25,6 +25,7 @@ std::string Serialize(const PoolRecord& record) {
     out.set_id(Raw(server.id));
     out.set_retiring(server.retiring);
     out.set_challenged_in(server.challenged_in);
+    out.set_sole(server.sole);
   }
   for (const ShardRecord& shard : record.shards) {
     auto& out = *pool.add_shards();
@@ -54,7 +55,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   for (const auto& server : pool.servers()) {
     if (server.id() == 0 || record.Server(Incarnation{server.id()}) != nullptr) return std::nullopt;
     record.servers.push_back({server.name(), server.address(), Incarnation{server.id()}, server.retiring(),
-                              server.challenged_in()});
+                              server.challenged_in(), server.sole()});
   }
   for (const auto& in : pool.shards()) {
     ShardRecord shard{

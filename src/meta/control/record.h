@@ -29,6 +29,9 @@ struct ServerRecord {
   bool retiring = false;
   // The version in which another server asked for a sign of life, or zero. Resetting it is that sign.
   uint64_t challenged_in = 0;
+  // It knows of no other server. Only it changes this, and meanwhile nobody takes its shards unless it is
+  // gone.
+  bool sole = false;
 
   bool operator==(const ServerRecord&) const = default;
 };

@@ -40,6 +40,13 @@ void Roster::Plan(PoolRecord& next) {
     return server.retiring &&
            std::ranges::none_of(next.shards, [&](const auto& shard) { return shard.Has(server.id); });
   });
+  if (ServerRecord* self = next.Server(peers_.self())) self->sole = next.servers.size() == 1;
+}
+
+// It proposes to give up the mark only from a record that lists another server, and a swap from an earlier
+// record can no longer land.
+bool Roster::Sole(const PoolRecord& record) const {
+  return record.servers.size() == 1 && record.servers[0].id == peers_.self() && record.servers[0].sole;
 }
 
 void Roster::Enrol(PoolRecord& next) {

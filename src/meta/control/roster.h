@@ -31,6 +31,9 @@ class Roster {
   // Creates the pool if need be and adds this server; later, answers challenges and removes retired servers.
   void Plan(PoolRecord& next);
 
+  // Whether etcd marks this server as the only one, and will until it has seen a record later than `record`.
+  bool Sole(const PoolRecord& record) const;
+
   // A server that this one cannot hear may be well, and serving, beyond a partition. So before giving it up
   // for good, ask it through etcd. Returns whether it has ignored that for ten times the usual silence.
   bool Challenge(Incarnation id, PoolRecord& next);

@@ -143,10 +143,12 @@ void Steward::Rescue(ShardRecord& record) {
   std::vector<Incarnation> members = record.backups;
   members.push_back(record.leader);
   if (!std::ranges::all_of(members, [&](auto id) { return peers_.Silent(id); })) return;
-  // A leader with backups needs no etcd, so a swap alone would not stop it. It is fenced only when one of the
-  // set is gone. One without backups reads etcd in every round.
-  const bool fenced =
-      record.backups.empty() || std::ranges::any_of(members, [&](auto id) { return peers_.Gone(id); });
+  // A swap alone stops only a leader that reads etcd's log in every round. One that has backups does not, nor
+  // does a sole server. Those are fenced only when one of the set is gone.
+  const ServerRecord* leader = next_.Server(record.leader);
+  const bool sole = leader != nullptr && leader->sole && !KVTARN_MUTANT("sole_server_replaced");
+  const bool fenced = (record.backups.empty() && !sole) ||
+                      std::ranges::any_of(members, [&](auto id) { return peers_.Gone(id); });
   if (!fenced && !KVTARN_MUTANT("no_fence")) return KVTARN_REACHED("shard_awaits_fence");
 
   bool all_lost = true;

@@ -171,9 +171,9 @@ bool Copies::WantsEtcdRead() const {
                              [](const Copy& copy) { return copy.leader && copy.leader->WantsEtcdRead(); });
 }
 
-void Copies::EtcdAsked() {
+void Copies::EtcdAsked(bool proves) {
   for (Copy& copy : copies_) {
-    if (copy.leader) copy.leader->EtcdAsked();
+    if (copy.leader) copy.leader->EtcdAsked(proves);
   }
 }
 

@@ -30,7 +30,7 @@ class Copies : public ShardLog {
 
   // For the rounds of leaders that may have no backup: see LeaderLog.
   bool WantsEtcdRead() const;
-  void EtcdAsked();
+  void EtcdAsked(bool proves);
   void EtcdAnswered();
 
   // Null unless this server has that part.

@@ -67,7 +67,8 @@ class LeaderLog {
 
   // With no backup to fence it, a leader knows that it still leads only by reading etcd.
   bool WantsEtcdRead() const { return may_be_alone_ && std::max(confirmed_, committed_) < tail_.last(); }
-  void EtcdAsked() { asked_ = tail_.last(); }
+  // `proves`: whether the answer can show that.
+  void EtcdAsked(bool proves) { asked_ = proves ? tail_.last() : confirmed_; }
   // Call it only after the answer's record has been adopted.
   void EtcdAnswered() { confirmed_ = asked_; }
 

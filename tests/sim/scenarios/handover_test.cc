@@ -79,6 +79,54 @@ TEST_F(Handover, LoneLeaderReadsEtcdUntilItsJoinerIsListed) {
   world().etcd.intercept = nullptr;
 }
 
+TEST_F(Handover, LoneLeaderWakesReplacedAndEtcdShowsItThePast) {
+  Boot({});
+  const Item item = Saved();
+  MetaHost& lone = leader();
+  const Processes others = MetasBut({&lone});
+  for (Process* other : others) other->Kill();
+  ASSERT_TRUE(RunUntil([&] { return shard().backups.empty(); }));
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+
+  lone.Pause();
+  Separate(others, {&lone, &client()});
+  for (Process* other : others) other->Start();
+  ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) != &lone; }));
+  world().etcd.staleness = 1;
+  lone.Resume();
+  EXPECT_NE(Lookup(item), StopReason::kNone);
+}
+
+TEST_F(Handover, NewcomerLeavesASoleServersShardsAloneUntilItIsGone) {
+  Boot({});
+  MetaHost& sole = leader();
+  MetaHost& newcomer = backup(0);
+  const Item item = Saved();
+  for (Process* other : MetasBut({&sole})) {
+    other->Kill();
+    RunFor(1s);
+    world().Retire(static_cast<MetaHost&>(*other), sole, /*dead=*/true);
+  }
+  ASSERT_TRUE(RunUntil([&] { return world().etcd.record().servers.front().sole; }));
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+
+  sole.Pause();
+  Separate({&newcomer}, {&sole, &client()});
+  newcomer.Start();
+  RunFor(10s);
+  world().etcd.staleness = 1;
+  sole.Resume();
+  EXPECT_EQ(Lookup(item), StopReason::kNone);
+  EXPECT_EQ(&leader(), &sole);
+
+  sole.Kill();
+  world().etcd.staleness = 0;
+  world().network.MendAll();
+  RunFor(1s);
+  world().Retire(sole, newcomer, /*dead=*/true);
+  EXPECT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &newcomer; }));
+}
+
 TEST_F(Handover, SwapThatAddsABackupLandsLate) {
   Boot({});
   MetaHost& old_leader = leader();

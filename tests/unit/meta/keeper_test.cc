@@ -5,15 +5,13 @@
 namespace kvtarn::meta {
 namespace {
 
-// Reads and swaps are answered separately, as a starved member and etcd's log might answer them.
+// Glances and reads are answered separately, as a starved member and etcd's log might answer them.
 struct TwoFacedEtcd : Etcd {
+  void Glance(Done done) override { glance = std::move(done); }
   void Read(Done done) override { read = std::move(done); }
-  void Swap(std::string expected, std::string desired, Done done) override {
-    EXPECT_EQ(expected, desired);
-    swap = std::move(done);
-  }
+  void Swap(std::string, std::string, Done) override { ADD_FAILURE(); }
+  Done glance;
   Done read;
-  Done swap;
 };
 
 std::string Version(uint64_t version) {
@@ -26,12 +24,12 @@ TEST(Keeper, OnlyEtcdsLogCanShowThatItIsBehind) {
     int answers = 0;
     Keeper keeper(etcd, Timing(), {[](Instant, const PoolRecord&) {}, [&](Instant) { ++answers; }});
     keeper.Overhear(Instant(), Version(75));
-    keeper.Read();
-    etcd.read(Instant(), Version(74));
+    keeper.Glance();
+    etcd.glance(Instant(), Version(74));
     ASSERT_TRUE(keeper.verdict().ok() && keeper.busy());
     EXPECT_EQ(answers, 0);
 
-    etcd.swap(Instant(), Version(logged));
+    etcd.read(Instant(), Version(logged));
     EXPECT_EQ(keeper.verdict().ok(), logged >= 75);
     EXPECT_EQ(answers, logged >= 75);
     EXPECT_EQ(keeper.record().version, std::max<uint64_t>(logged, 75));

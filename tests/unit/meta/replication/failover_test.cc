@@ -217,6 +217,10 @@ TEST(Rebuild, WaitsForAFenceWhileTheOldSetServesWithoutEtcd) {
 TEST(Rebuild, ALoneLeaderThatCountsAJoinerStillReadsEtcd) {
   TestPool pool(1, 1);
   ASSERT_TRUE(pool.Settle());
+  pool.Start(1);  // It stays listed, so the leader is not the pool's sole server.
+  ASSERT_TRUE(pool.Settle());
+  pool.Kill(1);
+  ASSERT_TRUE(pool.Settle());
   pool[0].swaps_are_held = true;
   pool.Start(1);
   ASSERT_LT(pool.RunUntil([&] { return !pool.held_swaps.empty(); }), 1s);

@@ -14,6 +14,7 @@ class TestPool {
  public:
   struct Server : Etcd {
     void Read(Done done) override { Swap("never stored", "", std::move(done)); }
+    void Glance(Done done) override { Read(std::move(done)); }
     void Swap(std::string expected, std::string desired, Done done) override;
 
     TestPool* pool = nullptr;
