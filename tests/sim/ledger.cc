@@ -42,10 +42,12 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     for (const auto& target : answer.targets())
       AddReplica(facts, target.replica(), network_.Find(target.node()));
   }
-  // The node may have heard that it is published and that it is free in one turn, between two inspections.
+  // A node's word is taken only if it has freed the replica in this very turn: it may have heard that it is
+  // published and that it is free between two inspections.
   for (const auto& report : message.replica_reports()) {
     ReplicaFacts& facts = replica(report.replica());
-    if (report.state() == wire::ReplicaReport::HELD && !facts.held && facts.confirmed_at == kNotYet)
+    const bool just_freed = !facts.held && facts.freed_at == scheduler_.now();
+    if (report.state() == wire::ReplicaReport::HELD && just_freed && facts.confirmed_at == kNotYet)
       facts.confirmed_at = scheduler_.now();
   }
   for (const auto& order : message.copy_orders())

@@ -37,8 +37,7 @@ void NodeHost::AfterTurn() {
   std::erase_if(held_, [&](ReplicaFacts* facts) {
     const node::Replica* replica = table.Find(facts->id);
     facts->held = replica != nullptr && replica->state >= node::ReplicaState::kSealed;
-    // A disk that fails loses its replicas, and its space is never used again.
-    if (!facts->held && !(facts->on_ssd && disk_.sick())) stage_.leases.Freed(*facts);
+    if (!facts->held && !(facts->on_ssd && HasGivenUpItsDisk())) stage_.leases.Freed(*facts);
     if (facts->held && replica->state == node::ReplicaState::kPublished && facts->confirmed_at == kNotYet) {
       facts->confirmed_at = scheduler_.now();
     }

@@ -35,6 +35,8 @@ class NodeHost final : public Process {
   Actor& Boot() override;
   void Destroy() override;
   void AfterTurn() override;
+  // Its replicas there are then lost, not freed: their space is never used again.
+  bool HasGivenUpItsDisk() const { return disk_.sick() && Stats().ssd_failed(); }
 
   Stage& stage_;
   std::vector<std::byte> memory_;
