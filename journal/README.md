@@ -1,0 +1,51 @@
+# The journal
+
+Why kvtarn is as it is. Each file takes one problem, and gives the options that were tried, their numbers, the choice, and the
+guesses that proved wrong. A file describes the code at the commits that it cites; [docs/](../docs) describes it as it is now.
+The [glossary](../docs/glossary.md) explains the terms.
+
+If you read only three, read the first of each of the first three tables.
+
+## The protocol
+
+| File | The question |
+|---|---|
+| [who-owns-space-and-leases](who-owns-space-and-leases.md) | Who decides that space may be reused, when a reader may still be fetching it? |
+| [metadata-replication](metadata-replication.md) | How does the index survive a server's death, and why is it neither in etcd nor under Raft? |
+| [index-layout](index-layout.md) | How do 30 million objects fit in 100 bytes each, with no operation that walks them all? |
+| [launching-a-pool](launching-a-pool.md) | How is etcd brought back when none of its disks can be trusted? |
+| [credentials](credentials.md) | How does each node judge a caller without asking anyone, and what does that cost? |
+
+## Speed and space
+
+| File | The question |
+|---|---|
+| [moving-bytes](moving-bytes.md) | What does a byte cost on ordinary sockets, and what halved it? |
+| [short-restores](short-restores.md) | Why does a restore of one chunk wait longer under load? |
+| [eviction-policy](eviction-policy.md) | What is evicted, and where is a new object placed, to come near an ideal LRU? |
+| [memory-extents](memory-extents.md) | How does a node stay 95% full of objects of all sizes? |
+| [ssd-tier](ssd-tier.md) | How are objects kept on SSD through power cuts and bad disks? |
+| [ssd-admission](ssd-admission.md) | Which objects deserve a drive's limited writes? |
+| [metadata-speed](metadata-speed.md) | What limits a metadata server? |
+| [overload](overload.md) | What happens at three times the capacity, or with 900 writers of one key? |
+| [fan-out](fan-out.md) | How do 900 readers get one prompt? |
+| [scaling](scaling.md) | Do waits grow with the pool? |
+| [measuring-the-wait](measuring-the-wait.md) | How is a restore timed, and a peer driven, fairly? |
+
+## Knowing that it is right
+
+| File | The question |
+|---|---|
+| [bugs](bugs.md) | Which bugs were found, by which layer of tests, and which layers missed them? |
+| [model-checking](model-checking.md) | What did modelling the protocol change in it? |
+| [simulator](simulator.md) | What does the simulator check, and would it notice a bug? |
+| [promises-check](promises-check.md) | Do real pools keep each promise under faults? Are the tests that were changed still strict? |
+| [fuzzing](fuzzing.md) | Can any input crash a process? |
+
+## Using it
+
+| File | The question |
+|---|---|
+| [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
+| [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
+| [new-user](new-user.md) | What went wrong for someone who followed the guides on a bare machine? |
