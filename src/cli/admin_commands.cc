@@ -122,12 +122,15 @@ absl::Status Drain(AdminFlags& flags, const Survey& survey) {
   return absl::OkStatus();
 }
 
+absl::Status NotDead(const std::string& name) {
+  return absl::InvalidArgumentError(name + " is not dead: it has just answered");
+}
+
 absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::Meta& leaver) {
   const auto stayer =
       std::ranges::find_if(survey.meta, [&](const auto& m) { return m.up && m.name != leaver.name; });
   if (stayer == survey.meta.end()) return absl::FailedPreconditionError("no other metadata server is up");
-  if (leaver.up && flags.dead)
-    return absl::InvalidArgumentError(leaver.name + " is not dead: it has just answered");
+  if (leaver.up && flags.dead) return NotDead(leaver.name);
   wire::Message order;
   order.mutable_retire()->set_server(leaver.name);
   order.mutable_retire()->set_dead(flags.dead);
@@ -151,14 +154,28 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   return absl::OkStatus();
 }
 
+// There is nothing to tell the pool, which gives up a silent node by itself. But whoever mistyped the name of
+// a metadata server must not be left to believe that it is fenced.
+absl::Status CheckDeadNode(const AdminFlags& flags, const Survey& survey) {
+  const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
+  if (node != survey.nodes.end()) return node->up() ? NotDead(flags.name) : absl::OkStatus();
+  if (!flags.pool.dir.empty()) {  // The pool may have forgotten it, and pool.json not.
+    launch::PoolFile local = launch::LoadPoolFile(flags.pool.dir).value_or(launch::PoolFile());
+    const launch::Process* process = local.Find(flags.name);
+    if (process != nullptr && process->role != launch::Role::kEtcd) return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("the pool has no metadata server or node '", flags.name, "'; see `kvtarn status`"));
+}
+
 absl::Status Retire(AdminFlags& flags) {
   const absl::StatusOr<Survey> survey = Look(flags);
   KVTARN_TRY(survey.status());
   const auto server = std::ranges::find(survey->meta, flags.name, &Survey::Meta::name);
   if (server != survey->meta.end()) {
     KVTARN_TRY(RetireMeta(flags, *survey, *server));
-  } else if (!flags.dead) {
-    KVTARN_TRY(Drain(flags, *survey));
+  } else {
+    KVTARN_TRY(flags.dead ? CheckDeadNode(flags, *survey) : Drain(flags, *survey));
   }
   if (flags.pool.dir.empty()) return absl::OkStatus();
   KVTARN_TRY(launch::RemoveServer(flags.pool.dir, flags.name));

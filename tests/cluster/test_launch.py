@@ -209,3 +209,15 @@ def test_a_dead_metadata_server_is_retired(pool):
     pool.run("retire", "meta-a", "--dead")
     pool.wait_healthy()
     assert [server["name"] for server in pool.status()["meta"]] == ["meta-b", "meta-c"]
+
+
+def test_only_a_server_that_exists_and_is_silent_can_be_called_dead(make_pool):
+    pool = make_pool(meta=1, nodes=2)
+    everything = pool.names()
+    for name, complaint in (("meta-typo", "has no"), ("etcd-a", "has no"), ("store-a", "not dead")):
+        assert complaint in pool.run("retire", name, "--dead", code=2).stderr
+    assert pool.names() == everything
+
+    pool.kill("store-a")
+    pool.run("retire", "store-a", "--dead")
+    assert pool.names("node") == ["store-b"]
