@@ -159,8 +159,7 @@ absl::Status Storm::Prepare(Client& client, FanoutSamples& samples) const {
   for (const std::string& key : lone.keys) client.Remove(key);
 
   for (uint32_t i = 0; i < kOtherChunks && options_.other_reads_per_s > 0; ++i) {
-    if (absl::Status status = Publish(client, MakePrompt(2 + i, 1, kOtherChunkBytes)); !status.ok())
-      return status;
+    KVTARN_TRY(Publish(client, MakePrompt(2 + i, 1, kOtherChunkBytes)));
   }
   return Publish(client, hot_);  // Last, so that a small pool does not evict it.
 }

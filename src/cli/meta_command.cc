@@ -2,6 +2,7 @@
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
+#include "kvtarn/limits.h"
 #include "meta/control/record.h"
 #include "meta/run.h"
 #include "monitor/routes.h"
@@ -41,7 +42,7 @@ void AddMetaCommand(Command& kvtarn) {
   command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1,
               meta::kMaxShards);
   command.Add("--replicas", config.replicas, "For a new pool: how many replicas a Put makes by default", 1,
-              3);
+              kMaxReplicas);
   command.Add("--no-fan-out", config.no_fan_out, "Make no extra copies of a hot prompt; for comparison");
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
   command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);

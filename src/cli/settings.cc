@@ -103,8 +103,7 @@ absl::Status ReadConfigFile(const std::string& path, std::list<Option>& options)
   }
   for (const auto& [key, value] : table) {
     const std::string place = absl::StrCat(path, ":", key.source().begin.line);
-    if (absl::Status status = ReadKey(std::string(key.str()), value, place, options); !status.ok())
-      return status;
+    KVTARN_TRY(ReadKey(std::string(key.str()), value, place, options));
   }
   return absl::OkStatus();
 }

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/status.h"
 #include "bench/crew.h"
 #include "bench/meta/cut_off.h"
 #include "bench/meta/stand_ins.h"
@@ -50,26 +51,26 @@ class MetaBench {
   explicit MetaBench(const MetaBenchOptions& options) : options_(options), ledger_(options) {}
 
   absl::StatusOr<Report> Run() {
-    if (absl::Status status = StartServers(); !status.ok()) return status;
-    if (absl::Status status = Load(); !status.ok()) return status;
+    KVTARN_TRY(StartServers());
+    KVTARN_TRY(Load());
     panel_->stage = Stage::kRunning;
     Pass(1s, "warming up");
     if (options_.faults.empty()) TakeLongLeases();
-    if (absl::Status status = Measure(); !status.ok()) return status;
+    KVTARN_TRY(Measure());
     if (!options_.faults.empty()) TakeLongLeases();
     for (const std::string& fault : options_.faults) {
-      if (absl::Status status = Suffer(fault); !status.ok()) return status;
+      KVTARN_TRY(Suffer(fault));
     }
     NoteOverstay();
     Ramp();
-    if (absl::Status status = Audit(); !status.ok()) return status;
+    KVTARN_TRY(Audit());
     return report_;
   }
 
  private:
   absl::Status StartServers() {
     if (std::ranges::count(options_.faults, "cut") > 0) {
-      if (absl::Status status = EnterPrivateNetwork(); !status.ok()) return status;
+      KVTARN_TRY(EnterPrivateNetwork());
     }
     launch::PoolSpec spec{.meta = options_.meta, .nodes = 0, .meta_flags = options_.meta_flags};
     if (options_.all_leaders_on_one) {
@@ -104,7 +105,7 @@ class MetaBench {
             index % 2);
       return std::string();
     });
-    if (absl::Status status = crew_->AwaitReady(kPatience); !status.ok()) return status;
+    KVTARN_TRY(crew_->AwaitReady(kPatience));
     const Instant began = Now();
     crew_->Start(began);
     const absl::Status loaded = Await("loading", [&] {
@@ -186,16 +187,16 @@ class MetaBench {
     const uint64_t live_leases = LiveLeases();
     const GaugeReading before = Read();
     for (const std::string& victim : victims) {
-      if (absl::Status status = Strike(fault, victim); !status.ok()) return status;
+      KVTARN_TRY(Strike(fault, victim));
     }
     if (fault != "lose-all") Pass(kOutage, fault);
     const GaugeReading struck = Read();
     const Instant healed = Now();
     for (const std::string& victim : victims) {
-      if (absl::Status status = Heal(fault, victim); !status.ok()) return status;
+      KVTARN_TRY(Heal(fault, victim));
     }
     const auto settled = [&] { return IsSettled(Survey()); };
-    if (absl::Status status = Await("recovering", settled); !status.ok()) return status;
+    KVTARN_TRY(Await("recovering", settled));
     const double recovered_s = ToSeconds(Now() - healed);
     const GaugeReading recovery = Read().Since(struck);
     // Every lease that was live at the fault is tested, and every call that it held up ends.
@@ -245,11 +246,9 @@ class MetaBench {
     const auto idle = [&] {
       return std::ranges::none_of(gauges_, [](const Gauges& g) { return g.busy.load(); });
     };
-    if (absl::Status status = Await("auditing", idle); !status.ok()) return status;
+    KVTARN_TRY(Await("auditing", idle));
     launch::Survey survey;
-    if (absl::Status status = Await("auditing", [&] { return IsSettled(survey = Survey()); }); !status.ok()) {
-      return status;
-    }
+    KVTARN_TRY(Await("auditing", [&] { return IsSettled(survey = Survey()); }));
     const Ledger::Audit audit = ledger_.TakeAudit();
     const GaugeReading total = Read();
     report_["lost_objects"] = std::max(audit.lost, audit.kept - std::min(audit.kept, survey.objects));
