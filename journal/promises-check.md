@@ -125,6 +125,11 @@ held a key or missed a verdict, so any node that is out during a Remove, or was 
 
 ## Tests that their authors replaced
 
+Whoever changes a test after it fails is the wrong person to say that it is still as strict. So each such change is read by
+somebody else, who plants a bug that the old test would have caught, where that is possible, and sees whether the new one does.
+
+### The first reading, at 85bb820
+
 | Test | Verdict |
 |---|---|
 | Moving the wall clock | Too weak: every server moved alike, and no client. Now each server moves differently, and a client in mid-call. It fails if the monotonic clock is moved too. |
@@ -134,11 +139,31 @@ held a key or missed a verdict, so any node that is out during a Remove, or was 
 | A metadata server without etcd; a node whose reads fail; a node's memory bound; placement's refusal | As strict, by reading: no bound or assertion was lost. |
 | The simulator's excuse for a recovery between two Puts | It excused the loss of a saved object. The system was fixed instead (5781e08), and the excuse removed. |
 
+### The second reading, at 0ef1e3d
+
+Two of the simulator's corrections had gone too far. Both are mended in 6d988d4, after which 150,000 seeds from 7,000,000 were
+clean. The bugs below were planted for the occasion, and not kept, unless they have a name.
+
+| The simulator's correction | Planted bug | Seeds that failed | Verdict |
+|---|---|---|---|
+| A replica may be published and freed between two inspections | A node reports a replica that it does not have | 0 of 10,000; now 2 | **Too weak.** Any such report was believed. Now only one made in the turn that freed the replica. |
+| A failed disk's replicas are lost, not freed | A node with an ailing disk frees a leased replica on it | 0 of 10,000; now 44 | **Too weak.** Any free on an ailing disk was excused. Now the node must have given the disk up. |
+| A restarted leader has not heard a node yet | A node is given up after 90% of its grace period | 56 of 4,000 | As strict. |
+| A Put that meets a Remove, or a handover, may say "unknown" | One Put in 1,000 says "unknown" for no reason | 13 of 4,000 | Strict enough: the two excuses leave most of a calm run covered. |
+
+| Other tests | Planted bug | Verdict |
+|---|---|---|
+| `test_lending.py` compares with `startswith` | `lent_pages_reused`: caught | The same assertion in other words. |
+| `conftest.py` restores SIGINT, and hides `CI` from pytest | | Touches no assertion. |
+| `test_ssd.py` waits before it counts promotions | Promote at the first read; never promote: both caught | As strict. The wait only adds a condition. |
+| The paused writer waits for every thread to stop | `late_write_accepted`: caught | As strict. |
+| The power cut mounts a copy of the image | No sync of the catalogue: caught. No sync of the payload: **missed** | As strict as before, which never caught the second: see [ssd-tier.md](ssd-tier.md). |
+| A lease may grow by the transit of its snapshots | Each copy of a shard adds 1 s, or 20 ms: caught. Adds 2 ms: **missed** | The allowance came to 11 ms over 19 failovers, and the test's own requests take longer than that. `ALeaseHoldsAcrossFailoversAndIsNotStretchedByThem`, a unit test, catches the 2 ms. |
+| `kvtarn bench meta` counts fewer things as losses (b2c5c97) | A backup drops 1 record in 997; a declined eviction erases its record; 1 key in 9,973 misses: it reported 23, 68 and 6 lost | Strict enough. An eviction that was never answered excuses that object's misses for good, and only the final count of objects covers those. |
+| `ALoneLeaderThatCountsAJoinerStillReadsEtcd` has a second, dead server (b6ddf17) | `lone_leader_skips_etcd`: caught | As strict. |
+
 ## Still open
 
 Since 5781e08, object ids keep their order across `kvtarn recover`. A rebuild can still keep the older of two objects, and free the
 saved one, if their ids have wrapped round, or if etcd was recovered between them from a disk older than an earlier recovery. The key
 stays readable, with the other Put's bytes. The nemesis never runs `recover`, so no history here tests that fix.
-
-A leader with no backup trusts a read of etcd, which a paused member may answer with an old value: see [bugs.md](bugs.md). Nothing
-here provokes that on purpose.

@@ -59,14 +59,14 @@ All are `./dev test sim --first N --seeds M`, on 12 to 16 cores of a machine tha
 | 4eb3026 | 1,000,000 from 1 | 1,540 hours | **Clean**, in 11.6 billion events; with that allowance. |
 | 88fec46 | 6,000 from 1, and 4,000 fresh | 16 hours | Clean. |
 | 9f08319, on 64 idle cores | 1,000,000 from 2,000,000 | 1,580 hours | **Clean**, in 11.6 billion events; without the allowance. |
+| 0ef1e3d, with the stricter checks of 6d988d4 | 150,000 from 7,000,000 | 237 hours | Clean. |
 
 No seed has shown a wrong byte. [bugs.md](bugs.md) has the bugs that were found. The one early free came in a single seed
 of the first 1.6 million, though its code had been there throughout, so a million is not plenty.
 
-Some failures were the checks' own, and the checks were corrected: a replica that was published and freed within one turn
-seemed never to have been confirmed; a failed disk's replicas counted as freed rather than lost; a restarted leader
-seemed to have heard a node more lately than it had; and a Put that meets a remove or a handover may rightly say
-"unknown" with no fault about.
+Five failures were the checks' own fault, and the checks were corrected. Two of those corrections excused too much, as
+deliberate bugs later showed, and have been narrowed. [promises-check.md](promises-check.md#the-second-reading-at-0ef1e3d) lists
+all five.
 
 ## Not covered
 
