@@ -113,7 +113,8 @@ No test has ever seen a client return a wrong byte.
   of the pool's record after 75, with no member restarted, and the server stopped as R12 says. etcd has a known bug that fits, its
   issue 20418: a paused member can serve a stale read. That is inferred, not reproduced. A leader with no backup relied on such
   reads in its rounds (R9), so it could also have answered after being replaced. Since b6ddf17 both of those reads go through
-  etcd's log. *Found by* 1,800 real nodes on 128 machines. *Missed by* the simulator and the models, whose etcd was linearizable.
+  etcd's log, or need not: see [etcd-reads.md](etcd-reads.md). *Found by* 1,800 real nodes on 128 machines. *Missed by* the
+  simulator and the models, whose etcd was linearizable.
 
 ## Overload and scale
 
