@@ -124,9 +124,10 @@ class Client {
   std::vector<PutResult> Publish(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                                  const CallOptions& options = {});
 
-  // Both return whether the pool confirmed it. A removed key may come back from a node that was absent during
-  // the Remove or had missed an earlier verdict on it, or if a server fails just then and the shard is
-  // rebuilt. Nothing brings back what Clear has removed, which is this client's whole namespace.
+  // Both return whether the pool confirmed it. Remove asks every node, so it is for occasional use, and it
+  // never takes a Put that began after it returned. What it removed can come back only from a node that was
+  // absent at the time, or from an SSD that failed or was rolled back. Nothing brings back what Clear has
+  // removed, which is this client's whole namespace.
   bool Remove(std::string_view key, const CallOptions& options = {});
   bool Clear(const CallOptions& options = {});
 

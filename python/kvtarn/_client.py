@@ -96,7 +96,7 @@ class Client:
         return self.start_publish(keys, buffers, timeout=timeout).result()
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
-        """Whether the pool confirmed that the key is gone. Unlike clear(), some failures can undo it."""
+        """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
         return self._connection.remove(key, timeout)
 
     def clear(self, *, timeout: float | None = None) -> bool:

@@ -10,9 +10,9 @@ namespace kvtarn {
 enum class ShardId : uint32_t {};
 // Counts the leaders of one shard. Below 2^40.
 enum class Epoch : uint64_t {};
-// Drawn by a leader for each Put attempt (meta/leader/object_ids.h), and at random for each stored copy. No
-// disk remembers a counter, so no rollback can make one repeat.
+// One for each Put attempt. Each leader counts up from a random start, so no rollback can make one repeat.
 enum class ObjectId : uint64_t {};
+// Random, and drawn for each stored copy.
 enum class ReplicaId : uint64_t {};
 // Random, and drawn by a process when it starts.
 enum class Incarnation : uint64_t {};

@@ -109,7 +109,7 @@ void AddObjectCommands(Command& kvtarn) {
   get.Add("--output", get_flags.file, "Write to this file instead").Shown("FILE");
 
   Command& remove = kvtarn.Subcommand("remove", "Remove one key");
-  remove.Footer("A server that fails meanwhile may bring the key back. Nothing undoes `kvtarn clear`.");
+  remove.Footer("A node that is absent meanwhile may bring the key back. Nothing undoes `kvtarn clear`.");
   ObjectFlags& remove_flags = RunWithClient(remove, Remove);
   AddKey(remove, remove_flags.key, remove_flags.client.name_space);
 

@@ -38,10 +38,11 @@ void ClientActor::Publish(CallStart start, const std::vector<HashedKey>& keys,
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
-  const auto request = [key](uint64_t tag, wire::Message& batch) {
+  const auto request = [key](uint64_t tag, const std::optional<wire::Birth>& horizon, wire::Message& batch) {
     wire::Remove& remove = *batch.add_removes();
     remove.set_tag(tag);
     ToWire(key, remove.mutable_key());
+    if (horizon) *remove.mutable_horizon() = *horizon;
   };
   Add(start.id,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, key, request, std::move(done)));
@@ -49,7 +50,7 @@ void ClientActor::Remove(CallStart start, const Key& key, std::function<void(boo
 
 void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done) {
   const auto generation = context_.random.NewId<Generation>();
-  const auto request = [name_space, generation](uint64_t tag, wire::Message& batch) {
+  const auto request = [name_space, generation](uint64_t tag, const auto& /*horizon*/, wire::Message& batch) {
     wire::ClearNamespace& clear = *batch.add_clears();
     clear.set_tag(tag);
     clear.set_name_space(Raw(name_space));

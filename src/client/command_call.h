@@ -1,22 +1,38 @@
 // Remove and Clear: one request, repeated until a server says that it is done.
 #pragma once
 
+#include <optional>
+
 #include "client/call.h"
 
 namespace kvtarn::client {
 
 class CommandCall final : public Call {
  public:
+  // Adds the request to a batch. `horizon` is the first that a leader has answered with, if any has.
+  using Writer =
+      std::function<void(uint64_t tag, const std::optional<wire::Birth>& horizon, wire::Message& batch)>;
+
   // The request goes to the leader of `key`.
-  CommandCall(Context& context, Instant now, Instant deadline, const Key& key, Questions::Writer request,
+  CommandCall(Context& context, Instant now, Instant deadline, const Key& key, Writer request,
               std::function<void(bool)> done)
-      : Call(context, deadline), done_(std::move(done)) {
-    tag_ = context_.questions.Ask(now, key, std::move(request), [this](Instant, Answer answer) {
-      if (answer != Answer(NoAnswer::kOverloaded)) Settle(std::holds_alternative<const wire::Done*>(answer));
-    });
+      : Call(context, deadline), request_(std::move(request)), done_(std::move(done)) {
+    tag_ = context_.questions.Ask(
+        now, key, [this](uint64_t tag, wire::Message& batch) { request_(tag, horizon_, batch); },
+        [this](Instant then, Answer answer) { Hear(then, answer); });
   }
 
  private:
+  void Hear(Instant now, Answer answer) {
+    if (const auto* horizon = std::get_if<const wire::Horizon*>(&answer)) {
+      if (horizon_) return;
+      horizon_ = (*horizon)->birth();
+      context_.questions.RepeatAt(tag_, now);
+    } else if (answer != Answer(NoAnswer::kOverloaded)) {
+      Settle(std::holds_alternative<const wire::Done*>(answer));
+    }
+  }
+
   void Expire(StopReason /*why*/) override { Settle(confirmed_); }
 
   Instant Advance(Instant /*now*/) override {
@@ -33,6 +49,8 @@ class CommandCall final : public Call {
     Wake();
   }
 
+  Writer request_;
+  std::optional<wire::Birth> horizon_;
   Tag tag_;
   bool confirmed_ = false;
   std::function<void(bool)> done_;

@@ -44,6 +44,7 @@ void Questions::Receive(Instant now, const Address& from, const wire::Message& m
   for (const auto& answer : message.lookup_answers()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.claim_answers()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.publish_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.horizons()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.dones()) Deliver(now, answer.tag(), &answer);
   for (const auto& deferral : message.deferrals()) {
     if (deferral.reason() == wire::Deferral::OVERLOADED) {

@@ -14,9 +14,6 @@ namespace kvtarn::meta {
 // Numbers the rounds of one shard under one leader (R9).
 enum class Round : uint64_t {};
 
-// A recovery (R12) raises every epoch by at least this, which is a swap every second for half a year.
-inline constexpr uint64_t kEpochsPerEra = 1 << 24;
-
 // How a new leader came by its copy of the shard.
 enum class Succession {
   kFirst,      // Nobody has led the shard before.

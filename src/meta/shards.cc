@@ -126,6 +126,9 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
   each(message.copy_requests(),
        [](Leader& leader, Slot slot, const wire::CopyRequest& item) { leader.copies.Request(slot, item); });
   each(message.evictions(), Evict);
+  each(message.withdrawn(), [](Leader& leader, Slot slot, const wire::Withdrawal& item) {
+    leader.withdrawals.Withdrawn(slot, item);
+  });
 }
 
 void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {

@@ -50,7 +50,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
 Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
   Replica* source = table_.Find(FromWire(order.object().key()), ReplicaId{order.source().replica()});
   const bool fit = source != nullptr && source->state == ReplicaState::kPublished && !source->damaged &&
-                   (source->tier == wire::MEMORY) == (order.tier() == wire::SSD);
+                   !source->withdrawn && (source->tier == wire::MEMORY) == (order.tier() == wire::SSD);
   return fit ? source : nullptr;
 }
 

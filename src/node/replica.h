@@ -28,7 +28,7 @@ struct Replica {
 
   ReplicaState state = ReplicaState::kWaiting;
   bool damaged = false;
-  bool withdrawn = false;   // Kept only for the leases on it.
+  bool withdrawn = false;   // Its key has been removed, and it is kept only for the leases on it.
   bool catalogued = false;  // The SSD's catalogue may list it.
   bool was_read = false;
   bool cold = false;                // A repair of what was on SSD: it is only passing through memory.

@@ -54,7 +54,7 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier) 
   slot->id = id;
   slot->object = object;
   slot->tier = tier;
-  ShardIndexOf(*slot).insert(id);
+  by_shard_[ShardIndexOf(object.key)].emplace(object.key.high, id);
   return slot.get();
 }
 
@@ -90,7 +90,6 @@ void ReplicaTable::Drop(Replica& replica) {
   }
   if (replica.state != ReplicaState::kWaiting) CountOnSsd(replica, -1);
   replica.state = ReplicaState::kFreeing;
-  ShardIndexOf(replica).erase(replica.id);
   if (FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   if (replica.pins == 0) Erase(replica);
 }
@@ -101,6 +100,7 @@ void ReplicaTable::Erase(Replica& replica) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
   }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
+  by_shard_[ShardIndexOf(replica.object.key)].erase({replica.object.key.high, replica.id});
   replicas_.erase(ReplicaId{replica.id});
 }
 
@@ -166,19 +166,28 @@ Replica* ReplicaTable::FirstAfter(ReplicaId id) const {
 }
 
 std::vector<ReplicaId> ReplicaTable::InShard(ShardId shard) const {
-  const auto& ids = by_shard_[Raw(shard)];
-  return {ids.begin(), ids.end()};
+  std::vector<ReplicaId> ids;
+  for (const auto& [high, id] : by_shard_[Raw(shard)]) {
+    if (Find(id) != nullptr) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth horizon) const {
+  std::vector<ReplicaId> ids;
+  const ShardIndex& index = by_shard_[ShardIndexOf(key)];
+  for (auto it = index.lower_bound({key.high, ReplicaId{}}); it != index.end() && it->first == key.high;
+       ++it) {
+    const Object& object = replicas_.at(it->second)->object;
+    if (object.key == key && object.birth() < horizon) ids.push_back(it->second);
+  }
+  return ids;
 }
 
 void ReplicaTable::SetShardCount(uint32_t shard_count) {
   by_shard_.assign(shard_count, {});
-  for (const auto& [id, replica] : replicas_) {
-    if (replica->state != ReplicaState::kFreeing) ShardIndexOf(*replica).insert(id);
-  }
-}
-
-absl::btree_set<ReplicaId>& ReplicaTable::ShardIndexOf(const Replica& replica) {
-  return by_shard_[Raw(ShardOf(replica.object.key, static_cast<uint32_t>(by_shard_.size())))];
+  for (const auto& [id, replica] : replicas_)
+    by_shard_[ShardIndexOf(replica->object.key)].emplace(replica->object.key.high, id);
 }
 
 }  // namespace kvtarn::node

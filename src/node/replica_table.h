@@ -74,6 +74,9 @@ class ReplicaTable {
   Replica* Find(const Key& key, ReplicaId id) const;
   Replica* FirstAfter(ReplicaId id) const;
   std::vector<ReplicaId> InShard(ShardId shard) const;
+  // The key's replicas of objects born before `horizon`, with those that have been dropped and are not yet
+  // gone.
+  std::vector<ReplicaId> BornBefore(const Key& key, Birth horizon) const;
   // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
   void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
     replace_ = std::move(replace);
@@ -92,7 +95,12 @@ class ReplicaTable {
  private:
   friend class Pin;
 
-  absl::btree_set<ReplicaId>& ShardIndexOf(const Replica& replica);
+  // In the order of Key::high, so that a key's replicas lie together.
+  using ShardIndex = absl::btree_set<std::pair<uint64_t, ReplicaId>>;
+
+  size_t ShardIndexOf(const Key& key) const {
+    return Raw(ShardOf(key, static_cast<uint32_t>(by_shard_.size())));
+  }
   ExtentAllocator& SpaceOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_ : allocator_; }
   void CountOnSsd(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
@@ -101,7 +109,7 @@ class ReplicaTable {
   std::function<void(std::span<std::byte>)> replace_;
   ExtentAllocator allocator_;
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
-  std::vector<absl::btree_set<ReplicaId>> by_shard_{1};
+  std::vector<ShardIndex> by_shard_{1};
   uint64_t reserved_bytes_ = 0;
 
   ExtentAllocator ssd_{0, 1};

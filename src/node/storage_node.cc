@@ -34,7 +34,8 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
           table_,
           [this](Instant, Replica& replica) { return ReadRange(replica, 0, replica.object.size_bytes); },
           [this](Instant now, Replica& replica, bool sound) { Rechecked(now, replica, sound); }),
-      copier_(table_, attachments_, intake_, ssd_, inquiries_, relays_, mover, outbox(), config_.timing) {}
+      copier_(table_, attachments_, intake_, ssd_, inquiries_, relays_, mover, outbox(), config_.timing),
+      withdrawals_(table_, attachments_, intake_, ssd_, inquiries_) {}
 
 void StorageNode::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (message.has_map() && JoinOrMatchPool(from, message.map())) {
@@ -53,6 +54,9 @@ void StorageNode::Receive(Instant now, const Address& from, const wire::Message&
   }
   for (const auto& verdict : message.verdicts()) {
     if (attachments_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
+  }
+  for (const auto& request : message.withdrawals()) {
+    if (attachments_.Accept(from, request.scope(), FromWire(request.key()))) withdrawals_.Begin(now, request);
   }
 }
 
@@ -103,10 +107,6 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
     ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE && replica != nullptr) {
     Free(*replica);
-  } else if (verdict.outcome() == wire::Verdict::WITHDRAWN && replica != nullptr) {
-    if (std::exchange(replica->withdrawn, true)) return;
-    inquiries_.Add(now, id);
-    if (replica->catalogued) ssd_.store().Withdraw(id);
   } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
     EvictorOf(*replica).Kept(*replica, verdict, now);
     drainer_.Kept(*replica, verdict, now);
@@ -177,6 +177,7 @@ Instant StorageNode::Poll(Instant now) {
   }
   const Instant ssd_due = ssd_.Poll(now, drainer_.draining());
   copier_.Poll(now);
+  withdrawals_.Poll();
   drainer_.Poll(now);
   Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, MemoryShortfall())});
   polled_free_bytes_ = table_.memory().free_bytes();

@@ -11,6 +11,7 @@
 #include "node/drainer.h"
 #include "node/evictor.h"
 #include "node/rechecker.h"
+#include "node/withdrawals.h"
 #include "peer/leaders.h"
 #include "wire/histogram.h"
 
@@ -92,6 +93,7 @@ class StorageNode final : public Actor {
   Drainer drainer_;
   Rechecker rechecker_;
   Copier copier_;
+  Withdrawals withdrawals_;
 
   wire::NodeStats counters_;
   wire::Histogram write_latency_;

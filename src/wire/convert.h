@@ -23,9 +23,17 @@ inline void ToWire(const Checksum& sum, wire::Checksum* out) {
   out->set_low(sum.low);
 }
 
+inline Birth FromWire(const wire::Birth& birth) { return {Epoch{birth.epoch()}, ObjectId{birth.id()}}; }
+
+inline void ToWire(const Birth& birth, wire::Birth* out) {
+  out->set_epoch(Raw(birth.epoch));
+  out->set_id(Raw(birth.id));
+}
+
 inline Object FromWire(const wire::Object& object) {
   return {.key = FromWire(object.key()),
           .generation = Generation{object.generation()},
+          .epoch = Epoch{object.epoch()},
           .id = ObjectId{object.id()},
           .size_bytes = object.size_bytes(),
           .wanted_replicas = object.wanted_replicas(),
@@ -35,6 +43,7 @@ inline Object FromWire(const wire::Object& object) {
 inline void ToWire(const Object& object, wire::Object* out) {
   ToWire(object.key, out->mutable_key());
   out->set_generation(Raw(object.generation));
+  out->set_epoch(Raw(object.epoch));
   out->set_id(Raw(object.id));
   out->set_size_bytes(object.size_bytes);
   out->set_wanted_replicas(object.wanted_replicas);

@@ -6,7 +6,7 @@ import socket
 
 import pytest
 from harness import KIB, MIB, missing, run, save, start, wait_until
-from harness.wire import frame, varint
+from harness.wire import VERSION, frame, varint
 
 NODE = ["node", "--address=127.0.0.1:1", "--memory=1MiB", "--listen=127.0.0.1:0"]
 META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
@@ -161,12 +161,12 @@ def test_bad_frames_harm_nothing(pool):
     draw = random.Random(1)
     for server in pool.servers("meta") + pool.servers("node"):
         assert b"protocol version" in exchange(server.listen, hello(99), hang_up=False)
-        for greeting in (b"", hello(1)):
+        for greeting in (b"", frame(VERSION)):
             exchange(server.listen, greeting + b"GET / HTTP/1.1\r\n\r\n")
             exchange(server.listen, greeting + b"\xff" * 4, hang_up=False)
             exchange(server.listen, greeting + frame(b"\xff" * 100), hang_up=False)
             exchange(server.listen, greeting + frame(bytes(1000))[:500])
             exchange(server.listen, greeting + draw.randbytes(MIB))
         for _ in range(200):
-            exchange(server.listen, hello(1) + frame(random_fields(draw)))
+            exchange(server.listen, frame(VERSION) + frame(random_fields(draw)))
     assert not missing(client, objects)

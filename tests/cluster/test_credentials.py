@@ -12,7 +12,7 @@ import threading
 import kvtarn
 import pytest
 from harness import KIB, Pool, Valve, missing, run, save, wait_until
-from harness.wire import Line, ask, connect, field, frame, key_field, namespace_id
+from harness.wire import VERSION, Line, ask, connect, field, frame, key_field, namespace_id
 
 TOKEN = "the-pool-token-of-these-tests"
 VICTIM = key_field("victim-0", "theirs")
@@ -178,7 +178,15 @@ def test_a_known_replica_id_opens_no_other_namespace(pool):
         assert answer["read_answer"] in ([{"status": "NO_REPLICA"}], [{"status": "BUSY"}])
     assert ask(pool.address, f"lookups {{ tag: 1 {disguised} }}", **who) == {"lookup_answers": [{"tag": 1}]}
     complaint = f"complaints {{ {disguised} replica: {replica} wrong_object: true }}"
-    assert "dones" in ask(pool.address, f"removes {{ {disguised} }} {complaint}", **who)
+    assert "horizons" in ask(pool.address, f"removes {{ {disguised} }} {complaint}", **who)
+
+    def removed():
+        birth = ask(pool.address, f"removes {{ {disguised} }}", **who)["horizons"][0]["birth"][0]
+        horizon = f"horizon {{ epoch: {birth['epoch']} id: {birth['id']} }}"
+        with contextlib.suppress(TimeoutError):  # A leader gives up on a client that does not repeat itself.
+            return "dones" in ask(pool.address, f"removes {{ {disguised} {horizon} }}", timeout=5, **who)
+
+    wait_until(removed, "the disguised key to be removed")
 
 
 def test_a_write_needs_the_very_ticket(pool):
@@ -193,12 +201,13 @@ def test_a_write_needs_the_very_ticket(pool):
     def write(**changes: object) -> str:
         return (
             "write {{ object {{ {key} generation: {generation} id: {id} size_bytes: {size_bytes} "
-            "wanted_replicas: {wanted_replicas} }} "
+            "wanted_replicas: {wanted_replicas} epoch: {epoch} }} "
             'target {{ node: "{node}" replica: {replica} proof: "{proof}" }} }}'
         ).format(**ticket | changes)
 
     forgeries = [{"proof": ""}, {"proof": "x" * 32}, {"key": key_field("other", "ours")}, {"key": VICTIM}]
     forgeries += [{"generation": 1}, {"id": 1}, {"size_bytes": 7}, {"wanted_replicas": 3}, {"replica": 1}]
+    forgeries += [{"epoch": 1 << 39}]
     for changes in forgeries:
         assert outcome(ticket["node"], write(**changes), "NodeMessage", payload_and_end, **who) == b"", (
             changes
@@ -244,9 +253,7 @@ def test_a_fake_server_is_found_out_and_asked_nothing(trick):
             while True:
                 with listener.accept()[0] as link:
                     link.recv(65536)
-                    link.sendall(
-                        frame(b"\x08\x01" + (b"" if trick == "no challenge" else field(3, bytes(32))))
-                    )
+                    link.sendall(frame(VERSION + (b"" if trick == "no challenge" else field(3, bytes(32)))))
                     proof = link.recv(65536)
                     link.sendall(proof if trick == "echo" else frame(b""))
                     asked.append(link.recv(65536))

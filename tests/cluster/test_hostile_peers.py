@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, SANITIZED, Pool, missing, repeatedly, save
-from harness.wire import Line, connect, field, frame
+from harness.wire import VERSION, Line, connect, field, frame
 
 TOKEN = "the-pool-token-of-these-tests"
 MOST_GROWTH_BYTES = 128 * MIB
@@ -50,7 +50,7 @@ def besieged(make_pool):
 def test_garbage(besieged):
     draw = random.Random(1)
     etcd_ports = [server.listen for server in besieged.servers("etcd")]
-    hello = frame(b"\x08\x01" + field(4, bytes(32)))
+    hello = frame(VERSION + field(4, bytes(32)))
     for address in our_ports(besieged) + etcd_ports:
         for opening in (b"", hello, b"\x16\x03\x01\x40\x00", b"GET /", b"GET / HTTP/1.1\r\nX: "):
             for rest in (b"\xff" * 4, frame(b"\xff" * 100), frame(bytes(31 * MIB)), draw.randbytes(MIB)):

@@ -11,11 +11,11 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, SANITIZED, payload, save, wait_until
+from harness.wire import VERSION, frame
 
 DONATED = 256 * MIB
 ALLOWED = DONATED * 1.03 + 128 * MIB
-# A length, and a Hello with the protocol's version.
-HELLO = b"\x02\0\0\0\x08\x01"
+HELLO = frame(VERSION)
 
 
 def peak_memory(pid: int) -> int:

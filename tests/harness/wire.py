@@ -14,6 +14,9 @@ from typing import Self
 
 from harness.program import TREE
 
+# The first field of a Hello or a Welcome: kProtocolVersion.
+VERSION = b"\x08\x02"
+
 
 @functools.cache
 def _protoc(action: str, kind: str, data: bytes) -> bytes:
@@ -101,9 +104,9 @@ class Line:
             self._socket = tls.wrap_socket(self._socket, server_hostname=address.rpartition(":")[0])
         scope, secret = split_token(token)
         nonce = os.urandom(32) if token else b""
-        self._send_frame(b"\x08\x01" + field(2, namespace.encode()) + field(3, scope) + field(4, nonce))
+        self._send_frame(VERSION + field(2, namespace.encode()) + field(3, scope) + field(4, nonce))
         verdict = self._receive_frame()
-        self.admitted = not verdict.startswith(b"\x08\x01\x12")  # No rejection follows the version.
+        self.admitted = not verdict.startswith(VERSION + b"\x12")  # No rejection follows the version.
         if token and self.admitted:
             proved = [b"caller", namespace.encode(), scope, nonce, verdict[-32:]]
             mac = hmac.digest(secret, b"".join(b"%d:%s" % (len(each), each) for each in proved), "sha256")

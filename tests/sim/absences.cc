@@ -10,11 +10,28 @@ Absences::Absences(Scheduler& scheduler, Network& network, EtcdCluster& etcd, co
 }
 
 void Absences::Received(const Packet& packet) {
-  if (!packet.message->has_heartbeat() || packet.from_life != packet.from.life()) return;
+  if (!packet.message->has_heartbeat()) return;
+  if (packet.from_life != packet.from.life()) {
+    hearings_[{packet.to.index(), packet.from.index()}].doubted_for = 2 * settings_.timing.node_absent;
+    return;
+  }
   for (Shard& shard : shards_) {
     if (shard.leader == &packet.to) Judge(shard, packet.from.index());
   }
-  heard_at_[{packet.to.index(), packet.from.index()}] = scheduler_.now();
+  const Time now = scheduler_.now();
+  const bool absent = SeemedAbsentSince(packet.to, packet.from, now);
+  Hearing& hearing = hearings_[{packet.to.index(), packet.from.index()}];
+  hearing.doubted_for -= std::min<Duration>(now - hearing.heard_at, settings_.timing.node_heartbeat);
+  hearing.heard_at = now;
+  if (absent) hearing.absent_at = now;
+}
+
+bool Absences::SeemedAbsentSince(const Process& server, const Process& node, Time since) {
+  // A server counts silence in ticks, and the first may have begun a heartbeat early.
+  const Duration silence = (settings_.timing.node_absent - settings_.timing.node_heartbeat) * 98 / 100;
+  const Hearing& hearing = hearings_[{server.index(), node.index()}];
+  return hearing.doubted_for > 0s || hearing.absent_at >= since ||
+         scheduler_.now() - std::max(hearing.heard_at, server.started_at()) >= silence;
 }
 
 void Absences::Sent(const Packet& packet) {
@@ -51,7 +68,7 @@ void Absences::Judge(Shard& shard, size_t node) {
   if (standing.attached_in < shard.emptied_in && now - shard.emptied_at >= grace)
     standing.written_off_at = now;
   if (shard.leader == nullptr) return;
-  const Time heard_at = std::max(heard_at_[{shard.leader->index(), node}], shard.leader_started_at);
+  const Time heard_at = std::max(hearings_[{shard.leader->index(), node}].heard_at, shard.leader_started_at);
   if (now - heard_at >= grace) standing.written_off_at = now;
 }
 

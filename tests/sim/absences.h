@@ -18,6 +18,8 @@ class Absences {
   // The node has gone unheard by a leader of the key's shard, or not reported to a rebuilt one, for a whole
   // grace period.
   bool WrittenOffSince(const Key& key, const Process& node, Time since);
+  // The server has gone without a heartbeat that it could believe, for long enough to call the node absent.
+  bool SeemedAbsentSince(const Process& server, const Process& node, Time since);
   bool RebuiltSince(const Key& key, Time since) const { return shards_[IndexOf(key)].emptied_at >= since; }
   // A rebuilt shard grants no claim in its grace period, so the first grant shows that it is over.
   void GrantedClaim(const Key& key, const Process& leader);
@@ -30,6 +32,13 @@ class Absences {
     Time written_off_at = kNotYet;
     Epoch attached_in{};
     std::vector<Time> inventories;
+  };
+  // Of one node, at one metadata server.
+  struct Hearing {
+    Time heard_at{};
+    Time absent_at = kNotYet;
+    // After a heartbeat of an earlier life, the true ones may be disbelieved until the node has been absent.
+    Duration doubted_for{};
   };
   struct Shard {
     const Process* leader = nullptr;
@@ -51,7 +60,7 @@ class Absences {
   EtcdCluster& etcd_;
   const Settings& settings_;
   std::vector<Shard> shards_;
-  absl::btree_map<std::pair<size_t, size_t>, Time> heard_at_;  // By metadata server and node.
+  absl::btree_map<std::pair<size_t, size_t>, Hearing> hearings_;  // By metadata server and node.
 };
 
 }  // namespace kvtarn::sim

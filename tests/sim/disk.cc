@@ -109,10 +109,15 @@ void SimDisk::LoseAll() {
   for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).lost = true;
 }
 
+void SimDisk::MarkStale() {
+  for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).on_stale_disk = true;
+}
+
 void SimDisk::RollBack(bool bytes_too) {
   stage_.scheduler.Trace(owner_.name(), bytes_too ? " gets an old disk" : " gets an old catalogue");
   LoseAll();
   now_.catalogue = old_.catalogue;
+  MarkStale();
   if (bytes_too) return void(now_.bytes = old_.bytes);
   LoseAll();
   for (const auto& entry : now_.catalogue) stage_.ledger.object(Raw(entry.object.id)).garbled = true;

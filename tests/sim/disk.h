@@ -23,6 +23,8 @@ class SimDisk final : public node::Disk {
   void TakeImage() { old_ = now_; }
   void RollBack(bool bytes_too);
   void Wipe();
+  // The catalogue may list what the node had erased, or has been told to.
+  void MarkStale();
 
   void Damage(ReplicaId replica);
   // From now until the node restarts, this share of operations fail, or never end.

@@ -18,7 +18,8 @@ History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledg
       ledger_(ledger),
       absences_(absences),
       leases_(leases),
-      rounds_(rounds) {
+      rounds_(rounds),
+      removes_(scheduler, network, ledger, absences) {
   network.on_received.push_back([this](const Packet& packet) { Received(packet); });
   network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });
 }
@@ -36,14 +37,7 @@ void History::Received(const Packet& packet) {
     requests_.try_emplace(publish.tag(), Request{.key = object.key, .arrived_at = now, .object = &object});
   }
   for (const auto& remove : message.removes()) {
-    const Key key = FromWire(remove.key());
-    const auto& shards = etcd_.record().shards;
-    const Epoch epoch = shards[Raw(ShardOf(key, shards.size()))].epoch;
-    const auto request =
-        requests_.try_emplace(remove.tag(), Request{.key = key, .arrived_at = now, .removes_in = epoch})
-            .first;
-    // A leader that has carried it out must not do so again, to what has been saved since.
-    if (!request->second.answered || request->second.removes_in != epoch) keys_[key].removed_at = now;
+    requests_.try_emplace(remove.tag(), Request{FromWire(remove.key()), now}).first->second.removes = true;
   }
   for (const auto& inventory : message.inventories()) {
     for (const auto& replica : inventory.replicas()) {
@@ -74,10 +68,17 @@ void History::Sent(const Packet& packet) {
   for (const auto& answer : message.publish_answers()) {
     if (answer.outcome() == wire::PublishAnswer::STORED) SawStored(requests_.at(answer.tag()));
   }
+  // A Remove acts at one moment, however often and however late it arrives.
+  for (const auto& remove : message.removes()) {
+    if (!remove.has_horizon()) continue;
+    Request& request = requests_.at(remove.tag());
+    if (request.horizon_at == kNotYet)
+      keys_[request.key].removable_until = request.horizon_at = scheduler_.now();
+  }
   for (const auto& done : message.dones()) {
     const auto request = requests_.find(done.tag());
-    if (request == requests_.end() || !request->second.removes_in) continue;
-    request->second.answered = true;
+    if (request == requests_.end() || !request->second.removes) continue;
+    removes_.Confirmed(request->second.key, request->second.arrived_at, packet.from);
     SawRemoved(request->second);
   }
 }
@@ -156,6 +157,8 @@ void History::CheckShown(const Request& request, const ObjectFacts& object) {
     scheduler_.Fail("refused", "object ", Raw(object.id), " is shown, and its Put said ",
                     std::string(ToString(*object.put->result)));
   }
+  removes_.CheckShown(object, request.arrived_at);
+  // Until a rebuild, the index bars the replicas that it listed, even those of absent nodes.
   const auto on_bad_disk = [](const ReplicaFacts* replica) { return replica->on_ssd && replica->lost; };
   if (object.removed_at != kNotYet && object.removed_at < request.arrived_at &&
       !absences_.RebuiltSince(object.key, object.granted_at) &&
@@ -193,7 +196,7 @@ void History::Compare(const KeyFacts& key, const Sighting& before, const Sightin
 bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const ObjectFacts& object = *sighting.object;
   const Time since = sighting.from;
-  if (object.proposed_at >= since || key.removed_at >= since || key.collides) return true;
+  if (object.proposed_at >= since || object.granted_at <= key.removable_until || key.collides) return true;
   const auto& namespaces = etcd_.record().namespaces;
   const auto name_space = namespaces.find(object.key.name_space);
   if (name_space != namespaces.end() && name_space->second.generation != object.generation) return true;

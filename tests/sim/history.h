@@ -9,6 +9,7 @@
 
 #include "sim/absences.h"
 #include "sim/leases.h"
+#include "sim/removes.h"
 #include "sim/rounds.h"
 
 namespace kvtarn::sim {
@@ -37,9 +38,8 @@ class History {
     Time arrived_at{};  // The first time, at any server.
     Duration term{};
     ObjectFacts* object = nullptr;  // Of a publish.
-    // Of a removal: the epoch in which it first arrived, and whether it has been answered.
-    std::optional<Epoch> removes_in;
-    bool answered = false;
+    bool removes = false;
+    Time horizon_at = kNotYet;  // When its client first named a horizon.
   };
   struct Sighting {
     Time from{};
@@ -50,7 +50,7 @@ class History {
   struct KeyFacts {
     std::vector<Sighting> sightings;   // The latest of each of the last few objects.
     std::vector<ObjectFacts*> listed;  // By an inventory.
-    Time removed_at = kNotYet;
+    Time removable_until = kNotYet;    // A Remove may take the objects that were granted by then.
     Time vacant_at = kNotYet;
     Time held_at = kNotYet;
     bool collides = false;
@@ -79,6 +79,7 @@ class History {
   Absences& absences_;
   Leases& leases_;
   Rounds& rounds_;
+  Removes removes_;
   absl::flat_hash_map<uint64_t, Request> requests_;  // By tag, which each client's life begins at random.
   absl::node_hash_map<Key, KeyFacts> keys_;
   std::vector<Clear> clears_;

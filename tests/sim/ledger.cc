@@ -67,7 +67,8 @@ void Ledger::Received(const wire::Message& message) {
   const Time now = scheduler_.now();
   for (const auto& publish : message.publishes()) object(publish.object().id()).published_at = now;
   for (const auto& inventory : message.inventories()) {
-    for (const auto& listed : inventory.replicas()) object(listed.object().id()).listed_at = now;
+    for (const auto& listed : inventory.replicas())
+      object(listed.object().id()).listed_at = replica(listed.id()).listed_at = now;
   }
   for (const auto& eviction : message.evictions()) {
     ReplicaFacts& facts = replica(eviction.replica());

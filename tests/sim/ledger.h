@@ -35,8 +35,10 @@ struct ReplicaFacts {
   Time confirmed_at = kNotYet;  // When its node learned that it is published.
   Time freed_at = kNotYet;
   Time leased_until = kNotYet;
-  bool lost = false;    // To a crash or to damage.
-  bool moving = false;  // Its node wants to be rid of it, but not of the object.
+  Time listed_at = kNotYet;    // The last time that a metadata server received it in an inventory.
+  bool on_stale_disk = false;  // In the catalogue of a disk that was rolled back, or that its node gave up.
+  bool lost = false;           // To a crash or to damage.
+  bool moving = false;         // Its node wants to be rid of it, but not of the object.
 };
 
 struct ObjectFacts {
@@ -49,7 +51,7 @@ struct ObjectFacts {
   std::vector<ReplicaFacts*> replicas;
   bool stored = false;        // A leader has said so.
   bool garbled = false;       // Somewhere, on purpose.
-  Time removed_at = kNotYet;  // By a Remove that all of its nodes were present for.
+  Time removed_at = kNotYet;  // By a Remove whose leader listed all of its replicas.
   // The last time that a metadata server received each of these.
   Time published_at = kNotYet;
   Time listed_at = kNotYet;    // In an inventory.

@@ -24,6 +24,7 @@ Actor& NodeHost::Boot() {
 void NodeHost::Destroy() {
   while (!serving.empty()) serving.back()->HangUp();
   mover_.Abandon();
+  if (disk_.sick() && Stats().ssd_failed()) disk_.MarkStale();
   node_.reset();
   disk_.Cure();
   for (ReplicaFacts* replica : std::exchange(held_, {})) {

@@ -80,6 +80,7 @@ Key Ledger::KeyOf(ObjectNumber object) {
 
 void Ledger::Describe(ObjectNumber object, wire::Object* out) const {
   ToWire(KeyOf(object), out->mutable_key());
+  out->set_epoch(rows_[object].epoch);
   out->set_id(rows_[object].id);
   out->set_size_bytes(kObjectBytes);
   out->set_wanted_replicas(2);

@@ -32,6 +32,7 @@ class Ledger {
   static constexpr uint16_t kEitherFreed = kFreed | kFreed << 1;
 
   struct Row {
+    uint64_t epoch;
     uint64_t id;
     uint64_t replicas[2];
     uint16_t nodes[2];

@@ -299,6 +299,7 @@ class StandInClients : public Actor {
     }
     Ledger::Row& row = ledger_[item.object];
     const ShardId shard = ShardOf(Ledger::KeyOf(item.object), leaders_.shard_count());
+    row.epoch = answer.object().epoch();
     row.id = answer.object().id();
     for (const int side : {0, 1}) {
       row.replicas[side] = answer.targets().at(side).replica();

@@ -2,16 +2,21 @@
 
 #include <thread>
 
-#include "meta/replicated.h"
 #include "net/clock.h"
 
 namespace kvtarn::meta {
+namespace {
+
+// A swap every second for half a year.
+constexpr uint64_t kLeap = 1 << 24;
+
+}  // namespace
 
 PoolRecord Recovered(PoolRecord record, uint64_t floor) {
-  record.version = std::max(record.version + kEpochsPerEra, floor);
+  record.version = std::max(record.version + kLeap, floor);
   record.servers.clear();
   for (ShardRecord& shard : record.shards)
-    shard = {.epoch = Epoch{std::max(Raw(shard.epoch) + kEpochsPerEra, floor)}};
+    shard = {.epoch = Epoch{std::max(Raw(shard.epoch) + kLeap, floor)}};
   return record;
 }
 

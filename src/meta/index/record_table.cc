@@ -55,7 +55,8 @@ std::optional<RecordTable::Position> RecordTable::Locate(const Key& key) const {
   if (size_ == 0) return std::nullopt;
   for (Position position = buckets_[BucketOf(key.high, key.low)]; position != kNone;) {
     const Row& row = rows_[position];
-    if (row.high == key.high && row.low == key.low && spaces_.NameOf(row.space).first == key.name_space) {
+    if (row.high == key.high && row.low == key.low &&
+        spaces_.NameOf(row.space).name_space == key.name_space) {
       return position;
     }
     position = row.next;
@@ -65,9 +66,10 @@ std::optional<RecordTable::Position> RecordTable::Locate(const Key& key) const {
 
 Record RecordTable::At(Position position) const {
   const Row& row = rows_[position];
-  const auto& [name_space, generation] = spaces_.NameOf(row.space);
+  const auto& [name_space, generation, epoch] = spaces_.NameOf(row.space);
   Record record{.object = {.key = {name_space, row.high, row.low},
                            .generation = generation,
+                           .epoch = epoch,
                            .id = row.id,
                            .size_bytes = row.size_bytes,
                            .wanted_replicas = static_cast<uint32_t>(row.wanted_replicas),
@@ -126,7 +128,7 @@ void RecordTable::Erase(Position position) {
 void RecordTable::Fill(Position position, const Record& record) {
   Row& row = rows_[position];
   const Object& object = record.object;
-  row.space = spaces_.Join({object.key.name_space, object.generation});
+  row.space = spaces_.Join({object.key.name_space, object.generation, object.epoch});
   row.wanted_replicas = object.wanted_replicas;
   row.id = object.id;
   row.checksum = object.checksum;

@@ -1,9 +1,10 @@
-// Small numbers for the pairs of namespace and generation in use, so that a record need not spell them out.
+// Small numbers for the combinations of namespace, generation and epoch in use, so that a record need not
+// spell them out.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include <utility>
+#include <compare>
 #include <vector>
 
 #include "base/ids.h"
@@ -12,7 +13,13 @@ namespace kvtarn::meta {
 
 class Spaces {
  public:
-  using Name = std::pair<NamespaceId, Generation>;
+  struct Name {
+    NamespaceId name_space;
+    Generation generation;
+    Epoch epoch;
+
+    auto operator<=>(const Name&) const = default;
+  };
 
   const Name& NameOf(uint32_t number) const { return spaces_[number].name; }
 
@@ -34,7 +41,7 @@ class Spaces {
   uint64_t CountRecords(Predicate counts) const {
     uint64_t records = 0;
     for (const auto& [name, number] : numbers_) {
-      if (counts(name.first, name.second)) records += spaces_[number].records;
+      if (counts(name.name_space, name.generation)) records += spaces_[number].records;
     }
     return records;
   }

@@ -93,9 +93,11 @@ void Claims::Wait(LiveClaim& claim, Writer writer) {
 
 std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
   Commons& commons = tenure_.commons();
+  const Birth birth = NextBirth();
   Ticket ticket{.object = {.key = key,
                            .generation = tenure_.GenerationOf(key.name_space),
-                           .id = ids_.Next(tenure_.epoch(), commons.random),
+                           .epoch = birth.epoch,
+                           .id = birth.id,
                            .size_bytes = writer.size_bytes,
                            .wanted_replicas = writer.replicas}};
   const auto suits = [&](NodeId node) {

@@ -11,7 +11,6 @@
 #include <string>
 #include <vector>
 
-#include "meta/leader/object_ids.h"
 #include "meta/leader/removals.h"
 #include "meta/leader/timers.h"
 
@@ -43,6 +42,9 @@ class Claims {
   // These end the key's claim, if it has one, and answer its waiters as if they had just asked.
   void EndPublished(const Key& key) { End(key); }
   void EndUnpublished(const Key& key);
+
+  // Later than every ticket so far, this leader's or another's.
+  Birth NextBirth() { return {tenure_.epoch(), ObjectId{++last_id_}}; }
 
   size_t size() const { return claims_.size(); }
 
@@ -80,7 +82,8 @@ class Claims {
   absl::flat_hash_map<Key, LiveClaim> claims_;
   Timers<Key> lapses_;
   std::deque<Ticket> dead_;
-  ObjectIds ids_;
+  // It starts anywhere, so that shards do not share ids, and low enough never to wrap round.
+  uint64_t last_id_ = tenure_.commons().random.Next() >> 1;
 };
 
 }  // namespace kvtarn::meta

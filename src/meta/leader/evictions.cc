@@ -1,4 +1,4 @@
-// Deciding whether a replica may go: on its node's proposal, or at a client's request.
+// Deciding whether a replica may go, on its node's proposal.
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
@@ -6,8 +6,6 @@
 
 namespace kvtarn::meta {
 namespace {
-
-constexpr size_t kRemovesRemembered = 256;
 
 // One proposal, with the means to decline it.
 struct Proposal {
@@ -120,25 +118,6 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
   if (listed->slot != from) return;
   if (request.leaving()) return Drain(proposal, *record);
   EvictCold(proposal, *record, request);
-}
-
-void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
-  if (leader.tenure.rebuilding()) {
-    // An inventory that is still to come would bring the key back.
-    KVTARN_REACHED("remove_deferred_while_rebuilding");
-    return Defer(leader.tenure.commons().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
-  }
-  leader.tenure.Answer<wire::Done>({from, request.tag()});
-  const std::pair name(request.tag(), FromWire(request.key()));
-  // A repeat can arrive after the caller has had its answer, and somebody has saved the key again.
-  if (std::ranges::count(leader.removes, name) > 0) return KVTARN_REACHED("remove_repeated");
-  if (leader.removes.size() == kRemovesRemembered) leader.removes.pop_front();
-  leader.removes.push_back(name);
-
-  if (std::optional<Record> record = leader.removals.Find(name.second)) {
-    leader.copies.CondemnDemotions(record->object.key);
-    leader.removals.DropAll(*record, Cause::kRemoved);
-  }
 }
 
 }  // namespace kvtarn::meta

@@ -135,7 +135,7 @@ bool Fleet::AwaitsFirstHeartbeats() const {
   const auto unheard = [](const Node& node) {
     return !node.name.empty() && node.incarnation == Incarnation{};
   };
-  return listened_ < timing_.node_absent && std::ranges::any_of(nodes_, unheard);
+  return !KnowsWhoIsAbsent() && std::ranges::any_of(nodes_, unheard);
 }
 
 void Fleet::Forget(NodeId id) {

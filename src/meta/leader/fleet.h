@@ -77,6 +77,9 @@ class Fleet {
   // Likewise: a node's connection has only just ended, as every node's does when a token is replaced.
   bool AwaitsReconnection() const { return listened_ < reconnection_due_; }
 
+  // This server has listened for long enough that a node which it has not heard is really silent.
+  bool KnowsWhoIsAbsent() const { return listened_ >= timing_.node_absent; }
+
   // Grows with every tick, and whenever a node arrives.
   uint64_t version() const { return version_; }
 

@@ -13,8 +13,13 @@ constexpr int kMaxReplicasPerPage = 1'024;
 
 }  // namespace
 
-Inventories::Inventories(Tenure& tenure, Attachments& attachments, Removals& removals, Claims& claims)
-    : tenure_(tenure), attachments_(attachments), removals_(removals), claims_(claims) {
+Inventories::Inventories(Tenure& tenure, Attachments& attachments, Removals& removals, Claims& claims,
+                         const Withdrawals& withdrawals)
+    : tenure_(tenure),
+      attachments_(attachments),
+      removals_(removals),
+      claims_(claims),
+      withdrawals_(withdrawals) {
   for (uint32_t i = 0; i < tenure.fleet().size(); ++i) {
     if (tenure.fleet()[NodeId{i}].presence == Node::Presence::kGone) attachments.Drop(NodeId{i});
     Review(NodeId{i});
@@ -84,11 +89,11 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const auto ghost = ghosts.find(replica.id);
   const bool condemned = ghost != ghosts.end() && ghost->second.condemned;
   const Instant leased_until = ghost != ghosts.end() ? ghost->second.leased_until : kLongAgo;
-  const bool unfit = condemned || !object.IsValid() || tenure_.IsCleared(object);
+  const bool removed = withdrawals_.Covers(object) && !KVTARN_MUTANT("adopted_while_withdrawn");
+  const bool unfit = condemned || removed || !object.IsValid() || tenure_.IsCleared(object);
   // A node that was away may have been first to report, with an object that had been given up and put again.
-  const bool younger =
-      record && record->object.id != object.id &&
-      ObjectIds::IsYounger(object.id, record->object.id) != KVTARN_MUTANT("older_object_wins");
+  const bool younger = record && record->object.id != object.id &&
+                       (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
   if (!unfit && younger && (tenure_.rebuilding() || KVTARN_MUTANT("superseded_after_grace"))) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "meta/leader/claims.h"
+#include "meta/leader/withdrawals.h"
 
 namespace kvtarn::meta {
 
 class Inventories {
  public:
-  Inventories(Tenure& tenure, Attachments& attachments, Removals& removals, Claims& claims);
+  Inventories(Tenure& tenure, Attachments& attachments, Removals& removals, Claims& claims,
+              const Withdrawals& withdrawals);
 
   // Sees to it that a present node gets an open attachment.
   void Review(NodeId node);
@@ -45,6 +47,7 @@ class Inventories {
   Attachments& attachments_;
   Removals& removals_;
   Claims& claims_;
+  const Withdrawals& withdrawals_;
   std::deque<NodeId> waiting_;
   std::vector<Taking> taking_;
   absl::flat_hash_set<NodeId> enlisted_;  // In either.

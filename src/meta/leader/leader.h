@@ -20,7 +20,7 @@ struct Leader {
   // Acts on the timers that are due, and returns when the next one is.
   Instant Poll() {
     return std::min({claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll(),
-                     fan_out.Poll()});
+                     withdrawals.Poll(), fan_out.Poll()});
   }
 
   // Chores walk the index, so the server lets only one leader at a time take a step of them.
@@ -38,11 +38,11 @@ struct Leader {
   Confirmations confirmations{tenure, attachments};
   CopyTickets copies{tenure, attachments, removals, confirmations};
   Repairs repairs{tenure, attachments, removals, copies};
-  Inventories inventories{tenure, attachments, removals, claims};
+  Withdrawals withdrawals{tenure, attachments};
+  Inventories inventories{tenure, attachments, removals, claims, withdrawals};
   Sweeper sweeper{tenure, attachments, removals};
   FanOut fan_out{tenure, attachments};
   absl::btree_map<ReplicaId, Instant> rechecks;  // Until when further complaints are ignored.
-  std::deque<std::pair<uint64_t, Key>> removes;  // The latest that it has carried out, by tag.
 };
 
 // lookups.cc
@@ -55,6 +55,8 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica);
 
 // evictions.cc
 void Evict(Leader& leader, Slot from, const wire::Eviction& proposal);
+
+// remove.cc
 void Remove(Leader& leader, const Address& from, const wire::Remove& request);
 
 // complaints.cc

@@ -108,14 +108,9 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
     }
     return;
   }
-  // A ghost goes with the shard's last copy. By then the key may have been removed, and a rebuilt shard must
-  // not find this replica again.
-  if (leased && attachments_.IsOpen(replica.slot)) {
-    attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::WITHDRAWN);
-  }
   // If a plain FREE is lost, the node keeps the replica until it proposes it or an inventory offers it again.
-  // That could undo a Remove. After a Clear it only wastes space, so a large one does not fill the shard with
-  // ghosts.
+  // That could undo a Remove that the node is absent for. After a Clear it only wastes space, so a large one
+  // does not fill the shard with ghosts.
   const bool must_arrive =
       cause == Cause::kRemoved || (cause == Cause::kCleared && reminders_.size() < kGhostsAwaitingNodes / 2);
   if (leased || must_arrive || tenure_.rebuilding() || !attachments_.IsOpen(replica.slot)) {

@@ -138,9 +138,13 @@ void SsdStore::Erase(ReplicaId id) {
 }
 
 void SsdStore::Withdraw(ReplicaId id) {
-  if (!usable()) return;
-  disk_->Erase(id, [this, operation = health_.Begin()](Instant, const absl::Status& status) {
+  if (!usable() || !withdrawing_.insert(id).second) return;
+  disk_->Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
+    withdrawing_.erase(id);
+    // One that has been dropped meanwhile has an erasure of its own to wait for.
+    Replica* replica = table_.Find(id);
+    if (status.ok() && replica != nullptr && replica->withdrawn) replica->catalogued = false;
   });
 }
 

@@ -46,7 +46,7 @@ class SsdStore {
   std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, Wake wake);
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
-  // Keeps a sealed replica readable, but not across a restart.
+  // Erases the entry of a withdrawn replica, which stays readable. If that fails, it stays `catalogued`.
   void Withdraw(ReplicaId id);
 
   void Poll();
@@ -76,6 +76,7 @@ class SsdStore {
   DiskHealth health_;
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
+  absl::btree_set<ReplicaId> withdrawing_;
   absl::btree_set<ReplicaId> to_check_;
   int checks_ = 0;
   absl::btree_map<uint64_t, Wake> readers_;

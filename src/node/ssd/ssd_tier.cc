@@ -28,6 +28,7 @@ SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_
       promoter_(table, attachments, timing) {}
 
 wire::Eviction::Demotion SsdTier::DemotionOf(const Replica& replica, Instant now) const {
+  if (replica.withdrawn) return wire::Eviction::NONE;
   if (store_.ailing() || replica.damaged) return wire::Eviction::UNABLE;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
   if (replica.found_no_ssd_space) return wire::Eviction::NONE;

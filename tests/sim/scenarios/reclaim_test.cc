@@ -10,18 +10,7 @@ bool Says(const Packet& packet, wire::Verdict::Outcome outcome) {
   return std::ranges::count(packet.message->verdicts(), outcome, &wire::Verdict::outcome) > 0;
 }
 
-class Reclaim : public Scenario {
- protected:
-  // Pushes the item out of memory with others.
-  void Demote(const Item& item) {
-    for (int puts = 0; puts < 20 && !ReplicasOf(item).empty(); ++puts) {
-      Put(world().NewItem());
-      RunFor(10ms);
-    }
-    ASSERT_TRUE(ReplicasOf(item).empty());
-    ASSERT_FALSE(ReplicasOf(item, wire::SSD).empty());
-  }
-};
+using Reclaim = Scenario;
 
 TEST_F(Reclaim, PowerReturnsAndSomeNodesStartLongAfterTheRebuild) {
   Boot({.nodes = 4, .replicas = 1, .memory_bytes = 2000, .ssd_bytes = 16 * node::kSectorBytes});
@@ -104,25 +93,6 @@ TEST_F(Reclaim, RemovedObjectIsAdoptedAgainWhileItsDemotionIsUnderWay) {
   ASSERT_EQ(Lookup(item), StopReason::kNone);
   Release();
   RunFor(kTiming.lookup_lease);
-}
-
-TEST_F(Reclaim, SpareLeftUnderALeaseAndThenItsKeyIsRemovedAndTheShardRebuilt) {
-  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 4 * node::kSectorBytes});
-  const Item item = Saved();
-  Demote(item);
-  ASSERT_TRUE(world().Await(5s, [&] { return Get(item) == StopReason::kNone && !ReplicasOf(item).empty(); }));
-  ASSERT_TRUE(world().Await(5s, [&] {
-    Lookup(item);
-    Put(world().NewItem(), 100ms);
-    return Reached("promoted_replica_left_ssd");
-  }));
-  bool removed = false;
-  client().Remove(item.key.key, 1s, [&](bool confirmed) { removed = confirmed; });
-  ASSERT_TRUE(RunUntil([&] { return removed; }));
-  RunFor(290ms);
-  Restart(Metas());
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_EQ(Lookup(item), StopReason::kMiss);
 }
 
 TEST_F(Reclaim, TwoRepairsEachWaitForTheSpaceOfTheOthersSource) {

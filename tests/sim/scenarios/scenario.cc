@@ -28,6 +28,15 @@ Item Scenario::Saved() {
   return item;
 }
 
+void Scenario::Demote(const Item& item) {
+  for (int puts = 0; puts < 20 && !ReplicasOf(item).empty(); ++puts) {
+    Put(world().NewItem());
+    RunFor(10ms);
+  }
+  ASSERT_TRUE(ReplicasOf(item).empty());
+  ASSERT_FALSE(ReplicasOf(item, wire::SSD).empty());
+}
+
 const std::optional<PutResult>& Scenario::BeginPut(const Item& item, Duration timeout, size_t by) {
   auto& result = results_.emplace_back();
   client(by).Publish({item}, timeout,

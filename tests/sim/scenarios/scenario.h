@@ -23,6 +23,8 @@ class Scenario : public testing::Test {
   // A key that TearDown will try, too.
   Item NewItem() { return items_.emplace_back(world_->NewItem()); }
   Item Saved();
+  // Pushes the item out of memory with others.
+  void Demote(const Item& item);
   PutResult Put(const Item& item, Duration timeout = 5s) { return world_->Put(client(), item, timeout); }
   StopReason Get(const Item& item) { return world_->Get(client(), item); }
   StopReason Lookup(const Item& item) { return world_->Lookup(client(), item); }

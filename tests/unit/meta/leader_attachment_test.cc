@@ -129,6 +129,16 @@ TEST_F(TwoObjectsTest, ARebuildKeepsAKeysYoungerObjectThoughAnOlderIsOfferedFirs
   EXPECT_FALSE(Holds(older_[0]));
 }
 
+TEST_F(TwoObjectsTest, ARebuildTellsTheYoungerHoweverManyEpochsLieBetween) {
+  nodes_["a"].published.begin()->second.mutable_object()->set_id(~uint64_t{0});
+  for (const wire::Target& target : younger_)
+    nodes_[target.node()].published[target.replica()].mutable_object()->set_epoch(uint64_t{1} << 39);
+  Pass(1s);
+  nodes_["b"].silent = nodes_["c"].silent = false;
+  Pass(2 * timing_.grace);
+  EXPECT_TRUE(Holds(younger_[0]) && Holds(younger_[1]));
+}
+
 TEST_F(TwoObjectsTest, OnceARebuildIsOverEvenAYoungerObjectDisplacesNothing) {
   Pass(timing_.grace + 1min);
   nodes_["b"].silent = nodes_["c"].silent = false;

@@ -57,9 +57,10 @@ TEST_F(LeaderTest, ALookupThatTheNodeDidNotSeeRefreshesIt) {
 TEST_F(LeaderTest, ARemovedKeyMissesAtOnceButIsFreedOnlyAfterItsLease) {
   AddNodes({"a", "b"});
   const auto replicas = Put(1);
+  Pass(timing_.node_absent);
   Lookup(1, 2s);
-  Remove(1);
-  EXPECT_EQ(nodes_["b"].verdicts.back().outcome(), Verdict::WITHDRAWN);
+  EXPECT_TRUE(Remove(1));
+  EXPECT_EQ(nodes_["b"].withdrawals, 1);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
   FailOver();
   Restart("a", /*keeps_replicas=*/true);

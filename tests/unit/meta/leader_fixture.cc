@@ -138,6 +138,9 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
     if (node.published.contains(verdict.replica())) report.set_state(wire::ReplicaReport::HELD);
   }
 
+  *reply.mutable_withdrawn() = message.withdrawals();
+  node.withdrawals += message.withdrawals_size();
+
   for (const wire::CopyOrder& order : message.copy_orders()) {
     node.orders.push_back(order);
     if (order.purpose() == wire::CopyOrder::FAN_OUT) continue;
@@ -225,11 +228,16 @@ std::vector<wire::Target> LeaderTest::Put(uint64_t key, uint32_t replicas) {
   return {ticket.targets().begin(), ticket.targets().end()};
 }
 
-void LeaderTest::Remove(uint64_t key) {
+wire::Message LeaderTest::BeginRemove(uint64_t key) {
   wire::Message message;
-  *message.add_removes()->mutable_key() = KeyOf(key);
-  EXPECT_EQ(Send("remover", message).dones_size(), 1);
+  wire::Remove& remove = *message.add_removes();
+  *remove.mutable_key() = KeyOf(key);
+  const wire::Message answer = Send("remover", message);
+  *remove.mutable_horizon() = answer.horizons().at(0).birth();
+  return message;
 }
+
+bool LeaderTest::Remove(uint64_t key) { return !Send("remover", BeginRemove(key)).dones().empty(); }
 
 wire::Verdict LeaderTest::Evict(uint64_t key, const wire::Target& replica, wire::Eviction proposal) {
   wire::Message message;

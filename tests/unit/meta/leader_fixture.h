@@ -31,6 +31,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     std::vector<wire::Inventory::Replica> listed;
     std::vector<wire::CopyOrder> orders;
     std::vector<wire::Verdict> verdicts;
+    int withdrawals = 0;  // It answers them, and does nothing.
   };
 
   LeaderTest();
@@ -54,7 +55,10 @@ class LeaderTest : public testing::Test, private ShardLog {
   std::optional<wire::PublishAnswer> Publish(const wire::Publish& publish);
   // The replicas of a Put that must succeed.
   std::vector<wire::Target> Put(uint64_t key, uint32_t replicas = 0);
-  void Remove(uint64_t key);
+  // The second step of a Remove, to be sent by "remover".
+  wire::Message BeginRemove(uint64_t key);
+  // Both steps. Returns whether it is confirmed at once.
+  bool Remove(uint64_t key);
   wire::Verdict Evict(uint64_t key, const wire::Target& replica, wire::Eviction proposal = {});
   wire::Verdict::Outcome AskVerdict(uint64_t key, const wire::Target& replica);
   wire::MetaStatus Status();

@@ -30,7 +30,8 @@ TEST_F(NodeTest, ANewAttachmentVoidsEarlierVerdicts) {
 
 TEST_F(NodeTest, AWithdrawnReplicaIsServedAndAskedAboutButNeverOffered) {
   Put(1);
-  Rule(1, Verdict::WITHDRAWN);
+  Withdraw(1);
+  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
   Pass(1s);
   TakeSent();
   AskInventory(1, 2);

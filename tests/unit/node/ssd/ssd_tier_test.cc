@@ -166,10 +166,26 @@ TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
 
 TEST_F(SsdTest, AWithdrawnReplicaLeavesTheCatalogueAtOnceAndIsStillServed) {
   PutOnSsd(1);
-  RuleOn(101, wire::Verdict::WITHDRAWN);
+  Withdraw(1);
+  EXPECT_THAT(TakeSent().withdrawn(), IsEmpty());
   Crank();
+  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
   EXPECT_THAT(disk_.catalogue, IsEmpty());
   EXPECT_TRUE(AllAre(OpenReplica(101)->Next(now_).bytes, 1));
+}
+
+TEST_F(SsdTest, AWithdrawalWaitsUntilADemotionUnderWayHasBeenUndone) {
+  Put(1);
+  OrderCopyOf(1, wire::SSD);
+  Withdraw(1);
+  Crank();
+  EXPECT_THAT(TakeSent().withdrawn(), IsEmpty());
+  Crank();
+  EXPECT_THAT(disk_.catalogue, IsEmpty());
+  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
+
+  OrderCopyOf(1, wire::SSD);
+  EXPECT_EQ(disk_.pending.size(), 0);
 }
 
 TEST_F(SsdTest, ACopyThatIsCancelledOnTheDiskKeepsBothEndsPinnedAndLeavesNoEntry) {

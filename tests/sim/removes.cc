@@ -1,0 +1,44 @@
+#include "sim/removes.h"
+
+namespace kvtarn::sim {
+
+Removes::Removes(Scheduler& scheduler, Network& network, Ledger& ledger, Absences& absences)
+    : scheduler_(scheduler), network_(network), absences_(absences) {
+  network.on_sent.push_back([this, &ledger](const Packet& packet) {
+    for (const auto& inventory : packet.message->inventories()) {
+      for (const auto& offered : inventory.replicas()) CheckOffered(ledger.replica(offered.id()));
+    }
+  });
+}
+
+bool Removes::Remove::Bars(const ObjectFacts& object) const {
+  return object.granted_at < began_at && std::ranges::none_of(object.replicas, [&](const auto* replica) {
+           return replica->listed_at >= began_at && Excuses(*replica);
+         });
+}
+
+void Removes::Confirmed(const Key& key, Time began_at, const Process& leader) {
+  Remove& remove = removes_[key].emplace_back(Remove{began_at, scheduler_.now()});
+  for (const Process* process : network_.processes()) {
+    if (absences_.SeemedAbsentSince(leader, *process, began_at)) remove.absent.push_back(process);
+  }
+}
+
+void Removes::CheckShown(const ObjectFacts& object, Time asked_at) {
+  for (const Remove& remove : removes_[object.key]) {
+    if (remove.confirmed_at < asked_at && remove.Bars(object))
+      scheduler_.Fail("removed", "object ", Raw(object.id), " has come back");
+  }
+}
+
+void Removes::CheckOffered(const ReplicaFacts& replica) {
+  if (replica.object == nullptr) return;
+  for (const Remove& remove : removes_[replica.object->key]) {
+    if (remove.Excuses(replica) || !remove.Bars(*replica.object)) continue;
+    scheduler_.Fail("removed", replica.node->name(), " offers replica ", Raw(replica.id), " of object ",
+                    Raw(replica.object->id), ", whose Remove was confirmed at ",
+                    ToSeconds(remove.confirmed_at));
+  }
+}
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,162 @@
+// A Remove is final, whatever copies the index has lost track of, and it acts once.
+#include "node/ssd/disk.h"
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+constexpr Settings kOneNodeWithSsd{
+    .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 4 * node::kSectorBytes};
+
+class Remove : public Scenario {
+ protected:
+  void BeginRemove(const Item& item) {
+    confirmed_.reset();
+    client(1).Remove(item.key.key, 60s, [this](bool confirmed) { confirmed_ = confirmed; });
+  }
+  bool AwaitConfirmation() {
+    return RunUntil([this] { return confirmed_.has_value(); }, 60s) && *confirmed_;
+  }
+
+  // Removes it, and at the very moment of the confirmation these processes crash.
+  void ExpectGoneAfterCrash(const Item& item, const Processes& processes) {
+    BeginRemove(item);
+    ASSERT_TRUE(AwaitConfirmation());
+    Restart(processes);
+    StopHolding();
+    ASSERT_TRUE(AwaitReady());
+    EXPECT_EQ(Lookup(item), StopReason::kMiss);
+  }
+
+  // The Remove acts, its client does not hear of it, and the key is saved again.
+  Item RemovedUnheardAndSavedAgain() {
+    const Item item = Saved();
+    Hold([](const Packet& packet) { return !packet.message->dones().empty(); });
+    BeginRemove(item);
+    EXPECT_TRUE(RunUntil([&] { return !held_.empty(); }));
+    EXPECT_EQ(Put(item), PutResult::kStored);
+    return item;
+  }
+
+  std::optional<bool> confirmed_;
+};
+
+TEST_F(Remove, SpareHadLeftTheIndexUnderALease) {
+  Boot(kOneNodeWithSsd);
+  const Item item = Saved();
+  Demote(item);
+  ASSERT_TRUE(world().Await(5s, [&] { return Get(item) == StopReason::kNone && !ReplicasOf(item).empty(); }));
+  ASSERT_TRUE(world().Await(5s, [&] {
+    Lookup(item);
+    Put(world().NewItem(), 100ms);
+    return Reached("promoted_replica_left_ssd");
+  }));
+  ExpectGoneAfterCrash(item, Metas());
+}
+
+TEST_F(Remove, KeyHadBeenEvictedAndItsNodeMissedTheVerdict) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 1000});
+  const Item item = Saved();
+  Hold([](const Packet& packet) { return !packet.message->verdicts().empty(); });
+  ASSERT_EQ(Put(NewItem(), 500ms), PutResult::kRefused);
+  ASSERT_EQ(Lookup(item), StopReason::kMiss);
+  ExpectGoneAfterCrash(item, Metas());
+}
+
+TEST_F(Remove, DemotionWasDurableAndItsTicketDiedWithItsLeader) {
+  Boot(kOneNodeWithSsd);
+  const Item item = Saved();
+  Hold([](const Packet& packet) { return !packet.message->copy_progress().empty(); });
+  for (int puts = 0; puts < 3; ++puts) Put(world().NewItem(), 100ms);
+  ASSERT_FALSE(ReplicasOf(item, wire::SSD).empty());
+  Restart({&leader()});
+  ExpectGoneAfterCrash(item, {&world().nodes[0]});
+}
+
+TEST_F(Remove, EverythingCrashesAsItIsConfirmed) {
+  Settings settings = kOneNodeWithSsd;
+  settings.disk_latency = 200ms;
+  Boot(settings);
+  // Each erasure takes a time of its own, and some outlast the confirmation's way to the client.
+  for (int removes = 0; removes < 8; ++removes) {
+    const Item item = Saved();
+    ASSERT_TRUE(world().Await(10s, [&] {
+      Put(world().NewItem());
+      return ReplicasOf(item).empty();
+    }));
+    ASSERT_EQ(Lookup(item), StopReason::kNone);
+    ExpectGoneAfterCrash(item, world().network.processes());
+  }
+}
+
+TEST_F(Remove, NodeThatWasGivenUpOffersTheKeyWhileAnotherIsAwaited) {
+  Boot({.nodes = 2, .replicas = 1});
+  const Item item = Saved();
+  Process* holder = HoldersOf(item).front();
+  Separate({holder}, Metas());
+  RunFor(2 * kTiming.grace);
+  Hold([](const Packet& packet) { return !packet.message->withdrawn().empty(); });
+  BeginRemove(item);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+
+  // The client's repeats would drop an adopted object again.
+  client(1).Pause();
+  world().network.MendAll();
+  ASSERT_TRUE(RunUntil([&] { return &held_.back().from == holder; }));
+  Release();
+  RunFor(10ms);
+  EXPECT_EQ(Lookup(item), StopReason::kMiss);
+  client(1).Resume();
+  EXPECT_TRUE(AwaitConfirmation());
+}
+
+TEST_F(Remove, WaitsForASilentNodeOnlyUntilItIsAbsent) {
+  Boot({});
+  const Item item = Saved();
+  HoldersOf(item).front()->Pause();
+  BeginRemove(item);
+  RunFor(kTiming.node_absent / 2);
+  EXPECT_FALSE(confirmed_.has_value());
+  EXPECT_EQ(Lookup(item), StopReason::kMiss);
+  RunFor(kTiming.node_absent);
+  EXPECT_EQ(confirmed_, true);
+}
+
+TEST_F(Remove, RepeatAtTheNextLeaderSparesALaterPut) {
+  Boot({});
+  const Item item = RemovedUnheardAndSavedAgain();
+  leader().Kill();
+  StopHolding();
+  EXPECT_TRUE(AwaitConfirmation());
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Remove, RepeatAfterARebuildSparesALaterPut) {
+  Boot({});
+  const Item item = RemovedUnheardAndSavedAgain();
+  Restart(Metas());
+  StopHolding();
+  EXPECT_TRUE(AwaitConfirmation());
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Remove, EchoesOfAllItsMessagesSpareALaterPut) {
+  Boot({});
+  const Item item = Saved();
+  Hold([&](const Packet& packet) {
+    if (!packet.message->removes().empty() || !packet.message->withdrawals().empty()) held_.push_back(packet);
+    return false;
+  });
+  BeginRemove(item);
+  ASSERT_TRUE(AwaitConfirmation());
+  ASSERT_EQ(Put(item), PutResult::kStored);
+  RunFor(10s);
+  Release();
+  RunFor(1s);
+  Restart(Metas());
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim

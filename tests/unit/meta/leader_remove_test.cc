@@ -1,0 +1,79 @@
+// Remove's horizon, and its wait for the nodes. tests/sim/scenarios/remove_test.cc has the races.
+#include "unit/meta/leader_fixture.h"
+
+namespace kvtarn::meta {
+namespace {
+
+class RemoveTest : public LeaderTest {
+ protected:
+  RemoveTest() {
+    AddNodes({"a", "b", "c"});
+    Pass(timing_.node_absent);
+  }
+};
+
+TEST_F(RemoveTest, AsksEveryNodeEvenOfAKeyThatTheIndexLacks) {
+  EXPECT_TRUE(Remove(1));
+  for (const auto& [name, node] : nodes_) EXPECT_EQ(node.withdrawals, 1) << name;
+}
+
+TEST_F(RemoveTest, WaitsForTheInventoryOfANodeThatHasRestarted) {
+  nodes_["a"].pages = 0;
+  Restart("a", /*keeps_replicas=*/true);
+  EXPECT_FALSE(Remove(1));
+  nodes_["a"].pages = 1;
+  Pass(5 * timing_.resend);
+  EXPECT_EQ(heard_["remover"].dones_size(), 1);
+  EXPECT_EQ(nodes_["a"].withdrawals, 1);
+}
+
+TEST_F(RemoveTest, AYoungServerCannotYetTellWhoIsAbsent) {
+  FailOver();
+  const wire::Message remove = BeginRemove(1);
+  EXPECT_TRUE(Send("remover", remove).dones().empty());
+  Pass(timing_.node_absent);
+  EXPECT_FALSE(Send("remover", remove).dones().empty());
+}
+
+TEST_F(RemoveTest, StopsAskingOnceItsClientHas) {
+  nodes_["a"].pages = 0;
+  Restart("a", /*keeps_replicas=*/true);
+  EXPECT_FALSE(Remove(1));
+  Pass(2s);
+  nodes_["a"].pages = 1;
+  Pass(2s);
+  EXPECT_EQ(nodes_["a"].withdrawals, 0);
+}
+
+TEST_F(RemoveTest, EndsAClaimFromBeforeItsHorizonAndNoLaterOne) {
+  const wire::Publish earlier = Write(Claim(1, 1));
+  const wire::Message remove = BeginRemove(1);
+  Send("remover", remove);
+  EXPECT_TRUE(Publish(earlier)->never_published());
+
+  const wire::Publish later = Write(Claim(1, 2));
+  Send("remover", remove);
+  EXPECT_EQ(Publish(later)->outcome(), wire::PublishAnswer::STORED);
+}
+
+TEST_F(RemoveTest, AHorizonFromTheFutureDoesNothing) {
+  Put(1);
+  wire::Message remove = BeginRemove(1);
+  remove.mutable_removes(0)->mutable_horizon()->set_epoch(2);
+  EXPECT_TRUE(Send("remover", remove).dones().empty());
+  EXPECT_EQ(Readable(1).size(), 2);
+  EXPECT_EQ(nodes_["a"].withdrawals, 0);
+}
+
+TEST_F(RemoveTest, TakesAnObjectFromBeforeARecoveryThatSetTheEpochsBack) {
+  for (const wire::Target& target : Put(1))
+    nodes_[target.node()].published[target.replica()].mutable_object()->set_epoch(1 << 24);
+  Rebuild();
+  Pass(timing_.grace + 1s);
+  ASSERT_EQ(Readable(1).size(), 2);
+  EXPECT_TRUE(Remove(1));
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+}
+
+}  // namespace
+}  // namespace kvtarn::meta
