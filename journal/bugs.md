@@ -76,6 +76,12 @@ No test has ever seen a client return a wrong byte.
   the space. FREE is now repeated until the node confirms it, for up to 2,048 replicas of a shard at a time. *Found by*
   `./dev test faults`, whose pool with room to spare did not end empty. *Missed by* every test with a full pool, where eviction
   hides it.
+- **One Put took effect twice, across a Clear.** It was published and read, but a node was slow to confirm. A Clear dropped it; the
+  writer's repeated publish was rejected; and it started over, so the same bytes were back. A Remove was open to the same. Ending
+  every such Put as "unknown" would have failed each one in flight at a failover, so a retry now names the ticket in doubt, and is
+  refused only if a Remove, a Clear or a rebuild has come since. *Found by* `faults` with twice the usual faults (`cleared`, once in
+  about 30 runs of a pool). *Missed by* the simulator and the models, which followed objects and not a Put's bytes. The simulator now
+  does, and without the fix fails 15 of 1,500 seeds.
 
 ## Deadlocks
 
@@ -115,6 +121,8 @@ No test has ever seen a client return a wrong byte.
   reads in its rounds (R9), so it could also have answered after being replaced. Since b6ddf17 both of those reads go through
   etcd's log, or need not: see [etcd-reads.md](etcd-reads.md). *Found by* 1,800 real nodes on 128 machines. *Missed by* the
   simulator and the models, whose etcd was linearizable.
+- **A record in which an epoch had a second leader crashed the first,** which invited itself as a backup. Such a record is now
+  refused. *Found by* the fuzzer of replication, after a minute. No other layer tells lies between metadata servers.
 
 ## Overload and scale
 

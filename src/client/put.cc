@@ -43,6 +43,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_replicas(context_.settings.replicas);
     for (const Address& node : avoid_) claim.add_avoid_nodes(node);
     claim.set_renewal(renewal);
+    if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };
   question_ = context_.questions.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
     if (const auto* claim = std::get_if<const wire::ClaimAnswer*>(&answer)) {
@@ -62,7 +63,7 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   context_.questions.Withdraw(question_);
 
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
-    End(may_be_visible_ ? PutResult::kUnknown : PutResult::kExists);
+    End(in_doubt_ ? PutResult::kUnknown : PutResult::kExists);
   } else if (answer.outcome() == wire::ClaimAnswer::REFUSED && phase_ == Phase::kClaiming) {
     if (avoid_.empty()) return GiveUp();
     avoid_.clear();  // The pool may be too small to do without them.
@@ -139,7 +140,7 @@ void Put::OnPublishAnswer(Instant now, const wire::PublishAnswer& answer) {
   if (answer.outcome() != wire::PublishAnswer::REJECTED) return End(PutResult::kUnknown);
   if (!answer.never_published() && !KVTARN_MUTANT("rejected_means_refused")) {
     KVTARN_REACHED("client_cannot_tell_if_published");
-    may_be_visible_ = true;
+    if (!in_doubt_) in_doubt_ = object_;
   }
   StartOver(now);
 }
@@ -152,7 +153,7 @@ void Put::StartOver(Instant now) {
 
 void Put::GiveUp() {
   if (phase_ == Phase::kEnded) return;
-  const bool unknown = may_be_visible_ || phase_ == Phase::kPublishing;
+  const bool unknown = in_doubt_ || phase_ == Phase::kPublishing;
   DropAttempt();
   End(unknown ? PutResult::kUnknown : PutResult::kRefused);
 }

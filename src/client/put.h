@@ -64,7 +64,7 @@ class Put {
   std::vector<Address> avoid_;
   wire::Object object_;
   std::vector<Target> targets_;
-  bool may_be_visible_ = false;  // Through an earlier attempt, whose fate nobody could tell.
+  std::optional<wire::Object> in_doubt_;  // Of the first attempt that may have been published.
   std::optional<PutResult> result_;
 };
 

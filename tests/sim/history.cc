@@ -152,7 +152,7 @@ void History::CheckShown(const Request& request, const ObjectFacts& object) {
     return scheduler_.Fail("unpublished", "a leader shows object ", Raw(object.id),
                            ", which no Put completed");
   }
-  object.put->shown = true;
+  if (!object.put->shown) object.put->shown = scheduler_.now();
   if (object.put->result == PutResult::kRefused || object.put->result == PutResult::kExists) {
     scheduler_.Fail("refused", "object ", Raw(object.id), " is shown, and its Put said ",
                     std::string(ToString(*object.put->result)));
@@ -166,7 +166,7 @@ void History::CheckShown(const Request& request, const ObjectFacts& object) {
     scheduler_.Fail("removed", "object ", Raw(object.id), " has come back");
   }
   for (const Clear& clear : clears_) {
-    if (clear.name_space == object.key.name_space && object.granted_at < clear.began_at &&
+    if (clear.name_space == object.key.name_space && object.Predates(clear.began_at) &&
         clear.ended_at < request.arrived_at) {
       scheduler_.Fail("cleared", "object ", Raw(object.id), " has outlived a Clear");
     }

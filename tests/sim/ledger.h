@@ -23,7 +23,7 @@ struct PutFacts {
   std::vector<std::byte> bytes;  // They begin with the Put's number, so no two Puts are alike.
   std::vector<ObjectFacts*> attempts;
   std::optional<PutResult> result;
-  bool shown = false;  // A leader has told somebody of one of its objects.
+  std::optional<Time> shown;  // When a leader first told somebody of one of its objects.
 };
 
 struct ReplicaFacts {
@@ -56,6 +56,9 @@ struct ObjectFacts {
   Time published_at = kNotYet;
   Time listed_at = kNotYet;    // In an inventory.
   Time proposed_at = kNotYet;  // For eviction.
+
+  // Whether a Remove or a Clear that began then must end it. A Put's later attempts bear the same bytes.
+  bool Predates(Time time) const { return granted_at < time || (put && put->shown && *put->shown < time); }
 };
 
 class Ledger {

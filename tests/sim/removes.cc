@@ -12,7 +12,7 @@ Removes::Removes(Scheduler& scheduler, Network& network, Ledger& ledger, Absence
 }
 
 bool Removes::Remove::Bars(const ObjectFacts& object) const {
-  return object.granted_at < began_at && std::ranges::none_of(object.replicas, [&](const auto* replica) {
+  return object.Predates(began_at) && std::ranges::none_of(object.replicas, [&](const auto* replica) {
            return replica->listed_at >= began_at && Excuses(*replica);
          });
 }

@@ -122,6 +122,8 @@ void Layout(Io& io, Kind& entry) {
     io.Text(entry.ghost.node);
   } else if constexpr (std::is_same_v<Bare, EraseGhost>) {
     io.Fields(entry.replica);
+  } else if constexpr (std::is_same_v<Bare, SetHorizon>) {
+    io.Fields(entry.birth);
   } else {
     static_assert(std::is_same_v<Bare, SetGrace>);
     io.Deadline(entry.until);

@@ -50,7 +50,13 @@ struct SetGrace {
   Instant until;
 };
 
-using Entry = std::variant<Lease, SetRecord, EraseRecord, SetAttachment, SetGhost, EraseGhost, SetGrace>;
+// No object that was born after this has been removed by a client.
+struct SetHorizon {
+  Birth birth;
+};
+
+using Entry =
+    std::variant<Lease, SetRecord, EraseRecord, SetAttachment, SetGhost, EraseGhost, SetGrace, SetHorizon>;
 
 // Appends the entry to `bytes`.
 void Encode(Instant now, const Entry& entry, std::string& bytes);

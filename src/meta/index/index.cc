@@ -18,6 +18,7 @@ void Index::Apply(Instant now, const Entry& entry) {
 
 bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const {
   if (cursor == 0 && grace_until_) Encode(now, SetGrace{*grace_until_}, entries);
+  if (cursor == 0) Encode(now, SetHorizon{horizon_}, entries);
   uint64_t position = cursor & ((uint64_t{1} << kPhaseShift) - 1);
   uint32_t room = kItemsPerPart;
 
@@ -103,6 +104,8 @@ void Index::Do(Instant, const EraseGhost& entry) {
 }
 
 void Index::Do(Instant, const SetGrace& entry) { grace_until_ = entry.until; }
+
+void Index::Do(Instant, const SetHorizon& entry) { horizon_ = entry.birth; }
 
 void Index::Count(const Replicas& replicas, uint32_t wanted_replicas, int change) {
   uint32_t holders = 0;

@@ -43,6 +43,7 @@ class Index {
 
   // Nothing until a leader has logged it.
   std::optional<Instant> grace_until() const { return grace_until_; }
+  Birth horizon() const { return horizon_; }
 
  private:
   void Do(Instant now, const Lease& entry);
@@ -52,6 +53,7 @@ class Index {
   void Do(Instant now, const SetGhost& entry);
   void Do(Instant now, const EraseGhost& entry);
   void Do(Instant now, const SetGrace& entry);
+  void Do(Instant now, const SetHorizon& entry);
 
   void Count(const Replicas& replicas, uint32_t wanted_replicas, int change);
   Instant Uncount(RecordTable::Position position);
@@ -66,6 +68,7 @@ class Index {
   absl::btree_map<ReplicaId, Ghost> ghosts_;
   absl::btree_set<std::pair<Instant, ReplicaId>> fading_;  // The ghosts that are not condemned.
   std::optional<Instant> grace_until_;
+  Birth horizon_;
 };
 
 }  // namespace kvtarn::meta

@@ -25,12 +25,14 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
     return;
   }
   const auto& avoid = request.avoid_nodes();
-  Decide(key, {.caller = std::move(caller),
-               .attempt = request.attempt(),
-               .size_bytes = request.size_bytes(),
-               .replicas = request.replicas() == 0 ? tenure_.commons().default_replicas : request.replicas(),
-               .avoid_nodes = {avoid.end() - std::min(avoid.size(), kMaxAvoidedNodes), avoid.end()},
-               .heard_at = tenure_.now()});
+  Decide(key,
+         {.caller = std::move(caller),
+          .attempt = request.attempt(),
+          .size_bytes = request.size_bytes(),
+          .replicas = request.replicas() == 0 ? tenure_.commons().default_replicas : request.replicas(),
+          .avoid_nodes = {avoid.end() - std::min(avoid.size(), kMaxAvoidedNodes), avoid.end()},
+          .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
+          .heard_at = tenure_.now()});
 }
 
 void Claims::Decide(const Key& key, Writer writer) {
@@ -49,6 +51,10 @@ void Claims::Decide(const Key& key, Writer writer) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }
+  if (writer.in_doubt && MayHaveBeenErased(*writer.in_doubt) && !KVTARN_MUTANT("put_acts_twice")) {
+    KVTARN_REACHED("claim_refused_lest_a_put_act_twice");
+    return refuse(counters.claims_refused_in_doubt);
+  }
   if (const auto live = claims_.find(key); live != claims_.end())
     return Wait(live->second, std::move(writer));
 
@@ -57,6 +63,10 @@ void Claims::Decide(const Key& key, Writer writer) {
   if (!ticket) return refuse(counters.claims_refused_placement);
   ++counters.claims_granted;
   Grant(claims_[key] = {.ticket = std::move(*ticket), .attempt = writer.attempt}, writer.caller);
+}
+
+bool Claims::MayHaveBeenErased(const Object& object) const {
+  return object.birth() < tenure_.index().horizon() || tenure_.IsCleared(object);
 }
 
 // R3.

@@ -57,6 +57,7 @@ class Claims {
     uint32_t size_bytes;
     uint32_t replicas;
     std::vector<std::string> avoid_nodes;
+    std::optional<Object> in_doubt;
     Instant heard_at;
   };
 
@@ -68,6 +69,7 @@ class Claims {
   };
 
   void Decide(const Key& key, Writer writer);
+  bool MayHaveBeenErased(const Object& object) const;
   void AnswerFromRecord(const Record& record, const Caller& caller);
   bool PutOff(const Caller& caller);
   void Wait(LiveClaim& claim, Writer writer);

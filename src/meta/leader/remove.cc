@@ -16,8 +16,10 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   }
   const Birth horizon = FromWire(request.horizon());
   // One from the future would have the nodes withdraw Puts that are yet to come.
-  if (const Birth now = leader.claims.NextBirth(); !request.has_horizon() || horizon > now)
+  if (const Birth now = leader.claims.NextBirth(); !request.has_horizon() || horizon > now) {
+    tenure.Commit(SetHorizon{now});
     return ToWire(now, tenure.Answer<wire::Horizon>(caller).mutable_birth());
+  }
 
   const Key key = FromWire(request.key());
   if (std::optional<Record> record = leader.removals.Find(key)) {

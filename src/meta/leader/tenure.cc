@@ -12,6 +12,7 @@ Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succe
   if (succession == Succession::kInherited && index.grace_until()) return;
   const bool needs_grace = succession != Succession::kFirst && !KVTARN_MUTANT("no_rebuild_grace");
   Commit(SetGrace{needs_grace ? now() + timing().grace : kLongAgo});
+  Commit(SetHorizon{{.epoch = epoch}});  // What earlier leaders removed is forgotten.
 }
 
 void Tenure::Commit(const Entry& entry) {
