@@ -1,4 +1,5 @@
 #include "client/publish_call.h"
+#include "base/trial.h"
 
 namespace kvtarn::client {
 namespace {
@@ -27,7 +28,7 @@ void PublishCall::Expire(StopReason /*why*/) {
 
 Instant PublishCall::Advance(Instant now) {
   held_back_ = false;
-  while (streams_.size() < kStreams && StartStream(now)) {
+  while (std::ssize(streams_) < KVTARN_TRIAL("pstreams", 4) && StartStream(now)) {
   }
   if (moved_at_ == kNever || !streams_.empty()) moved_at_ = now;
   // Like a restore, it is shed once it has been held back for a third of its time.
@@ -84,6 +85,8 @@ bool PublishCall::StartStream(Instant now) {
       }
       transfer.node = node;
       transfer.writes.push_back(put.Take(copy));
+      if (began_ == kNever) began_ = now;
+      transfer.writes.back().request.set_patience_us(ToMicros(std::max<Duration>(0s, began_ + 1ms * KVTARN_TRIAL("defer", 300) - now)));
       copies.emplace_back(&put, copy);
       bytes += put.size_bytes();
     }

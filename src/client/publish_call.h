@@ -32,6 +32,7 @@ class PublishCall final : public Call {
 
   std::function<void(std::vector<PutResult>)> done_;
   std::deque<Put> puts_;
+  Instant began_ = kNever;
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;
   bool held_back_ = false;     // A copy is ready, but the client's backlog has no room for it.

@@ -12,7 +12,7 @@ namespace kvtarn::net {
 class Workers {
  public:
   // Zero threads means one for each core, up to eight.
-  explicit Workers(int threads);
+  explicit Workers(int threads, bool node = false);
   ~Workers() { Stop(); }
 
   asio::io_context& io() { return io_; }
@@ -22,6 +22,7 @@ class Workers {
   void Stop();
 
  private:
+  bool node_;
   asio::io_context io_;
   std::vector<std::jthread> threads_;
 };

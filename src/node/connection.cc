@@ -67,6 +67,7 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
   if (request.has_receipt() && loans_) {
+    turn_.reset();
     node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
     co_return true;
   }
@@ -93,6 +94,10 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
   const Pace pace{request.background() ? Priority::kBackground : Priority::kRestore,
                   request.local() ? nullptr : &link_.outbound};
   if (slice.lendable && MayLend(request.length())) {
+    if (!turn_ && KVTARN_TRIAL("gate", 0)) {
+      turn_.reset(new Turnstile::Turn{link_.turnstile, false, began + std::chrono::microseconds(request.due_us())});
+      co_await link_.turnstile.Await(*turn_);
+    }
     co_return co_await Lend(std::move(reading), std::move(slice), pace, began);
   }
 
@@ -139,7 +144,7 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
   answer.mutable_read_answer()->set_lent(true);
   stream_->QueueFrame(answer);
   uint64_t sent_bytes = 0;
-  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
+  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; link_.busy.Read(Now(), bytes); };
   net::Lender lender;
   sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, pace, &lender);
   node_.With([&](StorageNode& node, Instant now) {
@@ -158,6 +163,22 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
     if (!sent) co_return false;
   }
 
+  std::unique_ptr<Turnstile::Turn> turn;
+  const Instant due = began + FromMicros(request.patience_us());
+  const bool gated = size_bytes > 1 << 20 && KVTARN_TRIAL("gate", 0);
+  const auto pause = [](BusyClock& busy, Instant until, uint64_t bytes) -> net::Task<void> {
+    for (Instant now = Now(); now < until; now = Now()) {
+      const Instant next = busy.Put(now, bytes);
+      if (next == now) break;
+      co_await net::Sleep(std::min(next, until) - now);
+    }
+  };
+  const uint64_t step = KVTARN_TRIAL("step", 4) << 20;
+  if (KVTARN_TRIAL("clock", 0)) co_await pause(link_.busy, due, std::min(step, size_bytes));
+  if (gated) {
+    turn.reset(new Turnstile::Turn{link_.turnstile, true, due});
+    co_await link_.turnstile.Await(*turn);
+  }
   SharedNode::Held<Reservation> reservation;
   Pieces space;
   const auto waiting = [&] {
@@ -193,7 +214,15 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   PayloadSummer summer(0, size_bytes);
   wire::NodeMessage end;
   const Pace pace{Priority::kPut, &link_.inbound};
-  bool whole = co_await ReceivePayload(*stream_, std::move(space), summer, progress, pace);
+  bool whole = true;
+  for (uint64_t at = 0; whole && at < size_bytes; at += step) {
+    if (at > 0 && KVTARN_TRIAL("clock", 0)) co_await pause(link_.busy, due, std::min(step, size_bytes - at));
+    if (at > 0 && gated) {
+      turn.reset(new Turnstile::Turn{link_.turnstile, true, due});
+      co_await link_.turnstile.Await(*turn);
+    }
+    whole = co_await ReceivePayload(*stream_, Slice(space, at, std::min(step, size_bytes - at)), summer, progress, pace);
+  }
   if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
   whole = whole && end.has_write_end();
   turn_bytes_ += size_bytes;

@@ -9,6 +9,7 @@
 #include "net/signal.h"
 #include "net/stream.h"
 #include "node/shared_node.h"
+#include "node/turnstile.h"
 #include "peer/pace.h"
 #include "wire/rights.h"
 
@@ -20,6 +21,8 @@ struct Link {
 
   Throttle inbound;
   Throttle outbound;
+  Turnstile turnstile;
+  BusyClock busy;
 };
 
 class Connection {
@@ -80,6 +83,7 @@ class Connection {
   SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.
   SharedNode::Held<Loans> loans_;  // Likewise.
   uint64_t turn_bytes_ = 0;
+  std::unique_ptr<Turnstile::Turn> turn_;
 };
 
 }  // namespace kvtarn::node
