@@ -55,8 +55,8 @@ void AddNodeCommand(Command& kvtarn) {
                  {"likeliest", "first-come"});
   node.Add("--rack", flags.options.rack,
            "A label: an object's replicas go to different racks where they can");
-  node.Add("--threads", flags.options.threads, "Threads that move bytes; 0 is one a core, up to eight", 0,
-           256);
+  node.Add("--threads", flags.options.threads,
+           "Threads that move bytes; 0 is one a core, up to 4 (8 with TLS)", 0, 256);
   AddServerFlags(node, flags.server);
   node.Run([&flags] { return RunNode(flags); });
 }

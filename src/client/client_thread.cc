@@ -9,7 +9,7 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
                            const ClientOptions& options)
     : seeds_(settings.seeds),
       loop_(identity),
-      workers_(std::make_unique<net::Workers>(options.threads)),
+      workers_(std::make_unique<net::Workers>(options.threads, net::Workers::Bursts::kLong)),
       mover_(loop_, *workers_, identity, options.max_connections),
       logic_(settings, random_, mover_, counters_),
       thread_([this] {

@@ -1,5 +1,4 @@
 #include "client/publish_call.h"
-#include "base/trial.h"
 
 namespace kvtarn::client {
 namespace {
@@ -11,6 +10,8 @@ constexpr uint64_t kStreamBytes = 2 << 20;
 constexpr size_t kMaxCopiesPerStream = 128;
 // Space that is reserved for a slow write has already been taken from the cache, so little may be under way.
 constexpr Duration kLongestBacklog = 300ms;
+// Nodes may hold a publish back for restores: for this long in all, and at most a tenth of its time.
+constexpr Duration kPatience = 300ms;
 
 }  // namespace
 
@@ -27,8 +28,9 @@ void PublishCall::Expire(StopReason /*why*/) {
 }
 
 Instant PublishCall::Advance(Instant now) {
+  if (patient_until_ == kNever) patient_until_ = now + std::min(kPatience, (deadline() - now) / 10);
   held_back_ = false;
-  while (std::ssize(streams_) < KVTARN_TRIAL("pstreams", 4) && StartStream(now)) {
+  while (streams_.size() < kStreams && StartStream(now)) {
   }
   if (moved_at_ == kNever || !streams_.empty()) moved_at_ = now;
   // Like a restore, it is shed once it has been held back for a third of its time.
@@ -85,8 +87,7 @@ bool PublishCall::StartStream(Instant now) {
       }
       transfer.node = node;
       transfer.writes.push_back(put.Take(copy));
-      if (began_ == kNever) began_ = now;
-      transfer.writes.back().request.set_patience_us(ToMicros(std::max<Duration>(0s, began_ + 1ms * KVTARN_TRIAL("defer", 300) - now)));
+      transfer.writes.back().request.set_patience_us(ToMicros(std::max(now, patient_until_) - now));
       copies.emplace_back(&put, copy);
       bytes += put.size_bytes();
     }

@@ -32,10 +32,10 @@ class PublishCall final : public Call {
 
   std::function<void(std::vector<PutResult>)> done_;
   std::deque<Put> puts_;
-  Instant began_ = kNever;
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;
-  bool held_back_ = false;     // A copy is ready, but the client's backlog has no room for it.
+  bool held_back_ = false;  // A copy is ready, but the client's backlog has no room for it.
+  Instant patient_until_ = kNever;
   Instant moved_at_ = kNever;  // When it began, or last had a stream.
 };
 

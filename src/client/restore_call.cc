@@ -3,7 +3,6 @@
 #include "base/probe.h"
 #include "client/lookup_call.h"
 #include "wire/convert.h"
-#include "base/trial.h"
 
 namespace kvtarn::client {
 namespace {
@@ -137,8 +136,8 @@ void RestoreCall::StartStreams(Instant now) {
     wanted_bytes += chunks_[end].read.wanted_bytes();
   }
   if (!Admit(now, wanted_bytes)) return;
-  const size_t streams = KVTARN_TRIAL("streams", 8);
-  const uint64_t stripe_bytes = std::clamp(wanted_bytes / streams, kMinStripeBytes, static_cast<uint64_t>(KVTARN_TRIAL("stripe", 32)) << 20);
+  const size_t streams = context_.settings.streams;
+  const uint64_t stripe_bytes = std::clamp(wanted_bytes / streams, kMinStripeBytes, kMaxStripeBytes);
   for (size_t i = settled_; i < end && streams_.size() < streams;) {
     if (chunks_[i].read.NextSource(now) == nullptr) {
       ++i;
@@ -158,11 +157,6 @@ bool RestoreCall::Admit(Instant now, uint64_t wanted_bytes) {
       return false;
     }
     admission_ = Admission::kAdmitted;
-    if (KVTARN_TRIAL("trace", 0)) {
-      static FILE* out = fopen("/tmp/jobs.trace", "a");
-      fprintf(out, "2 %.3f\n", 1e3 * ToSeconds(now - started_at_));
-      fflush(out);
-    }
   }
   for (const Stream& stream : streams_) {
     for (const auto& [index, stripe] : stream.stripes) wanted_bytes += stripe.length;
@@ -189,7 +183,6 @@ void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t st
     const wire::Location* source = read.NextSource(now);
     if (source == nullptr || source->node() != transfer.node) continue;
     auto [stripe, part] = read.TakeStripe(*source, stripe_bytes);
-    part.request.set_due_us(-static_cast<int64_t>(ToMicros(now - started_at_)) - (chunks_.size() == 1 || end == 1 ? 100000 : 0));
     bytes += stripe.length;
     stream->relayed |= source->relay();
     stream->stripes.emplace_back(i, stripe);

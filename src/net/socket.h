@@ -51,5 +51,8 @@ void PreferCubic(const Fd& socket);
 
 // Lets this process open as many files as the system allows.
 void RaiseFileLimit();
+// Has the kernel make room now for some thousands of descriptors. Left to itself it doubles a process's table
+// as it fills, and each time every thread that opens a socket waits for tens of milliseconds.
+void GrowFileTable();
 
 }  // namespace kvtarn::net

@@ -11,8 +11,11 @@ namespace kvtarn::net {
 
 class Workers {
  public:
-  // Zero threads means one for each core, up to eight.
-  explicit Workers(int threads, bool node = false);
+  // Threads that mostly lend pages work in short bursts, on which a reader waits. Those that copy do not.
+  enum class Bursts { kShort, kLong };
+
+  // Zero threads means one for each core, up to four for short bursts and eight for long.
+  Workers(int threads, Bursts bursts);
   ~Workers() { Stop(); }
 
   asio::io_context& io() { return io_; }
@@ -22,7 +25,6 @@ class Workers {
   void Stop();
 
  private:
-  bool node_;
   asio::io_context io_;
   std::vector<std::jthread> threads_;
 };

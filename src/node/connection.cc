@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "net/handshake.h"
-#include "peer/payload.h"
 #include "wire/frame.h"
 
 namespace kvtarn::node {
@@ -16,6 +15,10 @@ constexpr size_t kBatchFrames = 64;
 constexpr uint64_t kTurnBytes = 2 << 20;
 constexpr uint64_t kRequestBytes = 16 << 10;
 constexpr size_t kMostLoans = 128;
+// Smaller transfers neither have the right of way nor give it. A larger Put gives it again after each step.
+constexpr uint64_t kLargeBytes = 1 << 20;
+constexpr uint64_t kPutStepBytes = 4 << 20;
+constexpr Duration kLongestPutPatience = 500ms;  // Well within a claim's term.
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
 
@@ -50,6 +53,7 @@ net::Task<void> Connection::Serve() {
     const bool full =
         batch_ && (batch_->payload_bytes >= kBatchBytes || batch_->frames.size() >= kBatchFrames);
     if (healthy && (full || !stream_->HasInput())) healthy = co_await Flush();
+    if (!batch_ && !loans_) restoring_.reset();
     if ((turn_bytes_ += kRequestBytes) >= kTurnBytes) {
       turn_bytes_ = 0;
       co_await net::Yield();
@@ -67,7 +71,6 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
   if (request.has_receipt() && loans_) {
-    turn_.reset();
     node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
     co_return true;
   }
@@ -93,11 +96,9 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
 
   const Pace pace{request.background() ? Priority::kBackground : Priority::kRestore,
                   request.local() ? nullptr : &link_.outbound};
+  if (slice.lendable && request.length() >= kLargeBytes && !request.background())
+    restoring_ = std::make_unique<RightOfWay::Restore>(link_.way, began);
   if (slice.lendable && MayLend(request.length())) {
-    if (!turn_ && KVTARN_TRIAL("gate", 0)) {
-      turn_.reset(new Turnstile::Turn{link_.turnstile, false, began + std::chrono::microseconds(request.due_us())});
-      co_await link_.turnstile.Await(*turn_);
-    }
     co_return co_await Lend(std::move(reading), std::move(slice), pace, began);
   }
 
@@ -144,7 +145,7 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
   answer.mutable_read_answer()->set_lent(true);
   stream_->QueueFrame(answer);
   uint64_t sent_bytes = 0;
-  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; link_.busy.Read(Now(), bytes); };
+  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
   net::Lender lender;
   sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, pace, &lender);
   node_.With([&](StorageNode& node, Instant now) {
@@ -162,23 +163,14 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
     const bool sent = co_await Flush();
     if (!sent) co_return false;
   }
-
-  std::unique_ptr<Turnstile::Turn> turn;
-  const Instant due = began + FromMicros(request.patience_us());
-  const bool gated = size_bytes > 1 << 20 && KVTARN_TRIAL("gate", 0);
-  const auto pause = [](BusyClock& busy, Instant until, uint64_t bytes) -> net::Task<void> {
-    for (Instant now = Now(); now < until; now = Now()) {
-      const Instant next = busy.Put(now, bytes);
-      if (next == now) break;
-      co_await net::Sleep(std::min(next, until) - now);
-    }
-  };
-  const uint64_t step = KVTARN_TRIAL("step", 4) << 20;
-  if (KVTARN_TRIAL("clock", 0)) co_await pause(link_.busy, due, std::min(step, size_bytes));
-  if (gated) {
-    turn.reset(new Turnstile::Turn{link_.turnstile, true, due});
-    co_await link_.turnstile.Await(*turn);
+  // Space that is reserved is lost to the cache, so the first wait comes before it.
+  std::optional<RightOfWay::Put> put;
+  if (size_bytes >= kLargeBytes) {
+    const Duration patience = FromMicros(std::min(request.patience_us(), ToMicros(kLongestPutPatience)));
+    put.emplace(link_.way, began + patience, [this] { signal_.Raise(); });
+    co_await GiveWay(*put);
   }
+
   SharedNode::Held<Reservation> reservation;
   Pieces space;
   const auto waiting = [&] {
@@ -198,6 +190,7 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   }
   if (space.empty()) {
     reservation.reset();
+    put.reset();
     co_return co_await RefuseWrite(request);
   }
 
@@ -213,16 +206,8 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   };
   PayloadSummer summer(0, size_bytes);
   wire::NodeMessage end;
-  const Pace pace{Priority::kPut, &link_.inbound};
-  bool whole = true;
-  for (uint64_t at = 0; whole && at < size_bytes; at += step) {
-    if (at > 0 && KVTARN_TRIAL("clock", 0)) co_await pause(link_.busy, due, std::min(step, size_bytes - at));
-    if (at > 0 && gated) {
-      turn.reset(new Turnstile::Turn{link_.turnstile, true, due});
-      co_await link_.turnstile.Await(*turn);
-    }
-    whole = co_await ReceivePayload(*stream_, Slice(space, at, std::min(step, size_bytes - at)), summer, progress, pace);
-  }
+  bool whole = co_await Receive(std::move(space), summer, progress, put ? &*put : nullptr);
+  put.reset();
   if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
   whole = whole && end.has_write_end();
   turn_bytes_ += size_bytes;
@@ -237,6 +222,23 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   });
   if (whole) Queue(answer);
   co_return whole;
+}
+
+net::Task<bool> Connection::Receive(Pieces space, PayloadSummer& summer, Progress progress,
+                                    RightOfWay::Put* put) {
+  const Pace pace{Priority::kPut, &link_.inbound};
+  for (uint64_t offset = 0; offset < SizeOf(space); offset += kPutStepBytes) {
+    if (offset > 0) co_await GiveWay(*put);
+    const bool received =
+        co_await ReceivePayload(*stream_, Slice(space, offset, kPutStepBytes), summer, progress, pace);
+    if (!received) co_return false;
+  }
+  co_return true;
+}
+
+net::Task<void> Connection::GiveWay(RightOfWay::Put& put) {
+  put.GiveWay();
+  for (Duration wait = put.Wait(Now()); wait > 0s; wait = put.Wait(Now())) co_await signal_.WaitAtMost(wait);
 }
 
 net::Task<bool> Connection::RefuseWrite(const wire::Write& request) {

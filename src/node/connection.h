@@ -8,9 +8,9 @@
 #include "net/identity.h"
 #include "net/signal.h"
 #include "net/stream.h"
+#include "node/right_of_way.h"
 #include "node/shared_node.h"
-#include "node/turnstile.h"
-#include "peer/pace.h"
+#include "peer/payload.h"
 #include "wire/rights.h"
 
 namespace kvtarn::node {
@@ -21,8 +21,7 @@ struct Link {
 
   Throttle inbound;
   Throttle outbound;
-  Turnstile turnstile;
-  BusyClock busy;
+  RightOfWay way;
 };
 
 class Connection {
@@ -66,8 +65,10 @@ class Connection {
   net::Task<bool> ServeRead(const wire::Read& request);
   net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace, Instant began);
   net::Task<bool> ServeWrite(const wire::Write& request);
+  net::Task<bool> Receive(Pieces space, PayloadSummer& summer, Progress progress, RightOfWay::Put* put);
   net::Task<bool> RefuseWrite(const wire::Write& request);
   net::Task<bool> Flush();
+  net::Task<void> GiveWay(RightOfWay::Put& put);
   bool MayLend(uint64_t bytes) const;
   void Queue(const wire::NodeMessage& answer);
 
@@ -80,10 +81,10 @@ class Connection {
   std::atomic<bool> admitted_ = false;
   net::Signal signal_;
   std::atomic<bool> idle_ = false;
-  SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.
-  SharedNode::Held<Loans> loans_;  // Likewise.
+  SharedNode::Held<Batch> batch_;                   // Null while empty: idle connections are many.
+  SharedNode::Held<Loans> loans_;                   // Likewise.
+  std::unique_ptr<RightOfWay::Restore> restoring_;  // Until the batch has left and the loans have ended.
   uint64_t turn_bytes_ = 0;
-  std::unique_ptr<Turnstile::Turn> turn_;
 };
 
 }  // namespace kvtarn::node

@@ -59,7 +59,8 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
     net::LimitReceiveBuffers(listener, 128 << 10);
   }
   Link link(options.max_bytes_per_s);
-  net::Workers workers(options.threads, true);
+  const bool lends = options.identity.tls_dir.empty();
+  net::Workers workers(options.threads, lends ? net::Workers::Bursts::kShort : net::Workers::Bursts::kLong);
   net::ActorLoop loop(options.identity);
   SharedNode* shared = nullptr;
   const auto post = [&](std::function<void(Instant)> event) {

@@ -6,12 +6,10 @@
 #include <list>
 
 #include "base/log.h"
-#include "net/clock.h"
 #include "net/handshake.h"
 #include "net/workers.h"
 #include "peer/payload.h"
 #include "wire/convert.h"
-#include "base/trial.h"
 
 namespace kvtarn {
 namespace {
@@ -24,8 +22,6 @@ struct Job {
   std::vector<PartResult> results;
   std::shared_ptr<net::Stream> stream;  // Null while the job waits for a connection.
   std::atomic<uint64_t> moved = 0;
-  Instant t0 = Now(), t1, t2, t3, t4;
-  bool dialed = false;
   bool outdated = false;  // Its connection was opened under an earlier token. Only the loop uses this.
 };
 
@@ -51,7 +47,6 @@ net::Task<bool> DoReads(Job& job, Throttle* inbound) {
         result.status = frame.read_answer().status();
       continue;
     }
-    if (i == 0) job.t3 = Now();
     lent |= frame.read_answer().lent();
     result.stored_sum = FromWire(frame.read_answer().payload_sum());
     PayloadSummer summer(part.request.offset(), part.request.length());
@@ -194,11 +189,8 @@ class SocketMover::Impl {
 
   net::Task<void> Run(Job& job, bool dial) {
     absl::Status connected;
-    job.t1 = Now();
-    job.dialed = dial;
     if (dial) connected = co_await net::Dial(*job.stream, job.transfer.node, identity_);
     bool reusable = false;
-    job.t2 = Now();
     if (absl::IsPermissionDenied(connected)) {
       KVTARN_LOG(kError, "turned away", {"reason", std::string(connected.message())});
       for (PartResult& result : job.results) result.status = wire::FORBIDDEN;
@@ -207,19 +199,12 @@ class SocketMover::Impl {
     } else if (connected.ok()) {
       reusable = co_await DoWrites(job);
     }
-    job.t4 = Now();
     loop_.Post([this, id = job.id, reusable](Instant now) { Report(now, id, reusable); });
   }
 
   void Report(Instant now, TransferId id, bool reusable) {
     const std::unique_ptr<Job> job = std::move(jobs_.extract(id).mapped());
     if (job->stream) --busy_;
-    if (KVTARN_TRIAL("trace", 0) && !job->transfer.reads.empty()) {
-      static FILE* out = fopen("/tmp/jobs.trace", "a");
-      fprintf(out, "%d %.3f %.3f %.3f %.3f %.3f %.3f\n", job->dialed, job->moved / 1e6, 1e3 * ToSeconds(job->t1 - job->t0),
-              1e3 * ToSeconds(job->t2 - job->t1), 1e3 * ToSeconds(job->t3 - job->t2), 1e3 * ToSeconds(job->t4 - job->t3), 1e3 * ToSeconds(Now() - job->t4));
-      fflush(out);
-    }
     if (reusable && !job->outdated) idle_.push_front({job->transfer.node, std::move(job->stream)});
     job->stream.reset();
     LaunchWaiting();
