@@ -60,9 +60,9 @@ class Buffers {
   std::vector<std::span<std::byte>> free_;
 };
 
-class Storm {
+class Rush {
  public:
-  Storm(const Pool& pool, const FanoutOptions& options)
+  Rush(const Pool& pool, const FanoutOptions& options)
       : pool_(pool),
         options_(options),
         tape_(kTapeSpreadBytes, std::max(options.chunk_bytes, kOtherChunkBytes)),
@@ -113,7 +113,7 @@ class Storm {
 };
 
 // A running server has its connections to the metadata servers already.
-std::unique_ptr<Client> Storm::Connect(int threads, std::string local_node) const {
+std::unique_ptr<Client> Rush::Connect(int threads, std::string local_node) const {
   ClientOptions client_options = pool_.client_options();
   client_options.replicas = options_.replicas;
   client_options.timeout = options_.timeout;
@@ -124,7 +124,7 @@ std::unique_ptr<Client> Storm::Connect(int threads, std::string local_node) cons
   return client;
 }
 
-absl::Status Storm::Publish(Client& client, const Prompt& prompt) const {
+absl::Status Rush::Publish(Client& client, const Prompt& prompt) const {
   for (size_t i = 0; i < prompt.ids.size(); ++i) {
     const PutResult result = client.Put(prompt.keys[i], tape_.Chunk(prompt.ids[i], prompt.chunk_bytes));
     if (result == PutResult::kStored || result == PutResult::kExists) continue;
@@ -135,7 +135,7 @@ absl::Status Storm::Publish(Client& client, const Prompt& prompt) const {
 }
 
 // Returns the wait. The check that follows is no part of it.
-double Storm::Restore(Client& client, const Prompt& prompt, std::span<std::byte> memory, Instant arrival,
+double Rush::Restore(Client& client, const Prompt& prompt, std::span<std::byte> memory, Instant arrival,
                       FanoutSamples& samples) const {
   std::vector<Buffer> buffers;
   for (size_t i = 0; i < prompt.ids.size(); ++i) {
@@ -149,7 +149,7 @@ double Storm::Restore(Client& client, const Prompt& prompt, std::span<std::byte>
   return wait_ms;
 }
 
-absl::Status Storm::Prepare(Client& client, FanoutSamples& samples) const {
+absl::Status Rush::Prepare(Client& client, FanoutSamples& samples) const {
   const Prompt lone = LonePrompt();
   KVTARN_TRY(Publish(client, lone));
   const Prefaulted memory(lone.bytes());
@@ -165,7 +165,7 @@ absl::Status Storm::Prepare(Client& client, FanoutSamples& samples) const {
 }
 
 // One process's readers, each with a thread and a client of its own.
-std::string Storm::Read(const Member& member) const {
+std::string Rush::Read(const Member& member) const {
   std::vector<std::pair<uint32_t, std::unique_ptr<Client>>> readers;
   const auto& nodes = options_.local_nodes;
   for (uint32_t i = member.index(); i < readers_here_; i += processes_) {
@@ -194,7 +194,7 @@ std::string Storm::Read(const Member& member) const {
   return result;
 }
 
-FanoutSamples Storm::StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const {
+FanoutSamples Rush::StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const {
   FanoutSamples samples;
   if (options_.other_reads_per_s == 0) return samples;
   const Prefaulted memory(kOtherChunkBytes);
@@ -211,7 +211,7 @@ FanoutSamples Storm::StandBy(Client& client, int lane, Instant start, const std:
   }
 }
 
-absl::Status Storm::Gather(Client& client, FanoutSamples& samples) const {
+absl::Status Rush::Gather(Client& client, FanoutSamples& samples) const {
   const Instant deadline = Now() + options_.window + 2 * options_.timeout;
   if (options_.part != 0) {
     const std::string bytes = samples.SerializeAsString();
@@ -234,7 +234,7 @@ absl::Status Storm::Gather(Client& client, FanoutSamples& samples) const {
   return absl::OkStatus();
 }
 
-Report Storm::Summarize(const FanoutSamples& samples) const {
+Report Rush::Summarize(const FanoutSamples& samples) const {
   const auto values = [](const auto& field) { return std::vector<double>(field.begin(), field.end()); };
   const std::vector<double> waits = values(samples.reader_ms());
   const double lone_ms = Percentile(values(samples.lone_ms()), 0.5);
@@ -251,7 +251,7 @@ Report Storm::Summarize(const FanoutSamples& samples) const {
           {"buffers_here", buffers_}};
 }
 
-void Storm::AddPoolFigures(const launch::Survey& before, Report& report) const {
+void Rush::AddPoolFigures(const launch::Survey& before, Report& report) const {
   const Instant ended = Now();
   const launch::Survey after = pool_.Survey();
   double total_sent = 0;
@@ -281,7 +281,7 @@ void Storm::AddPoolFigures(const launch::Survey& before, Report& report) const {
   report["space_back_s"] = Figure(held() ? kInfinite : ToSeconds(Now() - ended));
 }
 
-absl::StatusOr<Report> Storm::Run() {
+absl::StatusOr<Report> Rush::Run() {
   Crew crew(static_cast<int>(processes_), [this](const Member& member) { return Read(member); });
   KVTARN_TRY(crew.AwaitReady(5min));
   const std::unique_ptr<Client> client = Connect(0);
@@ -327,7 +327,7 @@ absl::StatusOr<Report> Storm::Run() {
 }  // namespace
 
 absl::StatusOr<Report> RunFanout(const Pool& pool, const FanoutOptions& options) {
-  return Storm(pool, options).Run();
+  return Rush(pool, options).Run();
 }
 
 }  // namespace kvtarn::bench
