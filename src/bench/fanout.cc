@@ -136,7 +136,7 @@ absl::Status Rush::Publish(Client& client, const Prompt& prompt) const {
 
 // Returns the wait. The check that follows is no part of it.
 double Rush::Restore(Client& client, const Prompt& prompt, std::span<std::byte> memory, Instant arrival,
-                      FanoutSamples& samples) const {
+                     FanoutSamples& samples) const {
   std::vector<Buffer> buffers;
   for (size_t i = 0; i < prompt.ids.size(); ++i) {
     buffers.push_back({memory.subspan(i * prompt.chunk_bytes, prompt.chunk_bytes)});

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/object.h"
 #include "base/token.h"
 #include "client/client_thread.h"
 
@@ -168,7 +169,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   impl_->ThrowIfReadOnly();
   for (const ConstBuffer& buffer : buffers) {
     const uint64_t size = SizeOf(buffer);
-    Require(size > 0 && size <= kMaxObjectBytes, "an object is 1 byte to ", kMaxObjectBytes >> 20,
+    Require(IsObjectSize(size), "an object is 1 byte to ", kMaxObjectBytes >> 20,
             " MiB long, and this one has ", size, " bytes");
   }
   return impl_->Start(options, [hashed = impl_->Hash(keys, buffers.size()),

@@ -49,12 +49,12 @@ void ClientActor::Remove(CallStart start, const Key& key, std::function<void(boo
 }
 
 void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done) {
-  const auto generation = context_.random.NewId<Generation>();
-  const auto request = [name_space, generation](uint64_t tag, const auto& /*horizon*/, wire::Message& batch) {
+  const auto clear_id = context_.random.NewId<uint64_t>();
+  const auto request = [name_space, clear_id](uint64_t tag, const auto& /*horizon*/, wire::Message& batch) {
     wire::ClearNamespace& clear = *batch.add_clears();
     clear.set_tag(tag);
     clear.set_name_space(Raw(name_space));
-    clear.set_generation(Raw(generation));
+    clear.set_clear_id(clear_id);
   };
   // Any server will do, and a shard's leader is one that is alive.
   Add(start.id,

@@ -20,8 +20,7 @@ StopReason OutcomeOf(const Key& key, const Answer& answer) {
   const wire::LookupAnswer& found = *std::get<const wire::LookupAnswer*>(answer);
   if (found.outcome() == wire::LookupAnswer::MISS) return StopReason::kMiss;
   const bool usable = found.outcome() == wire::LookupAnswer::HIT && !found.locations().empty() &&
-                      FromWire(found.object().key()) == key && found.object().size_bytes() > 0 &&
-                      found.object().size_bytes() <= kMaxObjectBytes;
+                      FromWire(found.object().key()) == key && IsObjectSize(found.object().size_bytes());
   return usable ? StopReason::kNone : StopReason::kUnavailable;
 }
 

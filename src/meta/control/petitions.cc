@@ -11,9 +11,9 @@ namespace {
 constexpr size_t kMaxHeld = 256;
 constexpr Duration kHeldFor = 5s;
 
-bool HasClear(const PoolRecord& record, NamespaceId name_space, uint64_t token) {
+bool HasClear(const PoolRecord& record, NamespaceId name_space, uint64_t clear_id) {
   const auto it = record.namespaces.find(name_space);
-  return it != record.namespaces.end() && std::ranges::count(it->second.clears, token) > 0;
+  return it != record.namespaces.end() && std::ranges::count(it->second.clears, clear_id) > 0;
 }
 
 bool HasRoomFor(const PoolRecord& record, NamespaceId name_space) {
@@ -29,8 +29,8 @@ void Petitions::Clear(const Address& from, const wire::ClearNamespace& request) 
   if (!HasRoomFor(record_, name_space)) {
     KVTARN_LOG(kError, "too many different namespaces have been cleared", {"limit", kMaxClearedNamespaces});
   } else if (clearings_.size() < kMaxHeld) {
-    // A token is never zero, which marks a free place in the record.
-    clearings_.push_back({from, request.tag(), name_space, std::max<uint64_t>(request.generation(), 1),
+    // An id is never zero, which marks a free place in the record.
+    clearings_.push_back({from, request.tag(), name_space, std::max<uint64_t>(request.clear_id(), 1),
                           peers_.awake() + kHeldFor});
     return;
   }
@@ -54,13 +54,13 @@ std::string Petitions::Retire(const Address& from, const wire::Retire& request) 
 
 void Petitions::Plan(PoolRecord& next) {
   for (const Clearing& clearing : clearings_) {
-    if (clearing.recorded_by != 0 || HasClear(next, clearing.name_space, clearing.token)) continue;
+    if (clearing.recorded_by != 0 || HasClear(next, clearing.name_space, clearing.clear_id)) continue;
     if (!HasRoomFor(next, clearing.name_space)) continue;
     // The generation is drawn here, so that not even a very late repeat can bring an old one back.
     NamespaceRecord& name_space = next.namespaces[clearing.name_space];
     name_space.generation = random_.NewId<Generation>();
     std::shift_right(name_space.clears.begin(), name_space.clears.end(), 1);
-    name_space.clears.front() = clearing.token;
+    name_space.clears.front() = clearing.clear_id;
   }
   for (const Retiring& retiring : retirings_) {
     if (ServerRecord* server = next.Server(retiring.server)) server->retiring = true;
@@ -71,7 +71,7 @@ void Petitions::Plan(PoolRecord& next) {
 
 std::vector<Address> Petitions::Answer() {
   for (Clearing& clearing : clearings_) {
-    if (clearing.recorded_by == 0 && HasClear(record_, clearing.name_space, clearing.token)) {
+    if (clearing.recorded_by == 0 && HasClear(record_, clearing.name_space, clearing.clear_id)) {
       clearing.recorded_by = record_.version;
     }
   }

@@ -29,7 +29,7 @@ class Petitions {
     Address from;
     uint64_t tag;
     NamespaceId name_space;
-    uint64_t token;
+    uint64_t clear_id;
     Duration expiry;
     uint64_t recorded_by = 0;  // A version of the record that has it.
   };

@@ -38,7 +38,7 @@ std::string Serialize(const PoolRecord& record) {
     auto& out = *pool.add_namespaces();
     out.set_id(Raw(id));
     out.set_generation(Raw(name_space.generation));
-    for (const uint64_t token : name_space.clears) out.add_clears(token);
+    for (const uint64_t clear_id : name_space.clears) out.add_clears(clear_id);
   }
   return pool.SerializeAsString();
 }

@@ -51,7 +51,7 @@ struct ShardRecord {
 
 struct NamespaceRecord {
   Generation generation{};
-  // The tokens of the latest requests to clear it, so that a repeat does not clear it again.
+  // The ids of the latest requests to clear it, so that a repeat does not clear it again.
   std::array<uint64_t, 4> clears{};
 
   bool operator==(const NamespaceRecord&) const = default;

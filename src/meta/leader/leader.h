@@ -4,7 +4,7 @@
 
 #include "meta/leader/claims.h"
 #include "meta/leader/confirmations.h"
-#include "meta/leader/copies.h"
+#include "meta/leader/copy_tickets.h"
 #include "meta/leader/fan_out.h"
 #include "meta/leader/inventories.h"
 #include "meta/leader/repairs.h"

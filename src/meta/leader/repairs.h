@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "meta/leader/copies.h"
+#include "meta/leader/copy_tickets.h"
 
 namespace kvtarn::meta {
 

@@ -16,10 +16,10 @@ std::string Retire(TestPool& pool, int asked, int server, bool dead = false) {
 }
 
 // Returns once the request is answered.
-Duration Clear(TestPool& pool, NamespaceId name_space, uint64_t token) {
+Duration Clear(TestPool& pool, NamespaceId name_space, uint64_t clear_id) {
   wire::ClearNamespace request;
   request.set_name_space(Raw(name_space));
-  request.set_generation(token);
+  request.set_clear_id(clear_id);
   pool[0].told.clear();
   pool[0].replicator->petitions().Clear("client", request);
   return pool.RunUntil([&] { return !pool[0].told.empty() && pool[0].told[0].dones_size() == 1; }, 3s);

@@ -1,4 +1,4 @@
-#include "meta/leader/copies.h"
+#include "meta/leader/copy_tickets.h"
 
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
