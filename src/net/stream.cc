@@ -139,8 +139,10 @@ Task<absl::Status> Stream::StartTls(TlsContext context, std::string host) {
 }
 
 [[gnu::noinline]] ssize_t Stream::DiscardNow(uint64_t max_bytes) {
-  if (tls_) return tls_->Receive(ThreadScratch().first(std::min<uint64_t>(max_bytes, kScratchBytes)));
-  const ssize_t got = recv(socket_.get(), nullptr, max_bytes, MSG_TRUNC | MSG_DONTWAIT);
+  const std::span<std::byte> sink = ThreadScratch().first(std::min<uint64_t>(max_bytes, kScratchBytes));
+  if (tls_) return tls_->Receive(sink);
+  // The kernel copies nothing, but the sanitizers believe that it does.
+  const ssize_t got = recv(socket_.get(), sink.data(), sink.size(), MSG_TRUNC | MSG_DONTWAIT);
   return got >= 0 ? got : -errno;
 }
 
