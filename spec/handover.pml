@@ -30,6 +30,8 @@ mtype = {
   MAKE_COPIES_EQUAL,    /* safeguard: backups lose what the new leader lacks */
   RESTART_IS_NEW,       /* safeguard: a restarted server is a new member */
   FENCE,                /* safeguard: a set with backups is emptied only once one of its members is gone */
+  SOLE_IS_FENCED,       /* safeguard: and so is that of a sole server, whose rounds need not read etcd */
+  STOP_BEFORE_UNMARK,   /* safeguard: a sole server reads again before it gives up its mark */
   EMPTYING_DISCARDS,    /* safeguard: a member of an emptied set drops its old copy, even if it hears late */
   GRACE_IF_BLANK,       /* safeguard: whoever leads with a blank log begins a grace period */
   GRACE_IS_LOGGED       /* safeguard: backups learn of the grace period */
@@ -53,6 +55,7 @@ byte epoch = 1;
 byte leader;
 byte in_sync;
 byte emptied_in;
+bool sole; /* The leader's server is marked as the only one. */
 byte gone; /* Members whose server has restarted. The new process is one of the other members. */
 
 #define NO_COPY 0
@@ -70,6 +73,7 @@ typedef Member {
   unsigned counted : 3;   /* Whom its rounds wait for. */
   unsigned caught_up : 3; /* Who has acknowledged while counted. A swap in flight may list any of them. */
   unsigned reads : 1;     /* Whether its rounds read etcd. */
+  unsigned excused : 1;   /* It relies on its mark as sole, so an old read will do. */
   unsigned landed : 3;    /* A change to its set, until it hears of that. */
 
   /* Since the last request that matters: the one that makes the entry, or one that comes too late. */
@@ -88,7 +92,7 @@ bool shown, denied;
 #define CURRENT (ALIVE && me.knows == epoch)
 
 inline StopLeading() {
-  me.leads = 0; me.counted = 0; me.caught_up = 0; me.reads = 0; me.landed = 0;
+  me.leads = 0; me.counted = 0; me.caught_up = 0; me.reads = 0; me.excused = 0; me.landed = 0;
   me.acknowledged = 0; me.has_read = 0; me.stale = 0
 }
 
@@ -115,7 +119,7 @@ inline EnterEpoch() {
   fi
 }
 
-inline BeginEpoch(heir, set) { epoch++; leader = heir; in_sync = set }
+inline BeginEpoch(heir, set) { epoch++; leader = heir; in_sync = set; sole = false }
 
 /* The swaps that begin an epoch with this leader and this set. */
 #define DRAWN_FROM(old, set) ((set & ~(old)) == 0 || !ON(ONLY_LISTED_INHERIT))
@@ -129,7 +133,8 @@ inline BeginEpoch(heir, set) { epoch++; leader = heir; in_sync = set }
               if :: ON(STOP_BEFORE_HANDOVER) -> StopLeading() :: else fi; BeginEpoch(heir, set) } \
   /* Anybody starts the shard again, with empty copies. */ \
   :: d_step { epoch < LAST_EPOCH && _pid == heir && (set & gone) == 0 && \
-              (ALONE(in_sync) || (in_sync & gone) || !ON(FENCE)) -> BeginEpoch(heir, set); emptied_in = epoch }
+              ((ALONE(in_sync) && !(sole && ON(SOLE_IS_FENCED))) || (in_sync & gone) || !ON(FENCE)) -> \
+              BeginEpoch(heir, set); emptied_in = epoch }
 
 /* ---- Changes within an epoch ---- */
 
@@ -147,7 +152,7 @@ inline ChangeSet(set) {
 
 inline BeginRound() {
   me.acknowledged = (ON(ROUND_AFTER_REQUEST) -> 0 : me.acknowledged);
-  me.has_read = epoch == me.knows;
+  me.has_read = epoch == me.knows || me.excused;
   me.stale = epoch > me.knows
 }
 
@@ -174,7 +179,7 @@ inline Answer() {
 #define LISTENS(other) (me.leads && !HAS(gone, other) && m[other].knows == me.knows)
 #define TOWARDS(other) \
   :: d_step { LISTENS(other) && HAS(me.counted, other) && m[other].copy != NO_COPY -> Replicate(other) } \
-  :: d_step { LISTENS(other) && CURRENT && !me.landed && !HAS(me.counted, other) -> \
+  :: d_step { LISTENS(other) && CURRENT && !me.landed && !me.excused && !HAS(me.counted, other) -> \
               me.counted = me.counted | BIT(other); me.caught_up = me.counted; Replicate(other); \
               me.reads = me.reads && ON(READ_WHILE_ADDING) } \
   :: d_step { me.leads && (HAS(in_sync, other) -> !ON(REMOVE_IN_ETCD_FIRST) : !ON(SWAPS_LAND_LATE)) -> \
@@ -195,6 +200,10 @@ active [3] proctype Server() {
   /* It is about to propose that its last backup go. */
   :: d_step { CURRENT && me.leads && !me.reads -> me.reads = 1 }
   :: d_step { me.landed -> CountOnly(me.landed); me.acknowledged = me.acknowledged & me.landed; me.landed = 0 }
+  /* It knows of no other server; then it learns of one. */
+  :: d_step { CURRENT && me.leads && ALONE(me.counted) && ALONE(in_sync) && !sole -> sole = true; me.excused = 1 }
+  :: d_step { me.excused -> me.excused = 0 }
+  :: d_step { CURRENT && me.leads && sole && (!me.excused || !ON(STOP_BEFORE_UNMARK)) -> sole = false }
   /* A backup's copy is spoiled, and it leaves the set. */
   :: d_step { !me.leads && me.copy != NO_COPY -> Reset(NO_COPY) }
   :: d_step { CURRENT && me.copy == NO_COPY && leader != _pid && HAS(in_sync, _pid) -> ChangeSet(in_sync & ~BIT(_pid)) }
