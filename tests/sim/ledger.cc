@@ -39,6 +39,7 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     if (facts.id != ObjectId{}) continue;  // A renewal.
     facts = {ObjectId{ticket.id()}, FromWire(ticket.key()), Generation{ticket.generation()},
              ticket.wanted_replicas(), scheduler_.now()};
+    by_key_[facts.key].push_back(&facts);
     for (const auto& target : answer.targets())
       AddReplica(facts, target.replica(), network_.Find(target.node()));
   }

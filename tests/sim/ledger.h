@@ -32,6 +32,7 @@ struct ReplicaFacts {
   Process* node = nullptr;  // Null for one that no leader has ordered.
   bool held = false;        // Sealed, and still there.
   bool on_ssd = false;
+  bool offerable = false;       // While it is held: an inventory would list it.
   Time confirmed_at = kNotYet;  // When its node learned that it is published.
   Time freed_at = kNotYet;
   Time leased_until = kNotYet;
@@ -70,6 +71,7 @@ class Ledger {
   PutFacts* WriterOf(const ConstPieces& bytes);
 
   ObjectFacts& object(uint64_t id) { return objects_[ObjectId{id}]; }
+  const std::vector<ObjectFacts*>& ObjectsOf(const Key& key) { return by_key_[key]; }
   ReplicaFacts& replica(uint64_t id) { return replicas_[ReplicaId{id}]; }
 
   // A node is handing out these bytes of a replica. It must get them right without the checksum's help (R4).
@@ -85,6 +87,7 @@ class Ledger {
   Network& network_;
   std::deque<PutFacts> puts_;
   absl::node_hash_map<ObjectId, ObjectFacts> objects_;
+  absl::node_hash_map<Key, std::vector<ObjectFacts*>> by_key_;
   absl::node_hash_map<ReplicaId, ReplicaFacts> replicas_;
 };
 

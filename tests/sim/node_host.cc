@@ -4,6 +4,15 @@
 #include "sim/flow.h"
 
 namespace kvtarn::sim {
+namespace {
+
+void NoteState(const node::Replica& replica, ReplicaFacts& facts, Time now) {
+  const bool published = replica.state == node::ReplicaState::kPublished;
+  if (published && facts.confirmed_at == kNotYet) facts.confirmed_at = now;
+  facts.offerable = published && !replica.withdrawn;
+}
+
+}  // namespace
 
 NodeHost::NodeHost(Stage& stage, const Address& address)
     : Process(stage.scheduler, stage.network, address), stage_(stage), memory_(stage.settings.memory_bytes) {}
@@ -39,9 +48,7 @@ void NodeHost::AfterTurn() {
     const node::Replica* replica = table.Find(facts->id);
     facts->held = replica != nullptr && replica->state >= node::ReplicaState::kSealed;
     if (!facts->held && !(facts->on_ssd && HasGivenUpItsDisk())) stage_.leases.Freed(*facts);
-    if (facts->held && replica->state == node::ReplicaState::kPublished && facts->confirmed_at == kNotYet) {
-      facts->confirmed_at = scheduler_.now();
-    }
+    if (facts->held) NoteState(*replica, *facts, scheduler_.now());
     return !facts->held;
   });
   if (held_.size() == table.size()) return;
@@ -54,9 +61,7 @@ void NodeHost::AfterTurn() {
     facts.freed_at = kNotYet;  // A disk can bring one back.
     facts.on_ssd = replica->tier == wire::SSD;
     facts.lost |= facts.on_ssd && disk_.sick();
-    if (replica->state == node::ReplicaState::kPublished && facts.confirmed_at == kNotYet) {
-      facts.confirmed_at = scheduler_.now();
-    }
+    NoteState(*replica, facts, scheduler_.now());
     held_.push_back(&facts);
   }
 }

@@ -3,10 +3,10 @@
 namespace kvtarn::sim {
 
 Removes::Removes(Scheduler& scheduler, Network& network, Ledger& ledger, Absences& absences)
-    : scheduler_(scheduler), network_(network), absences_(absences) {
-  network.on_sent.push_back([this, &ledger](const Packet& packet) {
+    : scheduler_(scheduler), network_(network), ledger_(ledger), absences_(absences) {
+  network.on_sent.push_back([this](const Packet& packet) {
     for (const auto& inventory : packet.message->inventories()) {
-      for (const auto& offered : inventory.replicas()) CheckOffered(ledger.replica(offered.id()));
+      for (const auto& offered : inventory.replicas()) CheckOffer(ledger_.replica(offered.id()));
     }
   });
 }
@@ -22,6 +22,11 @@ void Removes::Confirmed(const Key& key, Time began_at, const Process& leader) {
   for (const Process* process : network_.processes()) {
     if (absences_.SeemedAbsentSince(leader, *process, began_at)) remove.absent.push_back(process);
   }
+  for (const ObjectFacts* object : ledger_.ObjectsOf(key)) {
+    for (const ReplicaFacts* replica : object->replicas) {
+      if (replica->held && replica->offerable) CheckOffer(*replica);
+    }
+  }
 }
 
 void Removes::CheckShown(const ObjectFacts& object, Time asked_at) {
@@ -31,11 +36,11 @@ void Removes::CheckShown(const ObjectFacts& object, Time asked_at) {
   }
 }
 
-void Removes::CheckOffered(const ReplicaFacts& replica) {
+void Removes::CheckOffer(const ReplicaFacts& replica) {
   if (replica.object == nullptr) return;
   for (const Remove& remove : removes_[replica.object->key]) {
     if (remove.Excuses(replica) || !remove.Bars(*replica.object)) continue;
-    scheduler_.Fail("removed", replica.node->name(), " offers replica ", Raw(replica.id), " of object ",
+    scheduler_.Fail("removed", replica.node->name(), " can offer replica ", Raw(replica.id), " of object ",
                     Raw(replica.object->id), ", whose Remove was confirmed at ",
                     ToSeconds(remove.confirmed_at));
   }

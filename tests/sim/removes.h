@@ -1,8 +1,8 @@
 // Holds a confirmed Remove to its promise: no earlier object of the key is shown again, unless it came from a
 // node that the leader could not hear at the time, or from an SSD that failed or was rolled back.
 //
-// It is enough that any other node offers such an object in an inventory. Whether the leader then turns it
-// down depends on a memory that the next rebuild loses.
+// It is enough that any other node offers such an object in an inventory, or would if it were asked. Whether
+// the leader then turns it down depends on a memory that the next rebuild loses.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -32,10 +32,11 @@ class Removes {
     bool Bars(const ObjectFacts& object) const;
   };
 
-  void CheckOffered(const ReplicaFacts& replica);
+  void CheckOffer(const ReplicaFacts& replica);
 
   Scheduler& scheduler_;
   Network& network_;
+  Ledger& ledger_;
   Absences& absences_;
   absl::flat_hash_map<Key, std::vector<Remove>> removes_;
 };
