@@ -13,6 +13,7 @@ If you read only three, read the first of each of the first three tables.
 | [who-owns-space-and-leases](who-owns-space-and-leases.md) | Who decides that space may be reused, when a reader may still be fetching it? |
 | [metadata-replication](metadata-replication.md) | How does the index survive a server's death, and why is it neither in etcd nor under Raft? |
 | [etcd-reads](etcd-reads.md) | What can a leader with no backup prove, when etcd's reads may be stale? |
+| [remove](remove.md) | How is a Remove made final, when the index cannot know every copy of the key? |
 | [index-layout](index-layout.md) | How do 30 million objects fit in 100 bytes each, with no operation that walks them all? |
 | [launching-a-pool](launching-a-pool.md) | How is etcd brought back when none of its disks can be trusted? |
 | [credentials](credentials.md) | How does each node judge a caller without asking anyone, and what does that cost? |

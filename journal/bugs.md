@@ -55,6 +55,9 @@ No test has ever seen a client return a wrong byte.
 - **A paused reader said `unavailable` instead of `miss`,** if its key was evicted meanwhile and the pause was long enough to
   look like a stall. *Found by* the cluster test of a paused reader, on a busy machine. *Missed by* the simulator, which accepts
   either answer.
+- **The order of object ids wrapped round,** after 2,048 epochs or 134 million tickets, so a rebuild could still prefer the older
+  object. An object now carries its whole epoch ([remove.md](remove.md)). *Known from* the design, and documented. No test runs long
+  enough to meet it.
 
 ## Remove and Clear
 
@@ -82,6 +85,13 @@ No test has ever seen a client return a wrong byte.
   refused only if a Remove, a Clear or a rebuild has come since. *Found by* `faults` with twice the usual faults (`cleared`, once in
   about 30 runs of a pool). *Missed by* the simulator and the models, which followed objects and not a Put's bytes. The simulator now
   does, and without the fix fails 15 of 1,500 seeds.
+- **A rebuild brought back a removed object, from a replica that the index had already dropped.** A promoted object's spare left
+  the index under a lease, and its node was not told. The key was removed, and every metadata server died 0.29 s later. A lost FREE
+  or an unpublished demotion could do the same. Every present node now withdraws the key before a Remove is confirmed
+  ([remove.md](remove.md)). *Found by* `./dev test faults` (`removed`), once, in CI. *Missed by* a million seeds, whose check
+  excused whatever came back after a rebuild, and by the models, which had no Remove.
+- **A repeated remove could still delete a later Put, at the next leader.** A Remove now names a horizon, and spares what was
+  claimed after it. *Known* since the first fix, and documented. *Missed by* the simulator, which excused a repeat in a new epoch.
 
 ## Deadlocks
 

@@ -37,6 +37,11 @@ epochs late or skipping them. It holds in 4.3 M states. The hole about an early 
 log begins a grace period", and the new design needs one safeguard that the old did not: a member that hears late of an
 emptying must still drop its old copy (`EMPTYING_DISCARDS`). The code did both already.
 
+Later the models had fallen behind again. `publish.pml` still kept the first object that a rebuild was offered, and excused the
+loser; now the younger wins (`YOUNGER_WINS`), and it holds with no such excuse. `handover.pml` gained the sole server of
+[etcd-reads.md](etcd-reads.md), and has 5.6 M states. `remove.pml` was written after [the code](remove.md), and found nothing new in it. With
+every replica free to be demoted it held in 31 M states, which took 216 s; the suite's version demotes one, and has 2.9 M.
+
 ## Making them small
 
 | First handover model | States, 2 epochs | States, 3 epochs |

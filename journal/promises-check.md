@@ -42,7 +42,7 @@ for each of the rest. All are in `tests/cluster` unless they say otherwise.
 | What was on SSD outlives a restart or a power cut; bad disks; the write budget | `test_ssd`, `test_bad_disks`. Clients cannot see tiers. |
 | A rolling restart fails no restore; drains; racks | `test_rolling_restart`, `test_repair` |
 | `kvtarn recover` loses no chunk; a server stops if etcd goes back | `test_etcd`, `test_failover` |
-| A key's objects stay in order across a recovery | the simulator, `tests/unit/meta/object_ids_test.cc` |
+| A key's objects stay in order across a recovery | the simulator, `tests/unit/meta/leader_attachment_test.cc` |
 | Tokens, their rotation, and TLS | `test_credentials`, `test_secrets`, `test_tls` |
 | Cancelling, forking and exiting; to an engine, every failure is a miss | the `python` and `engines` suites |
 
