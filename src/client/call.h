@@ -39,6 +39,7 @@ class Call {
   Instant Poll(Instant now) {
     if (now < wake_at_) return wake_at_;
     if (now >= deadline_ && !std::exchange(expired_, true)) Expire(why_expired_);
+    deadline_ = std::max(deadline_, now);
     wake_at_ = std::min(Advance(now), expired_ ? kNever : deadline_);
     return wake_at_;
   }
@@ -59,6 +60,7 @@ class Call {
 
   void Wake() { wake_at_ = Instant::min(); }
   void End() { ended_ = true; }
+  // Never in the past, so the time that is left cannot overflow.
   Instant deadline() const { return deadline_; }
   const Timing& timing() const { return context_.settings.timing; }
 
