@@ -58,6 +58,10 @@ No test has ever seen a client return a wrong byte.
 - **The order of object ids wrapped round,** after 2,048 epochs or 134 million tickets, so a rebuild could still prefer the older
   object. An object now carries its whole epoch ([remove.md](remove.md)). *Known from* the design, and documented. No test runs long
   enough to meet it.
+- **A node was given up after 11.7 s of silence, not 13.5.** A metadata server was cut off for 4 s and called every node absent. One
+  node paused just as the others were heard again, and the server went on from the silence that it had already counted. Now the
+  count starts afresh when a server hears most of the nodes again. *Found by* `./dev test faults` (`replicas`, once in about 70 runs of
+  a pool). *Missed by* the simulator, which measures silence at the server, and not at the node.
 
 ## Remove and Clear
 
@@ -146,6 +150,8 @@ No test has ever seen a client return a wrong byte.
   be offered. *Found by* the counters of `kvtarn bench meta`. *Missed by* the tests, to which a surplus replica is harmless.
 - **Readers of swamped replicas moved between them for ever,** and finished no block. See [fan-out.md](fan-out.md). *Found by*
   `kvtarn bench fanout` on 100 machines with fan-out off. *Missed by* the overload tests and the simulator.
+- **The time left to a cancelled call overflowed,** because cancelling set its deadline to the earliest instant that there is. *Found
+  by* the fuzzer of messages, under the undefined-behaviour sanitizer. *Missed by* the simulator, which is not built with it.
 
 ## Nodes and disks
 

@@ -107,12 +107,16 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.
   // But they may really be dead, so the grace period only slows (R11).
   const bool doubtful = 2 * heard_ < expected;
+  // If it hears them again, it was cut off. Those still absent may have been running until this moment.
+  const bool was_deaf = !doubtful && heard_ > heard_in_doubt_;
+  heard_in_doubt_ = doubtful ? heard_ : UINT32_MAX;
 
   std::vector<NodeId> gone;
   for (uint32_t i = 0; i < size(); ++i) {
     Node& node = nodes_[i];
     if (node.name.empty()) continue;
     node.silence += doubtful && !node.present() ? elapsed / 10 : elapsed;
+    if (was_deaf && node.presence == Node::Presence::kAbsent) node.silence = {};
     if (node.present() && node.silence >= timing_.node_absent) {
       node.presence = Node::Presence::kAbsent;
       node.silence = timing_.node_absent;  // Its whole grace period lies ahead, however late this tick is.

@@ -99,6 +99,7 @@ class Fleet {
   Duration listened_{};
   Duration reconnection_due_{};
   uint32_t heard_ = 0;
+  uint32_t heard_in_doubt_ = UINT32_MAX;  // At the last tick, if that was under half.
   uint64_t version_ = 0;
 };
 

@@ -181,6 +181,19 @@ TEST_F(LeaderTest, WhenMostNodesDieTheGraceIsSlowButEnds) {
   Put(1, 1);
 }
 
+TEST_F(LeaderTest, ANodeThatDiesWhileTheServerIsCutOffGetsItsWholeGrace) {
+  AddNodes({"a"});
+  Put(1, 1);
+  AddNodes({"b", "c"});
+  for (auto& [name, node] : nodes_) node.silent = true;
+  Pass(timing_.grace);
+  nodes_["b"].silent = nodes_["c"].silent = false;
+  Pass(timing_.node_absent + timing_.grace);
+  EXPECT_EQ(Claim(1, 1, 1).outcome(), ClaimAnswer::REFUSED);
+  Pass(1s);
+  Put(1, 1);
+}
+
 TEST_F(LeaderTest, AServerThatWasPausedDoesNotBlameTheNodes) {
   AddNodes({"a", "b"});
   Put(1);
