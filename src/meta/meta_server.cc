@@ -1,5 +1,7 @@
 #include "meta/meta_server.h"
 
+#include "base/log.h"
+
 namespace kvtarn::meta {
 namespace {
 
@@ -42,20 +44,35 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
   if (shards_) shards_->Disconnected(now, peer);
 }
 
+void MetaServer::Overwhelmed(size_t frames) {
+  frames_shed_ += frames;
+  KVTARN_LOG(kWarn, "dropping requests that come faster than they can be served; add a metadata server");
+}
+
 Instant MetaServer::Poll(Instant now) {
   if (outcome()) return kNever;
   if (shards_) replicator_.set_nodes_heard(shards_->nodes_heard());
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
+  if (shards_) Redirect();
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
   return std::min(index_wakes, replicator_.Flush(now));
+}
+
+// A client that asked for the map in mid-handover would get the old one, and wait before it asked again. So
+// it is sent the new one as soon as there is one.
+void MetaServer::Redirect() {
+  const bool news = std::exchange(redirected_in_, record().version) != record().version;
+  if (!news && replicator_.BetweenLeaders()) return;
+  for (const Address& client : shards_->TakeMisdirected()) *outbox().To(client).mutable_map() = map();
 }
 
 wire::MetaStatus MetaServer::Status(Instant now) const {
   wire::MetaStatus status;
   replicator_.FillStatus(status);
   if (shards_) shards_->FillStatus(now, status);
+  (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
   return status;
 }
 

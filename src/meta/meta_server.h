@@ -13,6 +13,7 @@ class MetaServer : public Actor {
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Disconnected(Instant now, const Address& peer) override;
+  void Overwhelmed(size_t frames) override;
   Instant Poll(Instant now) override;
 
   // Begins to hand this server's shards to the others, as an event of a turn.
@@ -26,11 +27,14 @@ class MetaServer : public Actor {
   wire::MetaStatus Status(Instant now) const;
 
  private:
+  void Redirect();
   const wire::ShardMap& map();
 
   std::optional<Shards> shards_;  // From enrolment on.
   Replicator replicator_;
   wire::ShardMap map_;
+  uint64_t redirected_in_ = 0;  // A version of the record.
+  uint64_t frames_shed_ = 0;
 };
 
 }  // namespace kvtarn::meta

@@ -37,6 +37,8 @@ class Replicator {
   // Once there is one, the process should exit, and nothing more may be called.
   std::optional<absl::Status> outcome() const;
 
+  // It has stopped serving a shard, and etcd does not yet name the heir.
+  bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
   bool enrolled() const { return roster_.enrolled(); }
   const PoolRecord& record() const { return keeper_.record(); }
   // Why it would be a bad time to stop the next server, or nothing.

@@ -59,6 +59,7 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
     ++(leader != nullptr ? commons_->counters.requests_shed : commons_->counters.requests_misdirected);
     const auto reason = leader != nullptr ? wire::Deferral::OVERLOADED : wire::Deferral::NOT_LEADER;
     if (tag) Defer(commons_->outbox, from, *tag, reason);
+    if (tag && leader == nullptr) commons_->misdirected.insert(from);
     return nullptr;
   };
 
@@ -142,7 +143,12 @@ void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {
   }
 }
 
-void Shards::Disconnected(Instant, const Address& peer) { commons_->fleet.Disconnected(peer); }
+void Shards::Disconnected(Instant, const Address& peer) {
+  commons_->fleet.Disconnected(peer);
+  commons_->misdirected.erase(peer);
+}
+
+absl::btree_set<Address> Shards::TakeMisdirected() { return std::exchange(commons_->misdirected, {}); }
 
 Leader* Shards::Wake(ShardId shard) {
   if (Raw(shard) >= leaders_.size() || !leaders_[Raw(shard)]) return nullptr;

@@ -1,6 +1,8 @@
 // Every shard that one metadata server holds a copy of, and the decisions of those that it leads.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 #include <vector>
 
@@ -32,6 +34,8 @@ class Shards : public Replicated {
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 
+  // The clients that have been deferred for want of a leader here, since the last call.
+  absl::btree_set<Address> TakeMisdirected();
   uint32_t nodes_heard() const;
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
   void FillStatus(Instant now, wire::MetaStatus& status) const;

@@ -157,7 +157,10 @@ def test_a_deposed_leader_answers_nothing_stale(pool, valved_leader, paused, cut
         wait_until(lambda: leads(pool, "meta-x") == 16, "the old leader to take its share again")
         replies += iter(lambda: line.receive(timeout=0.5), {})
 
-    answers = [answer for reply in replies for kind in reply if kind != "deferrals" for answer in reply[kind]]
+    redirections = ("deferrals", "map")  # They say only whom to ask.
+    answers = [
+        answer for reply in replies for kind in reply if kind not in redirections for answer in reply[kind]
+    ]
     for answer in answers:  # Only if it has become the leader again may it answer, and then rightly.
         assert answer["object"][0]["size_bytes"] == len(b"newer"), answer
     assert not missing(client, {replaced: b"newer", added: b"newer"})

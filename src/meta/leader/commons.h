@@ -1,6 +1,8 @@
 // What all the leaders on one server share.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "base/random.h"
 #include "base/timing.h"
 #include "meta/index/apply_queue.h"
@@ -26,6 +28,7 @@ struct Commons {
   Fleet fleet{timing};
   Placement placement{fleet, random};
   Counters counters{};
+  absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
   bool fan_out = true;
   uint32_t repairs = 0;  // In progress.
   Instant now{};         // Of the event being handled.

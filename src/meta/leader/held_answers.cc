@@ -38,12 +38,14 @@ void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Re
 }
 
 // A client takes a deferred publish never to have happened, so it gets no word.
-void HeldAnswers::Redirect(Outbox& outbox) {
+void HeldAnswers::Redirect(Outbox& outbox, absl::btree_set<Address>& redirected) {
   for (const Held& held : std::exchange(held_, {})) {
     if (const auto* lookup = std::get_if<wire::LookupAnswer*>(&held.item)) {
       Defer(outbox, held.peer, (*lookup)->tag(), wire::Deferral::NOT_LEADER);
+      redirected.insert(held.peer);
     } else if (const auto* claim = std::get_if<wire::ClaimAnswer*>(&held.item)) {
       Defer(outbox, held.peer, (*claim)->tag(), wire::Deferral::NOT_LEADER);
+      redirected.insert(held.peer);
     }
   }
 }

@@ -2,6 +2,8 @@
 // every in-sync copy has the entries behind the decision (R9).
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <memory>
 #include <variant>
@@ -28,7 +30,7 @@ class HeldAnswers {
   void Release(Instant now, Round done, Outbox& outbox, wire::Histogram& lookup_latency);
 
   // The rounds will never be done. Sends clients to the next leader, where that says nothing of an outcome.
-  void Redirect(Outbox& outbox);
+  void Redirect(Outbox& outbox, absl::btree_set<Address>& redirected);
 
   size_t size() const { return held_.size(); }
 

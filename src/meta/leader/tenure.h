@@ -55,7 +55,7 @@ class Tenure {
   void RoundDone(Instant at, Round round) {
     answers_.Release(at, round, commons_.outbox, counters().lookup_latency);
   }
-  void End() { answers_.Redirect(commons_.outbox); }
+  void End() { answers_.Redirect(commons_.outbox, commons_.misdirected); }
 
   // Work is shed in this order when rounds fall behind.
   enum class Priority { kBackground, kNewPut, kLookup, kWorkUnderWay };

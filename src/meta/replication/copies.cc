@@ -151,7 +151,7 @@ bool Copies::Flush(Instant now, bool heartbeat) {
         index_->RoundDone(now, ShardId{i}, Round{copy.leader->last()});
         more = true;
       } else if (copy.serving) {
-        more |= copy.leader->AddSnapshotPart(now, *index_);
+        copy.leader->AddSnapshotPart(now, *index_);
       }
       if (heartbeat) copy.leader->Nudge();
       copy.leader->Send(budget_bytes);
@@ -186,6 +186,10 @@ void Copies::EtcdAnswered() {
 void Copies::BeginHandover(ShardId shard, Incarnation heir) {
   copies_[Raw(shard)].heir = heir;
   copies_[Raw(shard)].handover_began = peers_.awake();
+}
+
+bool Copies::BetweenLeaders() const {
+  return std::ranges::any_of(copies_, [](const Copy& copy) { return copy.leader && !copy.serving; });
 }
 
 Generation Copies::CurrentGeneration(NamespaceId name_space) const {

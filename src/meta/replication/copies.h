@@ -42,6 +42,7 @@ class Copies : public ShardLog {
   void BeginHandover(ShardId shard, Incarnation heir);
   Incarnation Heir(ShardId shard) const { return copies_[Raw(shard)].heir; }
   bool Yielded(ShardId shard) const { return copies_[Raw(shard)].yielded; }
+  bool BetweenLeaders() const;
   bool Serving(ShardId shard) const { return copies_[Raw(shard)].serving; }
 
   void Append(ShardId shard, std::string_view entries) override { Leading(shard)->Append(entries); }

@@ -8,8 +8,6 @@ namespace {
 
 // Of one shard, to one follower.
 constexpr uint64_t kMaxBytesInFlight = 512 << 10;
-// A joiner's server has other shards' rounds to acknowledge, and they queue behind this much snapshot.
-constexpr uint64_t kSnapshotWindowBytes = 128 << 10;
 constexpr uint64_t kCongestedBytes = 4 << 20;
 constexpr uint64_t kMaxJoinerBacklogBytes = 16 << 20;
 
@@ -41,19 +39,17 @@ bool LeaderLog::Congested() const {
 
 bool LeaderLog::Seal() {
   if (!round_wanted_ && pending_.empty()) return false;
-  tail_.Push({.made_in = epoch_, .entries = std::exchange(pending_, {}), .sealed_at = peers_.awake()});
+  tail_.Push({.made_in = epoch_, .entries = pending_, .sealed_at = peers_.awake()});
+  pending_.clear();  // It keeps its capacity.
   round_wanted_ = false;
   return true;
 }
 
-bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
-  const auto has_room = [this] {
-    const Follower* follower = joiner();
-    return follower != nullptr && follower->snapshot_end == 0 &&
-           tail_.Bytes(tail_.base(), last()) < kSnapshotWindowBytes;
-  };
-  if (!has_room()) return false;
+// One part at a time, because the joiner's server has other shards' rounds to acknowledge behind it.
+void LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
+  if (joiner() == nullptr) return;
   Follower& follower = followers_.back();
+  if (follower.snapshot_end != 0 || follower.acked < follower.last_part) return;
   if (follower.joined_at == 0) {
     follower.joined_at = last() + 1;
     follower.snapshot_began = now;
@@ -62,8 +58,8 @@ bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
   Batch part{.made_in = epoch_, .is_part = true, .sealed_at = peers_.awake()};
   const bool more = index.Snapshot(now, shard_, follower.cursor, part.entries);
   tail_.Push(std::move(part));
+  follower.last_part = last();
   if (!more) follower.snapshot_end = last();
-  return has_room();
 }
 
 void LeaderLog::Send(int64_t& budget_bytes) {

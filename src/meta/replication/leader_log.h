@@ -22,6 +22,7 @@ struct Follower {
   Incarnation id{};
   Standing standing = Standing::kListed;
   uint64_t joined_at = 0;
+  uint64_t last_part = 0;
   uint64_t snapshot_end = 0;  // Zero while parts remain to be made.
   Instant snapshot_began{};
   uint64_t cursor = 0;
@@ -47,8 +48,8 @@ class LeaderLog {
 
   // Begins the next round, if there is a reason to. Returns whether there was.
   bool Seal();
-  // After Seal. Returns whether a joiner has room for yet another part.
-  bool AddSnapshotPart(Instant now, Replicated& index);
+  // After Seal. Does nothing unless a joiner is ready for one.
+  void AddSnapshotPart(Instant now, Replicated& index);
   // Stops when the budget is spent.
   void Send(int64_t& budget_bytes);
   // Each heartbeat: prompts followers whose acknowledgement is late, and gives up joiners that are stuck.

@@ -127,6 +127,20 @@ TEST_F(Handover, NewcomerLeavesASoleServersShardsAloneUntilItIsGone) {
   EXPECT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &newcomer; }));
 }
 
+TEST_F(Handover, ClientThatAsksInMidHandoverIsSentTheNewMap) {
+  Boot({});
+  const Item item = Saved();
+  Hold([&](const Packet& packet) { return &packet.from == &client() && packet.message->has_map_request(); });
+  world().etcd.latency = 100ms;
+  MetaHost& old = leader();
+  old.Terminate();
+  RunFor(5ms);
+  ASSERT_EQ(&leader(), &old);
+  EXPECT_EQ(Lookup(item), StopReason::kNone);
+  EXPECT_NE(&leader(), &old);
+  world().etcd.latency = 2ms;
+}
+
 TEST_F(Handover, SwapThatAddsABackupLandsLate) {
   Boot({});
   MetaHost& old_leader = leader();
