@@ -10,8 +10,10 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/timing.h"
 #include "net/clock.h"
 #include "net/thread.h"
+#include "wire/frame.h"
 
 namespace kvtarn::net {
 namespace {
@@ -49,6 +51,7 @@ class ActorLoop::Impl {
   explicit Impl(Identity identity) : identity_(std::move(identity)) { AddStation(io_); }
 
   void Serve(Fd listener, int threads) {
+    serving_ = true;
     if (threads == 0) threads = std::min(UsableCores() / 4, 2);
     for (int i = 0; i < threads; ++i) {
       auto io = std::make_unique<asio::io_context>(1);
@@ -62,9 +65,10 @@ class ActorLoop::Impl {
     }
     Spawn(io_, AcceptLoop(io_, std::move(listener), [this, threads](Fd socket) {
             auto line = std::make_shared<Line>();
-            line->peer = kInboundMark + std::to_string(++accepted_);
+            line->id = ++last_line_;
+            line->peer = kInboundMark + std::to_string(last_line_);
             const bool own = threads == 0 || stations_.front()->porter.size() < kOwnLines;
-            line->porter = own ? 0 : 1 + accepted_ % threads;
+            line->porter = own ? 0 : 1 + last_line_ % threads;
             Station& station = *stations_[line->porter];
             asio::dispatch(station.io, [&station, line, socket = std::move(socket)]() mutable {
               station.porter.Accept(line, std::move(socket));
@@ -129,21 +133,28 @@ class ActorLoop::Impl {
   void TakeTurn() {
     turn_scheduled_ = false;
     if (crowded_ != (lines_.size() >= kLinesOfACrowd)) crowded_ = !crowded_;
-    inbox_.Collect();
     Instant now = Now();
-    for (const Urgency urgency : {kReplication, kNewLookups, kWorkUnderWay, kNewPuts, kMonitoring}) {
-      // Each Put that is begun brings several more frames, so few are while those are behind.
-      const bool held_back = urgency == kNewPuts && inbox_.Has(kWorkUnderWay);
-      for (const Instant end = now + (held_back ? 1ns : kSliceOfTurn); inbox_.Has(urgency) && now < end;
-           now = Now()) {
+    if (const size_t frames = inbox_.Collect(now)) actor_->Overwhelmed(frames);
+    for (const Urgency urgency :
+         {kReplication, kNewLookups, kWorkUnderWay, kHeartbeats, kNewPuts, kMonitoring}) {
+      for (const Instant end = now + SliceOf(urgency); inbox_.Has(urgency) && now < end; now = Now()) {
         Receive(now, inbox_.Take(urgency));
       }
       if (inbox_.Has(urgency)) ScheduleTurn();
     }
     const Instant wake = actor_->Poll(now);
-    for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, std::move(batch));
+    for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
     Ship();
     WakeBy(wake);
+  }
+
+  Duration SliceOf(Urgency urgency) const {
+    // A caller that polled with answers still unread would send their requests again.
+    if (!serving_) return Timing().resend / 10;
+    // Each Put that is begun brings several more frames, so few are while those are behind.
+    if (urgency == kNewPuts && inbox_.Has(kWorkUnderWay)) return 1ns;
+    // Two other servers' work comes this way, and cannot be shed.
+    return urgency == kReplication ? 4 * kSliceOfTurn : kSliceOfTurn;
   }
 
   void Receive(Instant now, const Inbox::Arrival& arrival) {
@@ -159,7 +170,7 @@ class ActorLoop::Impl {
 
     google::protobuf::Arena arena(parsing_space_.get(), kParsingBytes);
     wire::Message& batch = *google::protobuf::Arena::CreateMessage<wire::Message>(&arena);
-    if (!batch.ParseFromString(arrival.frame)) {
+    if (!batch.ParseFromArray(arrival.frame.data(), static_cast<int>(arrival.frame.size()))) {
       KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
     } else if (!line.rights.Screen(batch)) {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
@@ -167,23 +178,32 @@ class ActorLoop::Impl {
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;
-    stations_[line.porter]->shipment.push_back({arrival.line, nullptr});
+    stations_[line.porter]->shipment.parcels.push_back({line.id, 0});
   }
 
-  void Send(const Address& peer, std::shared_ptr<wire::Message> batch) {
+  void Send(const Address& peer, wire::Message& batch) {
     auto found = lines_.find(peer);
     if (found == lines_.end()) {
       if (peer.empty() || peer.front() == kInboundMark) return;
       found = lines_.emplace(peer, Dial(peer)).first;
     }
-    const LinePtr& line = found->second;
-    stations_[line->porter]->shipment.push_back({line, std::move(batch)});
+    const Line& line = *found->second;
+    line.rights.SignTickets(batch);
+    auto& [parcels, frames] = stations_[line.porter]->shipment;
+    const size_t before = frames.size();
+    if (identity_.name_space.empty()) {
+      wire::AppendFrame(batch, frames);
+    } else {
+      wire::AppendFrames(batch, wire::kMaxClientFrameBytes, frames);
+    }
+    parcels.push_back({line.id, frames.size() - before});
   }
 
   LinePtr Dial(const Address& peer) {
     auto line = std::make_shared<Line>();
     line->peer = peer;
     line->known = true;
+    line->id = ++last_line_;
     stations_.front()->porter.Dial(
         line, [this, peer](const absl::Status& outcome) { NoteHandshake(peer, outcome); });
     return line;
@@ -193,10 +213,15 @@ class ActorLoop::Impl {
   void Ship() {
     for (auto next = stations_.rbegin(); next != stations_.rend(); ++next) {
       Station& station = **next;
-      if (station.shipment.empty()) continue;
-      asio::dispatch(station.io, [&station, shipment = std::exchange(station.shipment, {})] {
+      Shipment& shipment = station.shipment;
+      if (shipment.parcels.empty()) continue;
+      if (station.own_io) {
+        asio::post(station.io, [&station, shipment] { station.porter.Send(shipment); });
+      } else {
         station.porter.Send(shipment);
-      });
+      }
+      shipment.parcels.clear();
+      shipment.frames.clear();
     }
   }
 
@@ -227,11 +252,12 @@ class ActorLoop::Impl {
   asio::steady_timer timer_{io_};
   Instant timer_due_ = kNever;
   Actor* actor_ = nullptr;
+  bool serving_ = false;
   std::atomic<bool> turn_scheduled_ = false;
   std::atomic<bool> crowded_ = false;
   Inbox inbox_{[this] { ScheduleTurn(); }};
   const std::unique_ptr<char[]> parsing_space_ = std::make_unique_for_overwrite<char[]>(kParsingBytes);
-  uint64_t accepted_ = 0;
+  uint64_t last_line_ = 0;
   absl::flat_hash_map<Address, LinePtr> lines_;
   std::vector<std::unique_ptr<Station>> stations_;
   absl::flat_hash_set<Address> admitted_by_;

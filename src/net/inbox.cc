@@ -1,12 +1,40 @@
 #include "net/inbox.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
+#include "base/timing.h"
+
 namespace kvtarn::net {
 namespace {
 
 // A client's share is about a millisecond's work, so one that floods the server delays the others by no more.
-constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20, 256 << 10, 32 << 10, 32 << 10, 1 << 10};
+constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20,  32 << 10, 256 << 10,
+                                                        32 << 10, 32 << 10, 1 << 10};
 // Counted for each frame, so that empty ones are bounded too.
 constexpr size_t kOverheadBytes = 128;
+
+// A queue that has been longer than this for as long as a caller waits before it asks again is no burst. Then
+// a request is served only if that can be done well before its repeat is sent.
+constexpr size_t kShortQueueFrames = 32;
+constexpr Duration kLongestBurst = Timing().resend;
+constexpr Duration kLongestWait = Timing().resend / 5;
+
+constexpr size_t kKeptBytes = 1 << 20;
+
+void PrefetchLine(const Line& line) {
+  // make_shared puts the count of its owners just before it.
+  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(&line) - 64), /*rw=*/1);
+  __builtin_prefetch(&line.waiting_bytes, /*rw=*/1);
+  __builtin_prefetch(&line.peer);
+}
+
+// A node's frame begins with its name.
+bool HasHeartbeat(std::string_view frame) {
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(frame.data()), frame.size());
+  int length = 0;
+  return input.ReadTag() != 0 && input.ReadVarintSizeAsInt(&length) && input.Skip(length) &&
+         input.ReadTag() >> 3 == wire::Message::kHeartbeatFieldNumber;
+}
 
 // Protobuf writes fields in the order of their numbers, so the first byte names the lowest that is present.
 Urgency UrgencyOf(std::string_view frame) {
@@ -18,6 +46,8 @@ Urgency UrgencyOf(std::string_view frame) {
       return kNewLookups;
     case wire::Message::kClaimsFieldNumber:
       return kNewPuts;
+    case wire::Message::kNodeFieldNumber:
+      return HasHeartbeat(frame) ? kHeartbeats : kWorkUnderWay;
     default:
       return kWorkUnderWay;
   }
@@ -28,16 +58,18 @@ Urgency UrgencyOf(std::string_view frame) {
 void Inbox::Add(const LinePtr& line, std::string_view frame) {
   // A status is dear, and a queue of them would hold up the nodes' heartbeats.
   const Urgency urgency = line->rights.monitors() ? kMonitoring : UrgencyOf(frame);
-  Add(urgency == kReplication && !line->rights.unlimited() ? kNewPuts : urgency, {line, std::string(frame)});
+  const bool impostor = urgency <= kHeartbeats && !line->rights.unlimited();
+  Add({line, impostor ? kNewPuts : urgency, /*ended=*/false, frame.size()}, frame);
 }
 
 // It follows the connection's heartbeats, so that none of them undoes the news.
-void Inbox::AddEnd(const LinePtr& line) { Add(kWorkUnderWay, {.line = line, .ended = true}); }
+void Inbox::AddEnd(const LinePtr& line) { Add({line, kHeartbeats, /*ended=*/true, 0}, {}); }
 
-void Inbox::Add(Urgency urgency, Arrival arrival) {
-  arrival.line->waiting_bytes[urgency] += arrival.frame.size() + kOverheadBytes;
+void Inbox::Add(Added added, std::string_view frame) {
+  added.line->waiting_bytes[added.urgency] += frame.size() + kOverheadBytes;
   std::unique_lock lock(mutex_);
-  added_.emplace_back(urgency, std::move(arrival));
+  added_.push_back(std::move(added));
+  added_frames_.append(frame);
   const bool first = added_.size() == 1;
   lock.unlock();
   if (first) wake_();
@@ -50,16 +82,37 @@ bool Inbox::IsFull(const Line& line) {
   return false;
 }
 
-void Inbox::Collect() {
+size_t Inbox::Collect(Instant now) {
+  const size_t shed = Shed(now, kNewLookups) + Shed(now, kNewPuts);
   std::unique_lock lock(mutex_);
   spare_.swap(added_);
+  spare_frames_.swap(added_frames_);
   lock.unlock();
-  for (auto& [urgency, arrival] : spare_) {
-    __builtin_prefetch(arrival.line.get());
-    __builtin_prefetch(arrival.frame.data());
-    collected_[urgency].push_back(std::move(arrival));
+  if (spare_.empty()) return shed;
+
+  // One copy brings them all into this core's cache.
+  const auto storage = std::make_shared<const std::string>(spare_frames_);
+  std::string_view frames = *storage;
+  for (auto& [line, urgency, ended, size_bytes] : spare_) {
+    PrefetchLine(*line);
+    collected_[urgency].push_back({std::move(line), frames.substr(0, size_bytes), ended, now, storage});
+    frames.remove_prefix(size_bytes);
   }
   spare_.clear();
+  spare_frames_.clear();
+  if (spare_frames_.capacity() > kKeptBytes) spare_frames_.shrink_to_fit();
+  return shed;
+}
+
+size_t Inbox::Shed(Instant now, Urgency urgency) {
+  const std::deque<Arrival>& queue = collected_[urgency];
+  if (queue.size() <= kShortQueueFrames) short_at_[urgency] = now;
+  if (now - short_at_[urgency] < kLongestBurst) return 0;
+  size_t shed = 0;
+  // It is left long, so that it counts as short only once the actor has gained on it.
+  for (; queue.size() > 2 * kShortQueueFrames && now - queue.front().collected_at > kLongestWait; ++shed)
+    Take(urgency);
+  return shed;
 }
 
 Inbox::Arrival Inbox::Take(Urgency urgency) {

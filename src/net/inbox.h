@@ -1,7 +1,8 @@
 // The frames that wait for an actor, by urgency. Any thread adds to it, and the actor's thread takes.
 //
 // A server that served a crowd of clients in the order of arrival would answer its peers' heartbeats late,
-// and be taken for dead when it was merely busy.
+// and be taken for dead when it was merely busy. And one that served every request would, once it was behind,
+// spend its time on those that had been given up or sent again, and never catch up.
 #pragma once
 
 #include <array>
@@ -14,21 +15,24 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
 #include "wire/actor.h"
 #include "wire/rights.h"
 
 namespace kvtarn::net {
 
-enum Urgency { kReplication, kWorkUnderWay, kNewLookups, kNewPuts, kMonitoring, kUrgencies };
+enum Urgency { kReplication, kHeartbeats, kWorkUnderWay, kNewLookups, kNewPuts, kMonitoring, kUrgencies };
 
 // One connection, as far as both the actor's thread and its porter's know it.
 struct Line {
-  Address peer;
+  std::array<std::atomic<uint32_t>, kUrgencies> waiting_bytes{};
+  // The rest has cache lines of its own, which do not travel between the threads with every frame.
+  alignas(64) Address peer;
+  uint64_t id = 0;  // Never used again.
   size_t porter = 0;
-  Rights rights;  // Fixed before its first frame.
-  std::array<std::atomic<size_t>, kUrgencies> waiting_bytes{};
   bool known = false;  // To the actor's thread, which alone uses these two.
   bool hung_up = false;
+  Rights rights;  // Fixed before its first frame.
 };
 
 using LinePtr = std::shared_ptr<Line>;
@@ -37,8 +41,10 @@ class Inbox {
  public:
   struct Arrival {
     LinePtr line;
-    std::string frame;   // Without its length.
-    bool ended = false;  // The connection has; there is no frame.
+    std::string_view frame;  // Without its length.
+    bool ended = false;      // The connection has; there is no frame.
+    Instant collected_at{};
+    std::shared_ptr<const std::string> storage;  // Of all the frames that were collected together.
   };
 
   // `wake` is called, on the adding thread, for the first arrival after each Collect.
@@ -49,19 +55,33 @@ class Inbox {
   // Whether the line has had its share of the inbox, and should not be read until the actor has caught up.
   static bool IsFull(const Line& line);
 
-  // Makes what has been added available to Take.
-  void Collect();
+  // Makes what has been added available to Take. Drops new requests that have waited in a queue that does not
+  // drain, and returns how many frames of them.
+  size_t Collect(Instant now);
   bool Has(Urgency urgency) const { return !collected_[urgency].empty(); }
   Arrival Take(Urgency urgency);
 
  private:
-  void Add(Urgency urgency, Arrival arrival);
+  struct Added {
+    LinePtr line;
+    Urgency urgency;
+    bool ended;
+    size_t size_bytes;
+  };
+
+  void Add(Added added, std::string_view frame);
+  size_t Shed(Instant now, Urgency urgency);
 
   const std::function<void()> wake_;
   std::mutex mutex_;
-  std::vector<std::pair<Urgency, Arrival>> added_;
-  std::vector<std::pair<Urgency, Arrival>> spare_;  // Swapped with it, to keep both buffers.
+  // Frames lie end to end, since malloc is slow with what one thread allocates and another frees.
+  std::vector<Added> added_;
+  std::string added_frames_;
+  // Swapped with those, to keep all the buffers.
+  std::vector<Added> spare_;
+  std::string spare_frames_;
   std::array<std::deque<Arrival>, kUrgencies> collected_;
+  std::array<Instant, kUrgencies> short_at_{};  // When each queue was last short.
 };
 
 }  // namespace kvtarn::net

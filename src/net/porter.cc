@@ -38,7 +38,7 @@ void Porter::Dial(LinePtr line, std::function<void(const absl::Status&)> answere
 }
 
 Porter::LinkPtr Porter::AddLink(Link link) {
-  const Line* line = link.line.get();
+  const uint64_t line = link.line->id;
   return links_[line] = std::make_shared<Link>(std::move(link));
 }
 
@@ -71,11 +71,12 @@ Task<void> Porter::ReceiveAll(LinkPtr link) {
   link->abort_at = kNever;
   StartSending(link);
   std::string partial;
-  while (true) {
-    const std::span<const std::byte> bytes = co_await link->stream->ReadSome(kReadBytes);
+  for (bool drained = false;;) {
+    const std::span<const std::byte> bytes = co_await link->stream->ReadSome(kReadBytes, drained);
     const std::string_view received(reinterpret_cast<const char*>(bytes.data()), bytes.size());
     if (bytes.empty() || !Deliver(*link, received, partial)) co_return;
-    if (bytes.size() == kReadBytes) co_await Yield();
+    drained = bytes.size() < kReadBytes;
+    if (!drained) co_await Yield();
     Duration pause = 500us;
     while (Inbox::IsFull(*link->line) || (link->inbound && link->unsent.size() > kPushBackBytes)) {
       co_await Sleep(pause);
@@ -105,23 +106,19 @@ bool Porter::Deliver(Link& link, std::string_view received, std::string& partial
 }
 
 void Porter::Send(const Shipment& shipment) {
-  for (const auto& [line, batch] : shipment) {
-    const auto found = links_.find(line.get());
+  std::string_view rest = shipment.frames;
+  for (const auto& [line, size_bytes] : shipment.parcels) {
+    const std::string_view frames = rest.substr(0, size_bytes);
+    rest.remove_prefix(size_bytes);
+    const auto found = links_.find(line);
     if (found == links_.end()) continue;
     const LinkPtr& link = found->second;
-    if (!batch || link->unsent.size() > kMaxUnsentBytes) {
+    if (frames.empty() || link->unsent.size() > kMaxUnsentBytes) {
       link->stream->Abort();
       continue;
     }
-    line->rights.SignTickets(*batch);
-    frame_.clear();
-    if (identity_.name_space.empty()) {
-      wire::AppendFrame(*batch, frame_);
-    } else {
-      wire::AppendFrames(*batch, wire::kMaxClientFrameBytes, frame_);
-    }
-    const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frame_) : 0;
-    link->unsent.append(frame_, sent);
+    const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frames) : 0;
+    link->unsent.append(frames, sent);
     StartSending(link);
   }
 }
@@ -145,7 +142,7 @@ Task<void> Porter::SendUnsent(LinkPtr link) {
 
 void Porter::Drop(Link& link) {
   link.stream->Abort();
-  links_.erase(link.line.get());
+  links_.erase(link.line->id);
   if (link.open || !link.inbound) inbox_.AddEnd(link.line);
 }
 
@@ -157,7 +154,7 @@ void Porter::Sweep() {
   const Instant now = Now();
   const std::vector<std::string> tokens = identity_.Tokens();
   for (const auto& [line, link] : links_) {
-    if (now >= std::min(link->abort_at, link->frame_due) || line->rights.RevokedBy(tokens))
+    if (now >= std::min(link->abort_at, link->frame_due) || link->line->rights.RevokedBy(tokens))
       link->stream->Abort();
   }
   absl::erase_if(recently_failed_, [&](const auto& entry) { return now - entry.second > kSweepInterval; });

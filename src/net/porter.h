@@ -15,13 +15,17 @@
 
 namespace kvtarn::net {
 
-struct Parcel {
-  LinePtr line;
-  std::shared_ptr<wire::Message> batch;  // None means hang up.
-};
+// What an actor has for one porter at the end of a turn. It is encoded already: that costs the actor less
+// than having its messages, which are ten times the size, pass through another core's cache.
+struct Shipment {
+  struct Parcel {
+    uint64_t line;
+    size_t size_bytes;  // Zero means hang up.
+  };
 
-// What an actor has for one porter at the end of a turn.
-using Shipment = std::vector<Parcel>;
+  std::vector<Parcel> parcels;
+  std::string frames;  // Of each parcel in turn.
+};
 
 // Every call must come from the loop's thread.
 class Porter {
@@ -65,8 +69,7 @@ class Porter {
   asio::io_context& io_;
   const Identity& identity_;
   Inbox& inbox_;
-  std::string frame_;  // Kept for its capacity.
-  absl::flat_hash_map<const Line*, LinkPtr> links_;
+  absl::flat_hash_map<uint64_t, LinkPtr> links_;
   absl::flat_hash_map<Address, Instant> recently_failed_;
 };
 

@@ -194,12 +194,13 @@ Task<bool> Stream::Skip(uint64_t bytes) {
   co_return bytes == 0;
 }
 
-Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes) {
+Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes, bool wait_first) {
   if (HasInput()) {
     const auto bytes = std::as_bytes(std::span(input_)).subspan(input_begin_);
     input_begin_ += std::min(max_bytes, bytes.size());
     co_return bytes.first(std::min(max_bytes, bytes.size()));
   }
+  if (wait_first && !tls_ && !aborted_) co_await Wait(asio::posix::descriptor_base::wait_read);
   while (!aborted_) {
     std::span<std::byte> scratch = ThreadScratch();
     scratch = scratch.first(std::min(max_bytes, scratch.size()));

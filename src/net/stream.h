@@ -44,7 +44,8 @@ class Stream {
   Task<bool> ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes);
   // At least one byte, or none if the connection has ended. They are in a small buffer of the calling
   // thread's, and so in its cache, and are valid only until the caller next suspends.
-  Task<std::span<const std::byte>> ReadSome(size_t max_bytes);
+  // If little is likely to have come, `wait_first` saves the system call that would find that out.
+  Task<std::span<const std::byte>> ReadSome(size_t max_bytes, bool wait_first = false);
   // Discards the next `bytes`: on a plain connection, without copying them out of the kernel.
   Task<bool> Skip(uint64_t bytes);
 

@@ -13,17 +13,22 @@ google::protobuf::ArenaOptions BlockSizes() {
 }  // namespace
 
 wire::Message& Outbox::To(const Address& peer) {
-  auto& batch = batches_[peer];
-  if (!batch) {
-    wire::Message* made = Arena::CreateMessage<wire::Message>(arena().get());
-    batch = std::shared_ptr<wire::Message>(arenas_, made);
+  wire::Message*& batch = by_peer_[peer];
+  if (batch == nullptr) {
+    batch = Arena::CreateMessage<wire::Message>(arena().get());
+    batches_.emplace_back(peer, std::shared_ptr<wire::Message>(arenas_, batch));
   }
   return *batch;
 }
 
 Outbox::Batches Outbox::Take() {
   arenas_.reset();
-  return std::exchange(batches_, {});
+  // The next turn is likely to need as much room.
+  by_peer_.clear();
+  by_peer_.reserve(batches_.size());
+  Batches next;
+  next.reserve(batches_.size());
+  return std::exchange(batches_, std::move(next));
 }
 
 const std::shared_ptr<Outbox::Arena>& Outbox::arena() {

@@ -2,7 +2,7 @@
 // alone is six objects, and allocating those cost more than deciding it.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <google/protobuf/arena.h>
 
 #include <memory>
@@ -20,7 +20,7 @@ using Address = std::string;
 class Outbox {
  public:
   using Arena = google::protobuf::Arena;
-  using Batches = absl::btree_map<Address, std::shared_ptr<wire::Message>>;
+  using Batches = std::vector<std::pair<Address, std::shared_ptr<wire::Message>>>;  // In the order begun.
 
   // The batch that leaves for `peer` at the end of this turn. It may be lost, repeated or overtaken.
   wire::Message& To(const Address& peer);
@@ -37,6 +37,7 @@ class Outbox {
   // Every batch keeps these alive. The first is the turn's own.
   std::shared_ptr<std::vector<std::shared_ptr<Arena>>> arenas_;
   Batches batches_;
+  absl::flat_hash_map<Address, wire::Message*> by_peer_;
 };
 
 }  // namespace kvtarn

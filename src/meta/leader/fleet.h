@@ -17,7 +17,8 @@ namespace kvtarn::meta {
 // A node's place in the fleet's table. It means nothing to another server.
 enum class NodeId : uint32_t {};
 
-struct Node {
+// What a lookup reads comes first, in one cache line.
+struct alignas(64) Node {
   enum class Presence : uint8_t {
     kPresent,
     kAbsent,  // Silent: its replicas are hidden.

@@ -1,0 +1,81 @@
+#include "net/inbox.h"
+
+#include <gtest/gtest.h>
+
+namespace kvtarn::net {
+namespace {
+
+class InboxTest : public testing::Test {
+ protected:
+  void Add(int count, const std::function<void(wire::Message&)>& fill) {
+    wire::Message message;
+    fill(message);
+    for (int i = 0; i < count; ++i) inbox_.Add(line_, message.SerializeAsString());
+  }
+
+  // Each millisecond, `arriving` frames come and the actor takes `served`. Returns the last one's wait.
+  Duration Run(Duration length, Urgency urgency, int arriving, int served) {
+    Duration waited{};
+    for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
+      Add(arriving, [&](wire::Message& message) {
+        if (urgency == kNewLookups) message.add_lookups();
+        if (urgency == kNewPuts) message.add_claims();
+        if (urgency == kWorkUnderWay) message.add_publishes();
+      });
+      shed_ += inbox_.Collect(now_);
+      for (int i = 0; i < served && inbox_.Has(urgency); ++i)
+        waited = now_ - inbox_.Take(urgency).collected_at;
+    }
+    return waited;
+  }
+
+  Inbox inbox_{[] {}};
+  LinePtr line_ = std::make_shared<Line>();
+  Instant now_ = Instant() + 1h;
+  size_t shed_ = 0;
+};
+
+TEST_F(InboxTest, ABurstIsServedWholeIfThatEndsBeforeItsCallersAskAgain) {
+  Run(1ms, kNewLookups, 1900, 20);
+  EXPECT_EQ(Run(200ms, kNewLookups, 0, 20), 94ms);
+  EXPECT_EQ(shed_, 0);
+}
+
+TEST_F(InboxTest, UnderLastingOverloadWhatIsServedIsFreshAndTheQueueEndsWithTheLoad) {
+  for (const Urgency urgency : {kNewLookups, kNewPuts}) {
+    shed_ = 0;
+    EXPECT_LE(Run(2s, urgency, 60, 20), 21ms);
+    Run(25ms, urgency, 0, 20);
+    EXPECT_FALSE(inbox_.Has(urgency));
+    EXPECT_GE(shed_, 2000 * 40 - 25 * 20);
+    EXPECT_LE(shed_, 2000 * 40);
+    EXPECT_EQ(line_->waiting_bytes[urgency], 0);
+  }
+}
+
+TEST_F(InboxTest, AFewFramesAreKeptHoweverSlowTheActorIs) {
+  Run(1ms, kNewLookups, 60, 0);
+  Run(1s, kNewLookups, 0, 0);
+  EXPECT_EQ(shed_, 0);
+}
+
+TEST_F(InboxTest, WorkUnderWayIsNeverShedAndHeartbeatsDoNotWaitBehindIt) {
+  Run(1s, kWorkUnderWay, 2, 1);
+  EXPECT_EQ(shed_, 0);
+  Add(1, [](wire::Message& message) {
+    message.set_node("a");
+    message.add_evictions();
+  });
+  inbox_.Collect(now_);
+  EXPECT_FALSE(inbox_.Has(kHeartbeats));
+  Add(1, [](wire::Message& message) {
+    message.set_node(std::string(200, 'a'));
+    message.mutable_heartbeat();
+    message.add_evictions();
+  });
+  inbox_.Collect(now_);
+  EXPECT_TRUE(inbox_.Has(kHeartbeats));
+}
+
+}  // namespace
+}  // namespace kvtarn::net
