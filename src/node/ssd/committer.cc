@@ -1,5 +1,7 @@
 #include "node/ssd/committer.h"
 
+#include "base/probe.h"
+
 namespace kvtarn::node {
 
 Committer::Committer(Segments& segments, Catalogue catalogue)
@@ -31,7 +33,8 @@ void Committer::Run(const std::stop_token& stop) {
     const std::vector<Done> waiters = std::exchange(waiters_, {});
     lock.unlock();
 
-    if (!changes.added.empty()) flushed.Update(segments_.Sync());
+    if (KVTARN_MUTANT("entry_before_payload")) flushed.Update(catalogue_.Commit(changes));
+    if (!changes.added.empty() && !KVTARN_MUTANT("payload_not_flushed")) flushed.Update(segments_.Sync());
     const absl::Status status = flushed.ok() ? catalogue_.Commit(changes) : flushed;
     for (const Done& done : waiters) done(status);
   }

@@ -7,7 +7,7 @@
 
 #include "base/random.h"
 #include "net/clock.h"
-#include "unit/node/ssd/scratch.h"
+#include "unit/node/ssd/write_cache.h"
 
 namespace kvtarn::node {
 namespace {
@@ -37,9 +37,9 @@ Stored MakeStored(uint64_t id, uint64_t offset, uint32_t size) {
 // One life of a disk, with calls that block.
 class Life {
  public:
-  explicit Life(const fs::path& path)
+  explicit Life(const fs::path& path, uint64_t bytes = 64 * kMiB)
       : disk_(
-            Folder::Lock(path).value(), 64 * kMiB, [](const auto& event) { event(Now()); },
+            Folder::Lock(path).value(), bytes, [](const auto& event) { event(Now()); },
             [this](absl::Status why) { opened_(Now(), why); }) {}
 
   absl::StatusOr<DiskContents> Open(PoolId pool = kPool) {
@@ -90,6 +90,26 @@ std::map<fs::path, std::pair<uint64_t, fs::file_time_type>> Snapshot(const fs::p
   for (const auto& file : fs::directory_iterator(folder))
     files[file] = {file.file_size(), file.last_write_time()};
   return files;
+}
+
+TEST(FileDisk, APowerCutFindsThePayloadOfEveryEntryFlushed) {
+  const Scratch folder;
+  std::optional<Life> life(std::in_place, folder.path(), 4 * kMiB);
+  ASSERT_TRUE(life->Open().ok());
+  WriteCache cache(folder.path());
+  std::map<fs::path, size_t> promised;
+  for (uint64_t n = 1; n <= 2; ++n) {
+    ASSERT_EQ(life->Store(MakeStored(n, (n - 1) * 2 * kMiB, kMiB + 1)), absl::OkStatus());
+    promised[cache.CutPower().path()] = n;
+  }
+  life.reset();
+
+  for (const Scratch& cut : cache.cuts()) {
+    Life next(cut.path(), 4 * kMiB);
+    const std::vector<CatalogueEntry> entries = next.Open().value().entries;
+    EXPECT_GE(entries.size(), promised[cut.path()]);
+    for (const CatalogueEntry& entry : entries) EXPECT_EQ(next.Load(entry, {}), absl::OkStatus());
+  }
 }
 
 TEST(FileDisk, KeepsWhatWasStoredAndNotWhatWasErased) {
