@@ -27,6 +27,7 @@ struct Context {
   NodeHealth health;
   Backlog reading;
   Backlog writing;
+  Instant publish_queued_at = Instant::min();  // When a publish was last held back by others' bytes alone.
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.

@@ -142,6 +142,9 @@ void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) 
     source.failures = kMaxFailures;
     last_failure_ = status == wire::DAMAGED ? StopReason::kCorrupt : StopReason::kMiss;
     Complain(now, source, false);
+  } else if (status == wire::BEHIND) {
+    source.failures = kMaxFailures;
+    last_failure_ = StopReason::kOverloaded;
   } else {
     if (now < source.rest_until) return;  // Stripes that fail together count once.
     ++source.failures;

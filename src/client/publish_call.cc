@@ -83,11 +83,13 @@ bool PublishCall::StartStream(Instant now) {
       if (!copies.empty() && node != transfer.node) continue;
       if (copies.empty() && !context_.writing.Admits(now, put.size_bytes(), deadline(), kLongestBacklog)) {
         held_back_ = true;
+        if (streams_.empty()) context_.publish_queued_at = now;
         return false;
       }
       transfer.node = node;
       transfer.writes.push_back(put.Take(copy));
       transfer.writes.back().request.set_patience_us(ToMicros(std::max(now, patient_until_) - now));
+      transfer.writes.back().request.set_queued(now < context_.publish_queued_at + timing().resend);
       copies.emplace_back(&put, copy);
       bytes += put.size_bytes();
     }

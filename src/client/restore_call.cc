@@ -18,7 +18,7 @@ constexpr size_t kMaxStripesPerStream = 128;
 
 RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
                          std::function<void(ReadResult)> done)
-    : Call(context, deadline), started_at_(now), past_gaps_(request.past_gaps), done_(std::move(done)) {
+    : Call(context, deadline), started_at_(now), past_gaps_(request.past_gaps), optional_(request.optional), done_(std::move(done)) {
   chunks_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
     chunks_.push_back({ChunkRead(context, request.keys[i], i, std::move(request.buffers[i]))});
@@ -182,7 +182,11 @@ void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t st
     if (i > first && bytes + read.wanted_bytes() > stripe_bytes) continue;
     const wire::Location* source = read.NextSource(now);
     if (source == nullptr || source->node() != transfer.node) continue;
+    // A disk may turn a chunk away, so it is asked for little beyond the earliest.
+    if (source->tier() == wire::SSD && bytes >= kMinStripeBytes) continue;
     auto [stripe, part] = read.TakeStripe(*source, stripe_bytes);
+    part.request.set_optional(optional_);
+    part.request.set_waited_us(ToMicros(now - started_at_));
     bytes += stripe.length;
     stream->relayed |= source->relay();
     stream->stripes.emplace_back(i, stripe);

@@ -12,6 +12,7 @@ struct RestoreRequest {
   std::vector<HashedKey> keys;
   std::vector<ChunkRead::BufferFor> buffers;
   bool past_gaps = false;
+  bool optional = false;  // The caller can compute the chunks, so a saturated SSD may turn it away.
 };
 
 class RestoreCall final : public Call {
@@ -49,6 +50,7 @@ class RestoreCall final : public Call {
 
   const Instant started_at_;
   const bool past_gaps_;
+  const bool optional_;
   std::function<void(ReadResult)> done_;
   std::vector<Chunk> chunks_;
   size_t settled_ = 0;  // The chunks before this one have their outcome.

@@ -37,7 +37,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
   Replica* source = LocalSource(order);
   if (source == nullptr || table_.Find(source->twin) != nullptr) return nullptr;
   auto reservation = source->tier == wire::MEMORY
-                         ? ssd_.Reserve(now, id, source->object)
+                         ? ssd_.Reserve(now, id, *source)
                          : intake_.Begin(now, id, source->object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
   Replica& twin = reservation->replica();

@@ -22,11 +22,20 @@ void Evictor::Published(Replica& replica, Instant when) {
   recency_.Insert(replica);
 }
 
-void Evictor::Demoted(const Replica& replica, Instant now) {
+void Evictor::Demoting(const Replica& replica) {
+  const auto it = proposals_.find(replica.id);
+  if (it != proposals_.end()) SetDemoting(it->second, FootprintOf(replica));
+}
+
+void Evictor::SetDemoting(Proposal& proposal, uint64_t bytes) {
+  demotions_ += (bytes > 0) - (proposal.demoting_bytes > 0);
+  demoting_bytes_ += bytes - std::exchange(proposal.demoting_bytes, bytes);
+}
+
+void Evictor::Demoted(Replica& replica, Instant now) {
   const auto it = proposals_.find(replica.id);
   if (it == proposals_.end() || attachments_.OpenAttachment(replica.object.key) == AttachmentId{}) return;
-  it->second.sent = now;
-  Send(replica, now);
+  Send(replica, it->second, now);
 }
 
 void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) {
@@ -50,6 +59,7 @@ bool Evictor::Withdraw(ReplicaId id) {
   const auto it = proposals_.find(id);
   if (it == proposals_.end()) return false;
   expected_bytes_ -= it->second.expected_bytes;
+  SetDemoting(it->second, 0);
   proposals_.erase(it);
   return true;
 }
@@ -65,23 +75,24 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
   for (; steps > 0 && proposals_.size() < shortfall.most_proposals; --steps) {
     Replica* replica = recency_.Coldest();
     if (replica == nullptr) break;
-    const uint64_t bytes = table_.space(replica->tier).Footprint(replica->object.size_bytes);
+    const uint64_t bytes = FootprintOf(*replica);
     const bool ahead =
         expected_bytes_ < shortfall.ahead_bytes && expected_bytes_ + bytes <= shortfall.ahead_limit;
-    if (expected_bytes_ >= shortfall.needed_bytes && !ahead) break;
+    const uint64_t slow_bytes = shortfall.await_demotions ? 0 : std::min(demoting_bytes_, expected_bytes_);
+    if (expected_bytes_ - slow_bytes >= shortfall.needed_bytes && !ahead) break;
 
     recency_.Remove(*replica);
     if (!CanAskAbout(*replica) || BeingCopied(*replica)) {
       SetAside(*replica, now + timing_.resend);
       continue;
     }
-    Send(*replica, now);
+    Send(*replica, proposals_[replica->id] = {.expected_bytes = bytes}, now);
+    expected_bytes_ += bytes;
     if (KVTARN_MUTANT("free_without_verdict")) {
+      Withdraw(replica->id);
       table_.Drop(*replica);
       return now;
     }
-    proposals_[replica->id] = {.sent = now, .expected_bytes = bytes};
-    expected_bytes_ += bytes;
   }
 
   if (steps == 0) return now + 1ms;
@@ -91,7 +102,7 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
 void Evictor::Tick(Instant now, bool await_demotions) {
   silent_.clear();
   for (auto& [id, proposal] : proposals_) {
-    const Replica& replica = *table_.Find(id);
+    Replica& replica = *table_.Find(id);
     if (BeingCopied(replica)) {  // That was the leader's answer.
       proposal.sent = now;
       if (!await_demotions) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
@@ -105,8 +116,7 @@ void Evictor::Tick(Instant now, bool await_demotions) {
     silent_.insert(attachments_.LeaderOf(replica.object.key));
     if (!due) continue;
     KVTARN_REACHED("eviction_repeated");
-    proposal.sent = now;
-    Send(replica, now);
+    Send(replica, proposal, now);
   }
 }
 
@@ -120,7 +130,8 @@ bool Evictor::CanAskAbout(const Replica& replica) const {
          !silent_.contains(attachments_.LeaderOf(replica.object.key));
 }
 
-void Evictor::Send(const Replica& replica, Instant now) {
+void Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
+  proposal.sent = now;
   auto& eviction = attachments_.Tell(replica.object.key, &wire::Message::add_evictions);
   eviction.set_replica(Raw(replica.id));
   const Replica* twin = table_.Find(replica.twin);
@@ -128,7 +139,9 @@ void Evictor::Send(const Replica& replica, Instant now) {
   // Lookups of a promoted object are for its replica in memory, and no reason to keep the one on SSD.
   if (!eviction.spare() || replica.tier == wire::MEMORY)
     eviction.set_idle_us(ToMicros(now - replica.last_used));
+  SetDemoting(proposal, 0);
   if (twin == nullptr && demotion_of_) eviction.set_demotion(demotion_of_(replica, now));
+  if (eviction.demotion() == wire::Eviction::WANTED) SetDemoting(proposal, FootprintOf(replica));
 }
 
 }  // namespace kvtarn::node

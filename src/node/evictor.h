@@ -17,6 +17,7 @@ struct Shortfall {
   uint64_t ahead_bytes = 0;   // It would restore the headroom...
   uint64_t ahead_limit = 0;   // ...which is not worth freeing more than this for.
   size_t most_proposals = 4096;
+  bool await_demotions = true;  // Otherwise they do not count toward what is needed.
 };
 
 // `headroom_bytes` is how far eviction is to run ahead of the writers.
@@ -26,7 +27,7 @@ Shortfall ShortfallOf(uint64_t free_bytes, uint64_t waiting_bytes, uint64_t head
 // So a replica that cannot go, because it is leased or its leader is silent, never holds up the next.
 class Evictor {
  public:
-  using DemotionOf = std::function<wire::Eviction::Demotion(const Replica& replica, Instant now)>;
+  using DemotionOf = std::function<wire::Eviction::Demotion(Replica& replica, Instant now)>;
 
   Evictor(ReplicaTable& table, Attachments& attachments, const Timing& timing, DemotionOf demotion_of = {})
       : table_(table), attachments_(attachments), timing_(timing), demotion_of_(std::move(demotion_of)) {}
@@ -37,8 +38,10 @@ class Evictor {
   void Restored(Replica& replica) { recency_.Insert(replica); }
   // Makes it the next to go, until it is used again.
   void Shun(Replica& replica) { recency_.Shun(replica); }
+  // The leader has answered its proposal with an order to demote it.
+  void Demoting(const Replica& replica);
   // Repeats its proposal at once, if it has one: it has become a spare.
-  void Demoted(const Replica& replica, Instant now);
+  void Demoted(Replica& replica, Instant now);
   void Credit(Replica& replica) { recency_.Credit(replica); }
   void Used(Replica& replica, Instant now) { recency_.Used(replica, now); }
   void Kept(Replica& replica, const wire::Verdict& verdict, Instant now);
@@ -53,16 +56,24 @@ class Evictor {
 
   // How long the next replica to go has been idle.
   Duration Age(Instant now) const { return recency_.Age(now); }
+  // The proposals that will free nothing until the disk has written them.
+  size_t demotions() const { return demotions_; }
+  uint64_t demoting_bytes() const { return demoting_bytes_; }
 
  private:
   struct Proposal {
     Instant sent;
     // Zero once it is overdue: then others are proposed in its place.
     uint64_t expected_bytes = 0;
+    uint64_t demoting_bytes = 0;
   };
 
-  void Send(const Replica& replica, Instant now);
+  void Send(Replica& replica, Proposal& proposal, Instant now);
+  void SetDemoting(Proposal& proposal, uint64_t bytes);
   void SetAside(const Replica& replica, Instant until) { aside_.emplace(until, replica.id); }
+  uint64_t FootprintOf(const Replica& replica) const {
+    return table_.space(replica.tier).Footprint(replica.object.size_bytes);
+  }
   bool Withdraw(ReplicaId id);
   bool BeingCopied(const Replica& replica) const;
   bool CanAskAbout(const Replica& replica) const;
@@ -74,6 +85,8 @@ class Evictor {
   Recency recency_;
   absl::btree_map<ReplicaId, Proposal> proposals_;
   uint64_t expected_bytes_ = 0;
+  size_t demotions_ = 0;
+  uint64_t demoting_bytes_ = 0;
   absl::btree_set<std::pair<Instant, ReplicaId>> aside_;  // May name replicas that have gone.
   // Leaders with an overdue proposal. They get no new ones, or a stall would end with the node emptied.
   absl::btree_set<Address> silent_;

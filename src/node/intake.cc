@@ -71,6 +71,13 @@ void Intake::Tick(Instant now) {
   }
 }
 
+bool Intake::IsCrowded(size_t lone_puts) const {
+  size_t puts = 0;
+  return std::ranges::any_of(line_, [&](const auto& waiting) {
+    return waiting.first.first == Urgency::kPut && (++puts > lone_puts || waiting.second->heads_queue_);
+  });
+}
+
 void Intake::Cancel(Replica& replica) {
   Reservation& reservation = *reservations_.at(replica.id);
   const bool had_space = reservation.state() == Reservation::State::kOpen;

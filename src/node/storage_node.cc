@@ -8,8 +8,6 @@ namespace {
 
 // A demotion takes a disk's time and not a round's, so it runs further ahead of the writers.
 constexpr uint64_t kMostDemotionHeadroom = uint64_t{2} << 30;
-// What is being demoted stays pinned even if the disk hangs, so only this much may be at once.
-constexpr uint64_t kMostDemotionBytes = 256 << 20;
 constexpr size_t kMostDemotions = 256;
 
 }  // namespace
@@ -25,7 +23,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       inquiries_(table_, attachments_, config_.timing),
       relays_(table_, config_.timing),
       evictor_(table_, attachments_, config_.timing,
-               [this](const Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
+               [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
       ssd_(table_, attachments_, evictor_, disk, config_.ssd, config_.timing,
            {.checked = [this](Instant now, Replica& replica, bool sound) { Rechecked(now, replica, sound); },
             .failed = [this] { SsdFailed(); }}),
@@ -171,7 +169,7 @@ Instant StorageNode::Poll(Instant now) {
     next_tick_ = now + config_.timing.resend / 2;
     intake_.Tick(now);
     inquiries_.Tick(now);
-    ssd_.Tick(now);
+    ssd_.Tick(now, intake_);
     evictor_.Tick(now, ssd_.store().takes_writes());
     relays_.Tick(now);
   }
@@ -201,9 +199,10 @@ uint64_t StorageNode::MemoryHeadroom() const {
 Shortfall StorageNode::MemoryShortfall() const {
   Shortfall shortfall = ShortfallOf(table_.memory().free_bytes(), intake_.waiting_bytes(), MemoryHeadroom());
   if (!ssd_.store().takes_writes()) return shortfall;
-  const uint64_t window = std::min(table_.memory().capacity_bytes() / 4, kMostDemotionBytes);
-  shortfall.needed_bytes = std::min(shortfall.needed_bytes, window);
-  shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, window);
+  shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
+  shortfall.await_demotions = !ssd_.behind();
+  if (ssd_.behind()) return shortfall;
+  shortfall.needed_bytes = std::min(shortfall.needed_bytes, ssd_.DemotionWindow());
   shortfall.most_proposals = kMostDemotions;
   return shortfall;
 }
@@ -242,6 +241,7 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
     }
     replica->depth = request.depth();
     EvictorOf(*replica).Used(*replica, now);
+    if (ssd_.Sheds(*replica, request)) return RefuseRead(wire::BEHIND);
   }
   return ReadRange(*replica, request.offset(), request.length(), std::move(wake));
 }
@@ -260,6 +260,7 @@ std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Wr
   auto reservation = intake_.Begin(now, id, object, Urgency::kPut, std::move(events));
   if (reservation) {
     reservation->replica().depth = request.depth();
+    if (request.queued()) reservation->NoteQueue();
     // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
     inquiries_.Add(now, id);
   }

@@ -28,6 +28,17 @@ def test_leaving_memory_loses_no_replica(make_pool):
     assert pool.status()["under_replicated"] == 0
 
 
+def test_a_standing_queue_of_writers_skips_demotions_until_the_disk_has_caught_up(make_pool):
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="4MiB", ssd="256MiB")
+    client, numbers, data = pool.client(), itertools.count(), payload("flood", 512 * KIB)
+    with repeatedly(*[lambda: client.put(f"flood-{next(numbers)}", data)] * 32):
+        wait_until(lambda: pool.total("ssd_demotions_skipped") > 0, "demotions to be skipped")
+    assert "SSD cannot keep up with the Puts" in (pool["store-a"].dir / "log").read_text()
+
+    wait_until(lambda: pool.total("ssd_behind") == 0, "the disk to catch up")
+    assert not missing(client, save(client, "after", 40, 512 * KIB))
+
+
 def test_what_is_read_again_is_promoted_and_what_is_read_once_is_not(make_pool):
     pool = make_pool(nodes=1, replicas=1, memory="16MiB", ssd="128MiB")
     client = pool.client()

@@ -27,6 +27,7 @@ Actor& NodeHost::Boot() {
                           .timing = stage_.settings.timing,
                           .seed = scheduler_.random().Next()};
   config.ssd.drive_writes_per_day = stage_.settings.drive_writes_per_day;
+  config.ssd.lone_puts = stage_.settings.lone_puts;
   return node_.emplace(config, memory_, mover_, stage_.settings.ssd_bytes > 0 ? &disk_ : nullptr);
 }
 

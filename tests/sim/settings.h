@@ -20,6 +20,7 @@ struct Settings {
   uint64_t ssd_bytes = 0;
   Duration disk_latency = 2ms;  // At most.
   double drive_writes_per_day = 0;
+  size_t lone_puts = 4;
   uint64_t link_bytes_per_s = 0;
   Timing timing;
 };

@@ -23,9 +23,8 @@ StopReason StoppedBy(const Sample& sample) { return static_cast<StopReason>(samp
 bool Failed(const Sample& sample) {
   return StoppedBy(sample) != StopReason::kNone && StoppedBy(sample) != StopReason::kMiss;
 }
-double WaitMs(const Sample& sample) {
-  return Failed(sample) ? kInfinite : (sample.ended_s() - sample.arrival_s()) * 1e3;
-}
+double AnswerMs(const Sample& sample) { return (sample.ended_s() - sample.arrival_s()) * 1e3; }
+double WaitMs(const Sample& sample) { return Failed(sample) ? kInfinite : AnswerMs(sample); }
 double Bytes(const Sample& sample, double chunks) { return chunks * sample.chunk_bytes(); }
 double PromptBytes(const Sample& sample) { return Bytes(sample, sample.ids_size()); }
 double RestoredBytes(const Sample& sample) { return Bytes(sample, sample.restored()); }
@@ -109,6 +108,7 @@ class Summary {
     Report report = {{"setup", SetupReport()}, {"valid", flaws.empty()}};
     if (!flaws.empty()) report["invalid_because"] = absl::StrJoin(flaws, "; ");
     report.update({{"wait_ms", Percentiles(Each(measured_, WaitMs))},
+                   {"answer_ms", Percentiles(Each(measured_, AnswerMs))},
                    {"wait_floors", Percentiles(Each(measured_, WaitMs), record_.floor_ms())},
                    {"floor", FloorReport()},
                    {"one_chunk", OneChunk()},

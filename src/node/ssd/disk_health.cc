@@ -44,7 +44,7 @@ void DiskHealth::Tick(Instant now) {
   if (last_tick_ != kNever) awake_ += std::min(now - last_tick_, timing_.resend);
   last_tick_ = now;
 
-  const Duration waited = began_.empty() ? Duration::zero() : awake_ - began_.begin()->second;
+  const Duration waited = longest_wait();
   if (waited > kHungTerms * timing_.claim_term)
     failure_.Update(absl::DeadlineExceededError("it does not answer"));
   const bool wary = awake_ < wary_until_;

@@ -27,6 +27,8 @@ class DiskHealth {
   bool takes_writes() const { return failure_.ok() && !lagging_ && awake_ >= rest_until_; }
   // Whether that is the fault of the device, and not for want of room on it.
   bool ailing() const { return !takes_writes() && (lagging_ || !full_); }
+  // How long the oldest operation has been going.
+  Duration longest_wait() const { return began_.empty() ? Duration::zero() : awake_ - began_.begin()->second; }
   // Once not OK, for good.
   const absl::Status& failure() const { return failure_; }
 

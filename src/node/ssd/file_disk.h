@@ -21,6 +21,7 @@ class FileDisk final : public Disk {
   using Refused = std::function<void(absl::Status why)>;
 
   FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused);
+  ~FileDisk() override;
 
   void Open(PoolId pool, Opened opened) override;
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
@@ -30,7 +31,7 @@ class FileDisk final : public Disk {
                                  std::function<void()> wake) override;
 
  private:
-  using Job = std::function<void(Staging& buffers)>;
+  using Job = std::function<void()>;
 
   absl::StatusOr<DiskContents> OpenFiles(PoolId pool);
   void Enqueue(Job job);
@@ -42,12 +43,15 @@ class FileDisk final : public Disk {
   const Post post_;
   const Refused refused_;
   const std::shared_ptr<Staging> serving_buffers_;
+  const std::shared_ptr<Staging> copying_buffers_;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;
 
   std::mutex mutex_;
   std::condition_variable_any enqueued_;
   std::deque<Job> jobs_;  // Bounded by the logic.
+  int writing_ = 0;  // Payloads that have yet to reach the committer.
+  std::condition_variable written_;
   std::vector<std::jthread> threads_;
 };
 

@@ -17,18 +17,24 @@ class SsdStore::SsdReading final : public Reading {
       : store_(store),
         name_(store.reads_opened_++),
         pin_(store.table_, replica),
-        read_(store.disk_->Read(replica.extents, offset, length, wake)) {
+        read_(store.disk_->Read(replica.extents, offset, length, wake)),
+        bytes_left_(length) {
     store_.readers_.emplace(name_, wake);
   }
-  ~SsdReading() override { store_.readers_.erase(name_); }
+  ~SsdReading() override {
+    if (waiting_since_ != kNever) store_.read_queue_.Leave(waiting_since_, bytes_left_);
+    store_.readers_.erase(name_);
+  }
 
   Slice Next(Instant now) override {
     const absl::StatusOr<std::span<const std::byte>> bytes = read_->Next();
     if (bytes.ok() && !bytes->empty()) {
-      waiting_since_ = kNever;
+      if (std::exchange(waiting_since_, kNever) != kNever) store_.read_queue_.Leave(now, bytes_left_);
+      store_.read_queue_.Delivered(bytes->size());
+      bytes_left_ -= bytes->size();
       return {.bytes = {*bytes}, .payload_sum = pin_.replica().payload_sum};
     }
-    waiting_since_ = std::min(waiting_since_, now);
+    if (waiting_since_ == kNever) store_.read_queue_.Join(waiting_since_ = now, bytes_left_);
     if (bytes.ok() && now - waiting_since_ < store_.timing_.write_stall) return {};
     if (absl::IsResourceExhausted(bytes.status())) return {wire::BUSY};
     // The recheck condemns the replica, or the whole disk, so that the key does not stay unreadable.
@@ -42,6 +48,7 @@ class SsdStore::SsdReading final : public Reading {
   uint64_t name_;
   Pin pin_;
   std::unique_ptr<DiskRead> read_;
+  uint64_t bytes_left_;
   Instant waiting_since_ = kNever;
 };
 
@@ -51,7 +58,8 @@ SsdStore::SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Events
       timing_(timing),
       events_(std::move(events)),
       state_(disk != nullptr ? State::kOpening : State::kAbsent),
-      health_(timing) {}
+      health_(timing),
+      read_queue_(timing) {}
 
 void SsdStore::Open(PoolId pool) {
   if (!opening()) return;
@@ -162,6 +170,7 @@ void SsdStore::Poll() {
 }
 
 void SsdStore::Tick(Instant now) {
+  read_queue_.Tick(now);
   if (state_ != State::kAbsent) health_.Tick(now);
   if (state_ != State::kAbsent && !health_.failure().ok()) Fail(health_.failure());
   if (takes_writes()) {

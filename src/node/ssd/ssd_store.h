@@ -11,6 +11,7 @@
 #include "node/reading.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
+#include "node/ssd/read_queue.h"
 
 namespace kvtarn::node {
 
@@ -38,6 +39,9 @@ class SsdStore {
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   // Whether there is a disk that takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : disk_ != nullptr && !opening(); }
+  Duration longest_wait() const { return health_.longest_wait(); }
+  ReadQueue& read_queue() { return read_queue_; }
+  const ReadQueue& read_queue() const { return read_queue_; }
 
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.
@@ -74,6 +78,7 @@ class SsdStore {
   Events events_;
   State state_;
   DiskHealth health_;
+  ReadQueue read_queue_;
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
   absl::btree_set<ReplicaId> withdrawing_;

@@ -1,9 +1,14 @@
 #include "node/ssd/ssd_tier.h"
 
 #include "base/probe.h"
+#include "node/ssd/trial.h"
 
 namespace kvtarn::node {
 namespace {
+
+constexpr uint64_t kMostDemotionBytes = 256 << 20;
+// While the disk is behind. The evictor's own limit must leave room for the proposals that are not demotions.
+constexpr size_t kMostPromptDemotions = 256;
 
 SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
   events.restored = [&evictor](Replica& replica) { evictor.Restored(replica); };
@@ -22,12 +27,39 @@ SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_
     : table_(table),
       memory_evictor_(memory_evictor),
       policy_(policy),
+      timing_(timing),
       store_(table, disk, timing, RestoringInto(evictor_, std::move(events))),
       intake_(table, wire::SSD, timing),
       evictor_(table, attachments, timing),
-      promoter_(table, attachments, timing) {}
+      promoter_(table, attachments, timing),
+      pace_(timing) {}
 
-wire::Eviction::Demotion SsdTier::DemotionOf(const Replica& replica, Instant now) const {
+wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now) {
+  const wire::Eviction::Demotion wish = Affordable(replica, now);
+  const wire::Eviction::Demotion demotion = behind() ? InTime(replica, wish) : wish;
+  replica.demotion_skipped = demotion != wish;
+  return demotion;
+}
+
+// Following another node comes before the node's own choices, since a no wastes that node's write.
+wire::Eviction::Demotion SsdTier::InTime(const Replica& replica, wire::Eviction::Demotion wish) const {
+  if (wish != wire::Eviction::WANTED && wish != wire::Eviction::TO_MATCH) return wish;
+  if (Busy(2)) return wire::Eviction::NONE;
+  const bool likely = Trial("likely", 1) == 0 || IsLikely(replica.depth, replica.was_read, pace_.level());
+  return likely && !Busy(1) ? wish : wire::Eviction::TO_MATCH;
+}
+
+bool SsdTier::Busy(int times) const {
+  return memory_evictor_.demoting_bytes() >= times * DemotionWindow() / 2 * Trial("win", 1) ||
+         memory_evictor_.demotions() >= times * kMostPromptDemotions ||
+         store_.longest_wait() > times * timing_.claim_term / 4;
+}
+
+uint64_t SsdTier::DemotionWindow() const {
+  return std::min(table_.memory().capacity_bytes() / 4, kMostDemotionBytes);
+}
+
+wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now) const {
   if (replica.withdrawn) return wire::Eviction::NONE;
   if (store_.ailing() || replica.damaged) return wire::Eviction::UNABLE;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
@@ -39,7 +71,8 @@ wire::Eviction::Demotion SsdTier::DemotionOf(const Replica& replica, Instant now
   return budget.CanFollow(now) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
 }
 
-std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Object& object) {
+std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Replica& source) {
+  const Object& object = source.object;
   if (!Takes(object.size_bytes) || !Budget(now).CanFollow(now)) return nullptr;
   auto reservation = intake_.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
@@ -47,6 +80,7 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const O
   budget_ = Budget(now);
   budget_->Spend(bytes, now);
   bytes_written_ += bytes;
+  memory_evictor_.Demoting(source);
   return reservation;
 }
 
@@ -64,6 +98,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
     replica.was_read = replica.tier == wire::MEMORY;
   }
   if (replica.tier == wire::SSD) {
+    pace_.Wrote();
     evictor_.Published(replica, source != nullptr ? source->last_used : now);
     if (source != nullptr) memory_evictor_.Demoted(*source, now);
     return;
@@ -71,12 +106,16 @@ void SsdTier::Published(Replica& replica, Instant now) {
 
   memory_evictor_.Published(replica, now);
   if (replica.cold && Takes(replica.object.size_bytes)) memory_evictor_.Shun(replica);
-  // Keeping the spare saves writing it again, and costs its space. Only a tight budget makes that worth it.
-  if (source != nullptr && Budget(now).IsAmple(now)) evictor_.Shun(*source);
+  // Keeping the spare saves writing it again, and costs its space. Only scarce writes make that worth it.
+  if (source != nullptr && Budget(now).IsAmple(now) && !behind()) evictor_.Shun(*source);
 }
 
 void SsdTier::Freeing(const Replica& replica) {
   Replica* twin = table_.Find(replica.twin);
+  if (twin == nullptr && replica.demotion_skipped) {
+    KVTARN_REACHED("demotion_skipped");
+    ++demotions_skipped_;
+  }
   if (twin == nullptr || twin->tier != wire::SSD) return;
   twin->depth = replica.depth;
   evictor_.Used(*twin, replica.last_used);
@@ -85,12 +124,22 @@ void SsdTier::Freeing(const Replica& replica) {
 void SsdTier::ReadBegins(Replica& replica, Instant now) {
   replica.found_no_ssd_space = false;
   // One read proves little, and promoting it would double the disk's work in the middle of a restore.
+  const bool pressed = behind() || store_.read_queue().behind();
   if (!std::exchange(replica.was_read, true) || replica.tier != wire::SSD) return;
+  if (pressed && Trial("promote", 1) == 0) return;
   const ExtentAllocator& memory = table_.memory();
   if (memory.free_bytes() > memory.capacity_bytes() / 4 ||
       now - replica.last_used < memory_evictor_.Age(now)) {
     promoter_.Add(replica.id);
   }
+}
+
+bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
+  if (replica.tier != wire::SSD || !read.optional()) return false;
+  // A restore may read a chunk in several ranges at once, which are worth nothing without one another.
+  const bool sibling =
+      read.length() < replica.object.size_bytes && replica.pins > 0 && replica.pins < ReadQueue::kLoneReads;
+  return !sibling && store_.read_queue().Sheds(FromMicros(read.waited_us()));
 }
 
 Instant SsdTier::Poll(Instant now, bool draining) {
@@ -104,7 +153,9 @@ Instant SsdTier::Poll(Instant now, bool draining) {
       now, ShortfallOf(capacity - table_.ssd_bytes(), intake_.waiting_bytes(), draining ? 0 : capacity / 64));
 }
 
-void SsdTier::Tick(Instant now) {
+void SsdTier::Tick(Instant now, const Intake& writers) {
+  const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
+  pace_.Tick(now, crowded && Trial("skip", 1) != 0, Busy(1));
   store_.Tick(now);
   intake_.Tick(now);
   evictor_.Tick(now);
@@ -113,7 +164,10 @@ void SsdTier::Tick(Instant now) {
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   if (store_.failed()) stats.set_ssd_failed(1);
   stats.set_ssd_ailing(store_.ailing());
+  stats.set_ssd_demotions_skipped(demotions_skipped_);
+  stats.set_ssd_reads_shed(store_.read_queue().reads_shed());
   if (!store_.usable()) return;
+  stats.set_ssd_behind(behind() || store_.read_queue().behind());
   stats.set_ssd_bytes(table_.space(wire::SSD).capacity_bytes());
   stats.set_ssd_used_bytes(table_.ssd_bytes());
   stats.set_ssd_bytes_written(bytes_written_);

@@ -12,6 +12,7 @@
 #include "node/ssd/promoter.h"
 #include "node/ssd/ssd_store.h"
 #include "node/ssd/write_budget.h"
+#include "node/ssd/write_pace.h"
 
 namespace kvtarn::node {
 
@@ -28,9 +29,13 @@ class SsdTier {
   Evictor& evictor() { return evictor_; }
 
   // For a replica in memory that is being proposed for eviction.
-  wire::Eviction::Demotion DemotionOf(const Replica& replica, Instant now) const;
+  wire::Eviction::Demotion DemotionOf(Replica& replica, Instant now);
   // Space for a demotion, charged to the budget. Null if the SSD cannot take it.
-  std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Object& object);
+  std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
+  // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.
+  uint64_t DemotionWindow() const;
+  // Whether Puts must not wait for demotions (write_pace.h).
+  bool behind() const { return pace_.behind(); }
 
   // With an ailing disk, what leaves memory is a loss to be repaired. So a repair must not push anything out,
   // or repairs would never end.
@@ -41,26 +46,36 @@ class SsdTier {
   void Freeing(const Replica& replica);
   // For a client's read. Call before the use is recorded. Does not touch the outbox.
   void ReadBegins(Replica& replica, Instant now);
+  // Whether to turn a client's read away (read_queue.h).
+  bool Sheds(const Replica& replica, const wire::Read& read);
 
   // Returns when to call again.
   Instant Poll(Instant now, bool draining);
-  void Tick(Instant now);
+  // `writers` is the queue for space in memory.
+  void Tick(Instant now, const Intake& writers);
 
   void FillStats(Instant now, wire::NodeStats& stats) const;
 
  private:
   bool Takes(uint64_t size_bytes) const;
+  // Whether the demotions under way come to this many times what the disk can do promptly.
+  bool Busy(int times) const;
+  wire::Eviction::Demotion Affordable(const Replica& replica, Instant now) const;
+  wire::Eviction::Demotion InTime(const Replica& replica, wire::Eviction::Demotion wish) const;
   WriteBudget Budget(Instant now) const;
 
   ReplicaTable& table_;
   Evictor& memory_evictor_;
   SsdPolicy policy_;
+  Timing timing_;
   SsdStore store_;
   Intake intake_;
   Evictor evictor_;
   Promoter promoter_;
+  WritePace pace_;
   std::optional<WriteBudget> budget_;  // From the first write on.
   uint64_t bytes_written_ = 0;
+  uint64_t demotions_skipped_ = 0;
 };
 
 }  // namespace kvtarn::node

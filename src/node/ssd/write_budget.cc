@@ -13,6 +13,11 @@ constexpr double kDepthDoublings = 8;
 
 }  // namespace
 
+bool IsLikely(uint32_t depth, bool was_read, double level) {
+  if (was_read || level >= kUnreadCeiling) return true;
+  return std::log2(depth + 1.0) < kDepthDoublings * (level - kUnreadFloor) / (kUnreadCeiling - kUnreadFloor);
+}
+
 WriteBudget::WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now)
     : admission_(policy.admission),
       bucket_bytes_(std::max(static_cast<double>(capacity_bytes) / 16, 1.0)),
@@ -21,9 +26,7 @@ WriteBudget::WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now)
 
 bool WriteBudget::Admits(uint32_t depth, bool was_read, Instant now) const {
   const double level = Level(now);
-  if (admission_ == Admission::kFirstCome || was_read) return level > 0;
-  if (IsAmple(now)) return true;
-  return std::log2(depth + 1.0) < kDepthDoublings * (level - kUnreadFloor) / (kUnreadCeiling - kUnreadFloor);
+  return level > 0 && (admission_ == Admission::kFirstCome || IsLikely(depth, was_read, level));
 }
 
 bool WriteBudget::IsAmple(Instant now) const { return Level(now) >= kUnreadCeiling; }

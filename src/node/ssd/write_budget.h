@@ -18,7 +18,13 @@ enum class Admission {
 struct SsdPolicy {
   double drive_writes_per_day = 0;  // Zero means no limit.
   Admission admission = Admission::kLikeliest;
+  // So many Puts may wait for space and yet be one caller's: a publish keeps four streams going.
+  size_t lone_puts = 4;
 };
+
+// Whether a replica is among the likeliest to be read again, when the means to write are at this level: one for
+// plenty, zero for none.
+bool IsLikely(uint32_t depth, bool was_read, double level);
 
 // A token bucket that holds a sixteenth of the SSD, and starts full.
 class WriteBudget {

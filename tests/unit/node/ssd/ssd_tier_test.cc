@@ -11,13 +11,13 @@ using testing::IsEmpty;
 
 struct WithDisk {
   static constexpr uint64_t kSlotBytes = 4 * kSectorBytes;  // Holds a quarter of the memory.
-  FakeDisk disk_{2 * kSlotBytes};
+  FakeDisk disk_;
 };
 
 // The copy of object n in the other tier is replica n + 100, then n + 200.
 class SsdStartTest : public WithDisk, public NodeTest {
  protected:
-  SsdStartTest() : NodeTest(&disk_) {}
+  explicit SsdStartTest(uint64_t ssd_bytes = 2 * kSlotBytes) : WithDisk{FakeDisk(ssd_bytes)}, NodeTest(&disk_) {}
 
   void Crank() {
     disk_.Finish(now_);
@@ -77,7 +77,7 @@ class SsdStartTest : public WithDisk, public NodeTest {
 
 class SsdTest : public SsdStartTest {
  protected:
-  SsdTest() {
+  explicit SsdTest(uint64_t ssd_bytes = 2 * kSlotBytes) : SsdStartTest(ssd_bytes) {
     OpenDisk();
     AttachAll();
   }
@@ -260,6 +260,129 @@ TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
   Crank();  // It wakes up after all.
   EXPECT_FALSE(ReportedSealed());
   EXPECT_TRUE(Holds(1));
+}
+
+TEST_F(SsdTest, ASaturatedDiskTurnsAwayOnlyOptionalReadsThatItHasNotBegun) {
+  PutOnSsd(1);
+  PutOnSsd(2);
+  Put(3);
+  const auto status_of = [&](uint64_t replica, bool optional, uint32_t length = kQuarter) {
+    wire::Read read = ReadOf(replica % 100, length);
+    read.set_replica(replica);
+    read.set_optional(optional);
+    return Open(read)->Next(now_).status;
+  };
+  disk_.pending.push_back([](Instant) {});
+  std::vector<std::unique_ptr<Reading>> queue;
+  for (int i = 0; i < 9; ++i) queue.emplace_back(OpenReplica(101))->Next(now_);
+  Pass(timing_.claim_term / 4);
+  EXPECT_EQ(status_of(102, true), wire::OK);
+
+  Pass(timing_.claim_term / 2);
+  EXPECT_EQ(status_of(102, true), wire::BEHIND);
+  EXPECT_EQ(status_of(102, false), wire::OK);
+  EXPECT_EQ(status_of(3, true), wire::OK);
+  EXPECT_EQ(Stats().ssd_reads_shed(), 1);
+  queue.push_back(OpenReplica(102));
+  EXPECT_EQ(status_of(102, true, kQuarter / 2), wire::OK);
+  EXPECT_EQ(status_of(101, true, kQuarter / 2), wire::BEHIND);  // It has more than one reader already.
+
+  queue.clear();
+  EXPECT_EQ(status_of(102, true), wire::OK);
+}
+
+// Writers of small objects, and a disk that takes up to 200 ms over each.
+class SaturationTest : public SsdTest {
+ protected:
+  static constexpr uint32_t kSize = kMemoryBytes / 16;
+
+  // Plays the leaders and the disk, with this many Puts always under way.
+  void Run(size_t writers, Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; Pass(10ms)) {
+      while (puts_.size() < writers) puts_.emplace_back(Begin(++last_, kSize), now_);
+      std::erase_if(puts_, [&](auto& put) { return Ended(put.first, now_ - put.second); });
+      if (now_.time_since_epoch() % 200ms == 0ms) Crank();
+      Answer(TakeSent());
+    }
+  }
+
+  bool Ended(std::unique_ptr<Reservation>& put, Duration waited) {
+    longest_wait_ = std::max(longest_wait_, waited);
+    if (put->state() != Reservation::State::kOpen) return put->state() == Reservation::State::kEnded;
+    const uint64_t n = Raw(put->replica().id);
+    Finish(std::move(put));
+    Rule(n, wire::Verdict::PUBLISHED);
+    return true;
+  }
+
+  void Tell(const wire::Key& key, uint64_t replica, wire::Verdict::Outcome outcome) {
+    wire::Message message = VerdictOn(key.high(), outcome);
+    message.mutable_verdicts(0)->set_replica(replica);
+    Deliver(key.high(), message);
+  }
+
+  void Answer(const wire::Message& sent) {
+    for (const wire::CopyProgress& copy : sent.copy_progress()) {
+      if (copy.state() == wire::CopyProgress::SEALED) Tell(copy.key(), copy.replica(), wire::Verdict::PUBLISHED);
+    }
+    for (const wire::Eviction& eviction : sent.evictions()) {
+      if (eviction.demotion() != wire::Eviction::WANTED) {
+        lost_ += !eviction.spare();
+        Tell(eviction.key(), eviction.replica(), wire::Verdict::FREE);
+        continue;
+      }
+      wire::Message message;
+      auto& order = *message.add_copy_orders();
+      *order.mutable_scope() = eviction.scope();
+      *order.mutable_object() = ObjectOf(eviction.replica(), kSize);
+      order.mutable_source()->set_replica(eviction.replica());
+      order.set_replica(eviction.replica() + 1'000'000);
+      order.set_tier(wire::SSD);
+      order.set_purpose(wire::CopyOrder::CHANGE_TIER);
+      Deliver(eviction.replica(), message);
+    }
+  }
+
+  SaturationTest() : SsdTest(4 << 20) {}
+
+  std::vector<std::pair<std::unique_ptr<Reservation>, Instant>> puts_;
+  uint64_t last_ = 0;
+  uint64_t lost_ = 0;
+  Duration longest_wait_{};
+};
+
+TEST_F(SaturationTest, ALoneWriterWaitsAndLosesNothingHoweverLongItGoesOn) {
+  Run(4, 10s);
+  EXPECT_GT(last_, 100);
+  EXPECT_GT(longest_wait_, 100ms);
+  EXPECT_EQ(lost_, 0);
+}
+
+TEST_F(SaturationTest, BurstsOfManyWritersWaitAndLoseNothing) {
+  for (int burst = 0; burst < 10; ++burst) {
+    Run(12, 300ms);
+    Run(0, 3s);
+  }
+  EXPECT_GT(longest_wait_, 400ms);
+  EXPECT_EQ(lost_, 0);
+}
+
+TEST_F(SaturationTest, AStandingQueueStopsWaitingForTheDiskUntilThatHasCaughtUp) {
+  Run(8, 2s);
+  EXPECT_TRUE(Stats().ssd_behind());
+  const uint64_t written = Stats().ssd_bytes_written();
+  longest_wait_ = {};
+  Run(8, 3s);
+  EXPECT_LT(longest_wait_, 50ms);
+  EXPECT_GT(Stats().ssd_bytes_written(), written + 10 * kSize);
+  EXPECT_GT(lost_, 100);
+  EXPECT_EQ(Stats().ssd_demotions_skipped(), lost_);
+
+  Run(0, 6s);
+  EXPECT_FALSE(Stats().ssd_behind());
+  lost_ = 0;
+  Run(4, 3s);
+  EXPECT_EQ(lost_, 0);
 }
 
 TEST_F(SsdTest, APausedProcessDoesNotBlameItsDisk) {

@@ -1,0 +1,65 @@
+#include "node/ssd/read_queue.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "node/ssd/trial.h"
+
+namespace kvtarn::node {
+namespace {
+
+// Small chunks come one after another, each waiting its turn, so few bytes can still make a long restore.
+const size_t kMostReads = static_cast<size_t>(Trial("most", 16));
+constexpr int kBehindTerms = 10;
+
+}  // namespace
+
+void ReadQueue::Join(Instant now, uint64_t bytes_left) {
+  CountBusyTime(now);
+  ++reads_;
+  bytes_ += bytes_left;
+}
+
+void ReadQueue::Leave(Instant now, uint64_t bytes_left) {
+  CountBusyTime(now);
+  --reads_;
+  bytes_ -= bytes_left;
+}
+
+void ReadQueue::CountBusyTime(Instant now) {
+  if (now < counted_until_) return;
+  if (reads_ > 0) busy_s_ += ToSeconds(std::min(now - counted_until_, timing_.resend));
+  counted_until_ = now;
+}
+
+bool ReadQueue::LongerThan(Duration limit) const {
+  return static_cast<double>(bytes_) * busy_s_ > ToSeconds(limit) * delivered_bytes_;
+}
+
+bool ReadQueue::Sheds(Duration waited) {
+  static const auto limit = std::chrono::milliseconds(static_cast<int>(Trial("limit", 200)));
+  if (Trial("age", 1) == 0) waited = {};
+  if (!behind() || reads_ == 0 || (reads_ < kMostReads && !LongerThan(limit - waited))) return false;
+  ++reads_shed_;
+  if (reads_ > kLoneReads) behind_for_ = kBehindTerms * timing_.claim_term;
+  return true;
+}
+
+void ReadQueue::Tick(Instant now) {
+  const Duration passed = last_tick_ == kNever ? Duration::zero() : std::min(now - last_tick_, timing_.resend);
+  last_tick_ = now;
+  CountBusyTime(now);
+  if (const double memory_s = ToSeconds(timing_.claim_term); busy_s_ > memory_s) {
+    delivered_bytes_ *= memory_s / busy_s_;
+    busy_s_ = memory_s;
+  }
+
+  behind_for_ = std::max(Duration::zero(), behind_for_ - passed);
+  const bool is_long = reads_ > 2 * kMostReads || (reads_ > kLoneReads && LongerThan(2 * timing_.resend));
+  long_for_ = is_long ? long_for_ + passed : std::max(Duration::zero(), long_for_ - passed);
+  if (long_for_ < timing_.claim_term / 2 || Trial("shed", 1) == 0) return;
+  if (!behind()) KVTARN_LOG(kWarn, "SSD cannot keep up with the restores; some will stop short");
+  behind_for_ = kBehindTerms * timing_.claim_term;
+  long_for_ = {};
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,52 @@
+// The reads that wait for the disk, and whether a restore should be told to do without it.
+//
+// A restore that is turned away computes the chunk, which beats waiting seconds for it. Nobody is turned away
+// until a long queue has stood for half a claim term. From then on the queue is kept short, for as long as
+// that takes refusals.
+#pragma once
+
+#include "base/timing.h"
+
+namespace kvtarn::node {
+
+// Time counts only while Tick is being called.
+class ReadQueue {
+ public:
+  // What one restore keeps going, which is no queue however long it takes.
+  static constexpr size_t kLoneReads = 8;
+
+  explicit ReadQueue(const Timing& timing) : timing_(timing) {}
+
+  // A read with this much still to send begins, or ceases, to wait for the disk. One that waits for its
+  // reader is not in the queue.
+  void Join(Instant now, uint64_t bytes_left);
+  void Leave(Instant now, uint64_t bytes_left);
+  void Delivered(uint64_t bytes) { delivered_bytes_ += static_cast<double>(bytes); }
+
+  // Whether to refuse a read that may be refused. Counts it if so.
+  bool Sheds(Duration waited);
+  void Tick(Instant now);
+
+  bool behind() const { return behind_for_ > Duration::zero(); }
+  uint64_t reads_shed() const { return reads_shed_; }
+
+ private:
+  void CountBusyTime(Instant now);
+  bool LongerThan(Duration limit) const;
+
+  Timing timing_;
+  size_t reads_ = 0;
+  uint64_t bytes_ = 0;
+
+  // The disk's pace is the ratio of these two, which fade together.
+  double delivered_bytes_ = 0;
+  double busy_s_ = 0;
+  Instant counted_until_{};
+
+  Instant last_tick_ = kNever;
+  Duration long_for_{};
+  Duration behind_for_{};
+  uint64_t reads_shed_ = 0;
+};
+
+}  // namespace kvtarn::node
