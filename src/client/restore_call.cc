@@ -18,7 +18,11 @@ constexpr size_t kMaxStripesPerStream = 128;
 
 RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
                          std::function<void(ReadResult)> done)
-    : Call(context, deadline), started_at_(now), past_gaps_(request.past_gaps), optional_(request.optional), done_(std::move(done)) {
+    : Call(context, deadline),
+      started_at_(now),
+      past_gaps_(request.past_gaps),
+      optional_(request.optional),
+      done_(std::move(done)) {
   chunks_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
     chunks_.push_back({ChunkRead(context, request.keys[i], i, std::move(request.buffers[i]))});

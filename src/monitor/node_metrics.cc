@@ -44,7 +44,8 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
   out.Counter("damaged_replicas", "Replicas found not to match their checksums.", stats.damaged_replicas());
   out.Counter("ssd_written_bytes", "Payload written to the SSD.", stats.ssd_bytes_written());
   out.Gauge("ssd_behind", "1 while its SSD is sound but cannot keep up.", stats.ssd_behind());
-  out.Counter("ssd_demotions_skipped", "Replicas evicted from memory because the SSD was behind.", stats.ssd_demotions_skipped());
+  out.Counter("ssd_demotions_skipped", "Replicas evicted from memory because the SSD was behind.",
+              stats.ssd_demotions_skipped());
   out.Counter("ssd_reads_shed", "Reads refused because the SSD was behind.", stats.ssd_reads_shed());
   out.Gauge("ssd_ailing", "1 if its SSD lags, gives errors or has failed in use.", stats.ssd_ailing());
   out.Gauge("ssd_failed", "1 if it was given an SSD and has had to go on without.", stats.ssd_failed());

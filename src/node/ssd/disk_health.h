@@ -28,7 +28,9 @@ class DiskHealth {
   // Whether that is the fault of the device, and not for want of room on it.
   bool ailing() const { return !takes_writes() && (lagging_ || !full_); }
   // How long the oldest operation has been going.
-  Duration longest_wait() const { return began_.empty() ? Duration::zero() : awake_ - began_.begin()->second; }
+  Duration longest_wait() const {
+    return began_.empty() ? Duration::zero() : awake_ - began_.begin()->second;
+  }
   // Once not OK, for good.
   const absl::Status& failure() const { return failure_; }
 

@@ -1,15 +1,14 @@
 #include "node/ssd/file_disk.h"
 
 #include "base/log.h"
-#include "node/ssd/reads_first.h"
 
 namespace kvtarn::node {
 namespace {
 
 // 40 MiB of buffers in all.
-const size_t kServingBuffers = static_cast<size_t>(Trial("buffers", 64));
-const size_t kReservedBuffers = kServingBuffers * 3 / 16;
-constexpr size_t kCopyingBuffers = 16;
+constexpr size_t kServingBuffers = 64;
+constexpr size_t kReservedBuffers = 12;
+constexpr size_t kBuffersPerThread = 4;
 constexpr int kThreads = 4;
 
 // Takes out the entries whose bytes went with a lost or shortened file.
@@ -32,20 +31,13 @@ FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refu
       wanted_bytes_(wanted_bytes),
       post_(std::move(post)),
       refused_(std::move(refused)),
-      serving_buffers_(std::make_shared<Staging>(kServingBuffers, kReservedBuffers)),
-      copying_buffers_(std::make_shared<Staging>(kCopyingBuffers, 0)) {
+      serving_buffers_(std::make_shared<Staging>(kServingBuffers, kReservedBuffers)) {
   for (int i = 0; i < kThreads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
 }
 
-FileDisk::~FileDisk() {
-  threads_.clear();
-  std::unique_lock lock(mutex_);
-  written_.wait(lock, [this] { return writing_ == 0; });
-}
-
 void FileDisk::Open(PoolId pool, Opened opened) {
-  Enqueue([this, pool, opened = std::move(opened)] {
+  Enqueue([this, pool, opened = std::move(opened)](Staging&) {
     if (absl::Status admitted = folder_.Admit(pool); !admitted.ok()) return refused_(std::move(admitted));
     auto contents = std::make_shared<absl::StatusOr<DiskContents>>(OpenFiles(pool));
     post_([opened, contents](Instant now) { opened(now, std::move(*contents)); });
@@ -66,7 +58,7 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   std::unique_ptr<IoQueue> ring = MakeRingQueue();
   const bool has_ring = ring != nullptr;
   auto segments =
-      Segments::Open(folder_.path(), wanted_bytes_, PutReadsFirst(has_ring ? std::move(ring) : MakeThreadQueue()));
+      Segments::Open(folder_.path(), wanted_bytes_, has_ring ? std::move(ring) : MakeThreadQueue());
   if (!segments.ok()) return segments.status();
   segments_ = *std::move(segments);
   contents.capacity_bytes = segments_->capacity_bytes();
@@ -87,21 +79,15 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
 
 void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   Enqueue([this, entry = std::move(entry), payload = std::move(payload),
-           done = OnActor(std::move(done))] {
-    std::unique_lock lock(mutex_);
-    ++writing_;
-    lock.unlock();
-    WritePayload(*segments_, *copying_buffers_, entry, payload, [this, entry, done](const absl::Status& written) {
-      written.ok() ? committer_->Add(entry, done) : done(written);
-      std::lock_guard ending(mutex_);
-      --writing_;
-      written_.notify_one();
-    });
+           done = OnActor(std::move(done))](Staging& buffers) {
+    const absl::Status written = WritePayload(*segments_, buffers, entry, payload);
+    written.ok() ? committer_->Add(entry, done) : done(written);
   });
 }
 
 void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
-  Enqueue([this, entry = std::move(entry), into = std::move(into), done = OnActor(std::move(done))] { done(ReadPayload(*segments_, *copying_buffers_, entry, into)); });
+  Enqueue([this, entry = std::move(entry), into = std::move(into), done = OnActor(std::move(done))](
+              Staging& buffers) { done(ReadPayload(*segments_, buffers, entry, into)); });
 }
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
@@ -109,7 +95,7 @@ void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, 
 std::unique_ptr<DiskRead> FileDisk::Read(Extents extents, uint64_t offset, uint64_t length,
                                          std::function<void()> wake) {
   return std::make_unique<ReadAhead>(*segments_, *serving_buffers_, std::move(extents), offset, length,
-                                     std::move(wake), IoClass::kClient);
+                                     std::move(wake));
 }
 
 void FileDisk::Enqueue(Job job) {
@@ -119,13 +105,14 @@ void FileDisk::Enqueue(Job job) {
 }
 
 void FileDisk::Work(const std::stop_token& stop) {
+  const auto buffers = std::make_shared<Staging>(kBuffersPerThread, 0);
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
     if (!enqueued_.wait(lock, stop, [this] { return !jobs_.empty(); })) return;
     const Job job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();
-    job();
+    job(*buffers);
   }
 }
 

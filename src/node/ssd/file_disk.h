@@ -21,7 +21,6 @@ class FileDisk final : public Disk {
   using Refused = std::function<void(absl::Status why)>;
 
   FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused);
-  ~FileDisk() override;
 
   void Open(PoolId pool, Opened opened) override;
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
@@ -31,7 +30,7 @@ class FileDisk final : public Disk {
                                  std::function<void()> wake) override;
 
  private:
-  using Job = std::function<void()>;
+  using Job = std::function<void(Staging& buffers)>;
 
   absl::StatusOr<DiskContents> OpenFiles(PoolId pool);
   void Enqueue(Job job);
@@ -43,15 +42,12 @@ class FileDisk final : public Disk {
   const Post post_;
   const Refused refused_;
   const std::shared_ptr<Staging> serving_buffers_;
-  const std::shared_ptr<Staging> copying_buffers_;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;
 
   std::mutex mutex_;
   std::condition_variable_any enqueued_;
   std::deque<Job> jobs_;  // Bounded by the logic.
-  int writing_ = 0;  // Payloads that have yet to reach the committer.
-  std::condition_variable written_;
   std::vector<std::jthread> threads_;
 };
 

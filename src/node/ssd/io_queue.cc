@@ -162,42 +162,7 @@ class ThreadQueue final : public IoQueue {
 
 }  // namespace
 
-// TRIAL: a first-in, first-out drive of KVTARN_TRIAL_RATE MB/s, whose writes cost half as much again.
-class PacedQueue final : public IoQueue {
- public:
-  explicit PacedQueue(double rate) : rate_(rate), thread_([this](std::stop_token stop) { Run(stop); }) {}
-  void Submit(IoRequest request) override {
-    std::lock_guard lock(mutex_);
-    const double cost = request.direction == IoDirection::kRead ? 1 : 1.5;
-    free_at_ = std::max(free_at_, std::chrono::steady_clock::now()) +
-               std::chrono::microseconds(static_cast<int64_t>(cost * static_cast<double>(request.bytes.size()) / rate_));
-    waiting_.emplace_back(free_at_, std::move(request));
-    submitted_.notify_one();
-  }
-
- private:
-  void Run(const std::stop_token& stop) {
-    while (true) {
-      std::unique_lock lock(mutex_);
-      if (!submitted_.wait(lock, stop, [this] { return !waiting_.empty(); })) return;
-      auto [at, request] = std::move(waiting_.front());
-      waiting_.pop_front();
-      lock.unlock();
-      std::this_thread::sleep_until(at);
-      inner_.Submit(std::move(request));
-    }
-  }
-  double rate_;
-  ThreadQueue inner_;
-  std::mutex mutex_;
-  std::condition_variable_any submitted_;
-  std::chrono::steady_clock::time_point free_at_;
-  std::deque<std::pair<std::chrono::steady_clock::time_point, IoRequest>> waiting_;
-  std::jthread thread_;
-};
-
 std::unique_ptr<IoQueue> MakeRingQueue() {
-  if (const char* rate = getenv("KVTARN_TRIAL_RATE")) return std::make_unique<PacedQueue>(atof(rate));
   auto queue = std::make_unique<RingQueue>();
   if (!queue->Start()) return nullptr;
   return queue;

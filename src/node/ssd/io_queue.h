@@ -10,8 +10,6 @@
 namespace kvtarn::node {
 
 enum class IoDirection { kRead, kWrite };
-// Who waits for a request.
-enum class IoClass { kClient, kBackground };
 
 struct IoRequest {
   IoDirection direction;
@@ -20,7 +18,6 @@ struct IoRequest {
   std::span<std::byte> bytes;
   // Called on one of the queue's threads with zero, or an errno. A file that ends too soon is EIO.
   std::function<void(int error)> done;
-  IoClass io_class = IoClass::kClient;
 };
 
 // Thread-safe. Callers bound its length, since every request holds a staging buffer. The destructor finishes

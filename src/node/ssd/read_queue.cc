@@ -1,14 +1,13 @@
 #include "node/ssd/read_queue.h"
 
 #include "base/log.h"
-#include "base/probe.h"
-#include "node/ssd/trial.h"
 
 namespace kvtarn::node {
 namespace {
 
 // Small chunks come one after another, each waiting its turn, so few bytes can still make a long restore.
-const size_t kMostReads = static_cast<size_t>(Trial("most", 16));
+constexpr size_t kMostReads = 16;
+// Traffic comes in spells, and each time the queue has to prove itself again, some restores wait for long.
 constexpr int kBehindTerms = 10;
 
 }  // namespace
@@ -36,16 +35,15 @@ bool ReadQueue::LongerThan(Duration limit) const {
 }
 
 bool ReadQueue::Sheds(Duration waited) {
-  static const auto limit = std::chrono::milliseconds(static_cast<int>(Trial("limit", 200)));
-  if (Trial("age", 1) == 0) waited = {};
-  if (!behind() || reads_ == 0 || (reads_ < kMostReads && !LongerThan(limit - waited))) return false;
+  if (!behind() || reads_ == 0 || (reads_ < kMostReads && !LongerThan(patience() - waited))) return false;
   ++reads_shed_;
   if (reads_ > kLoneReads) behind_for_ = kBehindTerms * timing_.claim_term;
   return true;
 }
 
 void ReadQueue::Tick(Instant now) {
-  const Duration passed = last_tick_ == kNever ? Duration::zero() : std::min(now - last_tick_, timing_.resend);
+  const Duration passed =
+      last_tick_ == kNever ? Duration::zero() : std::min(now - last_tick_, timing_.resend);
   last_tick_ = now;
   CountBusyTime(now);
   if (const double memory_s = ToSeconds(timing_.claim_term); busy_s_ > memory_s) {
@@ -54,9 +52,9 @@ void ReadQueue::Tick(Instant now) {
   }
 
   behind_for_ = std::max(Duration::zero(), behind_for_ - passed);
-  const bool is_long = reads_ > 2 * kMostReads || (reads_ > kLoneReads && LongerThan(2 * timing_.resend));
+  const bool is_long = reads_ > 2 * kMostReads || (reads_ > kLoneReads && LongerThan(patience()));
   long_for_ = is_long ? long_for_ + passed : std::max(Duration::zero(), long_for_ - passed);
-  if (long_for_ < timing_.claim_term / 2 || Trial("shed", 1) == 0) return;
+  if (long_for_ < timing_.claim_term / 2) return;
   if (!behind()) KVTARN_LOG(kWarn, "SSD cannot keep up with the restores; some will stop short");
   behind_for_ = kBehindTerms * timing_.claim_term;
   long_for_ = {};

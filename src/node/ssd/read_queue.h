@@ -1,8 +1,8 @@
 // The reads that wait for the disk, and whether a restore should be told to do without it.
 //
 // A restore that is turned away computes the chunk, which beats waiting seconds for it. Nobody is turned away
-// until a long queue has stood for half a claim term. From then on the queue is kept short, for as long as
-// that takes refusals.
+// until a long queue has stood for half a claim term. From then on a restore must get to the head of the
+// queue soon after it began, for as long as that keeps taking refusals.
 #pragma once
 
 #include "base/timing.h"
@@ -23,7 +23,7 @@ class ReadQueue {
   void Leave(Instant now, uint64_t bytes_left);
   void Delivered(uint64_t bytes) { delivered_bytes_ += static_cast<double>(bytes); }
 
-  // Whether to refuse a read that may be refused. Counts it if so.
+  // Whether to refuse an optional read, whose restore has been going for `waited`. Counts it if so.
   bool Sheds(Duration waited);
   void Tick(Instant now);
 
@@ -31,6 +31,7 @@ class ReadQueue {
   uint64_t reads_shed() const { return reads_shed_; }
 
  private:
+  Duration patience() const { return 2 * timing_.resend; }
   void CountBusyTime(Instant now);
   bool LongerThan(Duration limit) const;
 

@@ -5,10 +5,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <mutex>
+
 #include "base/check.h"
 #include "base/log.h"
 #include "node/ssd/folder.h"
-#include "node/ssd/join.h"
 
 namespace kvtarn::node {
 namespace {
@@ -93,8 +94,17 @@ bool Segments::Survived(const Extent& extent) const {
 }
 
 void Segments::Move(IoDirection direction, const Extents& extents, uint64_t offset,
-                    std::span<std::byte> bytes, std::function<void(absl::Status)> done, IoClass io_class) {
-  const auto join = std::make_shared<Join>(std::move(done));
+                    std::span<std::byte> bytes, std::function<void(absl::Status)> done) {
+  // Every part holds a reference, and the last to let go reports.
+  struct Join {
+    std::function<void(absl::Status)> done;
+    std::once_flag failed;
+    absl::Status status;
+    ~Join() { done(std::move(status)); }
+  };
+  const auto join = std::make_shared<Join>();
+  join->done = std::move(done);
+
   for (const Extent& extent : extents) {
     while (offset < extent.length && !bytes.empty()) {
       const uint64_t index = (extent.offset + offset) / segment_bytes_;
@@ -104,9 +114,12 @@ void Segments::Move(IoDirection direction, const Extents& extents, uint64_t offs
       auto finished = [this, join, direction, index](int error) {
         const bool writes = direction == IoDirection::kWrite;
         if (writes) unsynced_[index] = true;
-        if (error != 0) join->Note(FileError(writes ? "write" : "read", files_[index].path, error));
+        if (error == 0) return;
+        std::call_once(join->failed, [&] {
+          join->status = FileError(writes ? "write" : "read", files_[index].path, error);
+        });
       };
-      queue_->Submit({direction, files_[index].fd.get(), position, bytes.first(length), std::move(finished), io_class});
+      queue_->Submit({direction, files_[index].fd.get(), position, bytes.first(length), std::move(finished)});
       bytes = bytes.subspan(length);
       offset += length;
     }

@@ -31,7 +31,7 @@ class Segments {
   // Moves the bytes that lie `offset` into `extents`. The offset, the length and the address are multiples of
   // kSectorBytes. `done` is called on any thread, once no part is in flight.
   void Move(IoDirection direction, const Extents& extents, uint64_t offset, std::span<std::byte> bytes,
-            std::function<void(absl::Status)> done, IoClass io_class = IoClass::kBackground);
+            std::function<void(absl::Status)> done);
   // Makes every finished write durable. Blocks.
   absl::Status Sync();
 

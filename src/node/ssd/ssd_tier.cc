@@ -1,13 +1,12 @@
 #include "node/ssd/ssd_tier.h"
 
 #include "base/probe.h"
-#include "node/ssd/trial.h"
 
 namespace kvtarn::node {
 namespace {
 
 constexpr uint64_t kMostDemotionBytes = 256 << 20;
-// While the disk is behind. The evictor's own limit must leave room for the proposals that are not demotions.
+// While the disk is behind. Twice this must leave the evictor room for proposals that are not demotions.
 constexpr size_t kMostPromptDemotions = 256;
 
 SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
@@ -45,12 +44,12 @@ wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now) {
 wire::Eviction::Demotion SsdTier::InTime(const Replica& replica, wire::Eviction::Demotion wish) const {
   if (wish != wire::Eviction::WANTED && wish != wire::Eviction::TO_MATCH) return wish;
   if (Busy(2)) return wire::Eviction::NONE;
-  const bool likely = Trial("likely", 1) == 0 || IsLikely(replica.depth, replica.was_read, pace_.level());
+  const bool likely = IsLikely(replica.depth, replica.was_read, pace_.level());
   return likely && !Busy(1) ? wish : wire::Eviction::TO_MATCH;
 }
 
 bool SsdTier::Busy(int times) const {
-  return memory_evictor_.demoting_bytes() >= times * DemotionWindow() / 2 * Trial("win", 1) ||
+  return memory_evictor_.demoting_bytes() >= times * DemotionWindow() / 2 ||
          memory_evictor_.demotions() >= times * kMostPromptDemotions ||
          store_.longest_wait() > times * timing_.claim_term / 4;
 }
@@ -124,9 +123,7 @@ void SsdTier::Freeing(const Replica& replica) {
 void SsdTier::ReadBegins(Replica& replica, Instant now) {
   replica.found_no_ssd_space = false;
   // One read proves little, and promoting it would double the disk's work in the middle of a restore.
-  const bool pressed = behind() || store_.read_queue().behind();
   if (!std::exchange(replica.was_read, true) || replica.tier != wire::SSD) return;
-  if (pressed && Trial("promote", 1) == 0) return;
   const ExtentAllocator& memory = table_.memory();
   if (memory.free_bytes() > memory.capacity_bytes() / 4 ||
       now - replica.last_used < memory_evictor_.Age(now)) {
@@ -155,7 +152,7 @@ Instant SsdTier::Poll(Instant now, bool draining) {
 
 void SsdTier::Tick(Instant now, const Intake& writers) {
   const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
-  pace_.Tick(now, crowded && Trial("skip", 1) != 0, Busy(1));
+  pace_.Tick(now, crowded, Busy(1));
   store_.Tick(now);
   intake_.Tick(now);
   evictor_.Tick(now);

@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include <cstdlib>
-#include <future>
 
 #include "base/check.h"
 
@@ -40,14 +39,6 @@ bool Staging::Request(const std::shared_ptr<Receiver>& receiver) {
   lock.unlock();
   (*receiver)(std::move(buffer));
   return true;
-}
-
-Staging::Buffer Staging::Take() {
-  const auto granted = std::make_shared<std::promise<Buffer>>();
-  std::future<Buffer> buffer = granted->get_future();
-  const auto receiver = std::make_shared<Receiver>([granted](Buffer lent) { granted->set_value(std::move(lent)); });
-  KVTARN_CHECK(Request(receiver));
-  return buffer.get();
 }
 
 Staging::Buffer Staging::TakeSpare() {

@@ -8,14 +8,12 @@
 #include <mutex>
 #include <vector>
 
-#include "node/ssd/trial.h"
-
 namespace kvtarn::node {
 
 // Thread-safe.
 class Staging : public std::enable_shared_from_this<Staging> {
  public:
-  static inline const uint64_t kBufferBytes = static_cast<uint64_t>(Trial("kib", 512)) * 1024;
+  static constexpr uint64_t kBufferBytes = 512 * 1024;
   // Goes back when its last owner lets go.
   using Buffer = std::shared_ptr<std::byte>;
   using Receiver = std::function<void(Buffer)>;
@@ -25,8 +23,6 @@ class Staging : public std::enable_shared_from_this<Staging> {
   // For one who holds no buffer: hands one over in turn, at once or on any thread, unless the receiver has
   // gone by then. False if too many are waiting already.
   bool Request(const std::shared_ptr<Receiver>& receiver);
-  // The same, for a thread that may block. Few do, so there is always a place in the queue.
-  Buffer Take();
   // For working ahead. Null if only the reserve is left, so that a few slow readers cannot hold everything.
   Buffer TakeSpare();
 

@@ -2,11 +2,8 @@
 
 #include <condition_variable>
 #include <cstring>
-#include <deque>
+#include <future>
 #include <optional>
-
-#include "node/ssd/join.h"
-#include "node/ssd/trial.h"
 
 namespace kvtarn::node {
 namespace {
@@ -14,8 +11,8 @@ namespace {
 // Of one read: the buffers that it may hold, and how many of those may be at the disk. Disks tend to finish
 // requests in bursts. With buffers to spare, the next burst is asked for before this one is sent and not
 // after.
-const size_t kMostFlights = static_cast<size_t>(Trial("flights", 8));
-const size_t kMostInTheAir = static_cast<size_t>(Trial("air", 3));
+constexpr size_t kMostFlights = 8;
+constexpr size_t kMostInTheAir = 3;
 
 uint64_t Padded(uint64_t bytes) { return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes; }
 
@@ -57,124 +54,131 @@ class Bell {
 
 }  // namespace
 
-// The I/O shares this with the reader, which may therefore leave at any time. A buffer that is let go may be
-// handed to another read, and a request may end at once, so neither happens under the mutex.
-struct ReadAhead::State : std::enable_shared_from_this<State> {
-  struct Flight {
-    Staging::Buffer buffer;
-    uint64_t bytes;  // Without the padding.
-    std::optional<absl::Status> result;
-  };
+// The I/O shares these two with the reader, which may therefore leave at any time.
+struct ReadAhead::Flight {
+  Staging::Buffer buffer;
+  uint64_t bytes;                      // Without the padding.
+  std::optional<absl::Status> result;  // Guarded by the mailbox.
+};
 
-  State(Segments& segments_in, Staging& staging_in, Extents extents_in, IoClass io_class_in)
-      : segments(segments_in), staging(staging_in), extents(std::move(extents_in)), io_class(io_class_in) {}
-
-  // Asks for as much as it may, beginning with `buffer` if there is one.
-  void Launch(Staging::Buffer buffer) {
-    while (true) {
-      std::unique_lock lock(mutex);
-      if (next == end || flights.size() >= kMostFlights || in_the_air >= kMostInTheAir) return;
-      if (!buffer && !(buffer = staging.TakeSpare())) return;
-      const uint64_t bytes = std::min(Staging::kBufferBytes, end - next);
-      const std::span<std::byte> into(buffer.get(), Padded(bytes));
-      const auto flight = flights.emplace_back(std::make_shared<Flight>(Flight{std::move(buffer), bytes}));
-      const uint64_t offset = std::exchange(next, next + bytes);
-      ++in_the_air;
-      lock.unlock();
-      const auto landed = [self = shared_from_this(), flight](absl::Status status) {
-        self->Landed(*flight, std::move(status));
-      };
-      segments.Move(IoDirection::kRead, extents, offset, into, landed, io_class);
-    }
-  }
-
-  // The disk gets its next request from here, without waiting for the reader to wake.
-  void Landed(Flight& flight, absl::Status status) {
-    std::unique_lock lock(mutex);
-    --in_the_air;
-    if (!status.ok()) next = end;
-    flight.result = std::move(status);
-    if (std::exchange(asleep, false) && wake) wake();
-    lock.unlock();
-    static const bool chain = Trial("chain", 1) != 0;
-    if (chain) Launch(nullptr);
-  }
-
-  Segments& segments;
-  Staging& staging;
-  const Extents extents;
-  const IoClass io_class;
-
-  std::mutex mutex;  // Guards the rest.
-  uint64_t next = 0;
-  uint64_t end = 0;
+struct ReadAhead::Mailbox {
+  std::mutex mutex;
   std::function<void()> wake;
   bool asleep = false;  // The last call had nothing to hand out.
-  std::deque<std::shared_ptr<Flight>> flights;
-  size_t in_the_air = 0;
+  Staging::Buffer granted;
+  std::atomic<size_t> in_the_air = 0;
+
+  void WakeLocked() {
+    if (std::exchange(asleep, false) && wake) wake();
+  }
 };
 
 ReadAhead::ReadAhead(Segments& segments, Staging& staging, Extents extents, uint64_t offset, uint64_t length,
-                     std::function<void()> wake, IoClass io_class)
-    : state_(std::make_shared<State>(segments, staging, std::move(extents), io_class)) {
-  state_->next = offset;
-  state_->end = offset + length;
-  state_->wake = std::move(wake);
+                     std::function<void()> wake)
+    : segments_(segments),
+      staging_(staging),
+      extents_(std::move(extents)),
+      next_(offset),
+      end_(offset + length),
+      mailbox_(std::make_shared<Mailbox>()) {
+  mailbox_->wake = std::move(wake);
 }
 
 ReadAhead::~ReadAhead() {
-  std::lock_guard lock(state_->mutex);
-  state_->wake = nullptr;
-  state_->next = state_->end;
+  std::lock_guard lock(mailbox_->mutex);
+  mailbox_->wake = nullptr;
 }
 
 absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
   current_ = nullptr;
-  state_->Launch(nullptr);
-  std::unique_lock lock(state_->mutex);
-  state_->asleep = state_->flights.empty() || !state_->flights.front()->result;
-  if (state_->flights.empty()) {
-    lock.unlock();
-    if (!QueueForBuffer()) return absl::ResourceExhaustedError("too many are reading the SSD");
-    return std::span<const std::byte>();
+  if (flights_.empty() && !LaunchFirst()) return absl::ResourceExhaustedError("too many are reading the SSD");
+  if (flights_.empty()) return std::span<const std::byte>();
+  while (next_ < end_ && flights_.size() < kMostFlights && mailbox_->in_the_air < kMostInTheAir) {
+    Staging::Buffer buffer = staging_.TakeSpare();
+    if (!buffer) break;
+    Launch(std::move(buffer));
   }
-  place_in_queue_ = nullptr;
-  State::Flight& flight = *state_->flights.front();
-  if (!flight.result) return std::span<const std::byte>();
-  if (!flight.result->ok()) return *flight.result;
-  current_ = std::move(flight.buffer);
-  const std::span<const std::byte> bytes(current_.get(), flight.bytes);
-  state_->flights.pop_front();
-  return bytes;
+
+  const std::shared_ptr<Flight> flight = flights_.front();
+  std::lock_guard lock(mailbox_->mutex);
+  mailbox_->asleep = !flight->result;
+  if (!flight->result) return std::span<const std::byte>();
+  if (!flight->result->ok()) return *flight->result;
+  flights_.pop_front();
+  current_ = std::move(flight->buffer);
+  return std::span<const std::byte>(current_.get(), flight->bytes);
 }
 
-bool ReadAhead::QueueForBuffer() {
-  if (place_in_queue_) return true;
-  place_in_queue_ = std::make_shared<Staging::Receiver>(
-      [state = state_](Staging::Buffer buffer) { state->Launch(std::move(buffer)); });
-  return state_->staging.Request(place_in_queue_);
+bool ReadAhead::LaunchFirst() {
+  if (!place_in_queue_) {
+    place_in_queue_ = std::make_shared<Staging::Receiver>([mailbox = mailbox_](Staging::Buffer buffer) {
+      std::lock_guard lock(mailbox->mutex);
+      mailbox->granted = std::move(buffer);
+      mailbox->WakeLocked();
+    });
+    if (!staging_.Request(place_in_queue_)) return false;
+  }
+  std::unique_lock lock(mailbox_->mutex);
+  Staging::Buffer granted = std::move(mailbox_->granted);
+  mailbox_->asleep = !granted;
+  lock.unlock();
+  if (granted) {
+    place_in_queue_ = nullptr;
+    Launch(std::move(granted));
+  }
+  return true;
 }
 
-void WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry, const ConstPieces& payload,
-                  std::function<void(absl::Status)> written) {
+void ReadAhead::Launch(Staging::Buffer buffer) {
+  const uint64_t bytes = std::min(Staging::kBufferBytes, end_ - next_);
+  const auto flight = std::make_shared<Flight>(Flight{std::move(buffer), bytes});
+  ++mailbox_->in_the_air;
+  segments_.Move(IoDirection::kRead, extents_, next_, {flight->buffer.get(), Padded(bytes)},
+                 [flight, mailbox = mailbox_](absl::Status status) {
+                   std::lock_guard lock(mailbox->mutex);
+                   --mailbox->in_the_air;
+                   flight->result = std::move(status);
+                   mailbox->WakeLocked();
+                 });
+  flights_.push_back(flight);
+  next_ += bytes;
+}
+
+absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+                          const ConstPieces& payload) {
   const uint64_t size = entry.object.size_bytes;
   PayloadSummer summer(0, size);
-  const auto join = std::make_shared<Join>(std::move(written));
-  for (uint64_t offset = 0; offset < size && !join->failed(); offset += Staging::kBufferBytes) {
-    const Staging::Buffer buffer = buffers.Take();
+  std::deque<std::pair<Staging::Buffer, std::future<absl::Status>>> flights;
+  absl::Status status;
+  const auto land = [&] {
+    status.Update(flights.front().second.get());
+    flights.pop_front();
+  };
+
+  for (uint64_t offset = 0; offset < size && status.ok();) {
+    Staging::Buffer buffer = buffers.TakeSpare();
+    if (!buffer) {
+      // With nothing in flight, a read that failed before this has yet to give the buffers back.
+      flights.empty() ? std::this_thread::sleep_for(1ms) : land();
+      continue;
+    }
+    const auto result = std::make_shared<std::promise<absl::Status>>();
     const std::span<std::byte> staged =
         Stage(Slice(payload, offset, Staging::kBufferBytes), buffer.get(), summer);
+    flights.emplace_back(std::move(buffer), result->get_future());
     segments.Move(IoDirection::kWrite, entry.extents, offset, staged,
-                  [join, buffer](absl::Status status) { join->Note(std::move(status)); });
+                  [result](absl::Status written) { result->set_value(std::move(written)); });
+    offset += Staging::kBufferBytes;
   }
-  join->Note(Compare(summer, entry));
+  while (!flights.empty()) land();
+  return status.ok() ? Compare(summer, entry) : status;
 }
 
 absl::Status ReadPayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
                          const Pieces& into) {
   const uint64_t size = entry.object.size_bytes;
   Bell bell;
-  ReadAhead read(segments, buffers, entry.extents, 0, size, [&bell] { bell.Ring(); }, IoClass::kBackground);
+  ReadAhead read(segments, buffers, entry.extents, 0, size, [&bell] { bell.Ring(); });
   PayloadSummer summer(0, size);
   for (uint64_t offset = 0; offset < size;) {
     const absl::StatusOr<std::span<const std::byte>> bytes = read.Next();

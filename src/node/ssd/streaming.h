@@ -2,6 +2,8 @@
 // whoever consumes or produces the bytes.
 #pragma once
 
+#include <deque>
+
 #include "node/ssd/segments.h"
 #include "node/ssd/staging.h"
 
@@ -11,28 +13,36 @@ class ReadAhead final : public DiskRead {
  public:
   // As for Disk::Read.
   ReadAhead(Segments& segments, Staging& staging, Extents extents, uint64_t offset, uint64_t length,
-            std::function<void()> wake, IoClass io_class);
+            std::function<void()> wake);
   ~ReadAhead() override;
 
   absl::StatusOr<std::span<const std::byte>> Next() override;
 
  private:
-  struct State;
+  struct Flight;
+  struct Mailbox;
 
-  // For a read that holds no buffer. False if too many wait already.
-  bool QueueForBuffer();
+  // Returns whether it has a buffer or a place in the queue for one.
+  bool LaunchFirst();
+  void Launch(Staging::Buffer buffer);
 
-  const std::shared_ptr<State> state_;
+  Segments& segments_;
+  Staging& staging_;
+  const Extents extents_;
+  uint64_t next_;
+  const uint64_t end_;
+  const std::shared_ptr<Mailbox> mailbox_;
   std::shared_ptr<Staging::Receiver> place_in_queue_;
+  std::deque<std::shared_ptr<Flight>> flights_;
   Staging::Buffer current_;
 };
 
-// These two block. They end with DataLoss unless the payload matches the entry's sum.
+// These two block, and have `buffers` to themselves. They return DataLoss unless the payload matches the
+// entry's sum.
 
-// Returns once the last bytes are on their way, so that a few threads can keep many small objects in flight.
-// `written` is called on any thread when none is any more. Nothing is durable yet.
-void WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry, const ConstPieces& payload,
-                  std::function<void(absl::Status)> written);
+// Nothing is in flight when this returns, and nothing is durable yet.
+absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+                          const ConstPieces& payload);
 // With no pieces, only verifies.
 absl::Status ReadPayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
                          const Pieces& into);

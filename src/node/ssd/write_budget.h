@@ -22,8 +22,8 @@ struct SsdPolicy {
   size_t lone_puts = 4;
 };
 
-// Whether a replica is among the likeliest to be read again, when the means to write are at this level: one for
-// plenty, zero for none.
+// Whether a replica is among the likeliest to be read again, when the means to write are at this level: one
+// for plenty, zero for none.
 bool IsLikely(uint32_t depth, bool was_read, double level);
 
 // A token bucket that holds a sixteenth of the SSD, and starts full.

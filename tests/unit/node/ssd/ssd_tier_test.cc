@@ -17,7 +17,8 @@ struct WithDisk {
 // The copy of object n in the other tier is replica n + 100, then n + 200.
 class SsdStartTest : public WithDisk, public NodeTest {
  protected:
-  explicit SsdStartTest(uint64_t ssd_bytes = 2 * kSlotBytes) : WithDisk{FakeDisk(ssd_bytes)}, NodeTest(&disk_) {}
+  explicit SsdStartTest(uint64_t ssd_bytes = 2 * kSlotBytes)
+      : WithDisk{FakeDisk(ssd_bytes)}, NodeTest(&disk_) {}
 
   void Crank() {
     disk_.Finish(now_);
@@ -323,7 +324,8 @@ class SaturationTest : public SsdTest {
 
   void Answer(const wire::Message& sent) {
     for (const wire::CopyProgress& copy : sent.copy_progress()) {
-      if (copy.state() == wire::CopyProgress::SEALED) Tell(copy.key(), copy.replica(), wire::Verdict::PUBLISHED);
+      if (copy.state() == wire::CopyProgress::SEALED)
+        Tell(copy.key(), copy.replica(), wire::Verdict::PUBLISHED);
     }
     for (const wire::Eviction& eviction : sent.evictions()) {
       if (eviction.demotion() != wire::Eviction::WANTED) {

@@ -27,7 +27,8 @@ const Scratch& WriteCache::CutPower() {
   const Scratch& cut = cuts_.emplace_back();
   for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
     const fs::path& file = entry.path();
-    fs::copy_file(file.filename() == kSegment ? flushed_.path() / kSegment : file, cut.path() / file.filename());
+    fs::copy_file(file.filename() == kSegment ? flushed_.path() / kSegment : file,
+                  cut.path() / file.filename());
   }
   return cut;
 }
