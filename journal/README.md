@@ -28,6 +28,7 @@ If you read only three, read the first of each of the first three tables.
 | [memory-extents](memory-extents.md) | How does a node stay 95% full of objects of all sizes? |
 | [ssd-tier](ssd-tier.md) | How are objects kept on SSD through power cuts and bad disks? |
 | [ssd-admission](ssd-admission.md) | Which objects deserve a drive's limited writes? |
+| [ssd-saturation](ssd-saturation.md) | What should a node do when its disk cannot keep up? |
 | [metadata-speed](metadata-speed.md) | What limits a metadata server? |
 | [overload](overload.md) | What happens at three times the capacity, or with 900 writers of one key? |
 | [fan-out](fan-out.md) | How do 900 readers get one prompt? |

@@ -58,6 +58,11 @@ about 15%.
 That leaves 3.4 GB/s against 4.7-5.5, or about two thirds. The disk is virtual: its rate is one host thread copying memory, and a plain reader that
 merely looks at the bytes it has read gets 3.7-4.2 from it. We are at about 85% of that. A physical drive has not been measured.
 
+A later guess was that the disk idles while a finished request wakes the connection, which then asks for the next. So the
+completion itself was made to ask (TRIALHASH, `KVTARN_TRIAL=chain=1`). Three runs each on a quiet machine, 16 MiB chunks: 3.41-3.51 GB/s
+without, 3.49-3.50 with, and 3.30-3.51 with two requests at the disk in place of three, against the disk's 4.8-5.8. That is
+62-69% every way. The guess was wrong, and the code was removed.
+
 ## Memory after a restart
 
 The first test of the memory bound passed at 94 MiB of the 129 allowed, but never combined its worst cases. A full table, a
@@ -68,5 +73,7 @@ and malloc had kept them. A fixed mmap threshold, pages of 256 replicas and slig
 ## What the power-cut test can see
 
 It shuts ext4 down without flushing its journal. With SQLite's flush switched off, it fails at once. With the payload's flush
-removed it still passes, because SQLite's flush commits the same journal and a loop device has no write cache. So that ordering
-rests on reading `committer.cc`; if it were wrong, the checksum would turn the damage into misses.
+removed it still passes, because SQLite's flush commits the same journal and a loop device has no write cache. The simulator
+cannot see it either: its disk takes the place of `committer.cc`, so a deliberate bug there would only test the fake. A unit test
+therefore stands in for `fdatasync`, keeps the payload as it was at each flush, and opens the catalogue over that. It catches the
+flush left out (`payload_not_flushed`) and the row committed first (`entry_before_payload`).
