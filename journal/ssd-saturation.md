@@ -12,7 +12,7 @@ chunks were dropped to keep the coldest. And reads shared the disk evenly, so al
 
 ## The experiments
 
-TRIALHASH has every design, switched by `KVTARN_TRIAL`, and an emulated drive, because the real one was shared with other work: first
+a19a6f6 has every design, switched by `KVTARN_TRIAL`, and an emulated drive, because the real one was shared with other work: first
 in, first out, 110 MB/s for each node, with writes costing half as much again. Four nodes of 62 MB and 438 MB played 16 s of
 generated traffic at 12.5 Gbit/s, with chunks a quarter of the usual size. That is three to four times what the drives can write.
 One run each, on four cores of a very busy machine: p99 varies by a third between like runs, so only large differences count.

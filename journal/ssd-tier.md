@@ -59,7 +59,7 @@ That leaves 3.4 GB/s against 4.7-5.5, or about two thirds. The disk is virtual: 
 merely looks at the bytes it has read gets 3.7-4.2 from it. We are at about 85% of that. A physical drive has not been measured.
 
 A later guess was that the disk idles while a finished request wakes the connection, which then asks for the next. So the
-completion itself was made to ask (TRIALHASH, `KVTARN_TRIAL=chain=1`). Three runs each on a quiet machine, 16 MiB chunks: 3.41-3.51 GB/s
+completion itself was made to ask (a19a6f6, `KVTARN_TRIAL=chain=1`). Three runs each on a quiet machine, 16 MiB chunks: 3.41-3.51 GB/s
 without, 3.49-3.50 with, and 3.30-3.51 with two requests at the disk in place of three, against the disk's 4.8-5.8. That is
 62-69% every way. The guess was wrong, and the code was removed.
 
