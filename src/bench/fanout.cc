@@ -11,6 +11,7 @@
 #include "bench/stats.h"
 #include "bench/tape.h"
 #include "net/clock.h"
+#include "net/thread.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -71,7 +72,7 @@ class Rush {
     const uint64_t budget = options.buffer_bytes > 0 ? options.buffer_bytes : AvailableMemoryBytes() / 3;
     buffers_ =
         static_cast<uint32_t>(std::clamp<uint64_t>(budget / hot_.bytes(), 1, std::max(readers_here_, 1u)));
-    processes_ = std::min({readers_here_, buffers_, static_cast<uint32_t>(Cores())});
+    processes_ = std::min({readers_here_, buffers_, static_cast<uint32_t>(net::UsableCores())});
   }
 
   absl::StatusOr<Report> Run();

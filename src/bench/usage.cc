@@ -1,7 +1,6 @@
 #include "bench/usage.h"
 
 #include <absl/strings/str_cat.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -39,11 +38,6 @@ uint64_t ResidentBytes(pid_t pid) {
   uint64_t mapped_pages = 0, resident_pages = 0;
   table >> mapped_pages >> resident_pages;
   return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
-int Cores() {
-  cpu_set_t allowed;
-  return sched_getaffinity(0, sizeof(allowed), &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
 }
 
 }  // namespace kvtarn::bench

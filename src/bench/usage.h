@@ -25,7 +25,4 @@ double MachineCpuSeconds();
 // Zero if the process is gone.
 uint64_t ResidentBytes(pid_t pid);
 
-// The cores that this process may run on.
-int Cores();
-
 }  // namespace kvtarn::bench

@@ -14,6 +14,7 @@
 #include "bench/stores/plugin.h"
 #include "bench/stores/reference.h"
 #include "cli/bench_flags.h"
+#include "net/thread.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -23,7 +24,7 @@ constexpr double kStandardCores = 32;
 constexpr double kStandardGbitPerS = 100;
 constexpr double kStandardPoolfuls = 60;
 constexpr double kMostOfferedBytes = 1e14;
-double MachineShare() { return std::min(1.0, bench::Cores() / kStandardCores); }
+double MachineShare() { return std::min(1.0, net::UsableCores() / kStandardCores); }
 int Scaled(int standard, int least) { return std::max(least, static_cast<int>(standard * MachineShare())); }
 
 struct ReplayFlags {

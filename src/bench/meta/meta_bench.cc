@@ -13,6 +13,7 @@
 #include "launch/local_pool.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
+#include "net/thread.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -92,7 +93,8 @@ class MetaBench {
   absl::Status Load() {
     const double work =
         options_.ramp * (options_.lookups_per_s + 8 * options_.puts_per_s) + options_.leases / 10.0;
-    const int needed = std::min({static_cast<int>(work / kWorkPerDriver), Cores() / 4, kMaxDrivers});
+    const int needed =
+        std::min({static_cast<int>(work / kWorkPerDriver), net::UsableCores() / 4, kMaxDrivers});
     const uint32_t drivers =
         std::min<uint32_t>(options_.drivers > 0 ? options_.drivers : std::max(needed, 1), options_.nodes);
     const std::vector<Address> seeds = net::ParseAddressList(file_.address()).value();

@@ -13,6 +13,7 @@
 #include "bench/report.h"
 #include "bench/stats.h"
 #include "net/clock.h"
+#include "net/thread.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -45,7 +46,7 @@ class Run {
       : plan_(plan), tape_(tape), subject_(subject), options_(options), setup_(options.setup) {
     *record_.mutable_setup() = setup_;
     record_.add_parts(options.part);
-    record_.set_cores(Cores());
+    record_.set_cores(net::UsableCores());
   }
 
   absl::StatusOr<Record> All() {
