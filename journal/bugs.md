@@ -96,6 +96,10 @@ No test has ever seen a client return a wrong byte.
   excused whatever came back after a rebuild, and by the models, which had no Remove.
 - **A repeated remove could still delete a later Put, at the next leader.** A Remove now names a horizon, and spares what was
   claimed after it. *Known* since the first fix, and documented. *Missed by* the simulator, which excused a repeat in a new epoch.
+- **An evicted replica stayed on a node that had been cut off, and outlived a Clear.** Its FREE was sent once, to a node known to be
+  absent. It could not be read, but kept its space until its node next evicted. The leader now repeats such a FREE. One that is
+  lost before the node is missed still waits for that eviction. *Found by* `faults` (`liveness`), when a cut ended just before the
+  load did. *Missed by* the usual runs, whose load soon turns the pool over.
 
 ## Deadlocks
 

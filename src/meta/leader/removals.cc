@@ -109,10 +109,12 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
     return;
   }
   // If a plain FREE is lost, the node keeps the replica until it proposes it or an inventory offers it again.
-  // That could undo a Remove that the node is absent for. After a Clear it only wastes space, so a large one
-  // does not fill the shard with ghosts.
+  // That could undo a Remove that the node is absent for. Otherwise it only wastes space, so neither a large
+  // Clear nor a dead node's evictions may fill the shard with ghosts.
   const bool must_arrive =
-      cause == Cause::kRemoved || (cause == Cause::kCleared && reminders_.size() < kGhostsAwaitingNodes / 2);
+      cause == Cause::kRemoved ||
+      (cause == Cause::kCleared && reminders_.size() < kGhostsAwaitingNodes / 2) ||
+      (!attachments_.IsReachable(replica.slot) && reminders_.size() < kGhostsAwaitingNodes / 4);
   if (leased || must_arrive || tenure_.rebuilding() || !attachments_.IsOpen(replica.slot)) {
     return Condemn(key, replica.id, node, leased ? record.leased_until : kLongAgo);
   }

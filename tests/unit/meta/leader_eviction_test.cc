@@ -42,6 +42,18 @@ TEST_F(LeaderTest, ReplicasLeaveTogether) {
   EXPECT_EQ(Send("operator", message).explanation().summary(), "It was evicted 0s ago.");
 }
 
+TEST_F(LeaderTest, AnAbsentNodeIsToldOfAnEvictionWhenItReturns) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  nodes_[replicas[1].node()].silent = true;
+  Pass(2 * timing_.node_absent);
+  EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::FREE);
+  EXPECT_TRUE(Holds(replicas[1]));
+  nodes_[replicas[1].node()].silent = false;
+  Pass(2 * timing_.verdict_wait);
+  EXPECT_FALSE(Holds(replicas[1]));
+}
+
 TEST_F(LeaderTest, ALookupThatTheNodeDidNotSeeRefreshesIt) {
   AddNodes({"a", "b"});
   const auto replicas = Put(1);
