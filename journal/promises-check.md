@@ -25,7 +25,8 @@ their author had read the source or the simulator. To repeat the check on one ma
 | A shard with no copy is rebuilt from the nodes | lookups in 3 s, Puts 12 s later | `saved` (8 s), `liveness` |
 | A dead writer's space returns | 5 s | `liveness` (10 s) |
 | Lost replicas are made again | "a bounded rate" | `liveness`: no problems within 45 s |
-| A Clear is final, and a Remove nearly so | 0 reads | `cleared`, `removed` |
+| A Clear is final. So is a Remove, but for absent nodes and old disks | 0 reads | `cleared`, `removed` |
+| A Remove takes no Put that began after it | 0 | `saved`, `winners` |
 | An etcd member replaced as a learner harms nothing | | all, with that fault |
 | SIGTERM ends a server cleanly; none dies by itself | | the nemesis, `crash` |
 
@@ -100,28 +101,60 @@ Deliberate bugs, each in one run of 100 s (60dde63):
 Not caught: `leases_dropped_at_failover`, `answer_before_round`, `rejected_means_refused`, `clear_confirmed_early` and
 `cancel_ignored`. The first four need a coincidence of milliseconds, and the load never cancels. The simulator is their catcher.
 
-## Where the check itself was changed after failing
+## Where the check itself was changed
 
-- It demanded 95% of *memory* in the SSD pool, which peaked at 94.0%. It now measures the tier that evicts for good, and that pool
-  is written at 25 prompts a second and not 15.
+### Twice, after it had failed a pool that was in the right
+
+- It demanded that *memory* be 95% full in the SSD pool, where it peaked at 94.0%. It now measures the tier that evicts for good,
+  and that pool is written at 25 prompts a second and not 15.
 - On two cores of a machine at load 168, the audit's Put was refused while the auditor itself was off the processor for 4.6 of its
   5 s. Such a call is now repeated. Reads already had that rule.
-- With the fixes above it learned two things that they leave: a Remove may be undone if a server fails during it and the shard is
-  then rebuilt, and a rebuild may show an older object until the younger is reported. Each has a forbidden twin in `test_checker.py`.
 
-A second reader found both of those excuses wider than `docs/promises.md`, and narrowed them. Each row is now a forbidden history,
-which the earlier checker passed.
+### The excuse for an older object
+
+A rebuild may show a key's older object until a node reports the younger. The checker's first excuse for that was wider than
+`docs/promises.md`, and a second reader narrowed it.
 
 | It allowed | It now needs |
 |---|---|
 | The older object *after* the younger was reported, as a rebuild that kept the wrong one would show | The report to follow the start of the read |
 | An older object although no node had been away | A node that was out since that object's Put |
-| A Remove undone if a metadata server was down at all, or had been in the last 4 s | Its failure to begin from 2 s before the call to 0.25 s after |
-| A Remove undone if a node failed up to 1.5 s after it | 0.25 s |
 
-The document was also too narrow, twice: a Remove is confirmed before its holders record it, and a node can return with an earlier
-object because it missed an eviction. It now says both. One older excuse is still wider than its words. Clients cannot tell which node
-held a key or missed a verdict, so any node that is out during a Remove, or was in the 4 s before, excuses the key's return.
+### The excuse for a removed key's return
+
+At first any node that was out during a Remove, or in the 4 s before, excused the key's return for good. So did a server that failed
+just as it was confirmed, if a rebuild followed. When Remove was made final (c9f5c23), the checker was narrowed to the new promises
+11 and 12 by someone who had written neither. [Its README](../tests/faults/README.md#what-explains-a-removed-keys-return) has the
+rules. Seven histories in `test_checker.py` that the earlier checker passed are now forbidden:
+
+| It allowed | It now needs |
+|---|---|
+| A return because servers failed as the Remove was confirmed | No such excuse is left. |
+| A return because a node had just gone out | That node to have been out for 1.25 s |
+| A return because any node was out (two histories) | A rebuild as well; or the absent node itself to have restarted, or had its replica dropped |
+| A Put that had said "unknown" landing after a later Remove | Never allowed |
+| An unconfirmed Remove taking a Put that began after it (two histories) | Never allowed |
+
+One excuse is new, because the promise has it: a metadata server that was cut off has heard no node, so all may be absent to it.
+
+**How much stricter?** Take the 150 confirmed Removes of a stored key in one run of three pools. Had the key been read again 3 s
+later, the old checker would have objected for 43, and the new one for 94. After 30 s, it is 31 and 45. The rest are excused because
+the nemesis nearly always has some node out, and clients cannot see which nodes held a key.
+
+**What it found.** With Removes made twelve times as frequent (`_remove` in `load.py`), it objected to four keys in twelve runs of a
+pool. All four were one real bug: a Put that was read, removed, and then stored again by its own retry
+([bugs.md](bugs.md#remove-and-clear)). feda305 fixed that.
+
+**False alarms.** After that fix the narrowed rules objected to nothing in fifteen runs of a pool: nine of 250 s with the frequent
+Removes (seeds 589413916, 321993544 and 986500235), and six as usual (757472987 and 356163912). But three of the fifteen failed on
+other grounds, under the old checker too. Six pools were sharing 24 cores at a load of 130 to 165.
+
+| Failure | Cause |
+|---|---|
+| `liveness`: 240 KiB of SSD outlived the last Clear | A real leak, now fixed: a FREE was sent only once to an absent node. |
+| `saved`, in the same run: an object with one replica was lost, and no log said so | Its node had restarted, and its shard was rebuilt. Nine seconds after a partition had healed, some shards still had only one copy, whose server was then killed. The checker allows 4 s for a server's return, so it did not expect a rebuild. **Not changed.** |
+| `saved`: one restore said "overloaded" after 1.9 s | Probably shed by its own client, whose limit is a third of the call's time. **Not confirmed.** |
+| `saved`: one restore said "unavailable" after 2.3 s, with its only node up | **Not explained.** The next read of that key succeeded. |
 
 ## Tests that their authors replaced
 
@@ -157,13 +190,33 @@ clean. The bugs below were planted for the occasion, and not kept, unless they h
 | `conftest.py` restores SIGINT, and hides `CI` from pytest | | Touches no assertion. |
 | `test_ssd.py` waits before it counts promotions | Promote at the first read; never promote: both caught | As strict. The wait only adds a condition. |
 | The paused writer waits for every thread to stop | `late_write_accepted`: caught | As strict. |
-| The power cut mounts a copy of the image | No sync of the catalogue: caught. No sync of the payload: **missed** | As strict as before, which never caught the second: see [ssd-tier.md](ssd-tier.md). |
+| The power cut mounts a copy of the image | No sync of the catalogue: caught. No sync of the payload: **missed** | As strict as before, which never caught the second either. [ssd-tier.md](ssd-tier.md) says what does. |
 | A lease may grow by the transit of its snapshots | Each copy of a shard adds 1 s, or 20 ms: caught. Adds 2 ms: **missed** | The allowance came to 11 ms over 19 failovers, and the test's own requests take longer than that. `ALeaseHoldsAcrossFailoversAndIsNotStretchedByThem`, a unit test, catches the 2 ms. |
 | `kvtarn bench meta` counts fewer things as losses (b2c5c97) | A backup drops 1 record in 997; a declined eviction erases its record; 1 key in 9,973 misses: it reported 23, 68 and 6 lost | Strict enough. An eviction that was never answered excuses that object's misses for good, and only the final count of objects covers those. |
 | `ALoneLeaderThatCountsAJoinerStillReadsEtcd` has a second, dead server (b6ddf17) | `lone_leader_skips_etcd`: caught | As strict. |
 
+### Changed with the final Remove (c9f5c23) and the Put that acts once (feda305)
+
+| Change | Planted bug, and the seeds of 2,000 that failed | Verdict |
+|---|---|---|
+| The simulator's `removed` has a second part, which forbids a node even to offer a removed object | A withdrawn replica in memory is still offered: 58. A node that is present but not attached is not waited for: 2. A server that has just started confirms at once: **0**, but `AYoungServerCannotYetTellWhoIsAbsent` asserts against it | Stricter. The first part is unchanged. |
+| `saved` excuses a Remove only for objects from before its horizon | A repeat at the next leader takes a later Put: 16 | Stricter. |
+| `cleared` and `removed` follow a Put's bytes through its retries | | Stricter, by reading: a condition was added with "or". |
+| The scenario of the leased spare became `Remove.SpareHadLeftTheIndexUnderALease` | | Stricter: the servers now die at the confirmation, not 0.29 s after. |
+| The unit tests' `Remove()` returns its confirmation and does not expect it | | Four older tests now ignore it. They keep their other assertions, and `leader_remove_test.cc` holds the confirmation. |
+| `object_ids_test.cc` went with the code that it tested | | Its successor has the extremes: the highest id against an epoch of 2^39. |
+| Hand-made greetings use the current protocol version; a forged Remove takes both steps | | As strict. Left alone, the greetings would have been turned away at the door, and tested nothing. |
+
+### Changed with the shedding of load
+
+| Change | Verdict, by reading |
+|---|---|
+| `test_a_deposed_leader_answers_nothing_stale` skips a pushed shard map, as it did deferrals | As strict. A map answers no lookup, and every other item is still checked. |
+| The simulator's restores may be turned away by a busy SSD | No check changed. |
+
 ## Still open
 
-Since 5781e08, object ids keep their order across `kvtarn recover`. A rebuild can still keep the older of two objects, and free the
-saved one, if their ids have wrapped round, or if etcd was recovered between them from a disk older than an earlier recovery. The key
-stays readable, with the other Put's bytes. The nemesis never runs `recover`, so no history here tests that fix.
+- A rebuild could keep the older of two objects if a recovery of etcd had set the epochs back: [promises.md](../docs/promises.md)
+  says when. The nemesis never runs `kvtarn recover`, so no history here goes near that.
+- The nemesis rots disks but does not make them fail, so the checker has no excuse for a removed key that returns from a failed SSD.
+  Whoever adds that fault must add the excuse.

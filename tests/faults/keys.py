@@ -57,6 +57,7 @@ class KeyCheck:
         self._glimpses = [call for call, result in key.puts.values() if result == "exists"]
         self._glimpses += [call for call, write in key.hits if write is True]
         self._published_by = {write: call.end for call, write in reversed(self._sightings)}
+        self._put_began = {id(call): key.puts[write][0].begin for call, write in self._sightings}
         self._present = _Latest([call for call, _ in self._sightings] + self._glimpses)
         self._stored = _Latest([call for call, _ in stored])
         self._leased = _Latest([call for call, write in key.hits if write is True])
@@ -89,25 +90,40 @@ class KeyCheck:
                 yield promise, f"no Put can have been there for {call}, which found one"
 
     def _forbids(self, write: int, call: Call) -> str | None:
-        published = self._published_by.get(write, math.inf) + self._skew
-
-        def between(erasures: list[Call]) -> list[Call]:
+        def confirmed_since(time: float, erasures: list[Call]) -> list[Call]:
             return [
                 e
                 for e in erasures
-                if published < e.begin and e.end + self._skew < call.begin and e.results[0]
+                if time + self._skew < e.begin and e.end + self._skew < call.begin and e.results[0]
             ]
 
-        if between(self._key.clears):
+        put, published = self._key.puts[write][0], self._published_by.get(write, math.inf)
+        if confirmed_since(published, self._key.clears):
             return "cleared"
-        if any(not self._outages.may_undo(remove, call.end) for remove in between(self._key.removes)):
+        # A Remove ends the key's claim too, so a Put that had said "unknown" cannot land after it.
+        removes = confirmed_since(min(published, put.end), self._key.removes)
+        if any(not self._may_survive(put, remove, call.end) for remove in removes):
             return "removed"
         return None
+
+    def _may_survive(self, put: Call, remove: Call, time: float) -> bool:
+        """Whether the Put's object may be back by that time, in spite of the confirmed Remove."""
+        during = remove.begin - self._skew, remove.end + self._skew
+        if self._outages.nodes_hit({"rewind"}, remove.begin - self._skew, time):
+            return True
+        if self._outages.rebuilding(put.begin, time):
+            return self._outages.may_be_absent(None, *during)
+        # Even on an absent node, the index bars the replicas that it knew of. That leaves those that it had
+        # dropped, and those that a restarted node finds on its SSD.
+        drops = [d for d in self._key.drops if d.node and put.begin - self._skew <= d.time <= time]
+        holders = {drop.node for drop in drops if drop.reason != "removed"}
+        holders |= self._outages.nodes_hit(LOSES_MEMORY, put.begin, time)
+        return any(self._outages.may_be_absent(node, *during) for node in holders)
 
     def _winners(self) -> Iterator[Violation]:
         for (one, first), (other, second) in pairwise(self._sightings):
             begin = min(one.begin, other.begin)
-            if first == second or self._ending(begin, other.end):
+            if first == second or self._ending(begin, other.end, one, other):
                 continue
             if not self._stand_in(first, second, begin, other):
                 yield "winners", f"it held one write for {one}, and another for {other}, with no end between"
@@ -149,7 +165,7 @@ class KeyCheck:
                 self._tally["hits late in a lease"] += 1
 
     def _excuse(self, call: Call, reason: str | None, witness: Call, leased: bool = False) -> str | None:
-        if ending := self._ending(witness.begin, call.end, leased):
+        if ending := self._ending(witness.begin, call.end, witness, leased=leased):
             return ending
         if reason in _NO_ANSWER and call.timeout < HURRIED_S:
             return "hurried"
@@ -170,16 +186,19 @@ class KeyCheck:
             return "every holder out"
         return None
 
-    def _ending(self, begin: float, end: float, leased: bool = False) -> str | None:
-        """What may have ended the key's object in that time."""
+    def _ending(self, begin: float, end: float, *witnesses: Call, leased: bool = False) -> str | None:
+        """What may have ended, in that time, the object that one of the `witnesses` saw."""
+        put_began = min(self._put_began.get(id(witness), -math.inf) for witness in witnesses) - self._skew
         begin, end = begin - self._skew, end + self._skew
         drops = [drop for drop in self._key.drops if not drop.node and begin <= drop.time <= end]
         reasons = {drop.reason for drop in drops}
         for name, calls in (("removed", self._key.removes), ("cleared", self._key.clears)):
             for call in calls:
-                # One that was not confirmed may land at any later time, but then the log says so.
-                late = name in reasons and not (call.results and call.results[0])
+                # One that was not confirmed may land at any later time, but then the log says so. Even so, a
+                # Remove takes no Put that began after it was over.
                 over = call.end if call.results else call.begin + call.timeout
+                late = name in reasons and not (call.results and call.results[0])
+                late = late and (name == "cleared" or put_began <= over)
                 if call.begin <= end and (late or begin <= over):
                     return name
         if "evicted" in reasons and self._full and not leased:

@@ -7,11 +7,10 @@ from collections import defaultdict
 from history import Call, Fault, History, Process
 
 RETURN_S = 4  # A process is back in service this long after its fault ends.
+HEARTBEAT_S = 0.25  # A node was last heard at most this long before its fault began.
 ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
-HANDOVER_S = 2  # A metadata server has lost its shards this long after it began to fail or to stop.
-RECORDED_S = 0.25  # A holder has recorded a Remove this long after it was confirmed.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 LOSES_MEMORY = {"kill", "stop", "wipe", "rewind"}
 
@@ -74,15 +73,13 @@ class Outages:
         self._frozen = _lingering([(a, b) for a, b in starved if b - a > ABSENT_S * 2 / 3])
         suspected = _lingering([(a, b) for a, b in starved if b - a > SUSPECT_S])
 
+        cuts = [f for f in history.faults if f.kind == "cut" and "meta" in " ".join(f.targets)]
+        self._deaf = _lingering([(f.begin, f.end) for f in cuts])
+
         no_copy = self._at_once("meta", 3)
         no_failover = _common(self._at_once("etcd", 2), self._at_once("meta", 1) + suspected)
         self._no_metadata = _lingering(no_copy) + _lingering(no_failover)
         restarts = [f for f in history.faults if f.kind in LOSES_MEMORY and "meta" in " ".join(f.targets)]
-        self._failovers = [(a, b + HANDOVER_S) for a, b in starved if b - a > SUSPECT_S] + [
-            (f.begin, f.begin + HANDOVER_S)
-            for f in history.faults
-            if f.kind != "slow" and "meta" in " ".join(f.targets)
-        ]
         self._rebuilds = [
             span
             for span in _lingering(no_copy)
@@ -131,14 +128,11 @@ class Outages:
             if any(f.kind in kinds and f.begin <= end and begin <= f.end for f in self._faults[node])
         }
 
-    def may_undo(self, remove: Call, time: float) -> bool:
-        """Whether the removed key may be back by that time."""
-        if self.nodes_out(remove.begin, remove.end) or self.nodes_hit({"rewind"}, remove.begin, time):
-            return True
-        # Word of it may not have reached a holder's disk, and a rebuilt shard does not remember it.
-        span = remove.begin, remove.end + RECORDED_S
-        unheard = self.nodes_out(*span) or overlaps(self._failovers, *span)
-        return bool(unheard) and self.rebuilding(remove.end, time)
+    def may_be_absent(self, node: str | None, begin: float, end: float) -> bool:
+        """Whether a leader, at some moment of that time, may not have heard it for ABSENT_S. None is any."""
+        spans = self._deaf + [s for name in self._nodes if node in (name, None) for s in self._out[name]]
+        silent = [(first + ABSENT_S - HEARTBEAT_S, last) for first, last in spans]
+        return overlaps(silent, begin, end) or self.frozen(begin, end)
 
     def may_have_lost(self, node: str, time: float) -> bool:
         """Whether a leader had a reason, then, to give up a replica on the node."""

@@ -63,6 +63,11 @@ def outdated() -> Story:
     return story.fault("kill", 30, 31, *METAS)
 
 
+def missed(since: float = 1, kind: str = "cut") -> Story:
+    """A Remove is confirmed at 15.1, and a node is out from `since` until 20."""
+    return Story().fault(kind, since, 20, "store-a").call("remove", 15, True)
+
+
 ALLOWED = {
     "an older object, until the younger is reported": outdated()
     .hit(32, 1)
@@ -75,8 +80,20 @@ ALLOWED = {
     "an eviction after the lease": Story().call("lookup", 1, True).evict(3.1).miss(3.2),
     "a remove under a lease": Story().call("lookup", 1, True).call("remove", 1.5, True).miss(2),
     "a late remove": Story().call("remove", 1, False).hit(9).drop(10, "removed", None).miss(11),
-    "a remove that a node missed": Story().fault("cut", 1, 3, "store-a").call("remove", 2, True).hit(9),
-    "a remove that dies with the index": Story().call("remove", 1, True).fault("kill", 1.1, 3, *METAS).hit(9),
+    "back from an absent node, by a rebuild": missed().fault("kill", 20, 21, *METAS).hit(30),
+    "back from an absent node that had been given up": missed().drop(14.5, "lost", "store-a").hit(30),
+    "back from an absent node that restarted": missed().fault("kill", 20, 21, "store-a").hit(30),
+    "back from a node that the leader could not hear": Story()
+    .fault("cut", 1, 3, "meta-a")
+    .call("remove", 3, True)
+    .fault("kill", 20, 21, *METAS)
+    .hit(30),
+    "back from an old disk": Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").hit(9),
+    "an unknown put that overlaps a remove": Story()
+    .evict(1)
+    .put(2, 2, "unknown")
+    .call("remove", 2.05, True)
+    .hit(3, 2),
     "both holders away": Story().fault("pause", 1, 5, "store-a", "store-b").miss(3).hit(20),
     "the last holder away": Story().drop(1, "evicted", "store-a").fault("cut", 2, 5, "store-b").miss(4),
     "both holders killed": Story().fault("kill", 1, 2, "store-a", "store-b").lose(3).miss(30).put(31, 2),
@@ -136,6 +153,14 @@ FORBIDDEN = {
         "saved",
         Story().call("remove", 1, True).put(2, 2).drop(3, "removed", None).miss(4),
     ),
+    "a late remove that takes a later put": (
+        "saved",
+        Story().call("remove", 1, False).put(2, 2).drop(3, "removed", None).miss(4),
+    ),
+    "a late remove that makes room for a second winner": (
+        "winners",
+        Story().call("remove", 1, False).put(2, 2).drop(3, "removed", None).put(4, 3),
+    ),
     "lost with no fault": ("replicas", Story().lose(1).miss(2)),
     "lost within the grace": ("replicas", Story().fault("cut", 1, 5, "store-a", "store-b").lose(4)),
     "an eviction under a lease": ("lease", Story().call("lookup", 1, True).evict(2).miss(2.5)),
@@ -149,9 +174,30 @@ FORBIDDEN = {
         "removed",
         Story().fault("kill", 1, 6, "meta-a").call("remove", 5, True).fault("kill", 20, 21, *METAS).hit(30),
     ),
-    "back although the node failed a second later": (
+    "back because everything failed as it was confirmed": (
         "removed",
-        Story().call("remove", 1, True).fault("kill", 2.1, 3, *METAS, "store-a").hit(9),
+        Story().call("remove", 1, True).fault("kill", 1.1, 3, *METAS, "store-a").hit(9),
+    ),
+    "back from a node that was not yet absent": (
+        "removed",
+        missed(since=14.5, kind="kill").fault("kill", 20, 21, *METAS).hit(30),
+    ),
+    "back although the index knew of the absent replica": ("removed", missed(since=10).hit(30)),
+    "back although the node that restarted had heard": (
+        "removed",
+        missed(since=10).fault("kill", 20, 21, "store-b").hit(30),
+    ),
+    "back from a node that was present but had missed an eviction": (
+        "removed",
+        Story().evict(1).call("remove", 2, True).fault("kill", 20, 21, *METAS).hit(30),
+    ),
+    "back although the disk was rolled back before": (
+        "removed",
+        Story().fault("rewind", 1, 2, "store-a").call("remove", 9, True).hit(10),
+    ),
+    "an unknown put that lands after a remove": (
+        "removed",
+        Story().evict(1).put(2, 2, "unknown").call("remove", 3, True).hit(4, 2),
     ),
     "back from a clear": ("cleared", Story().fault("cut", 0.5, 3, "store-a").call("clear", 1, True).hit(9)),
     "exists after a clear": ("cleared", Story().call("clear", 1, True).put(2, 2, "exists")),
