@@ -2,6 +2,8 @@
 // simulator draws others.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
 namespace kvtarn {
@@ -34,6 +36,10 @@ struct Timing {
 
   // A request with no answer after this long is sent again, to whoever leads by then.
   Duration resend = 100ms;
+
+  // How long to wait after sending the same thing for this many times. An answer is far more often late than
+  // lost, and repeats at a steady pace would keep a pool that has fallen behind from catching up.
+  Duration ResendAfter(int sends) const { return resend * (1 << std::clamp(sends - 1, 0, 3)); }
 };
 
 // How long a grantor honours a lease of this term: any two clocks' rates may differ by up to 2%.

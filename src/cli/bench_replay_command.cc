@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 #include <iostream>
+#include <thread>
 
 #include "base/status.h"
 #include "bench/replay/replay.h"
@@ -138,6 +139,17 @@ absl::Status NameServers(ReplayFlags& flags, bench::Subject& subject) {
   return fault.status();
 }
 
+absl::StatusOr<bench::Reference> StartReference(const ReplayFlags& flags, const bench::Tape& tape) {
+  const launch::PoolSpec& spec = flags.pool.spec;
+  if (flags.parts.parts == 1) return bench::Reference::Start(tape, spec.nodes, spec.memory_bytes);
+  auto addresses = net::ParseAddressList(flags.pool.named.address);
+  if (!addresses.ok() || addresses->size() != flags.parts.parts) {
+    return absl::InvalidArgumentError(
+        "for plain sockets, --address must list a HOST:PORT for each part to serve on");
+  }
+  return bench::Reference::StartOneOf(tape, *std::move(addresses), flags.parts.part, spec.memory_bytes);
+}
+
 // `pool` is null for any other store.
 absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_bytes, const bench::Pool* pool) {
   const launch::PoolSpec& spec = flags.pool.spec;
@@ -152,7 +164,7 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
   if (pool != nullptr) {
     subject = PoolSubject(*pool, flags);
   } else if (flags.store == "sockets") {
-    reference = bench::Reference::Start(tape, spec.nodes, spec.memory_bytes);
+    reference = StartReference(flags, tape);
     KVTARN_TRY(reference.status());
     subject = {reference->Opener(spec.replicas), reference->servers()};
   } else {
@@ -164,7 +176,10 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
   KVTARN_TRY(record.status());
   bench::Part part;
   *part.mutable_replay() = *record;
-  return Finish(std::move(part), flags.parts, flags.result);
+  const absl::Status finished = Finish(std::move(part), flags.parts, flags.result);
+  // The first part still needs every server, to time its idle restores.
+  if (reference.ok() && flags.parts.part != 0) std::this_thread::sleep_for(15s);
+  return finished;
 }
 
 absl::Status CheckFlags(const ReplayFlags& flags) {

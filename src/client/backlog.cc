@@ -3,8 +3,10 @@
 namespace kvtarn::client {
 namespace {
 
-// A shorter transfer measures the round trip, not the pace; and so little is never worth holding back.
+// A shorter transfer measures the round trip, not the pace, and so little is not worth holding back; unless
+// there are very many.
 constexpr uint64_t kLeastBytes = 1 << 20;
+constexpr int kManyTransfers = 32;
 constexpr Duration kMemory = 500ms;
 // Calls that come later take their share of the link too, and one node may be slower than the rest.
 constexpr int kSafetyFactor = 3;
@@ -12,7 +14,7 @@ constexpr int kSafetyFactor = 3;
 }  // namespace
 
 bool Backlog::Admits(Instant now, uint64_t bytes, Instant deadline, Duration longest) const {
-  if (bytes_per_s_ == 0 || bytes < kLeastBytes) return true;
+  if (bytes_per_s_ == 0 || (bytes < kLeastBytes && transfers_ < kManyTransfers)) return true;
   const double needed_s = static_cast<double>(outstanding_bytes_ + bytes) / bytes_per_s_;
   // With nothing under way, only trying can correct a pace that is out of date.
   if (outstanding_bytes_ == 0) return needed_s < ToSeconds(deadline - now) || now - timed_at_ > kMemory;
@@ -21,7 +23,7 @@ bool Backlog::Admits(Instant now, uint64_t bytes, Instant deadline, Duration lon
 
 void Backlog::NoteDelivered(Instant now, const Mark& start, uint64_t bytes) {
   delivered_bytes_ += bytes;
-  if (bytes < kLeastBytes || now <= start.at) return;
+  if ((bytes < kLeastBytes && start.transfers < kManyTransfers) || now <= start.at) return;
   const double pace =
       static_cast<double>(delivered_bytes_ - start.delivered_bytes) / ToSeconds(now - start.at);
   if (pace < bytes_per_s_ && now - timed_at_ < kMemory) return;

@@ -17,6 +17,7 @@ class Backlog {
   struct Mark {
     Instant at;
     uint64_t delivered_bytes = 0;
+    int transfers = 0;  // Under way.
   };
 
   // Whether to begin moving `bytes` for a call with this deadline. The backlog is kept within `longest`.
@@ -25,12 +26,15 @@ class Backlog {
   void Add(uint64_t bytes) { outstanding_bytes_ += bytes; }
   void Remove(uint64_t bytes) { outstanding_bytes_ -= bytes; }
 
-  Mark MarkAt(Instant now) const { return {now, delivered_bytes_}; }
+  // Around each transfer.
+  Mark Begin(Instant now) { return {now, delivered_bytes_, ++transfers_}; }
+  void End() { --transfers_; }
   // A transfer has gone well. One that broke or stalled says nothing about the pace of the others.
   void NoteDelivered(Instant now, const Mark& start, uint64_t bytes);
 
  private:
   uint64_t outstanding_bytes_ = 0;
+  int transfers_ = 0;
   uint64_t delivered_bytes_ = 0;
   double bytes_per_s_ = 0;  // The best of late, over all transfers together. Zero until one has been timed.
   Instant timed_at_{};

@@ -33,6 +33,7 @@ void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
     Source* source = FindSource(ReplicaId{location.replica()});
     if (source == nullptr) source = &sources_.emplace_back(Source{location});
     source->listed = true;
+    *source->location.mutable_crowding() = location.crowding();
     if (!location.relay()) source->lease_until = lease_until;
   }
   looked_since_failure_ = true;
@@ -217,6 +218,17 @@ uint64_t ChunkRead::wanted_bytes() const {
   uint64_t bytes = 0;
   for (const Range& range : wanted_) bytes += range.length;
   return outcome_ ? 0 : bytes;
+}
+
+const wire::Crowding& ChunkRead::crowding() const {
+  const wire::Crowding* least = &wire::Crowding::default_instance();
+  for (const Source& source : sources_) {
+    if (!Usable(source)) continue;
+    const wire::Crowding& crowding = source.location.crowding();
+    if (crowding.stream_bytes_per_s() == 0) return crowding;
+    if (crowding.stream_bytes_per_s() > least->stream_bytes_per_s()) least = &crowding;
+  }
+  return *least;
 }
 
 ChunkRead::Source* ChunkRead::FindSource(ReplicaId replica) {

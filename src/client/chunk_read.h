@@ -54,6 +54,8 @@ class ChunkRead {
   // kNone once it is verified.
   std::optional<StopReason> outcome() const { return outcome_; }
   uint64_t wanted_bytes() const;
+  // At the least crowded of its sources.
+  const wire::Crowding& crowding() const;
 
  private:
   struct Source {

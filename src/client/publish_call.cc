@@ -78,6 +78,11 @@ bool PublishCall::StartStream(Instant now) {
   for (size_t i = ended_puts_;
        i < puts_.size() && bytes < kStreamBytes && copies.size() < kMaxCopiesPerStream; ++i) {
     Put& put = puts_[i];
+    if (put.CrowdedOut(deadline() - now)) {
+      // The chunks behind a hole are of no use to anybody.
+      for (size_t later = i; later < puts_.size(); ++later) puts_[later].GiveUpIfUnsent();
+      continue;
+    }
     if (!copies.empty() && bytes + put.size_bytes() > kStreamBytes) continue;
     for (const auto& [node, copy] : put.UnsentCopies()) {
       if (!copies.empty() && node != transfer.node) continue;
@@ -96,10 +101,10 @@ bool PublishCall::StartStream(Instant now) {
   }
   if (copies.empty()) return false;
 
-  const auto stream = streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now},
-                                                             std::move(copies),
-                                                             bytes,
-                                                             context_.writing.MarkAt(now)});
+  const auto stream = streams_.insert(
+      streams_.end(),
+      Stream{
+          {.node = transfer.node, .started_at = now}, std::move(copies), bytes, context_.writing.Begin(now)});
   context_.writing.Add(bytes);
   stream->transfer.id = context_.mover.Start(
       std::move(transfer), [this, stream](Instant then, const std::vector<PartResult>& results) {
@@ -116,6 +121,7 @@ void PublishCall::Finish(Instant now, std::list<Stream>::iterator stream,
     context_.counters.bytes_written += results[i].bytes;
   }
   context_.writing.Remove(stream->bytes);
+  context_.writing.End();
   if (results.back().status == wire::OK) context_.writing.NoteDelivered(now, stream->mark, stream->bytes);
   if (results.back().status == wire::BROKEN && !stream->transfer.cancelled) {
     ++context_.counters.broken_transfers;

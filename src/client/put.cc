@@ -1,6 +1,7 @@
 #include "client/put.h"
 
 #include "base/probe.h"
+#include "client/crowding.h"
 #include "wire/convert.h"
 
 namespace kvtarn::client {
@@ -74,7 +75,12 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
     StartOver(now);
   } else {
     due_at_ = now + repeat;
-    if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return;
+    if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) {
+      for (size_t i = 0; i < std::min<size_t>(targets_.size(), answer.targets_size()); ++i) {
+        *targets_[i].target.mutable_crowding() = answer.targets(static_cast<int>(i)).crowding();
+      }
+      return;
+    }
     object_ = answer.object();
     for (const wire::Target& target : answer.targets()) targets_.push_back({target});
   }
@@ -86,6 +92,13 @@ std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
     if (!targets_[i].taken) copies.emplace_back(targets_[i].target.node(), Copy{attempt_, i});
   }
   return copies;
+}
+
+bool Put::CrowdedOut(Duration time_left) const {
+  if (std::ranges::any_of(targets_, &Target::taken)) return false;
+  CrowdedWork work(time_left);
+  for (const Target& each : targets_) work.Add(each.target.crowding(), size_bytes_, size_bytes_);
+  return !work.Fits(std::max<size_t>(targets_.size(), 1));
 }
 
 WritePart Put::Take(const Copy& copy) {
@@ -156,6 +169,10 @@ void Put::GiveUp() {
   const bool unknown = in_doubt_ || phase_ == Phase::kPublishing;
   DropAttempt();
   End(unknown ? PutResult::kUnknown : PutResult::kRefused);
+}
+
+void Put::GiveUpIfUnsent() {
+  if (std::ranges::none_of(targets_, &Target::taken)) GiveUp();
 }
 
 void Put::DropAttempt() {

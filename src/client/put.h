@@ -22,9 +22,12 @@ class Put {
   Instant Poll(Instant now, bool advancing);
   // Ends it as refused, or as unknown if a publish may have got through (R3).
   void GiveUp();
+  void GiveUpIfUnsent();
 
   // The targets that wait for their bytes.
   std::vector<std::pair<Address, Copy>> UnsentCopies() const;
+  // It has its ticket, but has sent nothing, and a target is too crowded for it to end in time.
+  bool CrowdedOut(Duration time_left) const;
   // Every copy taken must come back through Finish.
   WritePart Take(const Copy& copy);
   void Finish(Instant now, const Copy& copy, const PartResult& result);

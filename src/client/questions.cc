@@ -114,7 +114,7 @@ void Questions::Check(Instant now, Tag tag, Question& question) {
   if (leader.empty() || question.sends > 0 || Refusing(leader)) leaders_.Doubt(leader);
   if (!leader.empty() && now >= question.resend_at) {
     question.writer(Raw(tag), outbox_.To(leader));
-    question.resend_at = now + timing_.resend * std::min(++question.sends, 4);
+    question.resend_at = now + timing_.ResendAfter(++question.sends);
   }
 }
 

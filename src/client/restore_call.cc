@@ -1,6 +1,7 @@
 #include "client/restore_call.h"
 
 #include "base/probe.h"
+#include "client/crowding.h"
 #include "client/lookup_call.h"
 #include "wire/convert.h"
 
@@ -43,6 +44,7 @@ Instant RestoreCall::Advance(Instant now) {
     if (std::ranges::all_of(stream.stripes, settled)) stream.transfer.Cancel(context_.mover);
   }
   StartStreams(now);
+  if (admission_ == Admission::kShed) KeepLeased(now);  // Which finds every chunk settled.
 
   if ((streams_.empty() || KVTARN_MUTANT("call_ends_before_its_transfers")) && settled_ == chunks_.size()) {
     Report(now);
@@ -79,29 +81,32 @@ Instant RestoreCall::KeepLeased(Instant now) {
 
 void RestoreCall::LookUp(Instant now, Chunk& chunk) {
   const ReplicaId failed_relay = chunk.read.failed_relay();
-  const auto write = [this, &chunk, failed_relay](uint64_t tag, wire::Message& batch) {
+  // The slower a restore, the less often it renews. Otherwise a slow pool would be asked ever more.
+  const Duration longest = std::min(4 * timing().restore_lease, timing().max_lease);
+  const Duration term = std::max(timing().restore_lease, std::min<Duration>(now - started_at_, longest));
+  const auto write = [this, &chunk, failed_relay, term](uint64_t tag, wire::Message& batch) {
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(tag);
     ToWire(chunk.read.key(), lookup.mutable_key());
-    lookup.set_term_us(ToMicros(timing().restore_lease));
+    lookup.set_term_us(ToMicros(term));
     lookup.set_will_read(!chunk.read.found() || failed_relay != ReplicaId{});
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
   };
-  const auto listen = [this, &chunk, failed_relay](Instant, Answer answer) {
+  const auto listen = [this, &chunk, failed_relay, term](Instant, Answer answer) {
     context_.questions.Withdraw(chunk.lookup);
     const StopReason outcome = OutcomeOf(chunk.read.key(), answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
       // The lease counts from before we asked (R5), which was half a term before the renewal is due.
-      chunk.read.Found(*hit, chunk.renew_at + timing().restore_lease / 2);
+      chunk.read.Found(*hit, chunk.renew_at + term / 2);
     } else {
       chunk.read.NotFound(outcome);
     }
     if (failed_relay != ReplicaId{}) chunk.read.Redirected(hit);
     Wake();
   };
-  chunk.renew_at = now + timing().restore_lease / 2;
+  chunk.renew_at = now + term / 2;
   chunk.lookup = context_.questions.Ask(now, chunk.read.key(), write, listen);
 }
 
@@ -139,9 +144,9 @@ void RestoreCall::StartStreams(Instant now) {
   for (; end < chunks_.size() && (past_gaps_ || chunks_[end].read.found()); ++end) {
     wanted_bytes += chunks_[end].read.wanted_bytes();
   }
-  if (!Admit(now, wanted_bytes)) return;
+  if (!NodesHaveRoom(now, end, wanted_bytes) || !Admit(now, wanted_bytes)) return;
   const size_t streams = context_.settings.streams;
-  const uint64_t stripe_bytes = std::clamp(wanted_bytes / streams, kMinStripeBytes, kMaxStripeBytes);
+  const uint64_t stripe_bytes = StripeBytes(wanted_bytes);
   for (size_t i = settled_; i < end && streams_.size() < streams;) {
     if (chunks_[i].read.NextSource(now) == nullptr) {
       ++i;
@@ -149,6 +154,27 @@ void RestoreCall::StartStreams(Instant now) {
       StartStream(now, i, end, stripe_bytes);
     }
   }
+}
+
+uint64_t RestoreCall::StripeBytes(uint64_t wanted_bytes) const {
+  return std::clamp(wanted_bytes / context_.settings.streams, kMinStripeBytes, kMaxStripeBytes);
+}
+
+// It is shed at once, not held back: all that waited for a crowd to thin would come back as the next.
+bool RestoreCall::NodesHaveRoom(Instant now, size_t end, uint64_t wanted_bytes) {
+  if (admission_ == Admission::kAdmitted || wanted_bytes == 0) return true;
+  const size_t streams = context_.settings.streams;
+  CrowdedWork work(deadline() - now);
+  for (size_t i = settled_; i < end; ++i) {
+    work.Add(chunks_[i].read.crowding(), chunks_[i].read.wanted_bytes(), StripeBytes(wanted_bytes));
+  }
+  if (!work.Fits(streams)) {
+    admission_ = Admission::kShed;
+    Expire(StopReason::kOverloaded);
+    return false;
+  }
+  const bool length_known = end == chunks_.size() || chunks_[end].read.outcome();
+  return !work.crowded() || length_known;
 }
 
 // A restore that is held back for a third of its time is shed: the caller does better to compute.
@@ -178,7 +204,7 @@ void RestoreCall::SetBacklog(uint64_t bytes) {
 void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes) {
   Transfer transfer{.node = chunks_[first].read.NextSource(now)->node()};
   const auto stream = streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now}});
-  stream->mark = context_.reading.MarkAt(now);
+  stream->mark = context_.reading.Begin(now);
   uint64_t bytes = 0;
   for (size_t i = first; i < end && bytes < stripe_bytes && transfer.reads.size() < kMaxStripesPerStream;
        ++i) {
@@ -211,6 +237,7 @@ void RestoreCall::Finish(Instant now, std::list<Stream>::iterator stream,
     chunks_[index].read.Finish(now, stripe, results[i], transfer.cancelled && !stream->relay_stalled);
     bytes += results[i].bytes;
   }
+  context_.reading.End();
   if (stream->relayed) {
     // Neither its pace nor its breaking says anything about its node.
   } else if (results.back().status == wire::OK) {

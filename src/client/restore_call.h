@@ -42,6 +42,8 @@ class RestoreCall final : public Call {
   void LookUp(Instant now, Chunk& chunk);
   void Watch(Instant now, Stream& stream);
   void StartStreams(Instant now);
+  bool NodesHaveRoom(Instant now, size_t end, uint64_t wanted_bytes);
+  uint64_t StripeBytes(uint64_t wanted_bytes) const;
   bool Admit(Instant now, uint64_t wanted_bytes);
   void SetBacklog(uint64_t bytes);
   void StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes);
@@ -55,7 +57,7 @@ class RestoreCall final : public Call {
   std::vector<Chunk> chunks_;
   size_t settled_ = 0;  // The chunks before this one have their outcome.
   std::list<Stream> streams_;
-  enum class Admission { kUnasked, kHeldBack, kAdmitted } admission_ = Admission::kUnasked;
+  enum class Admission { kUnasked, kHeldBack, kShed, kAdmitted } admission_ = Admission::kUnasked;
   uint64_t backlog_bytes_ = 0;  // This call's part of the client's.
 };
 

@@ -14,6 +14,7 @@ struct WatchedTransfer {
   bool cancelled = false;
 
   void Observe(Instant now, const Mover& mover) {
+    if (bytes_moved == 0 && mover.Queued(id)) started_at = advanced_at = now;
     if (const uint64_t moved = mover.BytesMoved(id); moved > bytes_moved) {
       bytes_moved = moved;
       advanced_at = now;

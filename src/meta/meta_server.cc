@@ -5,8 +5,8 @@
 namespace kvtarn::meta {
 namespace {
 
-bool HasMap(const wire::Heartbeat& heartbeat, const PoolRecord& record) {
-  return PoolId{heartbeat.pool()} == record.id && heartbeat.map_version() >= record.version;
+bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
+  return PoolId{pool} == record.id && version >= record.version;
 }
 
 }  // namespace
@@ -28,7 +28,12 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
 
   const PoolId nodes_pool{message.heartbeat().pool()};
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
-  if (message.has_map_request() || (message.has_heartbeat() && !HasMap(message.heartbeat(), record()))) {
+  if (message.has_map_request()) {
+    // Every client that waits for an answer asks, so this is cheap just when the server is behind.
+    wire::ShardMap& answer = *outbox().To(from).mutable_map();
+    if (!HasMap(message.map_request().pool(), message.map_request().version(), record())) answer = map();
+  }
+  if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), message.heartbeat().map_version(), record())) {
     *outbox().To(from).mutable_map() = map();
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.petitions().Clear(from, clear);

@@ -55,4 +55,12 @@ void RaiseFileLimit();
 // as it fills, and each time every thread that opens a socket waits for tens of milliseconds.
 void GrowFileTable();
 
+// One direction of a connection, as the kernel has counted it. Safe beside other calls on the socket.
+struct Traffic {
+  uint64_t bytes = 0;    // That the peer has acknowledged, or that this process has taken.
+  bool pending = false;  // More has been sent than that.
+};
+Traffic TrafficOut(const Fd& socket);
+Traffic TrafficIn(const Fd& socket);
+
 }  // namespace kvtarn::net

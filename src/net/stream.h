@@ -68,6 +68,9 @@ class Stream {
   // For an idle connection: whether the peer has hung up, or has sent what nobody asked for.
   bool Spoiled();
 
+  // Of an accepted connection, which never changes it.
+  const Fd& socket() const { return socket_; }
+
   // From any thread: makes every operation, present and future, fail promptly.
   void Abort();
   // From any thread: since when an operation has been waiting for the peer, or kNever.

@@ -1,5 +1,7 @@
 #include "node/connection.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "net/handshake.h"
 #include "wire/frame.h"
@@ -21,6 +23,14 @@ constexpr uint64_t kPutStepBytes = 4 << 20;
 constexpr Duration kLongestPutPatience = 500ms;  // Well within a claim's term.
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
+
+// Counts as a transfer for as long as it lives, if it is one that `crosses` the link.
+auto Metered(LinkMeter::Gauge& gauge, bool crosses = true) {
+  if (crosses) gauge.Begin(Now());
+  return absl::Cleanup([&gauge, crosses] {
+    if (crosses) gauge.End(Now());
+  });
+}
 
 wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice) {
   wire::NodeMessage message;
@@ -146,6 +156,7 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
   stream_->QueueFrame(answer);
   uint64_t sent_bytes = 0;
   const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
+  const auto metered = Metered(sending_, pace.throttle != nullptr);
   net::Lender lender;
   sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, pace, &lender);
   node_.With([&](StorageNode& node, Instant now) {
@@ -171,6 +182,7 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
     co_await GiveWay(*put);
   }
 
+  const auto metered = Metered(receiving_);
   SharedNode::Held<Reservation> reservation;
   Pieces space;
   const auto waiting = [&] {
@@ -261,6 +273,7 @@ void Connection::Queue(const wire::NodeMessage& answer) {
 
 net::Task<bool> Connection::Flush() {
   if (!batch_) co_return true;
+  const auto metered = Metered(sending_, batch_->pace.throttle != nullptr);
   uint64_t sent_bytes = 0;
   const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
   const bool sent =

@@ -8,6 +8,7 @@
 #include "net/identity.h"
 #include "net/signal.h"
 #include "net/stream.h"
+#include "node/link_meter.h"
 #include "node/right_of_way.h"
 #include "node/shared_node.h"
 #include "peer/payload.h"
@@ -15,13 +16,15 @@
 
 namespace kvtarn::node {
 
-// The operator's cap on the node's use of the network, each way.
+// The node's use of the network, each way: the operator's cap on it, and its measure.
 struct Link {
   explicit Link(uint64_t bytes_per_s) : inbound(bytes_per_s), outbound(bytes_per_s) {}
 
   Throttle inbound;
   Throttle outbound;
   RightOfWay way;
+  LinkMeter receiving;
+  LinkMeter sending;
 };
 
 class Connection {
@@ -77,6 +80,8 @@ class Connection {
   const net::Identity& identity_;
   const Instant accepted_ = Now();
   std::shared_ptr<net::Stream> stream_;
+  LinkMeter::Gauge receiving_{link_.receiving, [this] { return net::TrafficIn(stream_->socket()); }};
+  LinkMeter::Gauge sending_{link_.sending, [this] { return net::TrafficOut(stream_->socket()); }};
   Rights rights_;  // Fixed once admitted.
   std::atomic<bool> admitted_ = false;
   net::Signal signal_;

@@ -21,6 +21,7 @@ DataServer::DataServer(SharedNode& node, Link& link, net::Workers& workers, net:
                net::Spawn(io, Serve(std::move(stream)));
              }));
   net::Spawn(io, Watch());
+  net::Spawn(io, MeasureLink());
 }
 
 net::Task<void> DataServer::Serve(std::shared_ptr<net::Stream> stream) {
@@ -49,6 +50,21 @@ net::Task<void> DataServer::Watch() {
     });
     surplus = count - std::min(count, kMostConnections);
     if (surplus > 0) KVTARN_LOG(kWarn, "too many connections; closing idle ones", {"connections", count});
+  }
+}
+
+// The link's speed is taken from writes alone, since a send returns when the kernel has the bytes.
+net::Task<void> DataServer::MeasureLink() {
+  wire::LinkReport report;
+  for (bool active = false;;) {
+    co_await net::Sleep(active ? 50ms : 250ms);
+    const LinkMeter::Reading in = link_.receiving.Sample(Now(), report.bytes_per_s());
+    const LinkMeter::Reading out = link_.sending.Sample(Now(), report.bytes_per_s());
+    active = in.active || out.active;
+    report.set_bytes_per_s(in.bytes_per_s);
+    *report.mutable_receiving() = in.crowding;
+    *report.mutable_sending() = out.crowding;
+    node_.With([&](StorageNode& node, Instant) { node.NoteLink(report); });
   }
 }
 

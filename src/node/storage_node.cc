@@ -10,6 +10,16 @@ namespace {
 constexpr uint64_t kMostDemotionHeadroom = uint64_t{2} << 30;
 constexpr size_t kMostDemotions = 256;
 
+// Most crowds are bursts, gone before any client would act on them, and not worth a heartbeat to every
+// server.
+bool IsNews(const wire::Crowding& now, const wire::Crowding& announced) {
+  if (FromMicros(std::max(now.lasted_us(), announced.lasted_us())) < 100ms) return false;
+  const uint64_t pace = now.stream_bytes_per_s();
+  const uint64_t before = announced.stream_bytes_per_s();
+  return std::max(pace, before) / 5 * 4 > std::min(pace, before) ||
+         now.lasted_us() / 2 > announced.lasted_us();
+}
+
 }  // namespace
 
 StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk)
@@ -290,6 +300,15 @@ void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
   counters_.set_payload_bytes_received(counters_.payload_bytes_received() + bytes_received);
 }
 
+void StorageNode::NoteLink(const wire::LinkReport& link) {
+  *counters_.mutable_link() = link;
+  if (IsNews(link.sending(), announced_link_.sending()) ||
+      IsNews(link.receiving(), announced_link_.receiving())) {
+    next_heartbeat_ = {};
+    poll_wanted_ = true;
+  }
+}
+
 void StorageNode::SetDraining(bool draining) {
   if (draining == drainer_.draining()) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
@@ -300,6 +319,7 @@ void StorageNode::SetDraining(bool draining) {
 
 void StorageNode::SendHeartbeats(Instant now) {
   next_heartbeat_ = now + config_.timing.node_heartbeat;
+  announced_link_ = counters_.link();
   wire::Heartbeat heartbeat;
   heartbeat.set_name(config_.name);
   heartbeat.set_incarnation(Raw(incarnation_));

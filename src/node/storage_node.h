@@ -54,6 +54,8 @@ class StorageNode final : public Actor {
   void TimeRead(Duration took) { Observe(*counters_.mutable_read_latency(), took); }
   void TimeWrite(Duration took) { Observe(write_latency_, took); }
 
+  void NoteLink(const wire::LinkReport& link);
+
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
 
@@ -96,6 +98,7 @@ class StorageNode final : public Actor {
   Withdrawals withdrawals_;
 
   wire::NodeStats counters_;
+  wire::LinkReport announced_link_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};
   Instant next_tick_{};

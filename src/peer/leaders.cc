@@ -57,7 +57,11 @@ Instant Leaders::Poll(Instant now, Outbox& outbox) {
   }
   // Skipped and not erased, which would shift the rest, so that two dead servers could take turns for ever.
   if (!rota.empty() && rota[next_server_ % rota.size()] == doubted_) ++next_server_;
-  if (!rota.empty()) outbox.To(rota[next_server_++ % rota.size()]).mutable_map_request();
+  if (!rota.empty()) {
+    wire::MapRequest& request = *outbox.To(rota[next_server_++ % rota.size()]).mutable_map_request();
+    request.set_pool(map_.pool());
+    request.set_version(map_.version());
+  }
 
   in_doubt_ = false;
   next_ask_ = now + random_.Jitter(timing_.resend * std::min(++asks_without_news_, 8) / 10);

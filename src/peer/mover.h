@@ -58,6 +58,8 @@ class Mover {
   virtual void Cancel(TransferId transfer) = 0;
   // Payload bytes sent or received so far.
   virtual uint64_t BytesMoved(TransferId transfer) const = 0;
+  // It is still waiting its turn for one of this process's connections, which is no fault of its node's.
+  virtual bool Queued(TransferId /*transfer*/) const { return false; }
 };
 
 }  // namespace kvtarn

@@ -120,7 +120,7 @@ class SocketMover::Impl {
     const size_t parts = transfer.reads.size() + transfer.writes.size();
     auto& job = jobs_[id];
     job.reset(new Job{id, std::move(transfer), std::move(done), std::vector<PartResult>(parts)});
-    waiting_.push_back(job.get());
+    LineOf(*job).push_back(job.get());
     LaunchWaiting();
     return id;
   }
@@ -131,7 +131,7 @@ class SocketMover::Impl {
     Job* job = it->second.get();
     if (job->stream) {
       job->stream->Abort();
-    } else if (std::erase(waiting_, job) > 0) {
+    } else if (std::erase(LineOf(*job), job) > 0) {
       loop_.Post([this, id](Instant now) { Report(now, id, false); });
     }
   }
@@ -139,6 +139,11 @@ class SocketMover::Impl {
   uint64_t BytesMoved(TransferId id) const {
     const auto it = jobs_.find(id);
     return it == jobs_.end() ? 0 : it->second->moved.load(std::memory_order_relaxed);
+  }
+
+  bool Queued(TransferId id) const {
+    const auto it = jobs_.find(id);
+    return it != jobs_.end() && it->second->stream == nullptr;
   }
 
  private:
@@ -158,10 +163,23 @@ class SocketMover::Impl {
     loop_.CheckTokens();  // Tickets are signed with the token of the connection that asked for them.
   }
 
+  std::deque<Job*>& LineOf(const Job& job) {
+    return job.transfer.writes.empty() ? waiting_reads_ : waiting_writes_;
+  }
+
+  // Reads go first, and writes, which may wait long for space, never hold all the connections. But a write
+  // is not kept waiting while none is under way, so neither kind starves.
+  std::deque<Job*>* NextLine() {
+    const bool may_write = !waiting_writes_.empty() && 2 * writing_ < max_connections_;
+    if (waiting_reads_.empty()) return may_write ? &waiting_writes_ : nullptr;
+    return may_write && writing_ == 0 && busy_ > 0 ? &waiting_writes_ : &waiting_reads_;
+  }
+
   void LaunchWaiting() {
-    while (!waiting_.empty() && busy_ < max_connections_) {
-      Job& job = *waiting_.front();
-      waiting_.pop_front();
+    for (auto* line = NextLine(); line != nullptr && busy_ < max_connections_; line = NextLine()) {
+      Job& job = *line->front();
+      line->pop_front();
+      writing_ += line == &waiting_writes_;
       job.stream = TakeIdle(job.transfer.node);
       const bool dial = job.stream == nullptr;
       if (dial) {
@@ -205,6 +223,7 @@ class SocketMover::Impl {
   void Report(Instant now, TransferId id, bool reusable) {
     const std::unique_ptr<Job> job = std::move(jobs_.extract(id).mapped());
     if (job->stream) --busy_;
+    if (job->stream && !job->transfer.writes.empty()) --writing_;
     if (reusable && !job->outdated) idle_.push_front({job->transfer.node, std::move(job->stream)});
     job->stream.reset();
     LaunchWaiting();
@@ -219,9 +238,11 @@ class SocketMover::Impl {
   Throttle* const inbound_;
   uint64_t started_ = 0;
   absl::flat_hash_map<TransferId, std::unique_ptr<Job>> jobs_;
-  std::deque<Job*> waiting_;
+  std::deque<Job*> waiting_reads_;
+  std::deque<Job*> waiting_writes_;
   std::list<Idle> idle_;  // Most recently used first.
   size_t busy_ = 0;
+  size_t writing_ = 0;  // Of those.
 };
 
 SocketMover::SocketMover(net::ActorLoop& loop, net::Workers& workers, net::Identity identity,
@@ -233,6 +254,7 @@ TransferId SocketMover::Start(Transfer transfer, Done done) {
   return impl_->Start(std::move(transfer), std::move(done));
 }
 void SocketMover::Cancel(TransferId transfer) { impl_->Cancel(transfer); }
+bool SocketMover::Queued(TransferId transfer) const { return impl_->Queued(transfer); }
 uint64_t SocketMover::BytesMoved(TransferId transfer) const { return impl_->BytesMoved(transfer); }
 
 }  // namespace kvtarn

@@ -24,6 +24,7 @@ class SocketMover final : public Mover {
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
   uint64_t BytesMoved(TransferId transfer) const override;
+  bool Queued(TransferId transfer) const override;
 
  private:
   class Impl;

@@ -1,6 +1,7 @@
 """Too much load, and clients that misbehave, cost the others little. With -s, they print figures."""
 
 import contextlib
+import itertools
 import json
 import os
 import resource
@@ -9,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MIB, missing, save, wait_until
+from harness import MIB, missing, payload, save, wait_until
 from harness.wire import Line, ask, key_field
 
 # The nodes' links are capped so low that they limit the pool on any machine, however busy.
@@ -125,3 +126,42 @@ def test_a_client_stays_within_its_sockets_however_many_nodes_it_uses(make_pool)
     assert call.result().count == len(keys)
     assert sum(node["replicas"] > 0 for node in pool.status()["nodes"]) > 12
     assert 0 < max(most, sockets(os.getpid()) - before) <= 6 + 1
+
+
+def test_a_newcomer_to_a_crowded_node_gives_up_at_once(make_pool):
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="384MiB", node_flag=["--max-rate=8MiB"])
+    data, long = payload("hot", 8 * MIB), payload("long", 48 * MIB)
+    assert pool.client().put("hot", data).value == "stored"
+    crowd = pool.client(timeout=3600)
+    calls = [crowd.start_publish([f"long-{i}"], [long]) for i in range(6)]
+    calls += [crowd.start_restore(["hot"] * 6, [bytearray(len(data)) for _ in range(6)]) for _ in range(6)]
+    attempts = itertools.count()
+
+    # Each attempt has a client of its own, which knows nothing but what it is told.
+    def restore_is_shed() -> bool:
+        with pool.client(timeout=TIMEOUT_S) as newcomer:
+            return newcomer.restore(["hot"], [bytearray(len(data))]).stopped_by == "overloaded"
+
+    def put_is_shed() -> bool:
+        with pool.client(timeout=TIMEOUT_S) as newcomer:
+            halfway = time.monotonic() + TIMEOUT_S / 2
+            return (
+                newcomer.put(f"new-{next(attempts)}", data).value == "refused" and time.monotonic() < halfway
+            )
+
+    wait_until(put_is_shed, "a Put to be shed")
+    wait_until(restore_is_shed, "a restore to be shed")
+    for call in calls:
+        call.cancel()
+    wait_until(lambda: pool.client(timeout=10).get("hot") == data, "the node to be used again")
+
+
+def test_long_puts_leave_connections_for_restores(make_pool):
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="384MiB", node_flag=["--max-rate=4MiB"])
+    client = pool.client(max_connections=4, timeout=3600)
+    objects = save(client, "key", 4, 1000)
+    data = payload("long", 64 * MIB)
+    puts = [client.start_publish([f"long-{i}"], [data]) for i in range(8)]
+    wait_until(lambda: pool.total("reserved_bytes") >= 2 * len(data), "the Puts to begin")
+    assert not missing(client, objects)
+    assert not any(put.done() for put in puts)

@@ -30,7 +30,7 @@ class StandInNodes : public Actor {
     const std::optional<uint32_t> machine = MachineOn(from);
     if (!machine) return;
     Node& node = NodeNumbered(*machine);
-    if (message.has_map()) node.map_version = message.map().version();
+    if (!message.map().shards().empty()) node.map_version = message.map().version();
     for (const auto& request : message.inventory_requests()) List(node, from, request);
     for (const auto& attached : message.attacheds()) Attach(node, attached.scope());
     for (const auto& verdict : message.verdicts()) Obey(now, node, from, verdict);

@@ -40,12 +40,22 @@ void ServeConnection(net::Fd connection, const Tape& tape, std::span<std::byte> 
   }
 }
 
+// Another part may be slower to start its server.
+net::Fd ConnectOnceUp(const std::string& server) {
+  auto connection = Connect(server);
+  for (int tries = 0; !connection.ok() && tries < 600; ++tries) {
+    std::this_thread::sleep_for(100ms);
+    connection = Connect(server);
+  }
+  return std::move(connection).value();
+}
+
 class ReferenceStore : public Store {
  public:
   ReferenceStore(const Tape& tape, const std::vector<std::string>& servers, int replicas)
       : tape_(tape), replicas_(replicas), lanes_(kStreams) {
     for (auto& stream : connections_) {
-      for (const std::string& server : servers) stream.push_back(Connect(server).value());
+      for (const std::string& server : servers) stream.push_back(ConnectOnceUp(server));
     }
   }
 
@@ -109,20 +119,40 @@ absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64
     reference.addresses_.push_back(absl::StrCat("127.0.0.1:", net::LocalPort(*listener)));
     listeners.push_back(*std::move(listener));
   }
-  reference.crew_ = std::make_unique<Crew>(servers, [&](const Member& member) -> std::string {
-    setsid();  // As a pool's servers do: the scheduler may share the cores out by session.
-    const Prefaulted memory(memory_bytes + kSliceBytes + 1);
-    std::atomic<uint64_t> written_bytes = 0;
-    member.AwaitStart();
-    while (true) {
-      std::thread(ServeConnection, Accept(listeners[member.index()]), std::cref(tape), memory.bytes(),
-                  std::ref(written_bytes))
-          .detach();
-    }
-  });
-  KVTARN_TRY(reference.crew_->AwaitReady(5min));
-  reference.crew_->Start(Instant());
+  KVTARN_TRY(reference.Serve(tape, listeners, memory_bytes));
   return reference;
+}
+
+absl::StatusOr<Reference> Reference::StartOneOf(const Tape& tape, std::vector<std::string> addresses,
+                                                size_t here, uint64_t memory_bytes) {
+  auto listener = net::Listen(absl::StrCat("0.0.0.0:", net::ParseAddress(addresses[here])->port));
+  KVTARN_TRY(listener.status());
+  std::vector<net::Fd> listeners;
+  listeners.push_back(*std::move(listener));
+  Reference reference;
+  reference.addresses_ = std::move(addresses);
+  KVTARN_TRY(reference.Serve(tape, listeners, memory_bytes));
+  return reference;
+}
+
+absl::Status Reference::Serve(const Tape& tape, const std::vector<net::Fd>& listeners,
+                              uint64_t memory_bytes) {
+  net::RaiseFileLimit();
+  crew_ =
+      std::make_unique<Crew>(static_cast<int>(listeners.size()), [&](const Member& member) -> std::string {
+        setsid();  // As a pool's servers do: the scheduler may share the cores out by session.
+        const Prefaulted memory(memory_bytes + kSliceBytes + 1);
+        std::atomic<uint64_t> written_bytes = 0;
+        member.AwaitStart();
+        while (true) {
+          std::thread(ServeConnection, Accept(listeners[member.index()]), std::cref(tape), memory.bytes(),
+                      std::ref(written_bytes))
+              .detach();
+        }
+      });
+  KVTARN_TRY(crew_->AwaitReady(5min));
+  crew_->Start(Instant());
+  return absl::OkStatus();
 }
 
 StoreOpener Reference::Opener(int replicas) const {
@@ -133,7 +163,8 @@ StoreOpener Reference::Opener(int replicas) const {
 
 std::vector<Server> Reference::servers() const {
   std::vector<Server> servers;
-  for (int i = 0; i < crew_->size(); ++i) servers.push_back({addresses_[i], "node", crew_->pid(i)});
+  for (int i = 0; i < crew_->size(); ++i)
+    servers.push_back({absl::StrCat("sockets-", i), "node", crew_->pid(i)});
   return servers;
 }
 

@@ -13,6 +13,7 @@
 #include "bench/crew.h"
 #include "bench/stores/store.h"
 #include "bench/usage.h"
+#include "net/socket.h"
 
 namespace kvtarn::bench {
 
@@ -20,11 +21,16 @@ class Reference {
  public:
   // The servers are a crew, and run until this object is destroyed.
   static absl::StatusOr<Reference> Start(const Tape& tape, int servers, uint64_t memory_bytes);
+  // For a run in parts: starts only the server at `addresses[here]`, and leaves the rest to the other parts.
+  static absl::StatusOr<Reference> StartOneOf(const Tape& tape, std::vector<std::string> addresses,
+                                              size_t here, uint64_t memory_bytes);
 
   StoreOpener Opener(int replicas) const;
   std::vector<Server> servers() const;
 
  private:
+  absl::Status Serve(const Tape& tape, const std::vector<net::Fd>& listeners, uint64_t memory_bytes);
+
   std::vector<std::string> addresses_;
   std::unique_ptr<Crew> crew_;
 };

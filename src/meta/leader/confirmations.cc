@@ -72,7 +72,8 @@ void Confirmations::Tell(const Key& key, Awaited& awaited) {
     if (!attachments_.IsOpen(slot) || attachments_.IdOf(slot) != attachment) return GiveUp(key);
     attachments_.TellVerdict(slot, key, replica, wire::Verdict::PUBLISHED);
   }
-  awaited.repeat_at = tenure_.now() + tenure_.timing().resend;
+  awaited.repeat_at =
+      std::min(tenure_.now() + tenure_.timing().ResendAfter(++awaited.tells), awaited.give_up_at);
   repeats_.Set(awaited.repeat_at, key);
 }
 

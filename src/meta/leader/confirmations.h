@@ -34,6 +34,7 @@ class Confirmations {
     ObjectId object;
     absl::InlinedVector<Unconfirmed, 2> replicas;
     std::optional<Caller> writer;
+    int tells = 0;
     Instant repeat_at;
     Instant give_up_at;
   };

@@ -12,17 +12,19 @@ namespace {
 
 // A copy displaces cached objects, so none is made to save a reader less than this.
 constexpr Duration kTolerableWait = 100ms;
-// What one object may take of a link whose speed the operator has not stated: half of 10 Gbit/s.
-constexpr double kAssumedBytesPerSecond = 625e6;
+// What one object may take of a link whose speed the operator has not stated: half of 10 Gbit/s, or
+// all of it if the node has found it slower than that.
+constexpr uint64_t kMostBytesPerSecond = 625'000'000;
 // How long past demand goes on counting.
 constexpr Duration kMemory = 1s;
 constexpr int kChildrenPerSource = 2;
 constexpr size_t kMaxTrees = 4096;
 
 Duration TimeToSend(const Node& node, const Object& object) {
-  const auto stated = static_cast<double>(node.stats.link_bytes_per_s());
-  return Duration(
-      static_cast<int64_t>(object.size_bytes * 1e9 / (stated > 0 ? stated : kAssumedBytesPerSecond)));
+  const uint64_t measured = node.stats.link().bytes_per_s();
+  uint64_t speed = node.stats.link_bytes_per_s();
+  if (speed == 0) speed = measured > 0 ? std::min(measured, kMostBytesPerSecond) : kMostBytesPerSecond;
+  return Duration(static_cast<int64_t>(object.size_bytes * 1e9 / static_cast<double>(speed)));
 }
 
 // The sending time that this server has lately given the node for hot objects.

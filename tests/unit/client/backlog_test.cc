@@ -11,7 +11,7 @@ constexpr Instant kStart = Instant() + 1h;
 // As of kStart, it has seen 100 MB a second: two transfers side by side, at half that each.
 Backlog Timed() {
   Backlog backlog;
-  const Backlog::Mark mark = backlog.MarkAt(kStart - 1s);
+  const Backlog::Mark mark = backlog.Begin(kStart - 1s);
   backlog.NoteDelivered(kStart, mark, 50 * kMB);
   backlog.NoteDelivered(kStart, mark, 50 * kMB);
   return backlog;
@@ -43,10 +43,25 @@ TEST(Backlog, AdmitsOnlyWhatWouldClearInGoodTime) {
 TEST(Backlog, OneSlowTransferDoesNotLowerThePaceButASlowSpellDoes) {
   Backlog backlog = Timed();
   backlog.Add(10 * kMB);
-  backlog.NoteDelivered(kStart + 400ms, backlog.MarkAt(kStart), 2 * kMB);
+  backlog.NoteDelivered(kStart + 400ms, backlog.Begin(kStart), 2 * kMB);
   EXPECT_TRUE(backlog.Admits(kStart + 400ms, 10 * kMB, kStart + 3s));
-  backlog.NoteDelivered(kStart + 800ms, backlog.MarkAt(kStart + 400ms), 2 * kMB);
+  backlog.NoteDelivered(kStart + 800ms, backlog.Begin(kStart + 400ms), 2 * kMB);
   EXPECT_FALSE(backlog.Admits(kStart + 800ms, 10 * kMB, kStart + 3s));
+}
+
+TEST(Backlog, SmallTransfersAreTimedAndHeldBackOnlyWhenThereAreMany) {
+  constexpr uint64_t kSmall = 10'000;
+  Backlog backlog;
+  Backlog::Mark mark = backlog.Begin(kStart);
+  backlog.Add(40 * kSmall);
+  backlog.NoteDelivered(kStart + 1s, mark, kSmall);
+  for (int i = 0; i < 40; ++i) mark = backlog.Begin(kStart + 1s);
+  EXPECT_TRUE(backlog.Admits(kStart + 1s, kSmall, kStart + 4s));
+
+  backlog.NoteDelivered(kStart + 2s, mark, kSmall);
+  EXPECT_FALSE(backlog.Admits(kStart + 2s, kSmall, kStart + 5s));
+  for (int i = 0; i < 20; ++i) backlog.End();
+  EXPECT_TRUE(backlog.Admits(kStart + 2s, kSmall, kStart + 5s));
 }
 
 }  // namespace

@@ -70,6 +70,7 @@ void LeaderTest::Beat() {
     heartbeat.set_incarnation(node.incarnation);
     heartbeat.set_draining(node.draining);
     heartbeat.mutable_stats()->set_memory_bytes(node.memory_bytes);
+    *heartbeat.mutable_stats()->mutable_link() = node.link;
     heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
     if (!node.attached) heartbeat.add_unattached_shards(0);
     leader_->Receive(now_, name, message);

@@ -19,6 +19,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     std::string rack;
     uint64_t memory_bytes = 1 << 30;
     Duration eviction_age{};
+    wire::LinkReport link;
     bool draining = false;
     bool silent = false;  // Neither sends nor hears.
     bool copies = true;   // Carries out copy orders at once.
