@@ -24,6 +24,7 @@ class Attachments {
 
   // Zero unless the key's shard is attached. Without an attachment a node takes no write and frees nothing.
   AttachmentId OpenAttachment(const Key& key) const;
+  bool IsOpen(const Key& key) const { return OpenAttachment(key) != AttachmentId{}; }
   // Whether the shard has checked an inventory since this process started.
   bool ServesReads(const Key& key) const;
   std::vector<ShardId> Unattached() const;

@@ -37,7 +37,7 @@ void Drainer::Poll(Instant now) {
 
   for (auto& [id, leaving] : window_) {
     const Replica& replica = *table_.Find(id);
-    if (now < leaving.next_ask || attachments_.OpenAttachment(replica.object.key) == AttachmentId{}) continue;
+    if (now < leaving.next_ask || !attachments_.IsOpen(replica.object.key)) continue;
     leaving.next_ask = now + timing_.resend;
     auto& eviction = attachments_.Tell(replica.object.key, &wire::Message::add_evictions);
     eviction.set_replica(Raw(id));

@@ -34,7 +34,7 @@ void Evictor::SetDemoting(Proposal& proposal, uint64_t bytes) {
 
 void Evictor::Demoted(Replica& replica, Instant now) {
   const auto it = proposals_.find(replica.id);
-  if (it == proposals_.end() || attachments_.OpenAttachment(replica.object.key) == AttachmentId{}) return;
+  if (it == proposals_.end() || !attachments_.IsOpen(replica.object.key)) return;
   Send(replica, it->second, now);
 }
 
@@ -110,7 +110,7 @@ void Evictor::Tick(Instant now, bool await_demotions) {
     }
     const bool due = now - proposal.sent >= timing_.resend;
     if (due) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
-    if (proposal.expected_bytes > 0 || attachments_.OpenAttachment(replica.object.key) == AttachmentId{}) {
+    if (proposal.expected_bytes > 0 || !attachments_.IsOpen(replica.object.key)) {
       continue;
     }
     silent_.insert(attachments_.LeaderOf(replica.object.key));
@@ -126,7 +126,7 @@ bool Evictor::BeingCopied(const Replica& replica) const {
 }
 
 bool Evictor::CanAskAbout(const Replica& replica) const {
-  return attachments_.OpenAttachment(replica.object.key) != AttachmentId{} &&
+  return attachments_.IsOpen(replica.object.key) &&
          !silent_.contains(attachments_.LeaderOf(replica.object.key));
 }
 

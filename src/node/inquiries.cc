@@ -14,7 +14,7 @@ void Inquiries::Tick(Instant now) {
     Add(now, replica->id);
 
     const Key& key = replica->object.key;
-    if (attachments_.OpenAttachment(key) == AttachmentId{}) continue;
+    if (!attachments_.IsOpen(key)) continue;
     if (listed) {
       attachments_.Report(key, replica->id, wire::ReplicaReport::DAMAGED);
     } else {

@@ -159,7 +159,7 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
 }
 
 void StorageNode::ReportOn(const Key& key, ReplicaId id) {
-  if (attachments_.OpenAttachment(key) == AttachmentId{}) return;
+  if (!attachments_.IsOpen(key)) return;
   // On MISSING a leader forgets that it removed the replica, and would adopt it again. It will ask anew.
   if (table_.Lingers(id)) return;
   const Replica* replica = table_.Find(key, id);
@@ -265,7 +265,7 @@ std::unique_ptr<Reading> StorageNode::ReadRange(Replica& replica, uint64_t offse
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
                                                      ReservationEvents events) {
   const Object object = FromWire(request.object());
-  if (drainer_.draining() || attachments_.OpenAttachment(object.key) == AttachmentId{}) return nullptr;
+  if (drainer_.draining() || !attachments_.IsOpen(object.key)) return nullptr;
   const ReplicaId id{request.target().replica()};
   auto reservation = intake_.Begin(now, id, object, Urgency::kPut, std::move(events));
   if (reservation) {

@@ -28,7 +28,7 @@ void Withdrawals::Withdraw(Instant now, Replica& replica) {
 
 void Withdrawals::Poll() {
   absl::erase_if(unanswered_, [&](const Name& name) {
-    if (attachments_.OpenAttachment(name.first) == AttachmentId{}) return true;
+    if (!attachments_.IsOpen(name.first)) return true;
     if (!IsDurable(name) && !KVTARN_MUTANT("withdrawal_not_durable")) return false;
     ToWire(name.second, attachments_.Tell(name.first, &wire::Message::add_withdrawn).mutable_horizon());
     return true;

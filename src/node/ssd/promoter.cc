@@ -21,8 +21,7 @@ void Promoter::Poll(Instant now) {
        waiting_.pop_front()) {
     const Replica* source = table_.Find(waiting_.front());
     if (source == nullptr || source->damaged || table_.Find(source->twin) != nullptr ||
-        attachments_.OpenAttachment(source->object.key) == AttachmentId{} ||
-        !asked_.emplace(source->id, now).second) {
+        !attachments_.IsOpen(source->object.key) || !asked_.emplace(source->id, now).second) {
       continue;
     }
     window_bytes += source->object.size_bytes;
