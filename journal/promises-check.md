@@ -145,13 +145,13 @@ the nemesis nearly always has some node out, and clients cannot see which nodes 
 pool. All four were one real bug: a Put that was read, removed, and then stored again by its own retry
 ([bugs.md](bugs.md#remove-and-clear)). feda305 fixed that.
 
-**False alarms.** After that fix the narrowed rules objected to nothing in fifteen runs of a pool: nine of 250 s with the frequent
-Removes (seeds 589413916, 321993544 and 986500235), and six as usual (757472987 and 356163912). But three of the fifteen failed on
+**False alarms.** After that fix the narrowed rules objected to nothing in eighteen runs of a pool: twelve of 250 s with the frequent
+Removes (seeds 589413916, 321993544, 986500235 and 744189405), and six as usual (757472987 and 356163912). But three of them failed on
 other grounds, under the old checker too. Six pools were sharing 24 cores at a load of 130 to 165.
 
 | Failure | Cause |
 |---|---|
-| `liveness`: 240 KiB of SSD outlived the last Clear | A real leak, now fixed: a FREE was sent only once to an absent node. |
+| `liveness`: 240 KiB of SSD outlived the last Clear | A real leak: a FREE was sent only once to an absent node. It is now repeated. One that is lost before the node is missed could still do this. |
 | `saved`, in the same run: an object with one replica was lost, and no log said so | Its node had restarted, and its shard was rebuilt. Nine seconds after a partition had healed, some shards still had only one copy, whose server was then killed. The checker allows 4 s for a server's return, so it did not expect a rebuild. **Not changed.** |
 | `saved`: one restore said "overloaded" after 1.9 s | Probably shed by its own client, whose limit is a third of the call's time. **Not confirmed.** |
 | `saved`: one restore said "unavailable" after 2.3 s, with its only node up | **Not explained.** The next read of that key succeeded. |
