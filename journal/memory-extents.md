@@ -22,8 +22,9 @@ pages would be simpler, but 2 MiB pages waste 5% of such objects and nearly all 
 ## Evicting ahead, but not far
 
 A writer that finds no room waits for a round trip to a leader. Headroom hides that, but on a 256 MiB node one victim is 8% of
-the memory. So a node evicts ahead toward 1/64 free, and only if the victim would not take it past 1/32. Large nodes thus
-rarely make a writer wait, and tiny ones evict on demand, exactly what the waiting writers need.
+the memory. So a node evicts ahead toward 1/256 free (up to 1/64, to reach 4 MiB), and only if the victim would not take it past
+twice that. Large nodes thus rarely make a writer wait, and small ones evict on demand, exactly what the waiting writers need.
+It was 1/64 at first, which cost a point of hit rate: see [eviction-policy.md](eviction-policy.md).
 
 Writers wait in strict order, or small ones would starve a large one, and for a claim term at most. A proposal that is declined
 is set aside and the next goes at once. One that is not answered stops counting after 100 ms, and its leader gets no more until

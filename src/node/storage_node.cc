@@ -199,11 +199,13 @@ Instant StorageNode::Poll(Instant now) {
   return next;
 }
 
-// Eviction runs this far ahead of the writers, so that few of them wait for it.
+// Eviction runs this far ahead of the writers, so that small ones seldom wait for it. What is free is lost to
+// the cache, and a large Put hardly notices a round trip.
 uint64_t StorageNode::MemoryHeadroom() const {
   if (drainer_.draining()) return 0;
   const uint64_t capacity = table_.memory().capacity_bytes();
-  return std::max(capacity / 64, ssd_.store().usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
+  const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
+  return std::max(usual, ssd_.store().usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
 }
 
 Shortfall StorageNode::MemoryShortfall() const {
