@@ -11,7 +11,7 @@ constexpr size_t kMaxCopiesPerStream = 128;
 // Space that is reserved for a slow write has already been taken from the cache, so little may be under way.
 constexpr Duration kLongestBacklog = 300ms;
 // Nodes may hold a publish back for restores: for this long in all, and at most a tenth of its time.
-constexpr Duration kPatience = 300ms;
+constexpr Duration kPatience = 150ms;
 
 }  // namespace
 

@@ -27,6 +27,14 @@ Duration TimeToSend(const Node& node, const Object& object) {
   return Duration(static_cast<int64_t>(object.size_bytes * 1e9 / static_cast<double>(speed)));
 }
 
+// In the terms of TimeToSend. A link that is far faster than one object's share of it clears a short rush
+// before copies could help, and making them only slows it. Demand that lasts is spread all the same.
+Duration TolerableWait(const Node& node) {
+  const double speed_up = static_cast<double>(node.stats.link().bytes_per_s()) / kMostBytesPerSecond;
+  if (node.stats.link_bytes_per_s() > 0 || speed_up < 2) return kTolerableWait;
+  return std::chrono::duration_cast<Duration>(2 * kTolerableWait * std::min(speed_up, 10.0));
+}
+
 // The sending time that this server has lately given the node for hot objects.
 Duration LoadOf(Node& node, Instant now) {
   if (now > node.hot_load_at) {
@@ -86,14 +94,17 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, wire::Loo
 bool FanOut::Count(Demand& demand, const Record& record) {
   const Instant now = tenure_.now();
   Duration transfer{};
+  Duration tolerable = Duration::max();
   for (const Replica& replica : record.replicas) {
     if (!attachments_.IsVisible(replica.slot)) continue;
-    transfer = std::max(transfer, TimeToSend(attachments_.NodeOf(replica.slot), record.object));
+    const Node& node = attachments_.NodeOf(replica.slot);
+    transfer = std::max(transfer, TimeToSend(node, record.object));
+    tolerable = std::min(tolerable, TolerableWait(node));
   }
   const auto visible = [&](const Replica& replica) { return attachments_.IsVisible(replica.slot); };
   const Duration share = transfer / CountHolders(record.replicas, visible);
   // One reader for each replica is never too many, however slow the links.
-  const Duration tolerable = std::max(kTolerableWait, transfer - share / 2);
+  tolerable = std::max(tolerable, transfer - share / 2);
   const Duration wait = std::max(demand.busy_until, now) - now;
   demand.busy_until = now + std::min(wait + share, tolerable + std::max(share, kMemory));
   return wait > tolerable;

@@ -69,6 +69,15 @@ TEST_F(FanOutTest, LinksThatNodesHaveFoundSlowAreSwampedByFewerReaders) {
   EXPECT_FALSE(Parents().empty());
 }
 
+TEST_F(FanOutTest, FastLinksCarryAShortRushButNotALongOne) {
+  for (auto& [name, node] : nodes_) node.link.set_bytes_per_s(3'000'000'000);
+  Pass(1s);
+  for (int i = 0; i < 24; ++i) Read(1);
+  EXPECT_TRUE(Parents().empty());
+  for (int i = 0; i < 24; ++i) Read(1);
+  EXPECT_FALSE(Parents().empty());
+}
+
 TEST_F(FanOutTest, ReadersAndWritersHearOfCrowdingInTheirOwnDirection) {
   for (auto& [name, node] : nodes_) {
     node.link.mutable_sending()->set_stream_bytes_per_s(1000);
