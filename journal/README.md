@@ -23,6 +23,7 @@ If you read only three, read the first of each of the first three tables.
 | File | The question |
 |---|---|
 | [moving-bytes](moving-bytes.md) | What does a byte cost on ordinary sockets, and what halved it? |
+| [right-of-way](right-of-way.md) | What else was running when the slowest restores were slow, and how is it kept out of their way? |
 | [short-restores](short-restores.md) | Why does a restore of one chunk wait longer under load? |
 | [eviction-policy](eviction-policy.md) | What is evicted, and where is a new object placed, to come near an ideal LRU? |
 | [memory-extents](memory-extents.md) | How does a node stay 95% full of objects of all sizes? |

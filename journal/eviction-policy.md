@@ -61,4 +61,24 @@ depth four times as much or not at all, a stronger correction for age or none, a
 half a point, and were left alone. Short runs are noisy: 30 s of agent traffic on one seed gave -2.6 in the model, and -2.7 for
 real.
 
+A second model, with the five kinds of traffic at full length, put a price on each cause. Points against the ideal LRU:
+
+| | chat | agent | shared | scan | mix |
+|---|---|---|---|---|---|
+| As built then: eight nodes, 1/64 of each kept free | -1.7 | -1.9 | +0.3 | +1.0 | +0.1 |
+| Nothing kept free | -1.0 | -1.3 | +0.5 | +1.3 | +0.5 |
+| Each chunk placed on the node whose coldest is oldest at that instant | -0.4 | -0.8 | +0.7 | +1.5 | +0.8 |
+| Weights from the age of each node's coldest fifth, to the fourth power | -1.2 | -1.4 | +0.5 | +1.0 | +0.4 |
+| The same, to the eighth power | -2.0 | -2.9 | +0.4 | -5.0 | -1.9 |
+| A prompt kept on fewer nodes: four chunks running on each | -2.1 | -2.8 | +0.3 | +0.6 | -0.4 |
+
+So the free share went from 1/64 to 1/256. A real pool, on 40 s of chat traffic with chunks and nodes a tenth of the size, went
+from -2.1 to -1.0. No leader can know the third row, and the fourth is too near the fifth, where stale ages make it oscillate; at two
+replicas even the second power lost. Keeping a prompt on few nodes should have meant fewer holes, but it unbalances the nodes' ages
+by more, and it would put a hot prompt's load on those few.
+
+Two replicas halve the cache and so double its pace, and an object goes when either of its nodes is ready. The model loses up to 3
+points there, and 7 on traffic whose pauses are about as long as the cache lasts. A real pool lost 5.8 on such traffic, before the
+change to 1/256. Both effects shrink as nodes grow: at 96 GB a node holds 4,000 chunks, for minutes.
+
 Very small nodes are bad. With 256 nodes of 64 MB, two or three chunks each, the hit rate was 22 points under the ideal.
