@@ -1,5 +1,4 @@
 #include "client/publish_call.h"
-#include "base/trial.h"
 
 namespace kvtarn::client {
 namespace {
@@ -29,7 +28,7 @@ void PublishCall::Expire(StopReason /*why*/) {
 }
 
 Instant PublishCall::Advance(Instant now) {
-  if (patient_until_ == kNever) patient_until_ = now + std::min<Duration>(1ms * KVTARN_TRIAL("defer", kPatience / 1ms), (deadline() - now) / 10);
+  if (patient_until_ == kNever) patient_until_ = now + std::min(kPatience, (deadline() - now) / 10);
   held_back_ = false;
   while (streams_.size() < kStreams && StartStream(now)) {
   }

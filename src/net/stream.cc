@@ -16,7 +16,6 @@
 #include "base/log.h"
 #include "net/clock.h"
 #include "wire/frame.h"
-#include "base/trial.h"
 
 namespace kvtarn::net {
 namespace {
@@ -204,7 +203,7 @@ Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes, bool wait_fi
   if (wait_first && !tls_ && !aborted_) co_await Wait(asio::posix::descriptor_base::wait_read);
   while (!aborted_) {
     std::span<std::byte> scratch = ThreadScratch();
-    scratch = scratch.first(std::min<size_t>(max_bytes, KVTARN_TRIAL("scratch", 256) << 10));
+    scratch = scratch.first(std::min(max_bytes, scratch.size()));
     const ssize_t got = ReceiveNow(scratch);
     if (got != -EAGAIN) co_return scratch.first(std::max<ssize_t>(got, 0));
     const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);

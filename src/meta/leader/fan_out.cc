@@ -6,7 +6,6 @@
 
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
-#include "base/trial.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -24,7 +23,6 @@ constexpr size_t kMaxTrees = 4096;
 Duration TimeToSend(const Node& node, const Object& object) {
   const uint64_t measured = node.stats.link().bytes_per_s();
   uint64_t speed = node.stats.link_bytes_per_s();
-  if (KVTARN_TRIAL("link", 0)) speed = KVTARN_TRIAL("link", 0) * 1000000;
   if (speed == 0) speed = measured > 0 ? std::min(measured, kMostBytesPerSecond) : kMostBytesPerSecond;
   return Duration(static_cast<int64_t>(object.size_bytes * 1e9 / static_cast<double>(speed)));
 }
@@ -33,7 +31,7 @@ Duration TimeToSend(const Node& node, const Object& object) {
 // before copies could help, and making them only slows it. Demand that lasts is spread all the same.
 Duration TolerableWait(const Node& node) {
   const double speed_up = static_cast<double>(node.stats.link().bytes_per_s()) / kMostBytesPerSecond;
-  if (node.stats.link_bytes_per_s() > 0 || speed_up < 2 || KVTARN_TRIAL("link", 0)) return kTolerableWait;
+  if (node.stats.link_bytes_per_s() > 0 || speed_up < 2) return kTolerableWait;
   return std::chrono::duration_cast<Duration>(2 * kTolerableWait * std::min(speed_up, 10.0));
 }
 
