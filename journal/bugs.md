@@ -62,6 +62,10 @@ No test has ever seen a client return a wrong byte.
   node paused just as the others were heard again, and the server went on from the silence that it had already counted. Now the
   count starts afresh when a server hears most of the nodes again. *Found by* `./dev test faults` (`replicas`, once in about 70 runs of
   a pool). *Missed by* the simulator, which measures silence at the server, and not at the node.
+- **A restore with 5 s said "unavailable" after 1.7 s, with every server well.** A metadata server came back from a cut and was handed
+  shards, while a client's old connection to it was still timing out. That one failure ended every call that had waited 1.2 s.
+  The 1.2 s now count from the failure. *Found by* `./dev test faults` (`saved`, once in about 100 runs of a pool). *Missed by* the
+  simulator, which accepts "unavailable" once there have been faults.
 
 ## Remove and Clear
 

@@ -1,5 +1,7 @@
 #include "client/questions.h"
 
+#include <span>
+
 #include "base/probe.h"
 
 namespace kvtarn::client {
@@ -61,7 +63,7 @@ void Questions::Receive(Instant now, const Address& from, const wire::Message& m
 }
 
 void Questions::Disconnected(Instant now, const Address& peer) {
-  refusing_.insert(peer);
+  refusing_.try_emplace(peer, now);
   if (!open_.empty()) leaders_.Doubt(peer);
   for (auto& [tag, question] : open_) {
     if (question->sent_to != peer) continue;
@@ -79,7 +81,8 @@ Instant Questions::Poll(Instant now) {
     Question& question = *open_.at(tag);
     Check(now, tag, question);
     CheckAt(tag, question, next_check);
-    if (Refusing(question.sent_to) && now - question.asked_at > 4 * timing_.copy_silence) {
+    // One failure proves little: a connection can time out after the cut that broke it has healed.
+    if (std::max(RefusingSince(question.sent_to), question.asked_at) < now - 4 * timing_.copy_silence) {
       Deliver(now, Raw(tag), NoAnswer::kUnreachable);
       gave_up = true;
     }
@@ -111,7 +114,7 @@ void Questions::Check(Instant now, Tag tag, Question& question) {
     question.sends = 0;
     question.resend_at = now;
   }
-  if (leader.empty() || question.sends > 0 || Refusing(leader)) leaders_.Doubt(leader);
+  if (leader.empty() || question.sends > 0 || refusing_.contains(leader)) leaders_.Doubt(leader);
   if (!leader.empty() && now >= question.resend_at) {
     question.writer(Raw(tag), outbox_.To(leader));
     question.resend_at = now + timing_.ResendAfter(++question.sends);
@@ -123,10 +126,13 @@ Epoch Questions::EpochOf(const Key& key) const {
   return Epoch{count == 0 ? 0 : leaders_.map().shards(static_cast<int>(ShardOf(key, count))).epoch()};
 }
 
-bool Questions::Refusing(const Address& leader) const {
-  if (!leader.empty()) return refusing_.contains(leader);
-  return std::ranges::all_of(leaders_.servers(),
-                             [&](const Address& each) { return refusing_.contains(each); });
+Instant Questions::RefusingSince(const Address& leader) const {
+  Instant since = Instant::min();
+  for (const Address& server : leader.empty() ? std::span(leaders_.servers()) : std::span(&leader, 1)) {
+    const auto found = refusing_.find(server);
+    since = std::max(since, found == refusing_.end() ? kNever : found->second);
+  }
+  return since;
 }
 
 }  // namespace kvtarn::client

@@ -59,7 +59,8 @@ class Questions {
   void CheckAt(Tag tag, Question& question, Instant when);
   void Check(Instant now, Tag tag, Question& question);
   Epoch EpochOf(const Key& key) const;
-  bool Refusing(const Address& leader) const;
+  // Or kNever. With no leader, since when every server has been.
+  Instant RefusingSince(const Address& leader) const;
 
   const Timing timing_;
   Random& random_;
@@ -68,7 +69,8 @@ class Questions {
   uint64_t last_tag_;
   absl::btree_map<Tag, std::unique_ptr<Question>> open_;
   absl::btree_set<std::pair<Instant, Tag>> schedule_;
-  absl::btree_set<Address> refusing_;  // Servers whose connection failed and that have not spoken since.
+  // When a server's connection first failed, if it has not spoken since.
+  absl::btree_map<Address, Instant> refusing_;
 };
 
 }  // namespace kvtarn::client

@@ -317,5 +317,21 @@ TEST_F(Handover, ServersStopWhenEtcdGoesBack) {
   EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Handover, ReadersConnectionTimesOutJustAsItsLeaderCanBeReachedAgain) {
+  Boot({});
+  const Item item = Saved();
+  std::optional<StopReason> outcome;
+  Hold([](const Packet& packet) { return !packet.message->lookups().empty(); });
+  client().Lookup({item}, 5s, [&](const ReadResult& result) { outcome = result.stopped_by; });
+  RunFor(2s);
+  // Connecting again takes a while too.
+  Hold([&](const Packet& packet) { return &packet.from == &client(); });
+  world().network.Reset(client(), leader());
+  RunFor(500ms);
+  StopHolding();
+  ASSERT_TRUE(RunUntil([&] { return outcome.has_value(); }));
+  EXPECT_EQ(outcome, StopReason::kNone);
+}
+
 }  // namespace
 }  // namespace kvtarn::sim
