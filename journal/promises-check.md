@@ -15,7 +15,7 @@ their author had read the source or the simulator. To repeat the check on one ma
 |---|---|---|
 | A read returns one completed Put of its key, or nothing | no wrong byte | `bytes` |
 | A stored object stays until evicted, removed, or every replica is lost | r − 1 nodes may fail | `saved` |
-| A silent node's replicas are kept; a rotten one is caught and dropped | 1.5 s + 12 s | `replicas`, `bytes` |
+| A silent node's replicas are kept; a rotten one is caught and dropped | 1.5 s + 12 s; 12 s at a server that never heard it | `replicas` (12 s), `bytes` |
 | Leased space is not freed, across failovers too | 2 s from a lookup | `lease` |
 | Leases end | 10.2 s | `liveness`: empty within 15 s of a Clear |
 | One winner; "exists" needs another Put | 1 | `winners`, `exists` |
@@ -25,13 +25,15 @@ their author had read the source or the simulator. To repeat the check on one ma
 | A shard with no copy is rebuilt from the nodes | lookups in 3 s, Puts 12 s later | `saved` (8 s), `liveness` |
 | A dead writer's space returns | 5 s | `liveness` (10 s) |
 | Lost replicas are made again | "a bounded rate" | `liveness`: no problems within 45 s |
-| A Clear is final. So is a Remove, but for absent nodes and old disks | 0 reads | `cleared`, `removed` |
-| A Remove takes no Put that began after it | 0 | `saved`, `winners` |
+| A Clear is final. So is a Remove, whatever crashes, but for absent nodes and old disks | 0 reads | `cleared`, `removed` |
+| A Remove acts once, confirmed or not: it takes no Put that began after it | 0 | `saved`, `winners` |
+| A Put acts once: its own retry never brings back what was removed or cleared | 0 reads | `removed`, `cleared` |
+| Shedding costs a restore, and never a saved object or a right answer | | `bytes`; `saved`, which excuses "overloaded" only as it does "timeout" |
 | An etcd member replaced as a learner harms nothing | | all, with that fault |
 | SIGTERM ends a server cleanly; none dies by itself | | the nemesis, `crash` |
 
-The documents promise more than these histories can show. A second reader went through them again at 85bb820, and found a test
-for each of the rest. All are in `tests/cluster` unless they say otherwise.
+The documents promise more than these histories can show. A second reader went through them again at 85bb820, and a third at
+d39c750, and found a test for each of the rest. All are in `tests/cluster` unless they say otherwise.
 
 | Promise | Held by |
 |---|---|
@@ -39,6 +41,9 @@ for each of the rest. All are in `tests/cluster` unless they say otherwise.
 | A lease is neither cut short nor stretched by failovers, a paused node or the wall clock | `test_failover` |
 | A storm has one winner, whose bytes alone move; a dead writer's key is free in 1 s | `test_storm`. Here only 12 threads race. |
 | Overload is refused early; memory and sockets are bounded | `test_overload`, `test_node`, `test_hostile_peers` |
+| A metadata server lets a burst wait, sheds only from a standing queue, and never sheds work under way | `tests/unit/net/inbox_test.cc` |
+| A saturated SSD skips demotions, but not for one writer; it turns restores away, but never a Get | `test_ssd`, `tests/unit/node/ssd/ssd_tier_test.cc`. No real process is tested for the second half. |
+| A Put gives way to restores, for 150 ms at most | `tests/unit/node/right_of_way_test.cc`. The load here has such Puts, but times them only against their deadlines. |
 | A hot chunk spreads, and a relay's death costs only time | `test_fan_out` |
 | What was on SSD outlives a restart or a power cut; bad disks; the write budget | `test_ssd`, `test_bad_disks`. Clients cannot see tiers. |
 | A rolling restart fails no restore; drains; racks | `test_rolling_restart`, `test_repair` |
@@ -46,6 +51,9 @@ for each of the rest. All are in `tests/cluster` unless they say otherwise.
 | A key's objects stay in order across a recovery | the simulator, `tests/unit/meta/leader_attachment_test.cc` |
 | Tokens, their rotation, and TLS | `test_credentials`, `test_secrets`, `test_tls` |
 | Cancelling, forking and exiting; to an engine, every failure is a miss | the `python` and `engines` suites |
+
+Promise 2's 13.5 s was timed at d39c750, by pausing a node of a local pool. Servers that had heard it gave its replicas up 13.3 to
+13.5 s into the pause. One that was started 5 s into it did so 12.0 s after its own start. The promise now says both.
 
 No history was recorded at the operator's size: 1,800 nodes, 900 writers of a key, or 30 million objects. Only benchmarks go there.
 
