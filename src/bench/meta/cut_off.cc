@@ -1,7 +1,6 @@
 #include "bench/meta/cut_off.h"
 
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_join.h>
 #include <sched.h>
 
 #include <cstdio>
@@ -19,19 +18,22 @@ absl::Status Run(const std::string& command) {
       absl::StrCat("a cut needs iproute2 and nftables; this failed: ", command));
 }
 
-std::set<unsigned> LocalPortsOf(pid_t pid) {
+// Of each TCP socket of the process, the local and the remote port. A listener's remote port is zero.
+std::set<std::pair<unsigned, unsigned>> PortsOf(pid_t pid) {
   std::set<std::string> sockets;
   std::error_code error;
   for (const auto& fd : std::filesystem::directory_iterator(absl::StrCat("/proc/", pid, "/fd"), error)) {
     sockets.insert(std::filesystem::read_symlink(fd, error));
   }
-  std::set<unsigned> ports;
+  std::set<std::pair<unsigned, unsigned>> ports;
   std::ifstream table(absl::StrCat("/proc/", pid, "/net/tcp"));
   for (std::string line; std::getline(table, line);) {
-    unsigned port = 0;
+    unsigned local = 0;
+    unsigned remote = 0;
     unsigned long inode = 0;
-    const int fields = std::sscanf(line.c_str(), "%*s %*x:%x %*s %*s %*s %*s %*s %*s %*s %lu", &port, &inode);
-    if (fields == 2 && sockets.contains(absl::StrCat("socket:[", inode, "]"))) ports.insert(port);
+    const int fields =
+        std::sscanf(line.c_str(), "%*s %*x:%x %*x:%x %*s %*s %*s %*s %*s %*s %lu", &local, &remote, &inode);
+    if (fields == 3 && sockets.contains(absl::StrCat("socket:[", inode, "]"))) ports.emplace(local, remote);
   }
   return ports;
 }
@@ -43,12 +45,19 @@ absl::Status EnterPrivateNetwork() {
   return Run("ip link set lo up");
 }
 
+// A connection that the process dialled is matched by both its ports, because the kernel gives the same local
+// port to others, which lead elsewhere.
 absl::Status CutOff(pid_t pid) {
-  const std::string ports = absl::StrJoin(LocalPortsOf(pid), ",");
-  return Run(
-      absl::StrCat("nft 'add table ip cut; add chain ip cut input { type filter hook input priority 0; };",
-                   " add rule ip cut input tcp sport {", ports, "} drop;",
-                   " add rule ip cut input tcp dport {", ports, "} drop'"));
+  const auto ports = PortsOf(pid);
+  std::string rules = "add table ip cut; add chain ip cut input { type filter hook input priority 0; }";
+  for (const auto& [local, remote] : ports) {
+    if (remote != 0 && ports.contains({local, 0})) continue;  // Its listener's rules cover it.
+    for (const auto& [ours, theirs] : {std::pair("sport", "dport"), std::pair("dport", "sport")}) {
+      absl::StrAppend(&rules, "; add rule ip cut input tcp ", ours, " ", local,
+                      remote == 0 ? "" : absl::StrCat(" tcp ", theirs, " ", remote), " drop");
+    }
+  }
+  return Run(absl::StrCat("nft '", rules, "'"));
 }
 
 absl::Status Reconnect() { return Run("nft delete table ip cut"); }
