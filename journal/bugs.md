@@ -160,6 +160,10 @@ No test has ever seen a client return a wrong byte.
   `kvtarn bench fanout` on 100 machines with fan-out off. *Missed by* the overload tests and the simulator.
 - **The time left to a cancelled call overflowed,** because cancelling set its deadline to the earliest instant that there is. *Found
   by* the fuzzer of messages, under the undefined-behaviour sanitizer. *Missed by* the simulator, which is not built with it.
+- **With 200 clients at three times the capacity, no call finished** ([overload.md](overload.md)). *Found by* `kvtarn bench replay`.
+  *Missed by* the cluster test, which had two clients, and the simulator, whose links have no capacity.
+- **Open: a node whose link is swamped can be called absent,** and its readers then give up ([fan-out.md](fan-out.md)). *Found by*
+  `kvtarn bench fanout` on real links with fan-out off. *Missed by* every run under `--max-rate`, which does not hold up heartbeats.
 
 ## Nodes and disks
 

@@ -36,6 +36,29 @@ which swamps only two nodes, and for sixteen 410 ms with 100 readers and 55 s wi
 On one machine with 16 nodes and 900 readers of one 40 MB chunk (`kvtarn bench fanout --buffers 8GB`), the busiest node sent 7.5%
 of the bytes, against 50% without fan-out.
 
+## Without being told the links' speed
+
+Without `--max-rate` a leader assumed 5 Gbit/s, ten times the truth here, and began the tree late or never. Counting the readers
+who renew their leases would be too late as well: by the first renewal, 14 have been sent to the replicas. So a node now times
+the writes that it receives, and reports the best of late (fadeb2f). A holder always has such a figure, from the hot chunk itself.
+
+The same runs, on 100 two-core machines with the same caps, and no `--max-rate`. A lone reader took 0.65-0.72 s and 2.1 s.
+
+| | 1 x 40 MB, 100 readers | 900 readers | 16 x 8 MB, 100 readers | 900 readers |
+|---|---|---|---|---|
+| **Slowest reader over a lone one** | **2.60, 2.60** | **2.43** | **2.48** | **2.30** |
+| Other traffic's p99, ms (quiet: 43-68) | 903, 745 | 492 | 2,045 | 1,450 |
+| No fan-out (timeout) | 98 failed (120 s) | 882 failed (30 s) | 5.10 | 792 failed (90 s) |
+| Other traffic's p99, ms | 94 | 2,090 | 1,788 | 4,335 |
+
+The crowd does better than with `--max-rate`, and other traffic two to six times worse. We suppose that the queue has moved from
+the node, where transfers take short turns, into the network.
+
+**Without fan-out, readers still fail, and early.** The leaders were answering that the holders were absent: it seems that behind
+800 streams, a node's heartbeats do not get through its link for 1.5 s. A reader then gives up as soon as one of its streams
+stalls for 0.75 s. In a trial in which it read on while any stream from that node advanced, 15 of 100 failed, and the median
+waited 34 s, of a possible 32. Nothing gives heartbeats a way past payload on a full link, short of `--max-rate`.
+
 ## The choices
 
 **Relays, not sealed copies.** A sealed tree pays a whole transfer, at half speed, for each level, and its readers wait in a
@@ -63,9 +86,7 @@ than the holders, so a long prompt that already covers the pool gets few.
 
 - We expected two lone waits and got three. The first two readers come before anybody knows that the prompt is hot, and read
   over eight streams, against one for the tree's root. That accounts for 2.9 on paper; we have not confirmed it otherwise.
-- **The leader must be told the speed of slow links.** Without `--max-rate` it assumes that an object may take 5 Gbit/s of each,
-  ten times the truth here. Lease renewals show how many readers are still waiting, and could replace the guess.
 - Without fan-out we expected slow readers, not failed ones. Each found its replica slow and moved to the other, losing its
   unfinished block, for ever. A stripe now does not go back to a replica that was slow before. On one machine with nodes capped
-  at 25 MB/s, 64 readers of 16 MB went from none done in 60 s to all in 21.1 s, of a possible 20.5. The table's first row predates
-  this, and so understates a pool without fan-out.
+  at 25 MB/s, 64 readers of 16 MB went from none done in 60 s to all in 21.1 s, of a possible 20.5. The first table's first row
+  predates this. But it was not the whole cause, as the second series shows.

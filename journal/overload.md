@@ -40,11 +40,52 @@ Goodput in that surge went from 3.9 to 7.5 Gbit/s, about what the same pool give
 the memory stayed at least 88% full. In `tests/cluster/test_overload.py`, where the capacity is known exactly, three times as much
 yields 89-100% of it, for restores and for publishes, and waits are normal again in under a second.
 
-What it does not cover: a client with one call in flight is always admitted. So very many clients against very few nodes can
-still share a link too thinly. In a fleet, where every client is also a node, the ratio stays near one.
-
 A wrong turn in measuring: goodput was first counted by when calls ended, over the whole surge. Calls last up to their
 deadline, so that read 79% of capacity while the nodes' links were storing 98% and wasting one chunk in 500. It is now taken in
 the surge's second half, with each call's bytes spread over its time. A review found that alone too kind: two of those three
 seconds belong to calls that may finish after the load has dropped. So the test also holds the time from the surge's start until
 a timeout before its end to the same 80%. That reads 101% (spreading blurs the window's edges), and 8 to 11% with admission off.
+
+## With 200 clients, nothing finished either
+
+A client with one call in flight is always admitted. So the same surge, spread over 200 processes against two nodes, had a
+goodput of zero, for restores and for publishes. Only a node can see such a crowd.
+
+| Option | |
+|---|---|
+| A node queues, and refuses what would wait too long | A restore needs many nodes, which would each decide apart: served by some, failed by one. A refused write has already been sent. Not built. |
+| A newcomer tries for 100 ms, and gives up if that is slow | Two thirds of the calls are newcomers who will give up: 18% waste, on paper. Not built. |
+| Nodes report the bytes that they owe | They see only the stripes asked for so far, and a stalled reader looks like a backlog. Not built. |
+| **Nodes report what one stream gets, and clients decide** (fadeb2f) | The figure rides on heartbeats and answers, so a client weighs all its nodes at once, before a byte moves. |
+
+A node samples its connections every 50 ms, from the kernel's counts, since a socket's buffer can hide a whole stripe. Stalled
+peers do not count, nor does a crowd that leaves three quarters of the link idle. A client gives up if the call would take over
+a third of its time, but only once the crowd has lasted a tenth of it, so that a burst sheds nothing. It gives up at once,
+since calls that were held back would all return together.
+
+Two nodes that carry 1.6 Gbit/s were offered 4.8, with a timeout of 2 s (`tools/measure-overload`):
+
+| 200 clients | Goodput, Gbit/s | Longest call | p99 before, and from 2 s after | Node's memory, for 500 MB |
+|---|---|---|---|---|
+| Restores, before | 0 | 2.07 s | 155, 911 ms | 527 MB |
+| Restores | **1.58** | 0.82 s | 189, 118 ms | 525 MB |
+| Publishes, before | 0 | 2.05 s | 17, 11 ms | 525 MB |
+| Publishes | **1.63** | 1.38 s | 14, 8 ms | 525 MB |
+
+An earlier run, with the machine's load at 140, had the same goodput, but a stray slow miss made one p99 after the surge 66 ms.
+Long restores are shed before short ones. Many slow peers that together fill a quarter of a link can get others shed. A surge
+that exhausts the nodes' processors, and not their links, has not been measured with so many clients.
+
+## Who goes first
+
+Four callers of each kind, flat out, in MB/s. The last row depends on [Puts giving way](right-of-way.md).
+
+| Limit | Together | Alone |
+|---|---|---|
+| Two links of 100 MB/s each way | restores 188, Puts 200: they use opposite directions | |
+| The same | restores 190, repair 1 | repair 181 |
+| The same | Puts 173, repair 20 | repair 181 |
+| One thread of a node; two runs | restores 3,148 and 1,560, Puts 191 and 207 | restores 3,337 and 1,458, Puts 2,205 and 1,770 |
+
+So the order holds, to a fault: under saturating restores hardly a repair finishes. These links were capped by `--max-rate`.
+Where the network itself is the limit, TCP shares it evenly between streams, and repair yields only by having few.

@@ -26,20 +26,38 @@ were busier with sixteen pools (2.1 of 8 cores, against 1.4), and a faster netwo
 
 At 32 machines, where the same comparison was made, size did cost something: the median wait was 38 ms against 22 to 30.
 
+### Again, beside plain sockets
+
+To settle it, the plain-socket reference learned to run across machines, and played the same requests on the same ones. The p99
+on 8, 32 and 128 machines was 115, 107 and 128 ms for kvtarn, and 102, 109 and 116 for sockets. So both grew by an eighth, and
+the 61% did not come back. These were other machines at another time, and far faster at every size, so we cannot credit any
+change of ours.
+
 ## 1,800 real nodes
 
-We expected this to be dull, since `bench meta` carries the target load with 1,800 stand-ins. It failed five times in five.
+We expected this to be dull, since `bench meta` carries the target load with 1,800 stand-ins. It failed five times in five,
+always on starved machines. To see why, we put 1,800 nodes on 32 machines, which just carried the load, and then quadrupled it
+for 5 s. The pool got worse after the surge had ended, because every delay made more work:
 
-On one shared machine, our first guess was the client's queue for its 256 connections, which is first come, first served. The
-scheduler's statistics pointed elsewhere: the idle nodes alone want over four cores, and the metadata servers' threads were
-waiting for a core three quarters of the time. So we spread the nodes over 128 machines, and it failed there too, with a
-starved metadata machine again to confuse the matter. Until a run on dedicated machines passes, the stand-ins' result should
-not be read as proof that real nodes and clients do as well.
+| Cause | Change (fadeb2f) |
+|---|---|
+| A restore renewed every chunk's lease each 125 ms. | The term grows with the restore's age, to 1 s. |
+| Requests were repeated after 100 to 400 ms, and verdicts every 100. | The pause doubles, to 800 ms. |
+| Every waiting client fetched the whole shard map, a dozen times a second. | It gets an empty answer unless there is news. |
+| Nothing under 1 MiB was [held back](overload.md), so claims lapsed in the queue and bytes were sent twice. | Small transfers count, once a client has 32. |
+| Restores queued behind Puts for a client's 256 connections, and the wait was blamed on the node. | Restores go first, Puts get half, and the wait counts against nobody. |
 
-Three things in the client could turn slowness into collapse. All come from reading the code, and none has been changed:
+Of 69,120 restores, 5,769 had timed out, and 1,148 in the run's last second alone. With the last change only, it was 5,510; with
+all, 322, beside 2,843 that were shed, and the last second had none. Puts of unknown fate went from 102,703 to 5,518. Waits
+were still long 9 s after the surge. The first four changes were not measured apart, and the last run was on a fresh set of machines.
 
-- A restore renews each chunk's lease every 125 ms, so the slower reads get, the more lookups there are.
-- Nothing under 1 MiB is held back by [the backlog](overload.md), and every chunk in these runs was smaller. Real chunks are not.
-- Once all of a client's connections are busy, restores queue behind Puts, and the oldest transfer goes first.
+On 128 machines the old code failed 16% of the restores, and the new none, 1.9% and none. **So it is better, and not cured.** In all
+of those runs shards failed over though no server had died. The limit is the packets that reach the three metadata machines, 80,000
+or more a second each, through tunnels on starved hosts. In the run that we probed, a bare TCP connect to them took up to 322 ms,
+against 19 to another machine, and 300 ms of silence is a failover. That voids the claims in flight, whose writers send again.
 
-What did hold: no wrong byte, and no client above its 256 connections.
+Our traffic was also harsher than we had meant: its 80 copies of one trace burst in the same instant, all over the fleet. With
+each copy started at another point, the same load caused no failover and no failure.
+
+Left: a node repeats an eviction every 100 ms, a Put costs four frames between node and leader, and silence is judged by a
+fixed time however slow the network has lately been.

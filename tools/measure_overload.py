@@ -54,7 +54,7 @@ class Contest:
     def restore(self, client, stop: threading.Event) -> None:
         buffers = [bytearray(CHUNK_BYTES) for _ in self.chunks]
         while not stop.is_set():
-            client.restore(self.keys[next(names) % 8 :: 8], buffers)
+            assert client.restore(self.keys[next(names) % 8 :: 8], buffers).stopped_by is None
 
     def publish(self, client, stop: threading.Event) -> None:
         while not stop.is_set():
@@ -125,11 +125,9 @@ def priorities_on_a_thread() -> dict[str, bool]:
     """One node with one thread, and no cap."""
     with started(nodes=1, replicas=1, memory="4GB", node_flag=["--threads=1"]) as pool:
         contest = Contest(pool)
-        restores, puts = (
-            contest.mb_per_s(contest.restore)["restore"],
-            contest.mb_per_s(contest.publish)["put"],
-        )
+        restores = contest.mb_per_s(contest.restore)["restore"]
         both = contest.mb_per_s(contest.restore, contest.publish)
+        puts = contest.mb_per_s(contest.publish)["put"]  # Last, since it evicts what the restores read.
     report(threads=1, restores_alone=restores, puts_alone=puts, together=both)
     return {"restores before Puts on a thread": both["restore"] / restores > 2 * both["put"] / puts}
 

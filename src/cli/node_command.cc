@@ -43,10 +43,8 @@ void AddNodeCommand(Command& kvtarn) {
   AddAddressList(node, "--address", flags.meta_servers, "The pool's metadata servers").Required();
   node.AddSize("--memory", flags.options.memory_bytes,
                "How much memory to donate; all of it is taken at once", 64 << 10);
-  node.AddSize(
-      "--max-rate", flags.options.max_bytes_per_s,
-      "The most that it sends, and receives, in a second; 0 is no cap. Set it on links below 10 Gbit/s, "
-      "so that the pool knows when to spread a hot prompt");
+  node.AddSize("--max-rate", flags.options.max_bytes_per_s,
+               "The most that it sends, and receives, in a second; 0 is no cap");
   node.AddSize("--ssd", flags.options.ssd_bytes, "How much SSD to donate; it is preallocated");
   node.Add("--dir", flags.options.ssd_folder, "A folder on the SSD, for this node alone").Shown("DIR");
   node.Add("--ssd-writes-per-day", flags.options.ssd_policy.drive_writes_per_day,
