@@ -164,6 +164,9 @@ No test has ever seen a client return a wrong byte.
   *Missed by* the cluster test, which had two clients, and the simulator, whose links have no capacity.
 - **Open: a node whose link is swamped can be called absent,** and its readers then give up ([fan-out.md](fan-out.md)). *Found by*
   `kvtarn bench fanout` on real links with fan-out off. *Missed by* every run under `--max-rate`, which does not hold up heartbeats.
+- **Past their capacity the metadata servers answered 2% of their load,** and went on working through repeats after it had ended.
+  See [metadata-speed.md](metadata-speed.md). *Found by* an audit of `kvtarn bench meta --ramp` that did not end. *Missed by* the
+  simulator, whose servers take no time.
 
 ## Nodes and disks
 
@@ -237,3 +240,5 @@ test is still as strict.
   And unconfirmed Puts swell the servers' count of objects, which weakens its check of those that it does not look up.
 - **Two of the simulator's excuses hid whole classes of bug:** a free under a lease on a failing disk, and a node that claims to
   hold what it does not. *Found by* planting such bugs, which 10,000 seeds then passed. Both excuses are now narrow.
+- **`kvtarn bench meta --fault cut` could also cut a stand-in off from a healthy server,** since it matched connections by a local
+  port, which several can share. *Found by* a failover that seemed to take 3.2 s ([results](../docs/results/metadata.md#faults)).

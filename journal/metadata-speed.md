@@ -29,14 +29,62 @@ up to six.
 In a small pool the porters only cost: waking them was most of the 2.1 cores that three servers used on a real trace at 2,700 Puts
 a second. So the first 64 connections stay on the deciding thread, and nothing spins with fewer than 512 (f53da3e).
 
-## What is left
+## An audit that hung: congestion collapse
 
-Five times the load is not reached; [the results](../docs/results/metadata.md) have the figures. The deciding thread is the
-limit. Its profile is flat, and about 40% of it is outside our own functions: parsing, allocation and the event loop.
+A run with six servers at five times the load was stopped 25 s into its audit. With the behaviour of that time switched back on,
+six servers that were offered 6x answered **12,000 lookups a second, of 720,000**, and the audit then made no progress for over 4 s.
+Nothing was stuck. Each connection may queue 32 KiB, so 1,800 of them queue seconds of work; callers ask again after 100 ms; and the
+servers worked through the repeats in order. The stand-ins made it worse, by sending repeats with answers still unread. The 25 s
+themselves were not reproduced.
 
-- **More servers** is the remedy today: six carried 4x on a machine that they had to share with the load.
-- **Several deciding threads,** each with its own shards, is the real one. Shards share only the fleet table and the etcd
-  record, but those are one actor's state in the simulator too, so it was not attempted.
-- **Fewer frames.** Nodes could hold proposals for a few milliseconds, and a sibling's FREE could wait for other traffic.
-- **A returning server** raised p99 to 157 ms when it was a new process, and to 15 ms when it was not. The 3,600 connections that
-  arrive at once, and first touches of 3 GB, are the suspects. It was not profiled.
+| Option | |
+|---|---|
+| Answer "overloaded" | Needs the frame parsed and an answer sent, and turns a hiccup into failed calls. Not built. |
+| Newest first | Lets one flooding client starve the rest. Not built. |
+| Drop what is older than the resend time | Everything that is served has then been sent twice. Not built. |
+| **Drop after 20 ms, once a queue has not drained for 100 ms** (223ef80) | The idea of CoDel. A burst loses nothing. At 6x, six servers answer 566,000 a second. |
+
+Heartbeats had shared a queue with Puts and evictions, so overload could also make nodes absent. They now have their own.
+
+## A returning server
+
+It raised lookup p99 to 157 ms as a new process, and 15 ms otherwise. We suspected first touches of memory, and left that alone in
+the end. Printing the p99 of each quarter second showed three other things.
+
+| Cause | Change | p99 at 8 M objects |
+|---|---|---|
+| 3,600 connections double the kernel's table of descriptors again and again, and each doubling stopped a thread for 20 to 45 ms in a small test | Grow it at the start | 42 ms |
+| In a handover, clients asked for the map before etcd had the heir, and then waited | The old leader sends it to them | |
+| Rounds queued behind snapshots | One part in flight, not three; the copy takes 5.5 s, not 3.2 | 7.7 ms with both |
+
+At 30 M it is now 5 to 7 ms (0275048).
+
+## Five times the load: still missed
+
+Lookups answered a second by three saturated servers with four socket threads, at 1 to 2 M objects. Puts are an eighth of that.
+Each figure is 2 s of one run, and each group is another virtual machine, so compare within a group.
+
+| Variant | Thousands a second |
+|---|---|
+| Shedding only | 436 to 504 |
+| With mimalloc preloaded; with jemalloc | 526 to 537; 578 to 620 |
+| | |
+| Incoming frames in one buffer, and arenas' blocks recycled | 423 to 461 |
+| With jemalloc | 513 |
+| Without it, but frames encoded by the deciding thread | 489 |
+| | |
+| Frames encoded by the porters, six runs with various flags of compiler and malloc | 487 to 603, mean 525 |
+| **Frames encoded by the deciding thread,** four such runs | 552 to 639, mean 580 |
+
+- **Moving work off the deciding thread made it slower.** We had given encoding to the porters. But a message in memory is ten times
+  its encoding, and all of it then had to come back from another core's cache. Undoing that also made the recycled blocks needless.
+- **jemalloc** is worth a tenth or more, and `LD_PRELOAD` gives it to whoever wants it. It is not linked in, because the one binary
+  is also the storage node and the benchmark of other stores, whose use of memory it would change.
+- **Huge pages for the heap, a larger thread cache and `-fno-semantic-interposition`** were lost in the noise.
+- **Several deciding threads** were not built. Six servers are the same thing with no new code, and just carry 5x on this machine.
+  Inside one server, most frames would have to be split by shard and their answers joined, and the steward would have to stop every
+  thread to plan.
+
+From the two workloads, a lookup costs the deciding thread about 2.5 µs, its two backups' share included, and a Put with its eviction
+about 30. The profile is flat, and looks like cache misses: eight frames for each Put, each about another node. What is left to try
+is fewer frames. A node hears from a server only every 20 ms even at 5x, so batching them would delay Puts by about that much.
