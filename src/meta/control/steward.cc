@@ -32,6 +32,7 @@ void Steward::Count(ShardId shard, int sign) {
 
   const LeaderLog* log = copies_.Leading(shard);
   const Follower* joiner = log != nullptr ? log->joiner() : nullptr;
+  lone_ += log != nullptr && joiner == nullptr && record.backups.empty() ? sign : 0;
   if (joiner == nullptr) return;
   if (!record.Has(joiner->id)) load_[joiner->id].copies += sign;
   joiners_ += sign;
@@ -102,6 +103,7 @@ void Steward::Trim(ShardRecord& record) {
 
 void Steward::Recruit(const ShardRecord& record, LeaderLog& log) {
   if (snapshots_ >= kMaxSnapshots || stopping_) return;
+  if (lone_ > 0 && !record.backups.empty()) return;  // One more failure would lose those.
   const Incarnation recruit = EmptiestOutsider(record);
   if (recruit == kNobody) return;
   const bool relieves =
@@ -112,7 +114,7 @@ void Steward::Recruit(const ShardRecord& record, LeaderLog& log) {
 void Steward::ConsiderHandover(ShardId shard, const ShardRecord& record) {
   const Incarnation heir = FewestLeads(record.backups);
   if (heir == kNobody) return;
-  if (Leaving(self_) || (DeservesLead(heir) && handovers_ < kMaxHandovers))
+  if (Leaving(self_) || (DeservesLead(heir) && handovers_ < kMaxHandovers && lone_ == 0))
     copies_.BeginHandover(shard, heir);
 }
 

@@ -57,6 +57,7 @@ class Steward {
   const bool stopping_;
   std::vector<Incarnation> usable_;
   absl::btree_map<Incarnation, Load> load_;
+  int lone_ = 0;  // Shards that it leads with no other copy, made or begun.
   int joiners_ = 0;
   int snapshots_ = 0;
   int handovers_ = 0;

@@ -46,6 +46,22 @@ TEST(Membership, ShardsSpreadAsServersComeAndGo) {
   EXPECT_EQ(pool.ledger.rebuilds, 0);
 }
 
+TEST(Membership, EveryShardGetsASecondCopyBeforeAnyGetsAThird) {
+  TestPool pool(3, 64);
+  ASSERT_TRUE(pool.Settle());
+  const auto with_backups = [&](size_t count) {
+    return std::ranges::count(pool.record().shards, count, [](auto& shard) { return shard.backups.size(); });
+  };
+  pool.Kill(1);
+  pool.Kill(2);
+  ASSERT_LT(pool.RunUntil([&] { return with_backups(0) == 64; }), 5s);
+  pool.Start(1);
+  pool.Start(2);
+  ASSERT_LT(pool.RunUntil([&] { return with_backups(2) > 0; }), 20s);
+  EXPECT_LE(with_backups(0), 4);  // Those are under way.
+  EXPECT_TRUE(pool.Settle());
+}
+
 TEST(Membership, ARetirementThatWouldDoHarmIsRefused) {
   TestPool pool(2);
   ASSERT_TRUE(pool.Settle());
