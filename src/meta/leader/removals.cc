@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kDeparturesRemembered = 1024;
 constexpr size_t kGhostsAwaitingNodes = 4096;
+constexpr size_t kFreesRemembered = 256;
 constexpr int kRemindersPerTurn = 64;
 
 uint64_t& CounterOf(Counters& counters, Cause cause) {
@@ -118,7 +119,32 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
   if (leased || must_arrive || tenure_.rebuilding() || !attachments_.IsOpen(replica.slot)) {
     return Condemn(key, replica.id, node, leased ? record.leased_until : kLongAgo);
   }
-  attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE);
+  TellFree(replica.slot, key, replica.id);
+}
+
+void Removals::TellFree(Slot slot, const Key& key, ReplicaId replica) {
+  attachments_.TellVerdict(slot, key, replica, wire::Verdict::FREE);
+  if (frees_.size() == kFreesRemembered) frees_.pop_front();
+  frees_.push_back({key, replica, attachments_.IdOf(slot), slot, attachments_.NodeOf(slot).returns,
+                    tenure_.now() + 2 * tenure_.timing().node_absent});
+}
+
+// A node may have been cut off already when it was told, and is missed only later. The repeat goes under the
+// same attachment, so no inventory can have put the replica back, and it is as safe as a late delivery.
+void Removals::RepeatDoubtfulFrees() {
+  while (!frees_.empty() && frees_.front().check_at <= tenure_.now()) {
+    Free sent = frees_.front();
+    frees_.pop_front();
+    if (!attachments_.IsOpen(sent.slot) || attachments_.IdOf(sent.slot) != sent.attachment) continue;
+    const bool reachable = attachments_.IsReachable(sent.slot);
+    if (reachable && attachments_.NodeOf(sent.slot).returns == sent.returns) continue;
+    if (reachable && tenure_.Admits(Tenure::Priority::kBackground)) {
+      TellFree(sent.slot, sent.key, sent.replica);
+    } else {
+      sent.check_at = tenure_.now() + 2 * tenure_.timing().node_absent;
+      frees_.push_back(sent);
+    }
+  }
 }
 
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Instant leased_until) {
@@ -146,6 +172,7 @@ std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
 }
 
 Instant Removals::Poll() {
+  RepeatDoubtfulFrees();  // It needs no timer: every tick of the fleet polls.
   const Instant now = tenure_.now();
   for (int i = 0; i < kRemindersPerTurn && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
     if (!tenure_.Admits(Tenure::Priority::kBackground)) return now + tenure_.timing().copy_heartbeat;

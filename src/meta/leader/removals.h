@@ -52,12 +52,25 @@ class Removals {
   Instant Poll();
 
  private:
+  // A recent FREE that left no ghost.
+  struct Free {
+    Key key;
+    ReplicaId replica;
+    AttachmentId attachment;
+    Slot slot;
+    uint32_t returns;  // Its node's, when it was sent.
+    Instant check_at;
+  };
+
   void Dispose(const Record& record, const Replica& replica, Cause cause);
+  void TellFree(Slot slot, const Key& key, ReplicaId replica);
+  void RepeatDoubtfulFrees();
   void Remind(ReplicaId replica);
 
   Tenure& tenure_;
   Attachments& attachments_;
   absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
+  std::deque<Free> frees_;
   std::deque<Departure> departures_;
 };
 

@@ -54,6 +54,18 @@ TEST_F(LeaderTest, AnAbsentNodeIsToldOfAnEvictionWhenItReturns) {
   EXPECT_FALSE(Holds(replicas[1]));
 }
 
+TEST_F(LeaderTest, AFreeIsRepeatedIfItsNodeWasCutOffButNotYetMissed) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  nodes_[replicas[1].node()].silent = true;
+  EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::FREE);
+  Pass(3 * timing_.node_absent);
+  EXPECT_TRUE(Holds(replicas[1]));
+  nodes_[replicas[1].node()].silent = false;
+  Pass(3 * timing_.node_absent);
+  EXPECT_FALSE(Holds(replicas[1]));
+}
+
 TEST_F(LeaderTest, ALookupThatTheNodeDidNotSeeRefreshesIt) {
   AddNodes({"a", "b"});
   const auto replicas = Put(1);
