@@ -101,9 +101,10 @@ No test has ever seen a client return a wrong byte.
 - **A repeated remove could still delete a later Put, at the next leader.** A Remove now names a horizon, and spares what was
   claimed after it. *Known* since the first fix, and documented. *Missed by* the simulator, which excused a repeat in a new epoch.
 - **An evicted replica stayed on a node that had been cut off, and outlived a Clear.** Its FREE was sent once, to a node known to be
-  absent. It could not be read, but kept its space until its node next evicted. The leader now repeats such a FREE. One that is
-  lost before the node is missed still waits for that eviction. *Found by* `faults` (`liveness`), when a cut ended just before the
-  load did. *Missed by* the usual runs, whose load soon turns the pool over.
+  absent. It could not be read, but kept its space until its node next evicted. The leader now repeats such a FREE. It also
+  remembers a shard's last 256 for 3 s, and repeats them if their node turns out to have been away; a failover forgets those.
+  *Found by* `faults` (`liveness`), when a cut ended just before the load did.
+  *Missed by* the usual runs, whose load soon turns the pool over.
 
 ## Deadlocks
 
@@ -145,6 +146,16 @@ No test has ever seen a client return a wrong byte.
   simulator and the models, whose etcd was linearizable.
 - **A record in which an epoch had a second leader crashed the first,** which invited itself as a backup. Such a record is now
   refused. *Found by* the fuzzer of replication, after a minute. No other layer tells lies between metadata servers.
+- **Some shards still had one copy 9 s after a partition, while others had three.** Their server was then killed, which forced a
+  rebuild. A leader copies two shards at a time, and each pair took 0.2 to 0.4 s on a starved machine. It went in the shards'
+  order, and handed over leadership in between. Now a leader with a lone copy makes no third copies and no handovers for balance.
+  The pace is unchanged, so a starved machine can still take longer than the checker's 4 s. *Found by* `faults` (`saved`) at a
+  load average of 150. *Missed by* the replication tests, which looked only at the end state.
+- **An idle pool told restores that it was overloaded.** A leader whose round has been open for 1.2 s sheds requests. One that had
+  been cut off and replaced did so in the 0.2 s between hearing clients again and hearing of its heir. That is inferred from the
+  times: two clients were shed just then, and neither call can have been held back by its own backlog, the first suspect. A stuck
+  leader now sends clients to the map for 1.2 s before it sheds them, and a client ignores a former leader's shedding. *Found by*
+  `faults` (`saved`). *Missed by* the simulator and the unit tests.
 
 ## Overload and scale
 

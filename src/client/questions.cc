@@ -49,9 +49,12 @@ void Questions::Receive(Instant now, const Address& from, const wire::Message& m
   for (const auto& answer : message.horizons()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.dones()) Deliver(now, answer.tag(), &answer);
   for (const auto& deferral : message.deferrals()) {
+    const auto it = open_.find(Tag{deferral.tag()});
+    if (it == open_.end()) continue;
     if (deferral.reason() == wire::Deferral::OVERLOADED) {
-      Deliver(now, deferral.tag(), NoAnswer::kOverloaded);
-    } else if (const auto it = open_.find(Tag{deferral.tag()}); it != open_.end()) {
+      // A former leader's load is no reason to give up on its heir.
+      if (from == leaders_.LeaderOf(it->second->key)) Deliver(now, deferral.tag(), NoAnswer::kOverloaded);
+    } else {
       // Either the map is old, or the leader that it names is still taking over.
       KVTARN_REACHED("client_asked_a_server_that_does_not_lead");
       leaders_.Doubt(from);

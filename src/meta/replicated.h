@@ -62,6 +62,8 @@ class ShardLog {
 
   // Too much is waiting for acknowledgement; the leader should shed requests.
   virtual bool Congested(ShardId shard) const = 0;
+  // One way of being congested: a round has been open for longer than a failover takes.
+  virtual bool Stuck(ShardId shard) const = 0;
 
   // The namespace's generation, from a reading of etcd that is no older than this server's latest
   // StartLeading, nor than any Clear that has been answered while it led.

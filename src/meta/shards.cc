@@ -57,7 +57,7 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
     if (leader != nullptr && leader->tenure.Admits(priority)) return leader;
     if (leader != nullptr) KVTARN_REACHED("request_shed");
     ++(leader != nullptr ? commons_->counters.requests_shed : commons_->counters.requests_misdirected);
-    const auto reason = leader != nullptr ? wire::Deferral::OVERLOADED : wire::Deferral::NOT_LEADER;
+    const auto reason = leader != nullptr ? leader->tenure.TurnAway() : wire::Deferral::NOT_LEADER;
     if (tag) Defer(commons_->outbox, from, *tag, reason);
     if (tag && leader == nullptr) commons_->misdirected.insert(from);
     return nullptr;

@@ -36,4 +36,14 @@ bool Tenure::Admits(Priority priority) const {
   KVTARN_UNREACHABLE();
 }
 
+// A leader that has been cut off is stuck, and may hear clients again before it hears that it was replaced.
+// So they are first sent to look for an heir, and told to give up only once they have had time to find one.
+wire::Deferral::Reason Tenure::TurnAway() {
+  if (!commons_.log.Stuck(shard_)) return wire::Deferral::OVERLOADED;
+  const Duration failover = 4 * timing().copy_silence;
+  if (now() > last_turned_away_ + failover) first_turned_away_ = now();
+  last_turned_away_ = now();
+  return now() < first_turned_away_ + failover ? wire::Deferral::NOT_LEADER : wire::Deferral::OVERLOADED;
+}
+
 }  // namespace kvtarn::meta

@@ -60,6 +60,8 @@ class Tenure {
   // Work is shed in this order when rounds fall behind.
   enum class Priority { kBackground, kNewPut, kLookup, kWorkUnderWay };
   bool Admits(Priority priority) const;
+  // What to tell a client whose request is not admitted.
+  wire::Deferral::Reason TurnAway();
 
  private:
   Commons& commons_;
@@ -68,6 +70,9 @@ class Tenure {
   Epoch epoch_;
   HeldAnswers answers_;
   std::string encoded_;  // Kept for its capacity.
+  // Of the latest spell in which it was stuck and clients kept asking.
+  Instant first_turned_away_ = kLongAgo;
+  Instant last_turned_away_ = kLongAgo;
 };
 
 }  // namespace kvtarn::meta

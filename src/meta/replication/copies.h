@@ -48,6 +48,7 @@ class Copies : public ShardLog {
   void Append(ShardId shard, std::string_view entries) override { Leading(shard)->Append(entries); }
   Round NextRound(ShardId shard) override { return Leading(shard)->NextRound(); }
   bool Congested(ShardId shard) const override { return copies_[Raw(shard)].leader->Congested(); }
+  bool Stuck(ShardId shard) const override { return copies_[Raw(shard)].leader->Stuck(); }
   Generation CurrentGeneration(NamespaceId name_space) const override;
   uint64_t generations_version() const override { return generations_version_; }
 

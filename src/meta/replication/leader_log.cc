@@ -33,9 +33,10 @@ Duration LeaderLog::Lag(uint64_t sequence) const {
 }
 
 bool LeaderLog::Congested() const {
-  return pending_.size() + tail_.Bytes(committed_, last()) > kCongestedBytes ||
-         Lag(committed_) > 4 * timing_.copy_silence;
+  return pending_.size() + tail_.Bytes(committed_, last()) > kCongestedBytes || Stuck();
 }
+
+bool LeaderLog::Stuck() const { return Lag(committed_) > 4 * timing_.copy_silence; }
 
 bool LeaderLog::Seal() {
   if (!round_wanted_ && pending_.empty()) return false;

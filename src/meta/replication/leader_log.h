@@ -45,6 +45,7 @@ class LeaderLog {
     return Round{tail_.last() + 1};
   }
   bool Congested() const;
+  bool Stuck() const;
 
   // Begins the next round, if there is a reason to. Returns whether there was.
   bool Seal();

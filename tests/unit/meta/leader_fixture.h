@@ -86,12 +86,14 @@ class LeaderTest : public testing::Test, private ShardLog {
   std::map<Address, wire::Message> heard_;  // By clients, and not yet returned by Send.
   bool rounds_finish_ = true;
   bool congested_ = false;
+  bool stuck_ = false;
   std::unique_ptr<Shards> leader_;
 
  private:
   void Append(ShardId shard, std::string_view entries) override;
   Round NextRound(ShardId) override { return Round{rounds_done_ + 1}; }
-  bool Congested(ShardId) const override { return congested_; }
+  bool Congested(ShardId) const override { return congested_ || stuck_; }
+  bool Stuck(ShardId) const override { return stuck_; }
   Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
   uint64_t generations_version() const override { return generation_; }
 

@@ -140,6 +140,19 @@ TEST_F(LeaderTest, ACongestedLeaderShedsNewWorkButFinishesPuts) {
   EXPECT_EQ(Publish(publish)->outcome(), PublishAnswer::STORED);
 }
 
+TEST_F(LeaderTest, AStuckLeaderSendsClientsToLookForAnHeirBeforeItShedsThem) {
+  wire::Message message;
+  message.add_lookups();
+  const auto reason = [&] { return Send("client", message).deferrals().at(0).reason(); };
+  stuck_ = true;
+  Pass(5s);  // Cut off, so nobody asks.
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_EQ(reason(), wire::Deferral::NOT_LEADER) << i;
+    Pass(timing_.copy_silence);
+  }
+  EXPECT_EQ(reason(), wire::Deferral::OVERLOADED);
+}
+
 TEST_F(LeaderTest, PlacementRefusesRatherThanDoubleUp) {
   nodes_["draining"].draining = true;
   nodes_["tiny"].memory_bytes = 99;
