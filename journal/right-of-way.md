@@ -18,7 +18,7 @@ but that does nothing when every process has a thread to spare and it is the mac
 
 The measurements are of `kvtarn bench replay --seconds 12 --workload chat --seed 5` at 100 Gbit/s, on 32-core AMD EPYC virtual
 machines. "Worst 5%" is the mean of the slowest twentieth of the waits, which is steadier than the p99 of so short a run. The
-designs are switches in commits `03bafd2` and `TRIAL3`, where `tools/trial` runs them.
+designs are switches in commits `03bafd2` and `7673a7d`, where `tools/trial` runs them.
 
 | Design | Worst 5%, ms | p99 | One-chunk p99 | A publish's p99 |
 |---|---|---|---|---|
