@@ -55,8 +55,8 @@ The crowd does better than with `--max-rate`, and other traffic two to six times
 the node, where transfers take short turns, into the network.
 
 **Without fan-out, readers still fail, and early.** The leaders were answering that the holders were absent: it seems that behind
-800 streams, a node's heartbeats do not get through its link for 1.5 s. A reader then gives up as soon as one of its streams
-stalls for 0.75 s. In a trial in which it read on while any stream from that node advanced, 15 of 100 failed, and the median
+800 streams, a node's heartbeats do not get through its link for 1.5 s. A reader then gave up as soon as one of its streams
+stalled for 0.75 s. It now reads on while any stream from that node advances. With that, 15 of 100 failed, and the median
 waited 34 s, of a possible 32. Nothing gives heartbeats a way past payload on a full link, short of `--max-rate`.
 
 ## The choices

@@ -131,10 +131,21 @@ void RestoreCall::Watch(Instant now, Stream& stream) {
       context_.health.Suspect(now, transfer.node);
       return transfer.Cancel(context_.mover);
     }
-    if (read.lost() && stalled > timing().node_absent / 2) read.Fail(*read.lost());
+    if (read.lost() && stalled > timing().node_absent / 2 && !StillSends(now, transfer.node))
+      read.Fail(*read.lost());
   }
   // A connection can hang by itself, on a node that is well.
   if (stalled > timing().write_stall) transfer.Cancel(context_.mover);
+}
+
+// A node's heartbeats share its link with its payload, so a swamped one can be called absent. Each of its
+// streams then stalls now and again, but not all at once.
+bool RestoreCall::StillSends(Instant now, const Address& node) const {
+  return std::ranges::any_of(streams_, [&](const Stream& stream) {
+    const WatchedTransfer& transfer = stream.transfer;
+    return transfer.node == node && transfer.bytes_moved > 0 &&
+           now - transfer.advanced_at <= timing().node_absent / 2;
+  });
 }
 
 void RestoreCall::StartStreams(Instant now) {

@@ -41,6 +41,7 @@ class RestoreCall final : public Call {
   Instant KeepLeased(Instant now);
   void LookUp(Instant now, Chunk& chunk);
   void Watch(Instant now, Stream& stream);
+  bool StillSends(Instant now, const Address& node) const;
   void StartStreams(Instant now);
   bool NodesHaveRoom(Instant now, size_t end, uint64_t wanted_bytes);
   uint64_t StripeBytes(uint64_t wanted_bytes) const;
