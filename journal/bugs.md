@@ -178,6 +178,10 @@ No test has ever seen a client return a wrong byte.
 - **Past their capacity the metadata servers answered 2% of their load,** and went on working through repeats after it had ended.
   See [metadata-speed.md](metadata-speed.md). *Found by* an audit of `kvtarn bench meta --ramp` that did not end. *Missed by* the
   simulator, whose servers take no time.
+- **Open: two ways in which a stall could make a lightly loaded pool shed a restore.** Both were found by reading, and neither has
+  been seen. A client's backlog takes its pace from a transfer that stalled and then finished; that sheds only if another call
+  stays stuck for a third of the restore's time. And a node that has received under 3 MiB does not know its link's speed, so four
+  streams to a paused reader look like a crowd for up to a second.
 
 ## Nodes and disks
 
