@@ -70,6 +70,7 @@ build_python_module() {
   if [[ -x build/$1/python/sanitized_python ]]; then
     PYTHONPATH+=:$("$PYTHON" -c 'import site; print(site.getsitepackages()[0])')
     PYTHON=$PWD/build/$1/python/sanitized_python
+    export TSAN_OPTIONS=suppressions=$PWD/tests/harness/tsan.supp:${TSAN_OPTIONS:-}
   fi
 }
 
@@ -82,7 +83,7 @@ run_pool_tests() {
   rm -rf "$reports" && mkdir "$reports"
   local options=halt_on_error=1:log_path=$reports/report
   export ASAN_OPTIONS=$options:${ASAN_OPTIONS:-} UBSAN_OPTIONS=$options:print_stacktrace=1
-  export TSAN_OPTIONS=$options:suppressions=$PWD/tests/harness/tsan.supp:${TSAN_OPTIONS:-}
+  export TSAN_OPTIONS=$options:${TSAN_OPTIONS:-}
   KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest "$2" --quiet --timeout 600 \
     --numprocesses $((($(nproc) + 7) / 4)) --dist worksteal "${@:3}" || status=$?
   if [[ -n $(ls "$reports") ]]; then
