@@ -124,8 +124,9 @@ def test_a_node_whose_reads_fail_goes_on_from_memory_and_the_pool_repairs(make_p
     pool = make_pool(nodes=3, memory="8MiB", ssd="128MiB")
     client, folder = pool.client(), pool[NODE].dir
     objects = save(client, "old", 150, SIZE)
+    # The limit comes first: a demotion could lengthen the file again, and reads would then give zeros.
+    resource.prlimit(pool[NODE].pid, resource.RLIMIT_FSIZE, (MIB, MIB))
     os.truncate(folder / "segment-0000", 0)
-    resource.prlimit(pool[NODE].pid, resource.RLIMIT_FSIZE, (MIB, MIB))  # So that no write lengthens it.
 
     def read_all_until_failed() -> bool:
         assert not missing(client, objects)
