@@ -60,7 +60,7 @@ No test has ever seen a client return a wrong byte.
   enough to meet it.
 - **A node was given up after 11.7 s of silence, not 13.5.** A metadata server was cut off for 4 s and called every node absent. One
   node paused just as the others were heard again, and the server went on from the silence that it had already counted. Now the
-  count starts afresh when a server hears most of the nodes again. *Found by* `./dev test faults` (`replicas`, once in about 70 runs of
+  count starts afresh when a server hears most of the nodes again. *Found by* `./dev test faults` (`replicas`, once in about 60 runs of
   a pool). *Missed by* the simulator, which measures silence at the server, and not at the node.
 - **A restore with 5 s said "unavailable" after 1.7 s, with every server well.** A metadata server came back from a cut and was handed
   shards, while a client's old connection to it was still timing out. That one failure ended every call that had waited 1.2 s.
@@ -257,3 +257,5 @@ test is still as strict.
   hold what it does not. *Found by* planting such bugs, which 10,000 seeds then passed. Both excuses are now narrow.
 - **`kvtarn bench meta --fault cut` could also cut a stand-in off from a healthy server,** since it matched connections by a local
   port, which several can share. *Found by* a failover that seemed to take 3.2 s ([results](../docs/results/metadata.md#faults)).
+- **The test of failing reads sometimes made none fail.** It cut a disk's file short and then limited its size, and a demotion in
+  between lengthened it again, so reads gave zeros. The limit now comes first. *Found by* the cluster suite under `asan`.

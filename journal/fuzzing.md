@@ -1,6 +1,6 @@
 # Fuzzing, and the sanitizers
 
-No input from a client, a node, a disk or an operator may crash a process. `./dev test fuzz` holds that with five libFuzzer
+No input from a peer, etcd, a disk or an operator may crash a process. `./dev test fuzz` holds that with eleven libFuzzer
 targets, built by Clang 16 with the address and undefined-behaviour sanitizers.
 
 ## Reaching the logic
@@ -18,7 +18,7 @@ It can fail: with the range check taken out of `StorageNode::OpenRead`, it crash
 ## The campaign
 
 The aim was an hour of CPU for each target. In the first campaign only `messages` got that, over three versions of that target. The campaign ran at
-low priority on 32 cores that were heavily overloaded. `./dev test fuzz --seconds 900 4` does it in full on 20 idle cores.
+low priority on 32 cores that were heavily overloaded. `./dev test fuzz --seconds 3600` does it in full on 11 idle cores.
 
 | Target | Inputs | Minutes of CPU | Found |
 |---|---|---|---|
@@ -31,26 +31,46 @@ low priority on 32 cores that were heavily overloaded. `./dev test fuzz --second
 The other four were then run at 9c15c94 on idle machines, each as 16 processes on a core apiece for 235 s, which is 63 minutes:
 `frames` took 28 M inputs, `trace` 37 M, `settings` 11 M and `catalogue` 2.7 M. They found nothing.
 
-Not fuzzed: what metadata servers say to each other, the JSON of etcd's gateway, the SSD folder's label, and the socket code,
-which gets only the garbage of `tests/cluster/test_hostile_peers.py`. SQLite, toml++ and protobuf's runtime are not instrumented.
+Six more targets came with 5bb8cf3. `replication` is `messages` with the lies told between metadata servers: in their logs,
+snapshots and acknowledgements, and in the record that they pass on. `etcd` and `handshake` go through real sockets.
 
-## The cluster tests under the sanitizers
+| Target | Inputs | Minutes of CPU | Found |
+|---|---|---|---|
+| `replication` | 5,000 before the fix, 28,269 after | 15, then 60 | A crash on a record that gave an epoch a second leader |
+| `log` | 3,161,000 | 60 | Nothing |
+| `etcd` | 4,238,000 | 60 | Nothing |
+| `handshake` | 10,647,000 | 66 | Nothing |
+| `http` | 4,504,000 | 60 | Nothing |
+| `label` | 49,730,000 | 60 | Nothing |
+| `messages`, after Remove and Put had changed | 1,004 before the fix, 7,857 after | 3, then 20 | An overflow in a cancelled call |
 
-A report from any process, the Python client included, ends that process and fails the run. The suite ran twice under each of
-`PRESET=asan` and `PRESET=tsan`, at a load average of 100 to 600. **No memory error, undefined behaviour or race of ours was
-reported, but no run passed in full.**
+Not fuzzed: a node's connection after the handshake and a client's reading of its answers, which get only the garbage of
+`tests/cluster/test_hostile_peers.py`; and what the etcd members that `kvtarn up` starts say of their membership. SQLite, toml++,
+cpp-httplib, libcurl and protobuf's runtime are not instrumented, so `http` is nearly blind.
 
-ThreadSanitizer cannot see atomics inside Debian's libraries, which caused three false reports. `absl::Notification` gave way to
-`std::promise`; the count of an `absl::Status` and OpenSSL's cached key ids are in `tests/harness/tsan.supp`. Bounds on memory are
-not checked under a sanitizer.
+## Real pools under the sanitizers
 
-- `asan`, second run: 214 passed and 3 failed. Twice a server could not start (see the ports, below), and one
-  lease ran out before the starved test could judge it.
-- `tsan`, first run: 211 passed and 6 did not. Three failed under `asan` too, and have been fixed since. One was the OpenSSL report,
-  one was a memory test that was too slow and is now skipped, and one is described below.
-- `tsan`, second run: 204 passed and 12 did not. Ten could not start a server because its port had been taken, as under `asan`.
-  All the ports named lie between 22514 and 23432, which suggests that a second rotation (`launch/ports.cc`) was passing through
-  them, but that is not proved. Two benchmarks could not keep up.
+A report from any process, the Python client included, fails the run. **No memory error, undefined behaviour or race of ours was
+reported.** Four tests of memory bounds are skipped.
+
+| Suite | `PRESET=asan` | `PRESET=tsan` |
+|---|---|---|
+| `cluster` | 218 passed at 0ef1e3d; 223 at 23ee583, with the test's correction in 0aaf163 | 221 passed at cd5c0e5, on six idle cores |
+| `faults`, each pool by itself for 100 s | All three passed at cd5c0e5 | All three passed at cd5c0e5, on six idle cores |
+
+ThreadSanitizer gave four false reports. It cannot see atomics inside Debian's libraries: `absl::Notification` gave way to
+`std::promise`, and the count of an `absl::Status` and OpenSSL's cached key ids are in `tests/harness/tsan.supp`. And it took a
+`recv` that discards for a write to address zero, so that call now names a buffer.
+
+The runs that did not pass:
+
+- Four early runs of `cluster`, at a load average of 100 to 600, lost ports to other pools or starved. A new pool now chooses again.
+- Two of `cluster` under `tsan`, at a load of 150 to 210. In both the metadata benchmark found its servers not ready, and in one a
+  load was too slow to finish its rounds.
+- One of `cluster` under `asan`, through a race in a test's own setup; see [bugs.md](bugs.md).
+- One of `faults` under each, with three pools on under two cores. The pools never filled, and reads gave up on servers that were
+  not being run; only a sample of those violations was traced. The one under `tsan` also had the report about `recv`.
+- One of the SSD pool under `tsan`, on the `absl::Status` report: `faults` had not been given the suppressions.
 
 When starved of CPU under a sanitizer, `kvtarn bench meta --kill-leader` reported lost objects in 5 of 20 runs that finished.
 Every case that could be reproduced was the benchmark's own accounting: see [bugs.md](bugs.md).

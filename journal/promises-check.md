@@ -109,6 +109,24 @@ Deliberate bugs, each in one run of 100 s (60dde63):
 Not caught: `leases_dropped_at_failover`, `answer_before_round`, `rejected_means_refused`, `clear_confirmed_early` and
 `cancel_ignored`. The first four need a coincidence of milliseconds, and the load never cancels. The simulator is their catcher.
 
+## Run after run
+
+A run that passes says little of a bug that one in thirty shows. So single pools were run for two hours on fresh seeds, on each new
+commit, on shared cores at a load average of 30 to 210. Each had the default 100 s of faults, except 14 that had 150 s, with about
+half the peace between faults and three rebuilds.
+
+| Commits | Runs of a pool | Failed | Cause, with its entry in [bugs.md](bugs.md) |
+|---|---|---|---|
+| 902fefb to c9f5c23 | 60 | 1 | A Put took effect twice, across a Clear. Fixed in feda305. |
+| feda305 to f585b69 | 20 | 1 | A node was given up early by a server that had been cut off. Fixed in 45b085f. |
+| 45b085f to fadeb2f | 12 | 1 | A read gave up when an old connection timed out. Fixed in aa15286. |
+| aa15286 to 0aaf163 | 35 | 0 | |
+
+All three were bugs in the system, and no check was changed for them. At that rate one default run, of three pools, in fourteen
+would have failed; 35 clean runs are too few to show how much lower it is now. Meanwhile 640,000 fresh seeds of the simulator passed,
+160,000 of them from aa15286 on. The cluster suite passed in three runs of four. The other, at cd5c0e5, got 53% of capacity in the test
+of overload, where calls took up to 1.9 s of their 2. Since fadeb2f they take under 1 s, and 12 runs of that test gave 96% or more.
+
 ## Where the check itself was changed
 
 ### Twice, after it had failed a pool that was in the right
