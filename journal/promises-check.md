@@ -83,6 +83,8 @@ second winner of a race or late call was ever seen.
 | 85bb820, with the narrower excuses below | 32 shared cores at load 190, namespaces | seed 927886515; three pools for 150 s each | 0 |
 | 5b29ea0 | 32 shared cores, namespaces | seed 433057756; three pools for 420 s each: 593 faults, 493,125 calls, 889,200 hits, 106,284 stored Puts; the latest call ended 58 ms late | 0 |
 | 6db0004, after the fix in 9f08319 | the same | seed 741263565; three pools for 100 s each | 0 |
+| 5873b31 | ten virtual machines | 9.5 min; 43 power losses, 26 partitions, 140,536 calls | 0 |
+| 0aaf163 | namespaces, each pool on 8 cores of its own | seed 478235202; three pools for 420 s each: 615 faults, 598,769 calls, 1,109,509 hits, 119,897 stored Puts; the latest call ended 12 ms late | 0 |
 
 The ten machines were three for etcd and metadata, five nodes (four with SSD) and two for clients, of 2 to 4 cores, with
 `--skew 0.05`. The pool was 95.6% full at the median. There were 516,777 calls, 1,080,144 hits and 80,415 stored Puts; the latest
@@ -243,6 +245,8 @@ clean. The bugs below were planted for the occasion, and not kept, unless they h
 
 ## Still open
 
+- On 0aaf163 one simulated seed in a million failed `removed`: [a stale heartbeat made a running node absent](bugs.md#remove-and-clear).
+  The system has not been changed.
 - A rebuild could keep the older of two objects if a recovery of etcd had set the epochs back: [promises.md](../docs/promises.md)
   says when. The nemesis never runs `kvtarn recover`, so no history here goes near that.
 - The nemesis rots disks but does not make them fail, so the checker has no excuse for a removed key that returns from a failed SSD.
