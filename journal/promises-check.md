@@ -85,13 +85,27 @@ second winner of a race or late call was ever seen.
 | 6db0004, after the fix in 9f08319 | the same | seed 741263565; three pools for 100 s each | 0 |
 | 5873b31 | ten virtual machines | 9.5 min; 43 power losses, 26 partitions, 140,536 calls | 0 |
 | 0aaf163 | namespaces, each pool on 8 cores of its own | seed 478235202; three pools for 420 s each: 615 faults, 598,769 calls, 1,109,509 hits, 119,897 stored Puts; the latest call ended 12 ms late | 0 |
+| 0aaf163 | ten virtual machines | 19 min; see below | 0 |
 
 The ten machines were three for etcd and metadata, five nodes (four with SSD) and two for clients, of 2 to 4 cores, with
 `--skew 0.05`. The pool was 95.6% full at the median. There were 516,777 calls, 1,080,144 hits and 80,415 stored Puts; the latest
 call ended 11 ms past its deadline. Machines lost power, and with it their unsynced writes, 80 times; in five events all ten did. They
 were cut off 47 times, for 3 to 16 s and some one way, and given delays of up to 150 ms, with loss or reordering, which excuse
 nothing. Processes were also killed, stopped, paused and restarted on empty disks. Partitions were entered in the fault log from pings
-between the machines. Later commits have not been run there.
+between the machines.
+
+That was the first run. The last, at 0aaf163, had the same layout and kinds of fault, and was made by someone who had written none of
+the system or the checker. Seed 230981635 drew the load and the faults of processes; 487855209 and 330517393 drew those of machines.
+
+| | |
+|---|---|
+| Full | 95.1% at the median, 99.5% at most |
+| Calls | 258,604, of which 3,900 Removes; 519,235 hits, 54,820 of them late in a lease; 46,704 stored Puts. The latest ended 9 ms late. |
+| Machines | 101 losses of power, counting eight events in which all ten lost it; 32 partitions; 19 spells of delay |
+| Processes | 44 kills, 25 stops, 46 pauses (some of a whole machine) and 8 restarts on an empty disk |
+| Afterwards | Healthy, with no space reserved, when first asked; 300 of 300 Puts stored; empty as soon as it was cleared |
+
+A million [simulated seeds](simulator.md#campaigns) ran on the same commit, and one failed: see [below](#still-open).
 
 On one machine, the SSD pool is 94 to 96% full at the median. The memory pool is 89 to 92%, and peaks at 96 to 98%: its nodes hold only eight of
 the largest objects.
