@@ -10,8 +10,8 @@ The machine was busy throughout (load 100 to 600 on 32 cores), so every time bel
 
 Then each suite ran at 1f68d62 in its own overlay of what the demo had installed, so that none could lean on a package that
 another suite had brought (but `sim` followed `unit`, and `fuzz` followed lint; `spec` ran a few commits earlier). To fit the
-time, these shared a warm ccache, and `fuzz` and `engines` had 8 cores. `./dev test` was never run as one command on a cold
-cache. Adding up the parts suggests about an hour on 2 cores.
+time, these shared a warm ccache, and `fuzz` and `engines` had 8 cores. The whole was run cold later: see
+[the second try](#the-second-try).
 
 **No suite lacked a package.**
 
@@ -44,12 +44,48 @@ A user with sudo also ran the demo, one pool of `faults`, and the tests of packa
 Starting servers by hand on separate loopback addresses, narrow tokens, TLS, replacing an etcd member, recovering from one
 disk, and the C++ example against an installed library all worked as written.
 
+## The second try
+
+At cd5c0e5, in a new bare root with a fresh clone and nothing cached, the two commands ran one after the other, as root, on 2 cores.
+The machine's other cores were very busy for the first half (load 85 to 190 when sampled), and nearly idle by the end.
+
+**Both passed, at the first attempt:** `./dev demo` in 8 min 19 s (15 minutes of CPU), and then `./dev test` in 52 min 35 s (74 of
+CPU). The root ended at 6.8 GB.
+
+| Suite | Result | Minutes | Of which building |
+|---|---|---|---|
+| lint | passed | 0.4 | |
+| `unit` | passed | 6.0 | most |
+| `spec` | passed | 2.0 | |
+| `sim` | 48 scenarios, 10,000 seeds | 1.4 | |
+| `cluster` | 225 passed | 13.7 | 0.4 |
+| `faults` | 3 pools, no violation | 3.9 | |
+| `mutants` | 46 of 46 caught | 1.3 | |
+| `fuzz` | 11 passed | 13.1 | 11.7 |
+| `python` | 83 passed | 9.7 | 8.3 |
+| `monitoring` | 6 passed | 1.1 | |
+
+The logic changed after that clone was made, so `faults` and `cluster` (227 tests) ran again on 2 cores at b8d9ec0, outside the bare
+root. Both passed.
+
+The guides were followed again too, with the benchmarks scaled down. No command failed. Left out were the engines, the benchmarks
+on several machines, and replacing an etcd member or restoring its snapshot by hand.
+
+| Met | Now |
+|---|---|
+| The security guide's commands left the tokens readable by every user. | It sets `umask`. |
+| With the default write budget, a small SSD stayed 3% full while 6 of 15 objects were evicted, which looks like a loss. | The operations guide says how long an SSD takes to fill. |
+| A Remove fails while its shard is rebuilt, where the operations guide spoke only of Puts. | It names both. |
+| The client sets its own threads' affinity, and no page said so. | The client's guide does. |
+| `kvtarn bench meta` overloads a busy machine at its default rates, and reports infinite waits and leases kept 2 s too long. | The guide has a small command, and explains the overstay. |
+
 ## Left as it is
 
-- **The first build is slow,** and `./dev test` needs three: release, check and fuzz. Precompiled headers were not tried.
+- **The first build is slow,** and `./dev test` needs four: release, check, fuzz and pip's. `./dev python` is pip's, so it too
+  compiles everything again after the demo. Precompiled headers were not tried.
 - **`kvtarn up` can lose a race for a port** to a pool of another user, or of a container that shares the network but not
-  `/tmp`. Each then has its own rotation, and once two meet they keep step. That is what stopped the 13 tests. The error names
-  the port.
+  `/tmp`. That is what stopped the 13 tests. A new pool now chooses its ports up to four times; one that has served
+  must keep them, and the error names the port.
 - **`kvtarn recover` does not check that the metadata servers have stopped.** Any that run find themselves retired, and exit.
 
 ## Tests that had been changed after they failed
