@@ -105,11 +105,11 @@ No test has ever seen a client return a wrong byte.
   remembers a shard's last 256 for 3 s, and repeats them if their node turns out to have been away; a failover forgets those.
   *Found by* `faults` (`liveness`), when a cut ended just before the load did.
   *Missed by* the usual runs, whose load soon turns the pool over.
-- **Open: a Remove was confirmed without a running node.** The node's SSD had failed, so it had a new incarnation. A heartbeat of the
+- **A Remove was confirmed without a running node.** The node's SSD had failed, so it had a new incarnation. A heartbeat of the
   old one, five seconds late, reached a server that had just restarted. Incarnations have no order, so the server believed it, ignored
-  the true heartbeats, and called the node absent. No read returned the key, but a rebuild could have. [promises.md](../docs/promises.md)
-  now lists this among the ways to be absent. A cure would be to order incarnations, or to let a Remove wait for a node whose heartbeats
-  are being ignored. *Found by* the simulator, in one seed of a million (955304600836 at 0aaf163), and only because it excuses the same
+  the true heartbeats, and called the node absent. No read returned the key, but a rebuild could have. A server now goes back to the
+  incarnation that it was ignoring once the other has been silent for 0.75 s, well before the node would be absent.
+  *Found by* the simulator, in one seed of a million (955304600836 at 0aaf163), and only because it excuses the same
   thing after a restart but did not know that a failed SSD also begins an incarnation.
 
 ## Deadlocks

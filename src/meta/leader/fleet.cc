@@ -51,7 +51,9 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   Node& node = (*this)[*id];
 
   const Incarnation incarnation{heartbeat.incarnation()};
-  if (incarnation == node.former_incarnation && node.present()) {
+  // Incarnations have no order. If the one that is believed falls silent, it was the stale one, and the other
+  // must be heard before the node is called absent: a Remove does not wait for an absent node.
+  if (incarnation == node.former_incarnation && node.present() && node.silence < timing_.node_absent / 2) {
     KVTARN_REACHED("heartbeat_of_former_incarnation");
     KVTARN_LOG(kWarn,
                "ignoring a heartbeat from a node's former self; if this goes on, two nodes share a name",
