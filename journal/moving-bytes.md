@@ -76,4 +76,5 @@ idle thread, and each `post` by which a transfer yielded woke another. A busy so
   the profile, and its zero-copy send copies on loopback anyway.
 - A leader lease, to save lookups their round, was not built. The round is a fraction of a millisecond in a p99 of 100, and it
   would make leadership depend on clocks.
-- Keeping a prompt on a few nodes was not built. It would save connections, but put a hot prompt's whole load on those few.
+- Keeping a prompt on a few nodes was not built. It would save connections, but put a hot prompt's whole load on those few,
+  and [in a model](eviction-policy.md) it lost hits.

@@ -255,6 +255,7 @@ clean. The bugs below were planted for the occasion, and not kept, unless they h
 |---|---|
 | `test_a_deposed_leader_answers_nothing_stale` skips a pushed shard map, as it did deferrals | As strict. A map answers no lookup, and every other item is still checked. |
 | `kvtarn bench meta --fault cut` matches a dialled connection by both its ports | As strict. Every socket of the victim is still dropped both ways; only bystanders are spared. |
+| The test of failing reads limits the file's size before it cuts it short | Stricter. No assertion changed, and the fault can no longer be undone by a demotion. |
 | The simulator's restores may be turned away by a busy SSD | No check changed. |
 
 ## Still open
