@@ -261,7 +261,8 @@ clean. The bugs below were planted for the occasion, and not kept, unless they h
 ## Still open
 
 - On 0aaf163 one simulated seed in a million failed `removed`: [a stale heartbeat made a running node absent](bugs.md#remove-and-clear).
-  The system has not been changed.
+  4a640df fixes that in one condition. On it, 100,000 seeds around that one passed, and so did all of `./dev test`, with its three fault
+  pools. The run on real machines has not been repeated since.
 - A rebuild could keep the older of two objects if a recovery of etcd had set the epochs back: [promises.md](../docs/promises.md)
   says when. The nemesis never runs `kvtarn recover`, so no history here goes near that.
 - The nemesis rots disks but does not make them fail, so the checker has no excuse for a removed key that returns from a failed SSD.
