@@ -37,6 +37,9 @@ struct Timing {
   // A request with no answer after this long is sent again, to whoever leads by then.
   Duration resend = 100ms;
 
+  // Time enough for a shard whose copies have fallen silent to be led and served again.
+  Duration Failover() const { return 4 * copy_silence; }
+
   // How long to wait after sending the same thing for this many times. An answer is far more often late than
   // lost, and repeats at a steady pace would keep a pool that has fallen behind from catching up.
   Duration ResendAfter(int sends) const { return resend * (1 << std::clamp(sends - 1, 0, 3)); }

@@ -85,7 +85,7 @@ Instant Questions::Poll(Instant now) {
     Check(now, tag, question);
     CheckAt(tag, question, next_check);
     // One failure proves little: a connection can time out after the cut that broke it has healed.
-    if (std::max(RefusingSince(question.sent_to), question.asked_at) < now - 4 * timing_.copy_silence) {
+    if (std::max(RefusingSince(question.sent_to), question.asked_at) < now - timing_.Failover()) {
       Deliver(now, Raw(tag), NoAnswer::kUnreachable);
       gave_up = true;
     }

@@ -40,7 +40,7 @@ bool Tenure::Admits(Priority priority) const {
 // So they are first sent to look for an heir, and told to give up only once they have had time to find one.
 wire::Deferral::Reason Tenure::TurnAway() {
   if (!commons_.log.Stuck(shard_)) return wire::Deferral::OVERLOADED;
-  const Duration failover = 4 * timing().copy_silence;
+  const Duration failover = timing().Failover();
   if (now() > last_turned_away_ + failover) first_turned_away_ = now();
   last_turned_away_ = now();
   return now() < first_turned_away_ + failover ? wire::Deferral::NOT_LEADER : wire::Deferral::OVERLOADED;

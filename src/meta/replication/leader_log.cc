@@ -36,7 +36,7 @@ bool LeaderLog::Congested() const {
   return pending_.size() + tail_.Bytes(committed_, last()) > kCongestedBytes || Stuck();
 }
 
-bool LeaderLog::Stuck() const { return Lag(committed_) > 4 * timing_.copy_silence; }
+bool LeaderLog::Stuck() const { return Lag(committed_) > timing_.Failover(); }
 
 bool LeaderLog::Seal() {
   if (!round_wanted_ && pending_.empty()) return false;
