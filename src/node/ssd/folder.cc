@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <charconv>
-#include <fstream>
 #include <thread>
 
 #include "base/time.h"
@@ -22,9 +21,13 @@ std::string LabelText(PoolId pool) {
   return absl::StrFormat("%s%016x %016x\n", std::string(kLabelPrefix), Raw(pool), ~Raw(pool));
 }
 
-PoolId ReadLabel(const std::filesystem::path& folder) {
+// A label that cannot be read is not one that is lost: it may be readable tomorrow.
+absl::StatusOr<PoolId> ReadLabel(const std::filesystem::path& file) {
   std::string text(LabelText(PoolId{}).size(), '\0');
-  std::ifstream(folder / kLabelFile).read(text.data(), static_cast<std::streamsize>(text.size()));
+  const net::Fd label(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (label.get() < 0 ? errno != ENOENT : read(label.get(), text.data(), text.size()) < 0) {
+    return FileError("read", file);
+  }
   uint64_t id = 0;
   std::from_chars(text.data() + kLabelPrefix.size(), text.data() + text.size(), id, 16);
   return text == LabelText(PoolId{id}) ? PoolId{id} : PoolId{};
@@ -56,15 +59,16 @@ absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path) {
   // The lock is on the folder itself, so taking it writes nothing.
   net::Fd lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (lock.get() < 0) return FileError("open the folder", path);
-  if (TakeLock(lock)) return Folder(path, std::move(lock));
-  if (errno != EWOULDBLOCK) return FileError("lock", path);
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "the folder %s is in use by another node; stop that node, or give this one a folder of its own",
-      path.string()));
+  if (!TakeLock(lock)) {
+    if (errno != EWOULDBLOCK) return FileError("lock", path);
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the folder %s is in use by another node; stop that node, or give this one a folder of its own",
+        path.string()));
+  }
+  const absl::StatusOr<PoolId> pool = ReadLabel(path / kLabelFile);
+  if (!pool.ok()) return pool.status();
+  return Folder(path, std::move(lock), *pool);
 }
-
-Folder::Folder(std::filesystem::path path, net::Fd lock)
-    : path_(std::move(path)), lock_(std::move(lock)), pool_(ReadLabel(path_)) {}
 
 absl::Status Folder::Admit(PoolId pool) const {
   if (pool_ == PoolId{} || pool_ == pool) return absl::OkStatus();

@@ -19,7 +19,7 @@ class Folder {
   static absl::StatusOr<Folder> Lock(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }
-  // Zero for a new folder, and for one whose label is unreadable: nothing in that can be trusted.
+  // Zero for a new folder, and for one whose label is gone or garbled: nothing in that can be trusted.
   PoolId pool() const { return pool_; }
 
   // Refuses a pool other than the one that the folder belongs to.
@@ -30,7 +30,8 @@ class Folder {
   absl::Status Sync() const;
 
  private:
-  Folder(std::filesystem::path path, net::Fd lock);
+  Folder(std::filesystem::path path, net::Fd lock, PoolId pool)
+      : path_(std::move(path)), lock_(std::move(lock)), pool_(pool) {}
 
   std::filesystem::path path_;
   net::Fd lock_;

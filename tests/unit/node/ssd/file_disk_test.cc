@@ -183,6 +183,23 @@ TEST(FileDisk, AFolderInUseOrOfAnotherPoolIsRefusedUntouched) {
   EXPECT_TRUE(Snapshot(folder.path()) == before);
 }
 
+TEST(FileDisk, ALabelThatCannotBeReadTodayCostsNothingTomorrow) {
+  const Scratch folder;
+  {
+    Life life(folder.path());
+    ASSERT_TRUE(life.Open().ok());
+    ASSERT_TRUE(life.Store(MakeStored(1, 0, 100)).ok());
+  }
+  // Permissions would not stop root, but a link to itself stops anybody.
+  const fs::path label = folder.path() / "pool";
+  fs::rename(label, folder.path() / "aside");
+  fs::create_symlink(label, label);
+  const bool locked = Folder::Lock(folder.path()).ok();
+  EXPECT_FALSE(locked && Life(folder.path()).Open().ok());
+  fs::rename(folder.path() / "aside", label);
+  EXPECT_EQ(Life(folder.path()).Open().value().entries.size(), 1);
+}
+
 TEST(FileDisk, ADamagedLabelOrALostSegmentMeansAnEmptyDisk) {
   const std::function<void(const fs::path&)> damages[] = {
       [](const fs::path& folder) { FlipBit(folder / "pool", 29); },
