@@ -124,11 +124,21 @@ Replica* ReplicaTable::Restore(ReplicaId id, const Object& object, const Checksu
 
 void ReplicaTable::Uncatalogued(ReplicaId id) {
   const auto it = replicas_.find(id);
-  if (it == replicas_.end()) return;  // An entry that was never restored.
+  if (it == replicas_.end()) return;  // It was never restored, or has been abandoned.
   Replica& replica = *it->second;
   KVTARN_CHECK(replica.state == ReplicaState::kFreeing && replica.pins == 0);
   replica.catalogued = false;
   Erase(replica);
+}
+
+void ReplicaTable::AbandonCatalogue() {
+  std::vector<Replica*> gone;
+  for (const auto& [id, replica] : replicas_) {
+    replica->catalogued = false;
+    if (replica->state == ReplicaState::kFreeing && replica->pins == 0) gone.push_back(replica.get());
+  }
+  for (Replica* replica : gone) Erase(*replica);
+  erasable_.clear();
 }
 
 bool ReplicaTable::Lingers(ReplicaId id) const {

@@ -66,6 +66,8 @@ class ReplicaTable {
   // Dropped replicas that only their entries still hold. Call Uncatalogued for each.
   std::vector<ReplicaId> TakeErasable() { return std::exchange(erasable_, {}); }
   void Uncatalogued(ReplicaId id);
+  // The SSD has failed: no entry will be erased, and none of its space used again.
+  void AbandonCatalogue();
   // Whether the replica has been dropped, but a restart could still bring it back.
   bool Lingers(ReplicaId id) const;
 

@@ -146,7 +146,7 @@ void SsdStore::Erase(ReplicaId id) {
 }
 
 void SsdStore::Withdraw(ReplicaId id) {
-  if (!usable() || !withdrawing_.insert(id).second) return;
+  if (!withdrawing_.insert(id).second) return;
   disk_->Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
     withdrawing_.erase(id);
@@ -157,8 +157,7 @@ void SsdStore::Withdraw(ReplicaId id) {
 }
 
 void SsdStore::Poll() {
-  // Nothing is written to a disk that has failed, so its space may go without a word to it.
-  for (const ReplicaId id : table_.TakeErasable()) usable() ? Erase(id) : table_.Uncatalogued(id);
+  for (const ReplicaId id : table_.TakeErasable()) Erase(id);
 
   while (usable() && checks_ < kMostChecks && !to_check_.empty()) {
     Replica* replica = table_.Find(to_check_.extract(to_check_.begin()).value());
@@ -182,7 +181,18 @@ void SsdStore::Tick(Instant now) {
 void SsdStore::Fail(const absl::Status& why) {
   KVTARN_REACHED("disk_failed");
   LogSsdFailure(why);
+  table_.AbandonCatalogue();
   if (std::exchange(state_, State::kAbsent) == State::kOpen) events_.failed();
+}
+
+size_t SsdStore::CountStranded() const {
+  if (!failed()) return 0;
+  absl::btree_set<ReplicaId> stranded;
+  for (const auto& [operation, work] : work_) {
+    stranded.insert(work.from.replica().id);
+    if (work.to) stranded.insert(work.to->replica().id);
+  }
+  return std::ranges::count_if(stranded, [&](ReplicaId id) { return table_.Find(id) == nullptr; });
 }
 
 }  // namespace kvtarn::node

@@ -39,6 +39,8 @@ class SsdStore {
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   // Whether there is a disk that takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : disk_ != nullptr && !opening(); }
+  // The dropped replicas that a failed disk has not let go of, and may never.
+  size_t CountStranded() const;
   Duration longest_wait() const { return health_.longest_wait(); }
   ReadQueue& read_queue() { return read_queue_; }
   const ReadQueue& read_queue() const { return read_queue_; }

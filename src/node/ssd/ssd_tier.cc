@@ -160,6 +160,7 @@ void SsdTier::Tick(Instant now, const Intake& writers) {
 
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   if (store_.failed()) stats.set_ssd_failed(1);
+  stats.set_replicas(stats.replicas() - store_.CountStranded());  // Or a drain would never end.
   stats.set_ssd_ailing(store_.ailing());
   stats.set_ssd_demotions_skipped(demotions_skipped_);
   stats.set_ssd_reads_shed(store_.read_queue().reads_shed());

@@ -263,6 +263,40 @@ TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
   EXPECT_TRUE(Holds(1));
 }
 
+// A Remove waits for every node's answer, and `kvtarn drain` for a count of zero.
+TEST_F(SsdTest, ErasuresThatADiskDiedOfHoldUpNoRemoveAndNoDrain) {
+  PutOnSsd(1);
+  disk_.error = absl::UnavailableError("broken");
+  RuleOn(101, wire::Verdict::FREE);
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    Crank();
+    Pass(timing_.claim_term + timing_.resend);
+  }
+  ASSERT_TRUE(Stats().ssd_failed());
+  Withdraw(1);
+  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
+  EXPECT_EQ(Stats().replicas(), 0);
+}
+
+TEST_F(SsdTest, WorkThatADiskHungOnHoldsUpNoRemoveAndNoDrain) {
+  PutOnSsd(1);
+  RuleOn(101, wire::Verdict::FREE);
+  Put(2);
+  OrderCopyOf(2, wire::SSD);
+  Pass(31s);
+  ASSERT_TRUE(Stats().ssd_failed());
+  for (const uint64_t n : {1, 2}) Withdraw(n);
+  EXPECT_EQ(TakeSent().withdrawn_size(), 2);
+  EXPECT_EQ(Stats().replicas(), 1);
+  Rule(2, wire::Verdict::FREE);
+  EXPECT_EQ(Stats().replicas(), 0);
+  EXPECT_EQ(Stats().memory_used_bytes(), kQuarter);  // The disk may yet read it.
+
+  Crank();
+  EXPECT_EQ(Stats().replicas(), 0);
+  EXPECT_EQ(Stats().memory_used_bytes(), 0);
+}
+
 TEST_F(SsdTest, ASaturatedDiskTurnsAwayOnlyOptionalReadsThatItHasNotBegun) {
   PutOnSsd(1);
   PutOnSsd(2);
