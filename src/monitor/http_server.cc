@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/token.h"
+#include "net/accept.h"
 #include "net/clock.h"
 #include "net/handshake.h"
 

@@ -11,6 +11,7 @@
 
 #include "base/log.h"
 #include "base/timing.h"
+#include "net/accept.h"
 #include "net/clock.h"
 #include "net/thread.h"
 #include "wire/frame.h"

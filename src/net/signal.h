@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "net/stream.h"
+#include "net/task.h"
 
 namespace kvtarn::net {
 

@@ -2,19 +2,15 @@
 
 #include <netinet/tcp.h>
 #include <sys/socket.h>
-#include <asio/co_spawn.hpp>
-#include <asio/defer.hpp>
-#include <asio/ip/tcp.hpp>
 #include <asio/redirect_error.hpp>
-#include <asio/steady_timer.hpp>
 #include <asio/use_awaitable.hpp>
 
 #include <array>
-#include <cstring>
 
 #include "base/check.h"
 #include "base/log.h"
 #include "net/clock.h"
+#include "net/resolve.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -43,26 +39,6 @@ void Tune(int fd) {
   return scratch;
 }
 
-[[gnu::noinline]] int AcceptNow(int listener) {
-  const int fd = accept4(listener, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
-  return fd >= 0 ? fd : -errno;
-}
-
-Task<std::vector<asio::ip::tcp::endpoint>> Resolve(asio::io_context& io, HostPort address) {
-  std::vector<asio::ip::tcp::endpoint> endpoints;
-  asio::error_code error;
-  if (const auto literal = asio::ip::make_address(address.host, error); !error) {
-    endpoints.emplace_back(literal, address.port);
-    co_return endpoints;
-  }
-  asio::ip::tcp::resolver resolver(io);
-  const std::string port = std::to_string(address.port);
-  const auto found =
-      co_await resolver.async_resolve(address.host, port, asio::redirect_error(asio::use_awaitable, error));
-  for (const auto& entry : found) endpoints.push_back(entry.endpoint());
-  co_return endpoints;
-}
-
 }  // namespace
 
 Stream::Stream(asio::io_context& io) : io_(io), watch_(io) {}
@@ -81,7 +57,7 @@ bool Stream::Adopt(Fd socket) {
 Task<bool> Stream::Connect(std::string address) {
   const auto parsed = ParseAddress(address);
   if (!parsed.ok()) co_return false;
-  const auto endpoints = co_await Resolve(io_, *parsed);
+  const auto endpoints = co_await Resolve(io_, *parsed, aborted_);
   for (const auto& endpoint : endpoints) {
     Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
     PreferCubic(socket);
@@ -262,42 +238,6 @@ void Stream::Abort() {
   aborted_ = true;
   // Unlike closing, this is safe beside another thread's call on the socket, and it wakes a wait.
   if (socket_.get() >= 0) ::shutdown(socket_.get(), SHUT_RDWR);
-}
-
-Task<void> AcceptLoop(asio::io_context& io, Fd listener, std::function<void(Fd)> accepted) {
-  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> socket(io, listener.Release());
-  socket.native_non_blocking(true);
-  while (true) {
-    const int fd = AcceptNow(socket.native_handle());
-    if (fd >= 0) {
-      accepted(Fd(fd));
-      co_await Yield();
-    } else if (fd == -EAGAIN) {
-      asio::error_code error;
-      co_await socket.async_wait(socket.wait_read, asio::redirect_error(asio::use_awaitable, error));
-    } else if (fd != -ECONNABORTED) {
-      KVTARN_LOG(kWarn, "cannot accept a connection", {"error", std::strerror(-fd)});
-      co_await Sleep(50ms);
-    }
-  }
-}
-
-void Spawn(asio::io_context& io, Task<void> task) {
-  asio::co_spawn(io, std::move(task), [](const std::exception_ptr& error) {
-    if (error) std::rethrow_exception(error);
-  });
-}
-
-Task<void> Yield() {
-  const auto executor = co_await asio::this_coro::executor;
-  co_await asio::defer(executor, asio::use_awaitable);  // Unlike a post, this wakes no other thread.
-}
-
-Task<void> Sleep(Duration duration) {
-  const auto executor = co_await asio::this_coro::executor;
-  asio::steady_timer timer(executor, duration);
-  asio::error_code error;
-  co_await timer.async_wait(asio::redirect_error(asio::use_awaitable, error));
 }
 
 }  // namespace kvtarn::net

@@ -4,26 +4,21 @@
 #include <utility>  // Asio 1.22 needs this first.
 
 #include <google/protobuf/message_lite.h>
-#include <asio/awaitable.hpp>
-#include <asio/io_context.hpp>
 #include <asio/posix/basic_stream_descriptor.hpp>
 
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <string>
 
 #include "base/pieces.h"
 #include "base/time.h"
 #include "net/lender.h"
 #include "net/socket.h"
+#include "net/task.h"
 #include "net/tls.h"
 
 namespace kvtarn::net {
-
-template <typename T>
-using Task = asio::awaitable<T>;
 
 // One coroutine at a time uses a stream; on a single-threaded loop, one may read while another writes.
 // Operations have no time limit: whoever watches the stream calls Abort. After a failure, drop the stream.
@@ -96,14 +91,5 @@ class Stream {
   size_t input_begin_ = 0;
   std::string queued_;
 };
-
-// Calls `accepted` with each new connection, until the loop stops. Outlasts a shortage of descriptors.
-Task<void> AcceptLoop(asio::io_context& io, Fd listener, std::function<void(Fd)> accepted);
-
-// Runs a coroutine to its end on the loop.
-void Spawn(asio::io_context& io, Task<void> task);
-// Lets the loop's other work run.
-Task<void> Yield();
-Task<void> Sleep(Duration duration);
 
 }  // namespace kvtarn::net

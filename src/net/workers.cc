@@ -2,6 +2,7 @@
 
 #include <asio/executor_work_guard.hpp>
 
+#include "net/socket.h"
 #include "net/thread.h"
 
 namespace kvtarn::net {
@@ -13,7 +14,7 @@ Workers::Workers(int threads, Bursts bursts) {
       pthread_setname_np(pthread_self(), "kvtarn-bytes");
       KeepApart(i, threads);
       if (bursts == Bursts::kShort) PreferShortWaits();
-      if (i == 0) GrowFileTable();
+      if (i == 0) GrowFileTable();  // For a client. A server has, before it had threads to hold up.
       io_.run();
     });
   }

@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "net/stream.h"
+#include "net/task.h"
 
 namespace kvtarn::net {
 

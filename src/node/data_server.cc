@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "net/accept.h"
 
 namespace kvtarn::node {
 namespace {

@@ -44,7 +44,6 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
 
 absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
                      const std::function<void()>& wait_for_stop) {
-  net::RaiseFileLimit();
   // Left to itself, malloc raises this and then keeps what large passing lists took, the catalogue's above
   // all.
   mallopt(M_MMAP_THRESHOLD, 256 << 10);
