@@ -183,25 +183,11 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   }
 
   const auto metered = Metered(receiving_);
-  SharedNode::Held<Reservation> reservation;
-  Pieces space;
-  const auto waiting = [&] {
-    if (reservation && reservation->state() == Reservation::State::kOpen) space = reservation->bytes();
-    return reservation && reservation->state() == Reservation::State::kWaiting;
-  };
-  bool must_wait = node_.With([&](StorageNode& node, Instant now) {
-    reservation = node_.Hold(node.BeginWrite(
-        now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }}));
-    return waiting();
-  });
-  while (must_wait) {
-    const bool sent = co_await Flush();
-    if (!sent) co_return false;
-    co_await signal_.Wait();
-    must_wait = node_.With([&](StorageNode&, Instant) { return waiting(); });
-  }
-  if (space.empty()) {
-    reservation.reset();
+  Room room;
+  const bool healthy = co_await Reserve(request, room);
+  if (!healthy) co_return false;
+  if (room.bytes.empty()) {
+    room.reservation.reset();
     put.reset();
     co_return co_await RefuseWrite(request);
   }
@@ -212,13 +198,13 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
     uncounted_bytes += bytes;
     if (Now() - reported < kProgressPeriod) return;
     node_.With([&](StorageNode& node, Instant now) {
-      reservation->Advanced(reported = now);
+      room.reservation->Advanced(reported = now);
       node.CountPayload(0, std::exchange(uncounted_bytes, 0));
     });
   };
   PayloadSummer summer(0, size_bytes);
   wire::NodeMessage end;
-  bool whole = co_await Receive(std::move(space), summer, progress, put ? &*put : nullptr);
+  bool whole = co_await Receive(std::move(room.bytes), summer, progress, put);
   put.reset();
   if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
   whole = whole && end.has_write_end();
@@ -228,7 +214,7 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   node_.With([&](StorageNode& node, Instant now) {
     node.CountPayload(0, uncounted_bytes);
     if (whole) node.TimeWrite(now - began);
-    std::unique_ptr<Reservation> owned(reservation.release());
+    std::unique_ptr<Reservation> owned(room.reservation.release());
     if (whole)
       *answer.mutable_write_answer() = node.FinishWrite(std::move(owned), summer.sum(), end.write_end());
   });
@@ -236,11 +222,31 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   co_return whole;
 }
 
+net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {
+  const auto waiting = [&] {
+    if (!room.reservation) return false;
+    if (room.reservation->state() == Reservation::State::kOpen) room.bytes = room.reservation->bytes();
+    return room.reservation->state() == Reservation::State::kWaiting;
+  };
+  bool must_wait = node_.With([&](StorageNode& node, Instant now) {
+    room.reservation = node_.Hold(node.BeginWrite(
+        now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }}));
+    return waiting();
+  });
+  while (must_wait) {
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+    co_await signal_.Wait();
+    must_wait = node_.With([&](StorageNode&, Instant) { return waiting(); });
+  }
+  co_return true;
+}
+
 net::Task<bool> Connection::Receive(Pieces space, PayloadSummer& summer, Progress progress,
-                                    RightOfWay::Put* put) {
+                                    std::optional<RightOfWay::Put>& put) {
   const Pace pace{Priority::kPut, &link_.inbound};
   for (uint64_t offset = 0; offset < SizeOf(space); offset += kPutStepBytes) {
-    if (offset > 0) co_await GiveWay(*put);
+    if (put && offset > 0) co_await GiveWay(*put);
     const bool received =
         co_await ReceivePayload(*stream_, Slice(space, offset, kPutStepBytes), summer, progress, pace);
     if (!received) co_return false;

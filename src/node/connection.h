@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "net/identity.h"
@@ -63,14 +64,23 @@ class Connection {
     std::vector<std::unique_ptr<Reading>> readings;
   };
 
+  // Where a write's bytes go. There are none if it is refused.
+  struct Room {
+    SharedNode::Held<Reservation> reservation;
+    Pieces bytes;
+  };
+
   // Each returns whether the connection can go on.
   net::Task<bool> ServeRequest(const wire::NodeMessage& request);
   net::Task<bool> ServeRead(const wire::Read& request);
   net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace, Instant began);
   net::Task<bool> ServeWrite(const wire::Write& request);
-  net::Task<bool> Receive(Pieces space, PayloadSummer& summer, Progress progress, RightOfWay::Put* put);
+  net::Task<bool> Reserve(const wire::Write& request, Room& room);
+  net::Task<bool> Receive(Pieces space, PayloadSummer& summer, Progress progress,
+                          std::optional<RightOfWay::Put>& put);
   net::Task<bool> RefuseWrite(const wire::Write& request);
   net::Task<bool> Flush();
+
   net::Task<void> GiveWay(RightOfWay::Put& put);
   bool MayLend(uint64_t bytes) const;
   void Queue(const wire::NodeMessage& answer);

@@ -39,8 +39,8 @@ class Copier {
  private:
   struct Copy {
     wire::CopyOrder order;
-    std::unique_ptr<Reservation>
-        reservation;  // Until it is sealed, or has failed and its transfer has ended.
+    // Until it is sealed, or has failed and its transfer has ended.
+    std::unique_ptr<Reservation> reservation;
     std::optional<TransferId> transfer;
     bool on_disk = false;  // The disk is at work on it, and pins both ends for itself.
     uint64_t bytes_moved = 0;

@@ -39,7 +39,7 @@ void Evictor::Demoted(Replica& replica, Instant now) {
 }
 
 void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) {
-  if (!Withdraw(replica.id)) return;
+  if (!EndProposal(replica.id)) return;
   silent_.erase(attachments_.LeaderOf(replica.object.key));
   const Instant looked_up = now - FromMicros(verdict.idle_us());
   if (looked_up > replica.last_used + timing_.resend) {  // It was read from another node.
@@ -52,10 +52,10 @@ void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) 
 
 void Evictor::Forget(const Replica& replica) {
   recency_.Remove(replica);
-  if (Withdraw(replica.id)) silent_.erase(attachments_.LeaderOf(replica.object.key));
+  if (EndProposal(replica.id)) silent_.erase(attachments_.LeaderOf(replica.object.key));
 }
 
-bool Evictor::Withdraw(ReplicaId id) {
+bool Evictor::EndProposal(ReplicaId id) {
   const auto it = proposals_.find(id);
   if (it == proposals_.end()) return false;
   expected_bytes_ -= it->second.expected_bytes;
@@ -89,7 +89,7 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
     Send(*replica, proposals_[replica->id] = {.expected_bytes = bytes}, now);
     expected_bytes_ += bytes;
     if (KVTARN_MUTANT("free_without_verdict")) {
-      Withdraw(replica->id);
+      EndProposal(replica->id);
       table_.Drop(*replica);
       return now;
     }
@@ -110,14 +110,18 @@ void Evictor::Tick(Instant now, bool await_demotions) {
     }
     const bool due = now - proposal.sent >= timing_.resend;
     if (due) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
-    if (proposal.expected_bytes > 0 || !attachments_.IsOpen(replica.object.key)) {
-      continue;
-    }
+    if (proposal.expected_bytes > 0 || !attachments_.IsOpen(replica.object.key)) continue;
     silent_.insert(attachments_.LeaderOf(replica.object.key));
     if (!due) continue;
     KVTARN_REACHED("eviction_repeated");
     Send(replica, proposal, now);
   }
+}
+
+uint64_t Evictor::ReportedAge(Instant now, uint64_t used_bytes, uint64_t capacity_bytes) const {
+  // Large objects leave gaps that come and go, so those do not count as room.
+  const bool full = used_bytes > capacity_bytes - capacity_bytes / 8;
+  return full ? std::max<uint64_t>(1, ToMicros(Age(now))) : 0;
 }
 
 bool Evictor::BeingCopied(const Replica& replica) const {

@@ -56,6 +56,8 @@ class Evictor {
 
   // How long the next replica to go has been idle.
   Duration Age(Instant now) const { return recency_.Age(now); }
+  // The same for NodeStats::eviction_age_us, in a tier that is so full.
+  uint64_t ReportedAge(Instant now, uint64_t used_bytes, uint64_t capacity_bytes) const;
   // The proposals that will free nothing until the disk has written them.
   size_t demotions() const { return demotions_; }
   uint64_t demoting_bytes() const { return demoting_bytes_; }
@@ -74,7 +76,8 @@ class Evictor {
   uint64_t FootprintOf(const Replica& replica) const {
     return table_.space(replica.tier).Footprint(replica.object.size_bytes);
   }
-  bool Withdraw(ReplicaId id);
+  // Returns whether there was one.
+  bool EndProposal(ReplicaId id);
   bool BeingCopied(const Replica& replica) const;
   bool CanAskAbout(const Replica& replica) const;
 

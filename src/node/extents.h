@@ -26,8 +26,7 @@ class ExtentAllocator {
 
   // As few extents as can be, which add up to Footprint(size_bytes). Fails only if less than that is free.
   std::optional<Extents> Allocate(uint64_t size_bytes);
-  // Takes these very extents, for a tier that outlives the process. False, and takes none, unless all are
-  // free.
+  // Takes these very extents, for a tier that outlives the process. All of them or, if false, none.
   bool Claim(const Extents& extents);
   void Free(const Extents& extents);
 

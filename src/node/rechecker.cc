@@ -15,40 +15,20 @@ void Rechecker::Add(ReplicaId id) {
 
 bool Rechecker::Step(Instant now) {
   if (queue_.empty()) return false;
-  if (!check_) {
-    Replica* replica = table_.Find(queue_.front());
-    if (replica == nullptr || replica->readable_bytes < replica->object.size_bytes) {
-      Finish(now, std::nullopt);
-      return true;
-    }
-    check_ = std::make_unique<Check>(
-        Check{Pin(table_, *replica), open_(now, *replica), PayloadSummer(0, replica->object.size_bytes)});
-  }
-
-  if (check_->unsummed.empty()) {
-    Reading::Slice slice = check_->reading->Next(now);
-    if (slice.status != wire::OK) {
-      Finish(now, slice.status == wire::DAMAGED ? std::optional(false) : std::nullopt);
-      return true;
-    }
-    if (slice.bytes.empty()) return false;
-    check_->unsummed = std::move(slice.bytes);
-  }
-  for (const auto piece : Slice(check_->unsummed, 0, kBlockBytes)) check_->summer.Add(piece);
-  check_->unsummed = Slice(check_->unsummed, kBlockBytes, kMaxObjectBytes);
-
-  const Replica& replica = check_->pin.replica();
-  if (check_->summer.summed_bytes() == replica.object.size_bytes) {
-    Finish(now, check_->summer.sum() == replica.payload_sum);
-  }
-  return true;
-}
-
-void Rechecker::Finish(Instant now, std::optional<bool> sound) {
-  check_.reset();
   Replica* replica = table_.Find(queue_.front());
+  if (replica != nullptr && replica->tier == wire::MEMORY && replica->state >= ReplicaState::kSealed) {
+    if (!check_) check_.emplace(table_, *replica);
+    PayloadSummer& summer = check_->summer;
+    const uint64_t left = replica->object.size_bytes - summer.summed_bytes();
+    for (const auto piece : check_->pin.bytes(summer.summed_bytes(), std::min(left, kBlockBytes))) {
+      summer.Add(piece);
+    }
+    if (left > kBlockBytes) return true;
+    checked_(now, *replica, summer.sum() == replica->payload_sum);
+  }
+  check_.reset();
   queue_.pop_front();
-  if (replica != nullptr && sound) checked_(now, *replica, *sound);
+  return true;
 }
 
 }  // namespace kvtarn::node

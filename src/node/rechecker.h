@@ -1,42 +1,39 @@
-// Verifies replicas that a reader has complained of (R4), a block in each turn so that nothing waits for it.
+// Verifies replicas in memory that a reader has complained of (R4), a block in each turn so that nothing
+// waits for it. The disk verifies its own.
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
-#include "node/reading.h"
+#include "node/replica_table.h"
 
 namespace kvtarn::node {
 
 class Rechecker {
  public:
-  // Opens the whole of a replica.
-  using Open = std::function<std::unique_ptr<Reading>(Instant now, Replica& replica)>;
   using Checked = std::function<void(Instant now, Replica& replica, bool sound)>;
 
-  Rechecker(ReplicaTable& table, Open open, Checked checked)
-      : table_(table), open_(std::move(open)), checked_(std::move(checked)) {}
+  Rechecker(ReplicaTable& table, Checked checked) : table_(table), checked_(std::move(checked)) {}
 
   // Ignored if the replica is in the queue already, or the queue is full: its readers will complain again.
   void Add(ReplicaId id);
-  // Returns whether it could go on at once.
+  // Returns whether there was anything to do.
   bool Step(Instant now);
 
  private:
   struct Check {
+    Check(ReplicaTable& table, Replica& replica)
+        : pin(table, replica), summer(0, replica.object.size_bytes) {}
+
     Pin pin;
-    std::unique_ptr<Reading> reading;
     PayloadSummer summer;
-    ConstPieces unsummed;
   };
 
-  void Finish(Instant now, std::optional<bool> sound);
-
   ReplicaTable& table_;
-  Open open_;
   Checked checked_;
-  std::deque<ReplicaId> queue_;  // The first is the one being checked.
-  std::unique_ptr<Check> check_;
+  std::deque<ReplicaId> queue_;
+  std::optional<Check> check_;  // Of the first.
 };
 
 }  // namespace kvtarn::node

@@ -76,8 +76,7 @@ class ReplicaTable {
   Replica* Find(const Key& key, ReplicaId id) const;
   Replica* FirstAfter(ReplicaId id) const;
   std::vector<ReplicaId> InShard(ShardId shard) const;
-  // The key's replicas of objects born before `horizon`, with those that have been dropped and are not yet
-  // gone.
+  // The key's replicas of objects born before `horizon`, even those dropped and not yet gone.
   std::vector<ReplicaId> BornBefore(const Key& key, Birth horizon) const;
   // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
   void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {

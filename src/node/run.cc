@@ -44,8 +44,7 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
 
 absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
                      const std::function<void()>& wait_for_stop) {
-  // Left to itself, malloc raises this and then keeps what large passing lists took, the catalogue's above
-  // all.
+  // Left to itself, malloc raises this, and then keeps what the catalogue and other passing lists took.
   mallopt(M_MMAP_THRESHOLD, 256 << 10);
   auto folder = LockSsdFolder(options);
   if (!folder.ok()) return folder.status();

@@ -29,8 +29,7 @@ class SharedNode final : public Actor, private Mover {
 
   const Address& address() const { return address_; }
 
-  // From any thread: calls `action(node, now)` under the mutex, and has the node polled if it then needs
-  // that.
+  // From any thread: calls `action(node, now)` under the mutex, and then has the node polled if need be.
   template <typename Action>
   auto With(Action action) {
     const Turn turn(*this);

@@ -4,23 +4,6 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
-namespace {
-
-// A demotion takes a disk's time and not a round's, so it runs further ahead of the writers.
-constexpr uint64_t kMostDemotionHeadroom = uint64_t{2} << 30;
-constexpr size_t kMostDemotions = 256;
-
-// Most crowds are bursts, gone before any client would act on them, and not worth a heartbeat to every
-// server.
-bool IsNews(const wire::Crowding& now, const wire::Crowding& announced) {
-  if (FromMicros(std::max(now.lasted_us(), announced.lasted_us())) < 100ms) return false;
-  const uint64_t pace = now.stream_bytes_per_s();
-  const uint64_t before = announced.stream_bytes_per_s();
-  return std::max(pace, before) / 5 * 4 > std::min(pace, before) ||
-         now.lasted_us() / 2 > announced.lasted_us();
-}
-
-}  // namespace
 
 StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk)
     : config_(std::move(config)),
@@ -35,19 +18,16 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       evictor_(table_, attachments_, config_.timing,
                [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
       ssd_(table_, attachments_, evictor_, disk, config_.ssd, config_.timing,
-           {.checked = [this](Instant now, Replica& replica, bool sound) { Rechecked(now, replica, sound); },
-            .failed = [this] { SsdFailed(); }}),
+           {.checked = std::bind_front(&StorageNode::Rechecked, this), .failed = [this] { SsdFailed(); }}),
       drainer_(table_, attachments_, config_.timing),
-      rechecker_(
-          table_,
-          [this](Instant, Replica& replica) { return ReadRange(replica, 0, replica.object.size_bytes); },
-          [this](Instant now, Replica& replica, bool sound) { Rechecked(now, replica, sound); }),
+      headroom_(table_.memory(), intake_, ssd_, drainer_),
+      rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
       copier_(table_, attachments_, intake_, ssd_, inquiries_, relays_, mover, outbox(), config_.timing),
       withdrawals_(table_, attachments_, intake_, ssd_, inquiries_) {}
 
 void StorageNode::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (message.has_map() && JoinOrMatchPool(from, message.map())) {
-    if (leaders_.shard_count() == 0) next_heartbeat_ = now;  // To ask for attachments.
+    if (leaders_.shard_count() == 0) heartbeats_.Hurry();  // To ask for attachments.
     leaders_.Learn(message.map());
     attachments_.Learn(leaders_.map());
   }
@@ -144,7 +124,7 @@ void StorageNode::SsdFailed() {
     replica = table_.FirstAfter(id);
   }
   incarnation_ = random_.NewId<Incarnation>();
-  next_heartbeat_ = {};
+  heartbeats_.Hurry();
 }
 
 void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
@@ -173,7 +153,6 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id) {
 void StorageNode::Disconnected(Instant, const Address& peer) { leaders_.Doubt(peer); }
 
 Instant StorageNode::Poll(Instant now) {
-  poll_wanted_ = false;
   intake_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
@@ -187,45 +166,14 @@ Instant StorageNode::Poll(Instant now) {
   copier_.Poll(now);
   withdrawals_.Poll();
   drainer_.Poll(now);
-  Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, MemoryShortfall())});
-  polled_free_bytes_ = table_.memory().free_bytes();
-  polled_waiting_bytes_ = intake_.waiting_bytes();
+  Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure())});
   if (rechecker_.Step(now)) next = now;
-  if (now >= next_heartbeat_) SendHeartbeats(now);
-  next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
+  if (now >= heartbeats_.due()) SendHeartbeats(now);
+  next = std::min({next, heartbeats_.due(), leaders_.Poll(now, outbox())});
 
   // A frame from a node names it.
   for (const auto& [peer, batch] : outbox().batches()) batch->set_node(config_.name);
   return next;
-}
-
-// Eviction runs this far ahead of the writers, so that small ones seldom wait for it. What is free is lost to
-// the cache, and a large Put hardly notices a round trip.
-uint64_t StorageNode::MemoryHeadroom() const {
-  if (drainer_.draining()) return 0;
-  const uint64_t capacity = table_.memory().capacity_bytes();
-  const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
-  return std::max(usual, ssd_.store().usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
-}
-
-Shortfall StorageNode::MemoryShortfall() const {
-  Shortfall shortfall = ShortfallOf(table_.memory().free_bytes(), intake_.waiting_bytes(), MemoryHeadroom());
-  if (!ssd_.store().takes_writes()) return shortfall;
-  shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
-  shortfall.await_demotions = !ssd_.behind();
-  if (ssd_.behind()) return shortfall;
-  shortfall.needed_bytes = std::min(shortfall.needed_bytes, ssd_.DemotionWindow());
-  shortfall.most_proposals = kMostDemotions;
-  return shortfall;
-}
-
-bool StorageNode::needs_poll() const {
-  const uint64_t free_bytes = table_.memory().free_bytes();
-  const uint64_t headroom = MemoryHeadroom();
-  if (poll_wanted_ || intake_.waiting_bytes() != polled_waiting_bytes_) return true;
-  if (intake_.waiting_bytes() > 0) return free_bytes != polled_free_bytes_;
-  // Small writes share a batch of proposals.
-  return free_bytes < headroom && free_bytes + headroom / 8 < polled_free_bytes_;
 }
 
 std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake) {
@@ -255,13 +203,9 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
     EvictorOf(*replica).Used(*replica, now);
     if (ssd_.Sheds(*replica, request)) return RefuseRead(wire::BEHIND);
   }
-  return ReadRange(*replica, request.offset(), request.length(), std::move(wake));
-}
-
-std::unique_ptr<Reading> StorageNode::ReadRange(Replica& replica, uint64_t offset, uint64_t length,
-                                                Wake wake) {
-  if (replica.tier == wire::SSD) return ssd_.store().Read(replica, offset, length, std::move(wake));
-  return ReadMemory(Pin(table_, replica), offset, length);
+  if (replica->tier == wire::MEMORY)
+    return ReadMemory(Pin(table_, *replica), request.offset(), request.length());
+  return ssd_.store().Read(*replica, request.offset(), request.length(), wake);
 }
 
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
@@ -304,24 +248,18 @@ void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
 
 void StorageNode::NoteLink(const wire::LinkReport& link) {
   *counters_.mutable_link() = link;
-  if (IsNews(link.sending(), announced_link_.sending()) ||
-      IsNews(link.receiving(), announced_link_.receiving())) {
-    next_heartbeat_ = {};
-    poll_wanted_ = true;
-  }
+  heartbeats_.NoteLink(link);
 }
 
 void StorageNode::SetDraining(bool draining) {
   if (draining == drainer_.draining()) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
   drainer_.SetDraining(draining);
-  next_heartbeat_ = {};
-  poll_wanted_ = true;
+  heartbeats_.Hurry();
 }
 
 void StorageNode::SendHeartbeats(Instant now) {
-  next_heartbeat_ = now + config_.timing.node_heartbeat;
-  announced_link_ = counters_.link();
+  heartbeats_.Sent(now, counters_.link());
   wire::Heartbeat heartbeat;
   heartbeat.set_name(config_.name);
   heartbeat.set_incarnation(Raw(incarnation_));
@@ -343,10 +281,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_reserved_bytes(table_.reserved_bytes());
   stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received());
   stats.set_replicas(table_.size());
-  // A full node with large objects has gaps that come and go, so those do not count as room.
-  if (memory.free_bytes() < memory.capacity_bytes() / 8) {
-    stats.set_eviction_age_us(std::max<uint64_t>(1, ToMicros(evictor_.Age(now))));
-  }
+  stats.set_eviction_age_us(evictor_.ReportedAge(now, stats.memory_used_bytes(), stats.memory_bytes()));
   stats.set_ssd_failed(config_.ssd_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);

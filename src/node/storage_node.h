@@ -10,6 +10,8 @@
 #include "node/copier.h"
 #include "node/drainer.h"
 #include "node/evictor.h"
+#include "node/headroom.h"
+#include "node/heartbeat_pace.h"
 #include "node/rechecker.h"
 #include "node/withdrawals.h"
 #include "peer/leaders.h"
@@ -40,7 +42,7 @@ class StorageNode final : public Actor {
 
   // The data path. None of it touches the outbox: whoever calls it, or destroys a handle, then sees to it
   // that the node is polled if it needs_poll.
-  bool needs_poll() const;
+  bool needs_poll() const { return heartbeats_.hurried() || headroom_.Outdated(); }
 
   // Never null. A refusal is the status of its first slice.
   std::unique_ptr<Reading> OpenRead(Instant now, const wire::Read& request, Wake wake);
@@ -59,7 +61,7 @@ class StorageNode final : public Actor {
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
 
-  // For tests, which check what is stored and damage it.
+  // For the shell, which says how to replace pages, and for tests, which check what is stored and damage it.
   ReplicaTable& table() { return table_; }
 
  private:
@@ -69,12 +71,9 @@ class StorageNode final : public Actor {
   void Free(Replica& replica);
   void Rechecked(Instant now, Replica& replica, bool sound);
   void ReportOn(const Key& key, ReplicaId id);
-  std::unique_ptr<Reading> ReadRange(Replica& replica, uint64_t offset, uint64_t length, Wake wake = {});
   void SsdFailed();
   Intake& IntakeOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.intake() : intake_; }
   Evictor& EvictorOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.evictor() : evictor_; }
-  uint64_t MemoryHeadroom() const;
-  Shortfall MemoryShortfall() const;
   void SendHeartbeats(Instant now);
   wire::NodeStats Stats(Instant now) const;
 
@@ -93,19 +92,15 @@ class StorageNode final : public Actor {
   Evictor evictor_;
   SsdTier ssd_;
   Drainer drainer_;
+  Headroom headroom_;
   Rechecker rechecker_;
   Copier copier_;
   Withdrawals withdrawals_;
 
   wire::NodeStats counters_;
-  wire::LinkReport announced_link_;
   wire::Histogram write_latency_;
-  Instant next_heartbeat_{};
+  HeartbeatPace heartbeats_{config_.timing};
   Instant next_tick_{};
-  bool poll_wanted_ = false;
-  // What eviction last acted on.
-  uint64_t polled_free_bytes_ = 0;
-  uint64_t polled_waiting_bytes_ = 0;
 };
 
 }  // namespace kvtarn::node

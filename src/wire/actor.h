@@ -20,8 +20,7 @@ class Actor {
   // A connection to or from `peer` failed. It is only a hint: a peer can also fall silent without one.
   virtual void Disconnected(Instant now, const Address& peer) = 0;
 
-  // The shell has dropped so many frames of new requests unread, because they came faster than it could
-  // serve.
+  // The shell has dropped so many frames of new requests unread, since they came too fast.
   virtual void Overwhelmed(size_t /*frames*/) {}
 
   // Ends a turn: called after each batch of events, and again no later than the instant that it returns.

@@ -10,8 +10,7 @@ namespace kvtarn::wire {
 
 // The longest frame to or from a metadata server.
 inline constexpr uint32_t kMaxFrameBytes = 32 << 20;
-// The longest from a client. Parsing takes the server's one thread, and many times the frame's size in
-// memory.
+// The longest from a client. Parsing takes the server's one thread, and memory many times the frame's size.
 inline constexpr uint32_t kMaxClientFrameBytes = 256 << 10;
 
 enum class FrameState { kComplete, kIncomplete, kMalformed };

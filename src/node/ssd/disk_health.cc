@@ -41,9 +41,7 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
 }
 
 void DiskHealth::Tick(Instant now) {
-  if (last_tick_ != kNever) awake_ += std::min(now - last_tick_, timing_.resend);
-  last_tick_ = now;
-
+  awake_ += clock_.Step(now);
   const Duration waited = longest_wait();
   if (waited > kHungTerms * timing_.claim_term)
     failure_.Update(absl::DeadlineExceededError("it does not answer"));

@@ -7,10 +7,10 @@
 #include <array>
 
 #include "base/timing.h"
+#include "node/ssd/awake_clock.h"
 
 namespace kvtarn::node {
 
-// Time counts only while Tick is being called, so a process that was paused does not blame its disk.
 class DiskHealth {
  public:
   enum class Kind { kRead, kWrite, kErase };
@@ -36,7 +36,7 @@ class DiskHealth {
 
  private:
   Timing timing_;
-  Instant last_tick_ = kNever;
+  AwakeClock clock_{timing_};
   Duration awake_{};
   absl::btree_map<Operation, Duration> began_;
   uint64_t operations_ = 0;

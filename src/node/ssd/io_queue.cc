@@ -17,8 +17,7 @@
 namespace kvtarn::node {
 namespace {
 
-// Applies the result of one attempt: a count of bytes, or minus an errno. Returns whether the request is
-// over.
+// Applies the result of one attempt: a count of bytes, or minus an errno. Returns whether it is over.
 bool Advance(IoRequest& request, int64_t result) {
   if (result == -EINTR || result == -EAGAIN) return false;
   if (result <= 0) {

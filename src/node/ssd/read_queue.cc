@@ -42,9 +42,7 @@ bool ReadQueue::Sheds(Duration waited) {
 }
 
 void ReadQueue::Tick(Instant now) {
-  const Duration passed =
-      last_tick_ == kNever ? Duration::zero() : std::min(now - last_tick_, timing_.resend);
-  last_tick_ = now;
+  const Duration passed = clock_.Step(now);
   CountBusyTime(now);
   if (const double memory_s = ToSeconds(timing_.claim_term); busy_s_ > memory_s) {
     delivered_bytes_ *= memory_s / busy_s_;

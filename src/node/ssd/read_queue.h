@@ -6,10 +6,10 @@
 #pragma once
 
 #include "base/timing.h"
+#include "node/ssd/awake_clock.h"
 
 namespace kvtarn::node {
 
-// Time counts only while Tick is being called.
 class ReadQueue {
  public:
   // What one restore keeps going, which is no queue however long it takes.
@@ -44,7 +44,7 @@ class ReadQueue {
   double busy_s_ = 0;
   Instant counted_until_{};
 
-  Instant last_tick_ = kNever;
+  AwakeClock clock_{timing_};
   Duration long_for_{};
   Duration behind_for_{};
   uint64_t reads_shed_ = 0;

@@ -106,9 +106,9 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   }
 }
 
-std::unique_ptr<Reading> SsdStore::Read(Replica& replica, uint64_t offset, uint64_t length, Wake wake) {
-  return std::make_unique<SsdReading>(
-      *this, replica, offset, length, wake ? wake : [] {});
+std::unique_ptr<Reading> SsdStore::Read(Replica& replica, uint64_t offset, uint64_t length,
+                                        const Wake& wake) {
+  return std::make_unique<SsdReading>(*this, replica, offset, length, wake);
 }
 
 void SsdStore::Recheck(ReplicaId id) {
@@ -170,8 +170,10 @@ void SsdStore::Poll() {
 
 void SsdStore::Tick(Instant now) {
   read_queue_.Tick(now);
-  if (state_ != State::kAbsent) health_.Tick(now);
-  if (state_ != State::kAbsent && !health_.failure().ok()) Fail(health_.failure());
+  if (state_ != State::kAbsent) {
+    health_.Tick(now);
+    if (!health_.failure().ok()) Fail(health_.failure());
+  }
   if (takes_writes()) {
     for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
   }

@@ -49,7 +49,7 @@ class SsdStore {
   // stay pinned until the disk has let go of them. Does not seal.
   void Copy(Replica& from, Replica& to, Copied copied);
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
-  std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, Wake wake);
+  std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, const Wake& wake);
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
   // Erases the entry of a withdrawn replica, which stays readable. If that fails, it stays `catalogued`.

@@ -14,11 +14,6 @@ SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
   return events;
 }
 
-// Large objects leave gaps that come and go, so those do not count as room.
-bool IsFull(uint64_t used_bytes, uint64_t capacity_bytes) {
-  return used_bytes > capacity_bytes - capacity_bytes / 8;
-}
-
 }  // namespace
 
 SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor, Disk* disk,
@@ -169,11 +164,9 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   stats.set_ssd_bytes(table_.space(wire::SSD).capacity_bytes());
   stats.set_ssd_used_bytes(table_.ssd_bytes());
   stats.set_ssd_bytes_written(bytes_written_);
-  // An object leaves the node from its SSD, unless the disk lags: then it should be sent no more than it
-  // must.
+  // An object leaves the node from its SSD, unless that lags: then it should be sent no more than it must.
   if (!store_.takes_writes()) return;
-  const bool full = IsFull(table_.ssd_bytes(), table_.SsdCapacity());
-  stats.set_eviction_age_us(full ? std::max<uint64_t>(1, ToMicros(evictor_.Age(now))) : 0);
+  stats.set_eviction_age_us(evictor_.ReportedAge(now, table_.ssd_bytes(), table_.SsdCapacity()));
 }
 
 bool SsdTier::Takes(uint64_t size_bytes) const {

@@ -15,9 +15,7 @@ constexpr double kCaughtUpLevel = 2.5;
 }  // namespace
 
 void WritePace::Tick(Instant now, bool crowded, bool busy) {
-  const Duration passed =
-      last_tick_ == kNever ? Duration::zero() : std::min(now - last_tick_, timing_.resend);
-  last_tick_ = now;
+  const Duration passed = clock_.Step(now);
   since_write_ += passed;
 
   if (behind_) {

@@ -7,10 +7,10 @@
 #pragma once
 
 #include "base/timing.h"
+#include "node/ssd/awake_clock.h"
 
 namespace kvtarn::node {
 
-// Time counts only while Tick is being called, so a process that was paused does not blame its disk.
 class WritePace {
  public:
   explicit WritePace(const Timing& timing) : timing_(timing) {}
@@ -26,7 +26,7 @@ class WritePace {
 
  private:
   Timing timing_;
-  Instant last_tick_ = kNever;
+  AwakeClock clock_{timing_};
   Duration since_write_{};
   Duration crowded_for_{};
   bool behind_ = false;

@@ -6,7 +6,6 @@
 namespace kvtarn::node {
 namespace {
 
-using testing::ElementsAre;
 using wire::Verdict;
 
 TEST_F(NodeTest, ADeposedLeaderFreesNothing) {
