@@ -1,17 +1,12 @@
 #include "net/resolve.h"
 
-#include "net/signal.h"
-
 namespace kvtarn::net {
 namespace {
-
-constexpr Duration kAbortCheckPeriod = 2ms;
 
 // A question to the C library cannot be taken back, so its answer may come after the asker has left.
 struct Answer {
   Endpoints endpoints;
   std::atomic<bool> ready = false;
-  Signal signal;
 };
 
 }  // namespace
@@ -27,11 +22,10 @@ Task<Endpoints> Resolve(asio::io_context& io, HostPort address, const std::atomi
                          [answer](const asio::error_code&, const auto& found) {
                            for (const auto& entry : found) answer->endpoints.push_back(entry.endpoint());
                            answer->ready = true;
-                           answer->signal.Raise();
                          });
-  while (!answer->ready) {
+  for (Duration pause = 50us; !answer->ready; pause = std::min<Duration>(pause * 3 / 2, 2ms)) {
     if (aborted) co_return Endpoints();
-    co_await answer->signal.WaitAtMost(kAbortCheckPeriod);
+    co_await Sleep(pause);
   }
   co_return std::move(answer->endpoints);
 }

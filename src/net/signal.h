@@ -1,4 +1,4 @@
-// Lets any thread wake one coroutine.
+// Lets any thread wake one coroutine. That must end before its loop does, which would not destroy it.
 #pragma once
 
 #include <functional>
