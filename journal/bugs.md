@@ -201,7 +201,7 @@ No test has ever seen a client return a wrong byte.
 - **After its SSD had failed, a node could never be drained, and some keys never removed.** A replica whose erasure or demotion
   the disk had died on went on waiting for it. So it was still counted, and a Remove of its key got no answer from that node
   until a restart. A failed disk's catalogue is now given up whole. *Found by* reading the code, and then shown by two unit tests.
-  *Missed by* the simulator, which does not check that a drain or a Remove ever succeeds, and by the tests of bad disks.
+  *Missed by* the simulator, which restarts a node with a sick disk before it checks recovery, and by the tests of bad disks.
 - **A label that could not be opened cost a node all that was on its SSD.** Any error, such as a wrong owner, was taken for a
   lost label, and the catalogue was deleted. Now only a missing or garbled one is; otherwise the node goes on from memory and
   leaves the folder alone. *Found by* reading, and shown by a unit test. *Missed by* the fuzzer of labels, whose file always opens.
