@@ -81,8 +81,9 @@ on several machines, and replacing an etcd member or restoring its snapshot by h
 
 ## Left as it is
 
-- **The first build is slow,** and `./dev test` needs four: release, check, fuzz and pip's. `./dev python` is pip's, so it too
-  compiles everything again after the demo. Precompiled headers were not tried.
+- **The first build is slow,** and `./dev test` needs three: release, check and fuzz. Precompiled headers were not tried.
+  pip's build, for `./dev python`, takes 199 of its 214 files from ccache. Where no locale was set it took none: ccache hashes
+  `LC_CTYPE`, which Python then sets for its children. The build now unsets it.
 - **`kvtarn up` can lose a race for a port** to a pool of another user, or of a container that shares the network but not
   `/tmp`. That is what stopped the 13 tests. A new pool now chooses its ports up to four times; one that has served
   must keep them, and the error names the port.
