@@ -242,6 +242,8 @@ no cluster test used a token.
 - **`kvtarn retire NAME --dead` succeeded for a name that did not exist,** so a typing error left a shard unfenced with no word
   of it. In a local pool it would also stop a live node without draining it, or an etcd member. All three are now refused. *Found
   by* reading the code. *Missed by* the cluster test, which retired only a metadata server, by its right name.
+- **`kvtarn up` aborted on a folder whose name is not UTF-8, and the benchmarks when memory ran out.** The first now works, and
+  the second is an error. *Found by* reading the code. *Missed by* the tests of bad input.
 
 ## Tests and benchmarks
 
@@ -275,3 +277,9 @@ test is still as strict.
   port, which several can share. *Found by* a failover that seemed to take 3.2 s ([results](../docs/results/metadata.md#faults)).
 - **The test of failing reads sometimes made none fail.** It cut a disk's file short and then limited its size, and a demotion in
   between lengthened it again, so reads gave zeros. The limit now comes first. *Found by* the cluster suite under `asan`.
+- **The benchmarks could report well of what they had not seen, or had seen fail.** *Found by* reading the code.
+  - `replay` checked the lone restores that it times on the idle pool, but a wrong one only counted as a long wait. The run stayed
+    `valid`, with exit code 0. *Missed by* the unit tests, whose cheating stores also cheated during the trace.
+  - `replay` reported no errors and a p99 of zero after a `--fault` that was due after the run's end, and so never struck.
+  - `storm` with more replicas than nodes had every Put refused, and reported its promises kept.
+  - `meta` exited 0 when it had counted lost objects, lease violations or wrong answers.

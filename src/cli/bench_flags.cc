@@ -42,6 +42,9 @@ void AddPartFlags(Command& command, PartFlags& flags) {
 }
 
 absl::Status Check(const PartFlags& flags, const BenchPoolFlags& pool) {
+  if (!pool.named.names_a_pool() && pool.spec.replicas > pool.spec.nodes) {
+    return absl::InvalidArgumentError("--replicas cannot be more than --nodes");
+  }
   if (flags.part >= flags.parts) return absl::InvalidArgumentError("--part must be less than --parts");
   if (flags.parts > 1 && (flags.start_at == 0 || !pool.named.names_a_pool())) {
     return absl::InvalidArgumentError(

@@ -2,6 +2,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
+#include "base/status.h"
 #include "bench/meta/meta_bench.h"
 #include "cli/bench_flags.h"
 
@@ -26,8 +27,12 @@ absl::Status Measure(MetaBenchFlags& flags) {
   }
   if (!options.faults.empty() && options.leases == 0) options.leases = kLeasesAtAFault;
   const absl::StatusOr<bench::Report> report = bench::RunMetaBench(options);
-  if (report.ok()) bench::PrintReport(*report, flags.json);
-  return report.status();
+  KVTARN_TRY(report.status());
+  bench::PrintReport(*report, flags.json);
+  for (const char* broken : {"lost_objects", "lease_violations", "wrong_answers"}) {
+    if (report->at(broken) != 0) return absl::DataLossError(absl::StrCat(broken, " is not zero"));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // kvtarn bench replay.
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 #include <absl/strings/str_split.h>
 
 #include <filesystem>
@@ -135,8 +136,13 @@ absl::Status NameServers(ReplayFlags& flags, bench::Subject& subject) {
   }
   if (flags.fault.empty()) return absl::OkStatus();
   const auto fault = bench::Fault::Parse(flags.fault, subject.servers);
-  if (fault.ok()) flags.replay.fault = *fault;
-  return fault.status();
+  KVTARN_TRY(fault.status());
+  if (const double seconds = flags.replay.setup.seconds(); ToSeconds(fault->at) > seconds) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--fault %s would never strike: the run lasts %.1f s", flags.fault, seconds));
+  }
+  flags.replay.fault = *fault;
+  return absl::OkStatus();
 }
 
 absl::StatusOr<bench::Reference> StartReference(const ReplayFlags& flags, const bench::Tape& tape) {
@@ -185,9 +191,6 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
 absl::Status CheckFlags(const ReplayFlags& flags) {
   if (flags.store != "kvtarn" && flags.store != "sockets" && !flags.store.ends_with(".so")) {
     return absl::InvalidArgumentError("--store must be kvtarn, sockets, or the path of a plug-in (.so)");
-  }
-  if (!flags.pool.named.names_a_pool() && flags.pool.spec.replicas > flags.pool.spec.nodes) {
-    return absl::InvalidArgumentError("--replicas cannot be more than --nodes");
   }
   return Check(flags.parts, flags.pool);
 }

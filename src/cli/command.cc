@@ -29,6 +29,8 @@ absl::Status RunCatching(const std::function<absl::Status()>& body) {
     return absl::InvalidArgumentError(error.what());
   } catch (const std::system_error& error) {
     return absl::UnavailableError(error.what());
+  } catch (const std::bad_alloc&) {
+    return absl::ResourceExhaustedError("there is not enough memory for that");
   }
 }
 

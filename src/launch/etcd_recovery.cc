@@ -53,9 +53,9 @@ absl::StatusOr<std::vector<Process*>> RankDisks(Launcher& launcher) {
     unreadable.Update(end.status());
   }
   if (by_end.empty() && !unreadable.ok()) {
-    return absl::UnavailableError(
-        absl::StrCat("no etcd disk can be read. To start afresh, with an empty pool, remove ",
-                     launcher.pool().dir, "/etcd-*/data.\n", unreadable.message()));
+    return absl::UnavailableError(absl::StrCat(
+        "no etcd disk can be read. To start afresh, with an empty pool, remove ", launcher.pool().dir,
+        "/etcd-*/data, and the nodes' folders if they have SSDs.\n", unreadable.message()));
   }
   std::vector<Process*> ranked;
   for (const auto& [end, member] : by_end) ranked.push_back(member);

@@ -94,7 +94,9 @@ absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {
 }
 
 absl::Status SavePoolFile(const PoolFile& pool) {
-  return ReplaceFile(pool.dir + "/pool.json", ToJson(pool).dump(2) + "\n");
+  // A folder's name need not be UTF-8. Loading takes none from the file, so nothing is lost by mending it.
+  const std::string text = ToJson(pool).dump(2, ' ', false, Json::error_handler_t::replace);
+  return ReplaceFile(pool.dir + "/pool.json", text + "\n");
 }
 
 }  // namespace kvtarn::launch

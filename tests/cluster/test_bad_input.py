@@ -42,6 +42,12 @@ META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
         ([*NODE, "--listen=0.0.0.0:7101", "--insecure"], "--advertise"),
         ([*META, "--shards=0"], "--shards"),
         ([*META, "--replicas=4"], "--replicas"),
+        (["bench", "storm", "--nodes=1"], "--replicas"),
+        (["bench", "fanout", "--nodes=1"], "--replicas"),
+        (
+            ["bench", "replay", "--store=sockets", "--memory=64MB", "--seconds=2", "--fault=kill:node@30"],
+            "never",
+        ),
     ],
 )
 def test_a_bad_argument_is_named(arguments, named, tmp_path):

@@ -177,11 +177,11 @@ class Player {
 
 Record Play(Script script, const Stage& stage) { return Player(std::move(script), stage).Run(); }
 
-std::vector<double> TimeLoneRestores(std::span<const uint32_t> sizes, uint64_t run, const Stage& stage) {
+Record TimeLoneRestores(std::span<const uint32_t> sizes, uint64_t run, const Stage& stage) {
   constexpr size_t kUntimed = 32;  // These open the connections.
   constexpr size_t kTimed = 100;
   const Instant enough = Now() + 10s;
-  std::vector<double> waits_ms;
+  Record record;
   for (size_t i = 0; i < kUntimed + kTimed && !sizes.empty() && Now() < enough; ++i) {
     const uint64_t id = Mix(run + i);
     const auto buffer = stage.buffers.first(sizes[Mix(i) % sizes.size()]);
@@ -199,9 +199,11 @@ std::vector<double> TimeLoneRestores(std::span<const uint32_t> sizes, uint64_t r
                          }});
     const Instant ended = restored->get_future().get();
     if (ended == kNever || i < kUntimed) continue;
-    waits_ms.push_back(stage.tape.CheckAndSpoil(id, buffer) ? ToMillis(ended - began) : kInfinite);
+    const bool right = stage.tape.CheckAndSpoil(id, buffer);
+    record.add_idle_one_chunk_ms(right ? ToMillis(ended - began) : kInfinite);
+    record.set_idle_wrong_chunks(record.idle_wrong_chunks() + !right);
   }
-  return waits_ms;
+  return record;
 }
 
 }  // namespace kvtarn::bench

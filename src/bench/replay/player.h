@@ -32,7 +32,8 @@ struct Stage {
 // Returns the script's samples filled in, and the CPU spent since the warm-up as "client" and "harness".
 Record Play(Script script, const Stage& stage);
 
-// Times one-chunk restores of these sizes, one at a time. The ids are made from `run`.
-std::vector<double> TimeLoneRestores(std::span<const uint32_t> sizes, uint64_t run, const Stage& stage);
+// Times one-chunk restores of these sizes, one at a time. The ids are made from `run`. Returns the record's
+// `idle_` fields.
+Record TimeLoneRestores(std::span<const uint32_t> sizes, uint64_t run, const Stage& stage);
 
 }  // namespace kvtarn::bench

@@ -133,11 +133,8 @@ class Run {
     Crew crew(1, [&](const Member& member) {
       const Prefaulted buffers(plan_.largest_chunk_bytes);
       const auto store = subject_.open(tape_, buffers.bytes());
-      const auto waits = TimeLoneRestores(plan_.one_chunk_sizes, FreshSeed(),
-                                          MakeStage(*store, buffers, member.AwaitStart()));
-      Record record;
-      record.mutable_idle_one_chunk_ms()->Add(waits.begin(), waits.end());
-      return record.SerializeAsString();
+      const Stage stage = MakeStage(*store, buffers, member.AwaitStart());
+      return TimeLoneRestores(plan_.one_chunk_sizes, FreshSeed(), stage).SerializeAsString();
     });
     KVTARN_TRY(crew.AwaitReady(kGettingReady));
     crew.Start(Now());

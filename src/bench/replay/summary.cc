@@ -114,7 +114,7 @@ class Summary {
                    {"one_chunk", OneChunk()},
                    {"hit_rate", HitRates(measured_)},
                    {"hit_rate_largest_tenth", HitRates(largest_tenth_)},
-                   {"wrong_chunks", Count(all_, &Sample::wrong_chunks)},
+                   {"wrong_chunks", WrongChunks()},
                    {"restores", Restores()},
                    {"puts", PutCounts()},
                    {"gbit_per_s", Throughput()}});
@@ -132,13 +132,15 @@ class Summary {
   }
 
  private:
+  uint64_t WrongChunks() const { return Count(all_, &Sample::wrong_chunks) + record_.idle_wrong_chunks(); }
+
   std::vector<std::string> Flaws() const {
     const auto short_of_ideal = [](const Samples& samples) {
       return Total(samples, IdealBytes) - Total(samples, RestoredBytes) >
              kHitRateSlack * Total(samples, PromptBytes);
     };
     std::vector<std::string> flaws;
-    if (Count(all_, &Sample::wrong_chunks) > 0) flaws.push_back("WRONG BYTES were restored");
+    if (WrongChunks() > 0) flaws.push_back("WRONG BYTES were restored");
     if (short_of_ideal(measured_)) flaws.push_back("the hit rate is over 5 points below the ideal LRU's");
     if (short_of_ideal(largest_tenth_))
       flaws.push_back("the largest prompts' hit rate is over 5 points below");

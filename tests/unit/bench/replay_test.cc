@@ -10,7 +10,15 @@
 namespace kvtarn::bench {
 namespace {
 
-enum class Vice { kNone, kFlipsAByte, kWritesNothingTwice, kForgets, kFailsOnce, kFreezesOnce };
+enum class Vice {
+  kNone,
+  kFlipsAByte,
+  kWritesNothingTwice,
+  kForgets,
+  kFailsOnce,
+  kFreezesOnce,
+  kFlipsAByteWhenIdle
+};
 
 class MapStore : public Store {
  public:
@@ -20,16 +28,19 @@ class MapStore : public Store {
     const bool now = ++restores_ == 30;
     if (now && vice_ == Vice::kFailsOnce) return call.done(0, StopReason::kUnavailable);
     if (now && vice_ == Vice::kFreezesOnce) std::this_thread::sleep_for(300ms);
+    const bool flips =
+        idle_ ? vice_ == Vice::kFlipsAByteWhenIdle && restores_ == 40 : vice_ == Vice::kFlipsAByte;
     size_t count = 0;
     for (; count < call.ids.size() && chunks_.contains(call.ids[count]); ++count) {
-      if (vice_ == Vice::kWritesNothingTwice && hits_++ > 0) continue;
+      if (!idle_ && vice_ == Vice::kWritesNothingTwice && hits_++ > 0) continue;
       std::ranges::copy(chunks_[call.ids[count]], call.buffers[count].begin());
-      if (vice_ == Vice::kFlipsAByte) call.buffers[count][777] ^= std::byte{1};
+      if (flips) call.buffers[count][777] ^= std::byte{1};
     }
     call.done(count, count == call.ids.size() ? StopReason::kNone : StopReason::kMiss);
   }
 
   void Publish(Publishing call) override {
+    idle_ |= restores_ == 0;
     for (size_t i = 0; i < call.ids.size() && vice_ != Vice::kForgets; ++i)
       chunks_[call.ids[i]] = call.chunks[i];
     call.done(std::vector(call.ids.size(), PutResult::kStored));
@@ -37,6 +48,7 @@ class MapStore : public Store {
 
  private:
   const Vice vice_;
+  bool idle_ = false;  // Serving the lone restores after the trace, which begin with a publish.
   int restores_ = 0;
   int hits_ = 0;
   std::map<uint64_t, std::span<const std::byte>> chunks_;
@@ -69,6 +81,12 @@ TEST(Replay, AnHonestStoreIsValid) {
 TEST(Replay, WrongBytesAreCounted) {
   const Report report = ReplayAgainst(Vice::kFlipsAByte);
   EXPECT_EQ(report["wrong_chunks"], 40);
+  EXPECT_EQ(report["valid"], false);
+}
+
+TEST(Replay, WrongBytesOnTheIdlePoolAreCountedToo) {
+  const Report report = ReplayAgainst(Vice::kFlipsAByteWhenIdle);
+  EXPECT_EQ(report["wrong_chunks"], 1);
   EXPECT_EQ(report["valid"], false);
 }
 
