@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "bench/replay/merge.h"
 #include "bench/replay/summary.h"
 #include "bench/storm/storm.h"
 

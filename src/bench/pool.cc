@@ -109,4 +109,9 @@ uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter
   return total;
 }
 
+uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name) {
+  const auto& counters = server.status.counters();
+  return counters.contains(name) ? counters.at(name) : 0;
+}
+
 }  // namespace kvtarn::bench

@@ -52,4 +52,7 @@ class Pool {
 // One of the nodes' counters, added up over those that are up: Total(survey, &NodeStats::reserved_bytes).
 uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const);
 
+// One of a metadata server's counters. Zero if it has none of that name.
+uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name);
+
 }  // namespace kvtarn::bench

@@ -1,5 +1,5 @@
 #include "base/status.h"
-#include "bench/fanout.h"
+#include "bench/fanout/fanout.h"
 #include "cli/bench_flags.h"
 
 namespace kvtarn::cli {

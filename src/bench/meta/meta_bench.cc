@@ -2,15 +2,12 @@
 
 #include <sys/prctl.h>
 
-#include <csignal>
 #include <thread>
 
 #include "base/status.h"
 #include "bench/crew.h"
-#include "bench/meta/cut_off.h"
+#include "bench/meta/servers.h"
 #include "bench/meta/stand_ins.h"
-#include "bench/pool.h"
-#include "launch/local_pool.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
 #include "net/thread.h"
@@ -42,17 +39,13 @@ void Drive(const Member& member, const Part& part, bool plays_nodes) {
   net::ActorLoop({.name_space = plays_nodes ? "" : "bench"}).Run(*actor);
 }
 
-uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name) {
-  const auto& counters = server.status.counters();
-  return counters.contains(name) ? counters.at(name) : 0;
-}
-
 class MetaBench {
  public:
   explicit MetaBench(const MetaBenchOptions& options) : options_(options), ledger_(options) {}
 
   absl::StatusOr<Report> Run() {
-    KVTARN_TRY(StartServers());
+    KVTARN_TRY(servers_.Start());
+    KVTARN_TRY(AwaitSettled("starting"));
     KVTARN_TRY(Load());
     panel_->stage = Stage::kRunning;
     Pass(1s, "warming up");
@@ -69,27 +62,6 @@ class MetaBench {
   }
 
  private:
-  absl::Status StartServers() {
-    if (std::ranges::count(options_.faults, "cut") > 0) {
-      KVTARN_TRY(EnterPrivateNetwork());
-    }
-    launch::PoolSpec spec{.meta = options_.meta, .nodes = 0, .meta_flags = options_.meta_flags};
-    if (options_.all_leaders_on_one) {
-      spec.meta = 1;
-      spec.meta_flags.push_back("--keep-leaders");
-    }
-    auto pool = Pool::Start(spec);
-    if (!pool.ok()) return pool.status();
-    pool_ = *std::move(pool);
-    absl::StatusOr<launch::PoolFile> file = launch::LoadPoolFile(pool_->dir());
-    for (int servers = spec.meta; servers < options_.meta && file.ok(); ++servers) {
-      file = launch::AddServer(pool_->dir(), launch::Role::kMeta, {.bound = true});
-    }
-    if (!file.ok()) return file.status();
-    file_ = *file;
-    return Await("starting", [&] { return IsSettled(Survey()); });
-  }
-
   absl::Status Load() {
     const double work =
         options_.ramp * (options_.lookups_per_s + 8 * options_.puts_per_s) + options_.leases / 10.0;
@@ -97,7 +69,7 @@ class MetaBench {
         std::min({static_cast<int>(work / kWorkPerDriver), net::UsableCores() / 4, kMaxDrivers});
     const uint32_t drivers =
         std::min<uint32_t>(options_.drivers > 0 ? options_.drivers : std::max(needed, 1), options_.nodes);
-    const std::vector<Address> seeds = net::ParseAddressList(file_.address()).value();
+    const std::vector<Address> seeds = net::ParseAddressList(servers_.address()).value();
     gauges_ = std::span(panel_->gauges).first(2 * drivers);
     crew_.emplace(2 * drivers, [&](const Member& member) {
       const auto index = static_cast<uint32_t>(member.index());
@@ -111,8 +83,8 @@ class MetaBench {
     const Instant began = Now();
     crew_->Start(began);
     const absl::Status loaded = Await("loading", [&] {
-      const launch::Survey survey = Survey();
-      return IsSettled(survey) && survey.objects == options_.objects && survey.under_replicated == 0;
+      const launch::Survey survey = servers_.Survey();
+      return servers_.IsSettled(survey) && survey.objects == options_.objects && survey.under_replicated == 0;
     });
     load_s_ = ToSeconds(Now() - began);
     return loaded;
@@ -124,20 +96,20 @@ class MetaBench {
   }
 
   absl::Status Measure() {
-    const std::vector<double> cpu_before = ServerCpuSeconds();
+    const std::vector<double> cpu_before = servers_.CpuSecondsOfEach();
     const GaugeReading before = Read();
     Pass(FromSeconds(options_.seconds), "measuring");
     const GaugeReading steady = Read().Since(before);
     const uint64_t live_leases = LiveLeases();
-    const std::vector<double> cpu_after = ServerCpuSeconds();
+    const std::vector<double> cpu_after = servers_.CpuSecondsOfEach();
     double cores = 0;
     for (size_t i = 0; i < cpu_after.size(); ++i) cores = std::max(cores, cpu_after[i] - cpu_before[i]);
 
-    const launch::Survey survey = Survey();
+    const launch::Survey survey = servers_.Survey();
     if (!survey.ready()) return absl::AbortedError("the metadata servers cannot carry this load here");
     const auto records = [](const auto& server) { return CounterOf(server, "records_held"); };
     const launch::Survey::Meta& fullest = *std::ranges::max_element(survey.meta, {}, records);
-    const auto rss_bytes = static_cast<double>(ResidentBytes(file_.Find(fullest.name)->id.pid));
+    const auto rss_bytes = static_cast<double>(servers_.ResidentBytesOf(fullest.name));
     report_ = {{"objects", survey.objects},
                {"lookups_per_s", Figure(steady.Rate(kLookups))},
                {"puts_per_s", Figure(steady.Rate(kPuts))},
@@ -174,7 +146,7 @@ class MetaBench {
   }
 
   absl::Status Suffer(const std::string& fault) {
-    const launch::Survey survey = Survey();
+    const launch::Survey survey = servers_.Survey();
     if (!survey.ready()) return absl::AbortedError("the metadata servers did not stay ready");
     const auto leads = [](const auto& server) { return server.status.leads_size(); };
     const launch::Survey::Meta& busiest = *std::ranges::max_element(survey.meta, {}, leads);
@@ -189,16 +161,15 @@ class MetaBench {
     const uint64_t live_leases = LiveLeases();
     const GaugeReading before = Read();
     for (const std::string& victim : victims) {
-      KVTARN_TRY(Strike(fault, victim));
+      KVTARN_TRY(servers_.Strike(fault, victim));
     }
     if (fault != "lose-all") Pass(kOutage, fault);
     const GaugeReading struck = Read();
     const Instant healed = Now();
     for (const std::string& victim : victims) {
-      KVTARN_TRY(Heal(fault, victim));
+      KVTARN_TRY(servers_.Heal(fault, victim));
     }
-    const auto settled = [&] { return IsSettled(Survey()); };
-    KVTARN_TRY(Await("recovering", settled));
+    KVTARN_TRY(AwaitSettled("recovering"));
     const double recovered_s = ToSeconds(Now() - healed);
     const GaugeReading recovery = Read().Since(struck);
     // Every lease that was live at the fault is tested, and every call that it held up ends.
@@ -223,24 +194,6 @@ class MetaBench {
     return absl::OkStatus();
   }
 
-  absl::Status Strike(const std::string& fault, const std::string& server) {
-    const launch::ProcessId& process = file_.Find(server)->id;
-    if (fault == "cut") return CutOff(process.pid);
-    launch::Signal(process, fault == "pause" ? SIGSTOP : SIGKILL);
-    return absl::OkStatus();
-  }
-
-  absl::Status Heal(const std::string& fault, const std::string& server) {
-    if (fault == "cut") return Reconnect();
-    if (fault == "pause") {
-      launch::Signal(file_.Find(server)->id, SIGCONT);
-      return absl::OkStatus();
-    }
-    const absl::StatusOr<launch::PoolFile> file = launch::Restart(pool_->dir(), server, {.bound = true});
-    if (file.ok()) file_ = *file;
-    return file.status();
-  }
-
   // An object is lost if a lookup has missed it with no eviction to explain that, or if the servers' count
   // falls short of the ledger's, which covers the objects that nobody looked up.
   absl::Status Audit() {
@@ -250,7 +203,7 @@ class MetaBench {
     };
     KVTARN_TRY(Await("auditing", idle));
     launch::Survey survey;
-    KVTARN_TRY(Await("auditing", [&] { return IsSettled(survey = Survey()); }));
+    KVTARN_TRY(Await("auditing", [&] { return servers_.IsSettled(survey = servers_.Survey()); }));
     const Ledger::Audit audit = ledger_.TakeAudit();
     const GaugeReading total = Read();
     report_["lost_objects"] = std::max(audit.lost, audit.kept - std::min(audit.kept, survey.objects));
@@ -268,32 +221,12 @@ class MetaBench {
     for (const Gauges& gauges : gauges_) overstay_ = std::max<Millis>(overstay_, gauges.overstay);
   }
 
-  launch::Survey Survey() const { return launch::SurveyMeta(file_.address(), {}).value_or(launch::Survey()); }
-
-  bool IsSettled(const launch::Survey& survey) const {
-    return survey.ready() &&
-           std::ranges::count(survey.meta, true, &launch::Survey::Meta::up) == options_.meta &&
-           std::ranges::all_of(survey.meta, [&](const launch::Survey::Meta& server) {
-             const int leads = server.status.leads_size();
-             const auto share = static_cast<int>(survey.shards) / options_.meta;
-             return server.status.in_sync() > 0 && (options_.all_leaders_on_one || leads >= share - 1);
-           });
-  }
-
   GaugeReading Read() const { return GaugeReading(gauges_, Now()); }
 
   uint64_t LiveLeases() const {
     uint64_t live = 0;
     for (const Gauges& gauges : gauges_) live += gauges.LeasesLiveAt(ledger_.ToMillis(Now()));
     return live;
-  }
-
-  std::vector<double> ServerCpuSeconds() const {
-    std::vector<double> seconds;
-    for (const launch::Process& process : file_.processes) {
-      if (process.role == launch::Role::kMeta) seconds.push_back(CpuSeconds(process.id.pid).value_or(0));
-    }
-    return seconds;
   }
 
   void Pass(Duration duration, std::string_view activity) {
@@ -315,12 +248,15 @@ class MetaBench {
     return absl::OkStatus();
   }
 
+  absl::Status AwaitSettled(const std::string& activity) {
+    return Await(activity, [&] { return servers_.IsSettled(servers_.Survey()); });
+  }
+
   const MetaBenchOptions& options_;
   Ledger ledger_;
   Shared<Panel> panel_;
   std::span<Gauges> gauges_;
-  std::unique_ptr<Pool> pool_;
-  launch::PoolFile file_;
+  MetaServers servers_{options_};
   std::optional<Crew> crew_;
   Progress progress_;
   Report report_;

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/replay/fault.h"
+#include "bench/fault.h"
 #include "bench/replay/plan.h"
 #include "bench/stores/store.h"
 #include "bench/usage.h"

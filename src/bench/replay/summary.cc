@@ -6,92 +6,16 @@
 #include <map>
 #include <set>
 
-#include "bench/replay/fault.h"
+#include "bench/fault.h"
 #include "bench/replay/ideal_lru.h"
 #include "bench/replay/plan.h"
-#include "bench/stats.h"
-#include "kvtarn/client.h"
+#include "bench/replay/samples.h"
+#include "bench/replay/surge_cost.h"
 
 namespace kvtarn::bench {
 namespace {
 
 constexpr double kHitRateSlack = 0.05;
-
-using Samples = std::vector<const Sample*>;
-
-StopReason StoppedBy(const Sample& sample) { return static_cast<StopReason>(sample.stopped_by()); }
-bool Failed(const Sample& sample) {
-  return StoppedBy(sample) != StopReason::kNone && StoppedBy(sample) != StopReason::kMiss;
-}
-double AnswerMs(const Sample& sample) { return (sample.ended_s() - sample.arrival_s()) * 1e3; }
-double WaitMs(const Sample& sample) { return Failed(sample) ? kInfinite : AnswerMs(sample); }
-double Bytes(const Sample& sample, double chunks) { return chunks * sample.chunk_bytes(); }
-double PromptBytes(const Sample& sample) { return Bytes(sample, sample.ids_size()); }
-double RestoredBytes(const Sample& sample) { return Bytes(sample, sample.restored()); }
-double IdealBytes(const Sample& sample) { return Bytes(sample, sample.ideal()); }
-double Puts(const Sample& sample, PutResult result) {
-  return static_cast<double>(std::ranges::count(sample.puts(), static_cast<uint32_t>(result)));
-}
-double StoredBytes(const Sample& sample) { return Bytes(sample, Puts(sample, PutResult::kStored)); }
-
-template <typename Measure>
-std::vector<double> Each(const Samples& samples, Measure measure) {
-  std::vector<double> values;
-  for (const Sample* sample : samples) values.push_back(std::invoke(measure, *sample));
-  return values;
-}
-
-template <typename Measure>
-double Total(const Samples& samples, Measure measure) {
-  double total = 0;
-  for (const double value : Each(samples, measure)) total += value;
-  return total;
-}
-
-template <typename Measure>
-uint64_t Count(const Samples& samples, Measure measure) {
-  return static_cast<uint64_t>(Total(samples, measure));
-}
-
-template <typename Predicate>
-Samples Where(Samples samples, Predicate wanted) {
-  std::erase_if(samples, [&](const Sample* sample) { return !wanted(*sample); });
-  return samples;
-}
-
-Samples Arriving(const Samples& samples, double from_s, double before_s) {
-  return Where(samples, [&](const Sample& s) { return s.arrival_s() >= from_s && s.arrival_s() < before_s; });
-}
-
-double P99Ms(const Samples& samples) { return Percentile(Each(samples, WaitMs), 0.99); }
-
-// The restores that stopped at a chunk which eviction does not explain: it was saved or restored before they
-// began, and so lately that an LRU of half the size, fed with what really happened, would still hold it.
-std::set<const Sample*> MissesOfSavedData(const Samples& samples, uint64_t cache_bytes) {
-  enum Step { kBegan, kRestored, kPublished };
-  std::multimap<double, std::pair<Step, const Sample*>> history;
-  for (const Sample* sample : samples) {
-    history.insert({sample->began_s(), {kBegan, sample}});
-    history.insert({sample->ended_s(), {kRestored, sample}});
-    if (!sample->puts().empty()) history.insert({sample->published_s(), {kPublished, sample}});
-  }
-  IdealLru cache(cache_bytes / 2);
-  std::set<const Sample*> misses;
-  for (const auto& [time, event] : history) {
-    const auto [step, sample] = event;
-    const std::span<const uint64_t> ids(sample->ids().data(), sample->ids_size());
-    const auto rest = ids.subspan(sample->restored());
-    if (step == kBegan && !rest.empty() && cache.Holds(rest.front())) misses.insert(sample);
-    if (step == kRestored) cache.Use(ids.first(sample->restored()), sample->chunk_bytes());
-    if (step != kPublished) continue;
-    for (int i = sample->puts_size() - 1; i >= 0; --i) {
-      if (static_cast<PutResult>(sample->puts(i)) == PutResult::kStored) {
-        cache.Use(rest.subspan(i, 1), sample->chunk_bytes());
-      }
-    }
-  }
-  return misses;
-}
 
 class Summary {
  public:
@@ -121,7 +45,7 @@ class Summary {
     if (!record_.fill().empty()) report["fill"] = Fill();
     AddCpu(report);
     if (!record_.fault().empty()) report["fault"] = FaultCost();
-    if (setup_.surge() > 1) report["surge"] = SurgeCost();
+    if (setup_.surge() > 1) report["surge"] = SurgeCost(setup_, all_);
     report["most_resident_bytes"] = std::map<std::string, uint64_t>(record_.most_resident_bytes().begin(),
                                                                     record_.most_resident_bytes().end());
     report["harness"] = Harness();
@@ -273,45 +197,6 @@ class Summary {
             {"misses_of_saved_data", Lost(after)}};
   }
 
-  // Of the restores that succeeded and the Puts that stored. A call's bytes are spread evenly over its time.
-  double GoodGbitPerS(double from_s, double until_s) const {
-    const auto share = [&](double began_s, double ended_s) {
-      return Ratio(std::max(0.0, std::min(ended_s, until_s) - std::max(began_s, from_s)), ended_s - began_s);
-    };
-    const double bytes = Total(all_, [&](const Sample& s) {
-      return (Failed(s) ? 0 : RestoredBytes(s) * share(s.began_s(), s.ended_s())) +
-             StoredBytes(s) * share(s.ended_s() + ToSeconds(kPublishDelay), s.published_s());
-    });
-    return Ratio(bytes * 8 / kGB, until_s - from_s);
-  }
-
-  // Goodput is taken in the surge's second half, when the queues have filled; and early, from its start
-  // to a timeout before its end, when no call can owe its success to the load dropping. The pool has
-  // recovered once no restore waits over twice as long as the longest before the surge.
-  Report SurgeCost() const {
-    const double from_s = setup_.seconds() * kSurgeFrom;
-    const double until_s = setup_.seconds() * kSurgeUntil;
-    const Samples before = Arriving(all_, warm_up_s_ / 2, from_s - setup_.timeout_s() / 10);
-    const Samples during = Arriving(all_, from_s, until_s);
-    const double normal_ms = 2 * Percentile(Each(before, WaitMs), 1);
-    const Samples slow = Where(all_, [&](const Sample& sample) { return WaitMs(sample) > normal_ms; });
-    const double recovered_s = std::max(until_s, Percentile(Each(slow, &Sample::arrival_s), 1));
-    const auto call_ms = [](const Sample& s) {
-      return std::max(s.ended_s() - s.arrival_s(), s.published_s() - s.ended_s() - ToSeconds(kPublishDelay)) *
-             1e3;
-    };
-    return {{"offered_gbit_per_s", Figure(Ratio(Total(during, PromptBytes) * 8 / kGB, until_s - from_s))},
-            {"goodput_gbit_per_s", Figure(GoodGbitPerS((from_s + until_s) / 2, until_s))},
-            {"early_goodput_gbit_per_s",
-             Figure(GoodGbitPerS(from_s + ToSeconds(kPublishDelay), until_s - setup_.timeout_s()))},
-            {"restores", during.size()},
-            {"errors", Count(during, Failed)},
-            {"longest_call_ms", Figure(Percentile(Each(all_, call_ms), 1))},
-            {"p99_before_ms", Figure(P99Ms(before))},
-            {"recovery_s", Figure(recovered_s - until_s)},
-            {"p99_from_2_s_after_ms", Figure(P99Ms(Arriving(all_, until_s + 2, kInfinite)))}};
-  }
-
   // Whether the harness, or anything else on the machine, got in the way.
   Report Harness() const {
     const auto late_ms = [](const Sample& sample) { return (sample.began_s() - sample.arrival_s()) * 1e3; };
@@ -354,22 +239,6 @@ class Summary {
 };
 
 }  // namespace
-
-void Merge(const Record& from, Record& into) {
-  Record sums;
-  *sums.mutable_cpu_s() = into.cpu_s();
-  *sums.mutable_counters() = into.counters();
-  for (const auto& [role, seconds] : from.cpu_s()) (*sums.mutable_cpu_s())[role] += seconds;
-  for (const auto& [name, count] : from.counters()) (*sums.mutable_counters())[name] += count;
-  sums.set_buffer_bytes(into.buffer_bytes() + from.buffer_bytes());
-  for (const auto& [role, bytes] : into.most_resident_bytes()) {
-    if (from.most_resident_bytes().contains(role))
-      (*sums.mutable_most_resident_bytes())[role] = std::max(bytes, from.most_resident_bytes().at(role));
-  }
-  sums.set_cores(into.cores() + from.cores());
-  into.MergeFrom(from);
-  into.MergeFrom(sums);
-}
 
 Report Summarize(const Record& record) { return Summary(record).Whole(); }
 

@@ -6,8 +6,6 @@
 
 namespace kvtarn::bench {
 
-void Merge(const Record& from, Record& into);
-
 Report Summarize(const Record& record);
 
 }  // namespace kvtarn::bench

@@ -1,4 +1,4 @@
-// Something that a replay does to a server on this machine, to see what it costs.
+// Something that a benchmark does to a server on this machine, to see what it costs.
 #pragma once
 
 #include <absl/status/statusor.h>

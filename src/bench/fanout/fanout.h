@@ -6,8 +6,8 @@
 
 #include <optional>
 
+#include "bench/fault.h"
 #include "bench/pool.h"
-#include "bench/replay/fault.h"
 #include "bench/report.h"
 
 namespace kvtarn::bench {
@@ -20,8 +20,8 @@ struct FanoutOptions {
   Duration window = 1s;  // The readers arrive evenly over this.
   Duration timeout = 60s;
   double other_reads_per_s = 100;
-  uint64_t buffer_bytes =
-      0;  // For this part's readers, who wait if it runs out. Zero: a third of what is free.
+  // For this part's readers, who wait if it runs out. Zero: a third of what is free.
+  uint64_t buffer_bytes = 0;
   std::vector<std::string> local_nodes;  // This part's readers take these in turn as their own.
   std::optional<Fault> fault;            // Timed from the first reader's arrival.
 

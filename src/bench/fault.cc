@@ -1,4 +1,4 @@
-#include "bench/replay/fault.h"
+#include "bench/fault.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>

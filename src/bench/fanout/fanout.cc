@@ -1,13 +1,13 @@
-#include "bench/fanout.h"
+#include "bench/fanout/fanout.h"
 
 #include <absl/strings/str_cat.h>
 
-#include <condition_variable>
 #include <thread>
 
 #include "base/status.h"
 #include "bench/crew.h"
-#include "bench/fanout.pb.h"
+#include "bench/fanout/buffers.h"
+#include "bench/fanout/summary.h"
 #include "bench/stats.h"
 #include "bench/tape.h"
 #include "net/clock.h"
@@ -23,7 +23,6 @@ constexpr int kBystanderLanes = 32;
 constexpr uint32_t kOtherChunks = 64;
 constexpr uint64_t kOtherChunkBytes = 1'000'000;
 constexpr uint64_t kTapeSpreadBytes = 8 << 20;
-constexpr Duration kLongestWaitForSpace = 15s;
 
 struct Prompt {
   std::vector<uint64_t> ids;
@@ -31,34 +30,6 @@ struct Prompt {
   uint64_t chunk_bytes = 0;
 
   uint64_t bytes() const { return ids.size() * chunk_bytes; }
-};
-
-// Lends out equal buffers, making a borrower wait if they are all out.
-class Buffers {
- public:
-  Buffers(uint64_t count, uint64_t bytes) : memory_(count * bytes) {
-    for (uint64_t i = 0; i < count; ++i) free_.push_back(memory_.bytes().subspan(i * bytes, bytes));
-  }
-
-  std::span<std::byte> Take() {
-    std::unique_lock lock(mutex_);
-    returned_.wait(lock, [&] { return !free_.empty(); });
-    const auto buffer = free_.back();
-    free_.pop_back();
-    return buffer;
-  }
-
-  void Return(std::span<std::byte> buffer) {
-    const std::lock_guard lock(mutex_);
-    free_.push_back(buffer);
-    returned_.notify_one();
-  }
-
- private:
-  Prefaulted memory_;
-  std::mutex mutex_;
-  std::condition_variable returned_;
-  std::vector<std::span<std::byte>> free_;
 };
 
 class Rush {
@@ -101,8 +72,6 @@ class Rush {
   std::string Read(const Member& member) const;
   FanoutSamples StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const;
   absl::Status Gather(Client& client, FanoutSamples& samples) const;
-  Report Summarize(const FanoutSamples& samples) const;
-  void AddPoolFigures(const launch::Survey& before, Report& report) const;
 
   const Pool& pool_;
   const FanoutOptions& options_;
@@ -235,53 +204,6 @@ absl::Status Rush::Gather(Client& client, FanoutSamples& samples) const {
   return absl::OkStatus();
 }
 
-Report Rush::Summarize(const FanoutSamples& samples) const {
-  const auto values = [](const auto& field) { return std::vector<double>(field.begin(), field.end()); };
-  const std::vector<double> waits = values(samples.reader_ms());
-  const double lone_ms = Percentile(values(samples.lone_ms()), 0.5);
-  return {{"readers", waits.size()},
-          {"failed_readers", std::ranges::count(waits, kInfinite)},
-          {"wrong_chunks", samples.wrong_chunks_size()},
-          {"prompt_bytes", hot_.bytes()},
-          {"lone_reader_ms", Figure(lone_ms)},
-          {"slowest_reader_x_lone", Figure(Ratio(Percentile(waits, 1), lone_ms))},
-          {"reader_ms", Percentiles(waits)},
-          {"last_finished_ms", Figure(Percentile(values(samples.finished_ms()), 1))},
-          {"other_quiet_ms", Percentiles(values(samples.other_quiet_ms()))},
-          {"other_storm_ms", Percentiles(values(samples.other_storm_ms()))},
-          {"buffers_here", buffers_}};
-}
-
-void Rush::AddPoolFigures(const launch::Survey& before, Report& report) const {
-  const Instant ended = Now();
-  const launch::Survey after = pool_.Survey();
-  double total_sent = 0;
-  double most_sent = 0;
-  for (const wire::NodeStatus& node : after.nodes) {
-    const auto earlier = std::ranges::find(before.nodes, node.name(), &wire::NodeStatus::name);
-    if (!node.up() || earlier == before.nodes.end()) continue;
-    const auto sent = static_cast<double>(node.stats().payload_bytes_sent()) -
-                      static_cast<double>(earlier->stats().payload_bytes_sent());
-    total_sent += sent;
-    most_sent = std::max(most_sent, sent);
-  }
-  const auto copies = [](const launch::Survey& survey) {
-    int64_t total = 0;
-    for (const auto& meta : survey.meta) {
-      if (meta.status.counters().contains("fan_out_copies"))
-        total += meta.status.counters().at("fan_out_copies");
-    }
-    return total;
-  };
-  report["nodes"] = after.nodes.size();
-  report["busiest_node_share"] = Figure(Ratio(most_sent, total_sent));
-  report["extra_copies"] = copies(after) - copies(before);
-
-  const auto held = [&] { return Total(pool_.Survey(), &wire::NodeStats::reserved_bytes) > 0; };
-  while (held() && Now() - ended < kLongestWaitForSpace) std::this_thread::sleep_for(100ms);
-  report["space_back_s"] = Figure(held() ? kInfinite : ToSeconds(Now() - ended));
-}
-
 absl::StatusOr<Report> Rush::Run() {
   Crew crew(static_cast<int>(processes_), [this](const Member& member) { return Read(member); });
   KVTARN_TRY(crew.AwaitReady(5min));
@@ -318,9 +240,10 @@ absl::StatusOr<Report> Rush::Run() {
   }
 
   KVTARN_TRY(Gather(*client, samples));
-  Report report = Summarize(samples);
+  Report report = Summarize(samples, hot_.bytes());
+  report["buffers_here"] = buffers_;
   if (options_.part != 0) return report;
-  AddPoolFigures(before, report);
+  AddPoolFigures(pool_, before, report);
   for (const std::string& key : hot_.keys) client->Remove(key);
   return report;
 }

@@ -1,0 +1,14 @@
+// What a surge of load cost a replay.
+#pragma once
+
+#include "bench/replay/samples.h"
+#include "bench/report.h"
+
+namespace kvtarn::bench {
+
+// Goodput is taken in the surge's second half, when the queues have filled; and early, from its start
+// to a timeout before its end, when no call can owe its success to the load dropping. The pool has
+// recovered once no restore waits over twice as long as the longest before the surge.
+Report SurgeCost(const Setup& setup, const Samples& all);
+
+}  // namespace kvtarn::bench
