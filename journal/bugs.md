@@ -12,7 +12,7 @@ Each entry says what went wrong, what was changed, which layer of tests found it
 6. [Overload and scale](#overload-and-scale)
 7. [Storage nodes and their disks](#nodes-and-disks)
 8. [Credentials](#credentials)
-9. [The command line](#the-command-line)
+9. [The command line, and the Python package](#the-command-line)
 10. [Faults in the tests and benchmarks themselves](#tests-and-benchmarks)
 
 No test has ever seen a client return a wrong byte.
@@ -244,6 +244,10 @@ no cluster test used a token.
   by* reading the code. *Missed by* the cluster test, which retired only a metadata server, by its right name.
 - **`kvtarn up` aborted on a folder whose name is not UTF-8, and the benchmarks when memory ran out.** The first now works, and
   the second is an error. *Found by* reading the code. *Missed by* the tests of bad input.
+- **Python could crash as it exited, if a daemon thread was in `remove` or `clear`.** Those two calls alone kept the C++ client
+  alive while they waited, so neither `close()` nor the exit stopped its threads, which ran on while OpenSSL was torn down. They are
+  now asynchronous underneath, like the rest. *Found by* reading the code, and then in 2 exits of 120 with TLS; none of 600 since.
+  *Missed by* the test of exit with busy daemon threads, which has no TLS.
 
 ## Tests and benchmarks
 

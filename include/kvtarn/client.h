@@ -144,6 +144,8 @@ class Client {
   // the key turns out to hold another object; the bytes are in the last span that it returned.
   CallId GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,
                   std::function<void(ReadResult)> done, const CallOptions& options = {});
+  CallId RemoveAsync(std::string_view key, std::function<void(bool)> done, const CallOptions& options = {});
+  CallId ClearAsync(std::function<void(bool)> done, const CallOptions& options = {});
 
   // Brings the call's deadline forward to now. Its `done` is still called.
   void Cancel(CallId call);

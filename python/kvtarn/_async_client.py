@@ -64,11 +64,15 @@ class AsyncClient:
 
     async def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """See Client.remove."""
-        return await asyncio.to_thread(self.blocking.remove, key, timeout=timeout)
+        watcher = self._watch()
+        return await watcher.result(
+            self.blocking.start_remove(key, timeout=timeout, completions=watcher.ended)
+        )
 
     async def clear(self, *, timeout: float | None = None) -> bool:
         """See Client.clear."""
-        return await asyncio.to_thread(self.blocking.clear, timeout=timeout)
+        watcher = self._watch()
+        return await watcher.result(self.blocking.start_clear(timeout=timeout, completions=watcher.ended))
 
     def counters(self) -> dict[str, int]:
         """See Client.counters."""

@@ -97,11 +97,11 @@ class Client:
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
-        return self._connection.remove(key, timeout)
+        return self.start_remove(key, timeout=timeout).result()
 
     def clear(self, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that this client's whole namespace is gone, for good."""
-        return self._connection.clear(timeout)
+        return self.start_clear(timeout=timeout).result()
 
     def start_get(
         self, key: Key, *, timeout: float | None = None, completions: Completions | None = None
@@ -146,6 +146,18 @@ class Client:
             lambda call: self._connection.publish(call, keys, buffers, timeout), _put_results, completions
         )
 
+    def start_remove(
+        self, key: Key, *, timeout: float | None = None, completions: Completions | None = None
+    ) -> Call[bool]:
+        """remove(), without waiting."""
+        return start(lambda call: self._connection.remove(call, key, timeout), _confirmed, completions)
+
+    def start_clear(
+        self, *, timeout: float | None = None, completions: Completions | None = None
+    ) -> Call[bool]:
+        """clear(), without waiting."""
+        return start(lambda call: self._connection.clear(call, timeout), _confirmed, completions)
+
     def counters(self) -> dict[str, int]:
         """Totals for this client in this process, by name. docs/client.md lists them."""
         return self._connection.counters()
@@ -170,3 +182,7 @@ def _read_result(call: _native.Call) -> ReadResult:
 
 def _put_results(call: _native.Call) -> list[PutResult]:
     return [PutResult(name) for name in call.wait_for_puts()]
+
+
+def _confirmed(call: _native.Call) -> bool:
+    return call.wait_for_confirmation()

@@ -39,6 +39,7 @@ struct Outcome {
   std::vector<PutResult> puts;
   std::unique_ptr<std::byte[]> object;
   size_t object_bytes = 0;
+  bool confirmed = false;
 
   // Not absl::Notification: Debian's is built without ThreadSanitizer, which then cannot see the handover.
   std::promise<void> end;

@@ -19,7 +19,7 @@ class Connection {
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
-  // Throws std::invalid_argument once closed.
+  // Throws std::invalid_argument once closed. Let go of it before the GIL, or Close could not stop it.
   std::shared_ptr<Client> client();
 
   // Cancels the calls in flight and waits for them.

@@ -71,6 +71,23 @@ void StartGet(Connection& connection, Call& call, nb::handle key, Seconds timeou
   call.Started(client, client->GetAsync(ToKey(key), allocate, OnRead(call), ToOptions(timeout)));
 }
 
+auto OnConfirmed(const Call& call) {
+  return [outcome = call.outcome()](bool confirmed) {
+    outcome->confirmed = confirmed;
+    outcome->End();
+  };
+}
+
+void StartRemove(Connection& connection, Call& call, nb::handle key, Seconds timeout) {
+  const auto client = connection.client();
+  call.Started(client, client->RemoveAsync(ToKey(key), OnConfirmed(call), ToOptions(timeout)));
+}
+
+void StartClear(Connection& connection, Call& call, Seconds timeout) {
+  const auto client = connection.client();
+  call.Started(client, client->ClearAsync(OnConfirmed(call), ToOptions(timeout)));
+}
+
 nb::tuple WaitForRead(Call& call) {
   const ReadResult& read = call.Wait().read;
   nb::list found;
@@ -95,21 +112,6 @@ nb::object WaitForObject(Call& call) {
     std::memcpy(PyBytes_AS_STRING(bytes.ptr()), outcome.object.get(), outcome.object_bytes);
   }
   return bytes;
-}
-
-bool Remove(Connection& connection, nb::handle key, Seconds timeout) {
-  const std::string name = ToKey(key);
-  const CallOptions options = ToOptions(timeout);
-  const auto client = connection.client();
-  const WithoutGil unlocked;
-  return client->Remove(name, options);
-}
-
-bool Clear(Connection& connection, Seconds timeout) {
-  const CallOptions options = ToOptions(timeout);
-  const auto client = connection.client();
-  const WithoutGil unlocked;
-  return client->Clear(options);
 }
 
 void Connect(Connection* self, std::string address, std::string name_space, int replicas, double timeout,
@@ -161,7 +163,8 @@ NB_MODULE(_native, module) {
       .def("cancel", &Call::Cancel)
       .def("wait_for_read", &WaitForRead)
       .def("wait_for_puts", &WaitForPuts)
-      .def("wait_for_object", &WaitForObject);
+      .def("wait_for_object", &WaitForObject)
+      .def("wait_for_confirmation", [](Call& self) { return self.Wait().confirmed; });
 
   nb::class_<Connection>(module, "Connection")
       .def("__init__", &Connect)
@@ -170,8 +173,8 @@ NB_MODULE(_native, module) {
            "timeout"_a.none())
       .def("publish", &StartPublish, "call"_a, "keys"_a.none(), "buffers"_a.none(), "timeout"_a.none())
       .def("get", &StartGet, "call"_a, "key"_a.none(), "timeout"_a.none())
-      .def("remove", &Remove, "key"_a.none(), "timeout"_a.none())
-      .def("clear", &Clear, "timeout"_a.none())
+      .def("remove", &StartRemove, "call"_a, "key"_a.none(), "timeout"_a.none())
+      .def("clear", &StartClear, "call"_a, "timeout"_a.none())
       .def("counters", [](Connection& self) { return self.client()->Counters(); })
       .def("close", &Connection::Close);
 }

@@ -180,6 +180,20 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   });
 }
 
+CallId Client::RemoveAsync(std::string_view key, std::function<void(bool)> done, const CallOptions& options) {
+  impl_->ThrowIfReadOnly();
+  const Key hashed = impl_->Hash(key).key;
+  return impl_->Start(options,
+                      [=](ClientActor& logic, CallStart start) { logic.Remove(start, hashed, done); });
+}
+
+CallId Client::ClearAsync(std::function<void(bool)> done, const CallOptions& options) {
+  impl_->ThrowIfReadOnly();
+  const NamespaceId name_space = HashNamespace(impl_->name_space);
+  return impl_->Start(options,
+                      [=](ClientActor& logic, CallStart start) { logic.Clear(start, name_space, done); });
+}
+
 ReadResult Client::Lookup(std::span<const std::string> keys, const CallOptions& options) {
   return impl_->Await<ReadResult>([&](auto done) { LookupAsync(keys, done, options); });
 }
@@ -210,19 +224,11 @@ std::optional<std::vector<std::byte>> Client::Get(std::string_view key, const Ca
 }
 
 bool Client::Remove(std::string_view key, const CallOptions& options) {
-  impl_->ThrowIfReadOnly();
-  const Key hashed = impl_->Hash(key).key;
-  return impl_->Await<bool>([&](auto done) {
-    impl_->Start(options, [=](ClientActor& logic, CallStart start) { logic.Remove(start, hashed, done); });
-  });
+  return impl_->Await<bool>([&](auto done) { RemoveAsync(key, done, options); });
 }
 
 bool Client::Clear(const CallOptions& options) {
-  impl_->ThrowIfReadOnly();
-  const NamespaceId name_space = HashNamespace(impl_->name_space);
-  return impl_->Await<bool>([&](auto done) {
-    impl_->Start(options, [=](ClientActor& logic, CallStart start) { logic.Clear(start, name_space, done); });
-  });
+  return impl_->Await<bool>([&](auto done) { ClearAsync(done, options); });
 }
 
 void Client::Cancel(CallId call) { impl_->thread.Cancel(call); }

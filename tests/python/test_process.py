@@ -54,7 +54,10 @@ def test_ctrl_c_ends_a_call_and_returns_its_buffer(pool):
         signal.signal(signal.SIGINT, signal.default_int_handler)
         client, buffer = kvtarn.Client(sys.argv[1], timeout=3600), bytearray(1)
         call = client.start_restore(["key"], [buffer])
-        threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
+        sys.setswitchinterval(3600)  # So the other thread goes on only once this one waits in the call.
+        go = threading.Event()
+        threading.Thread(target=lambda: go.wait() and os.kill(os.getpid(), signal.SIGINT)).start()
+        go.set()
         try:
             call.result()
         except KeyboardInterrupt:
@@ -102,6 +105,21 @@ def test_exit_does_not_wait_for_calls_in_flight(pool):
     """
     with all_paused(pool):
         output_of(start(script, pool.address))
+
+
+@pytest.mark.parametrize("call", ["client.remove('key')", "client.clear()"])
+def test_closing_stops_a_client_in_which_another_thread_waits(pool, call):
+    """Exit relies on this: threads that outlived it would run while the libraries are torn down."""
+    script = f"""
+        client = kvtarn.Client(sys.argv[1], timeout=3600)
+        sys.setswitchinterval(3600)  # So this thread goes on only once the other waits in its call.
+        waiter = threading.Thread(target=lambda: print({call}))
+        waiter.start()
+        client.close()
+        waiter.join()
+    """
+    with all_paused(pool):
+        assert output_of(start(script, pool.address)) == "False"
 
 
 def test_exit_while_daemon_threads_are_busy(shared_pool, namespace):
