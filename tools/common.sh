@@ -42,13 +42,14 @@ build() {
   ninja -C "build/$1" -j "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}" "${quiet[@]}" "${@:2}" >&2
 }
 
-# make_venv FOLDER REQUIREMENTS
+# make_venv FOLDER REQUIREMENTS [PIP_ARGUMENT...]
 make_venv() {
   local venv=$1 requirements=$2
   need_packages python3-venv
   [[ -x $venv/bin/pip ]] || /usr/bin/python3 -m venv "$venv"
   if ! cmp -s "$requirements" "$venv/requirements.txt"; then
-    "$venv/bin/pip" install --quiet --requirement "$requirements"
+    say "Installing $requirements into $venv"
+    "$venv/bin/pip" install --quiet --requirement "$requirements" "${@:3}"
     cp "$requirements" "$venv/requirements.txt"
   fi
 }

@@ -6,7 +6,7 @@ import socket
 
 import pytest
 from harness import KIB, MIB, missing, run, save, start, wait_until
-from harness.wire import VERSION, frame, varint
+from harness.wire import VERSION, connect, frame, varint
 
 NODE = ["node", "--address=127.0.0.1:1", "--memory=1MiB", "--listen=127.0.0.1:0"]
 META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
@@ -127,12 +127,8 @@ def hello(version: int) -> bytes:
 
 def exchange(address: str, data: bytes, *, hang_up: bool = True) -> bytes:
     """Sends the bytes, and returns all that comes back until the server hangs up."""
-    host, port = address.split(":")
     answer = b""
-    with (
-        socket.create_connection((host, int(port)), timeout=60) as link,
-        contextlib.suppress(ConnectionError),
-    ):
+    with connect(address) as link, contextlib.suppress(ConnectionError):
         link.sendall(data)
         with contextlib.suppress(OSError):
             if hang_up:
@@ -165,7 +161,7 @@ def test_bad_frames_harm_nothing(pool):
     client = pool.client()
     objects = save(client, "key", 50, KIB)
     draw = random.Random(1)
-    for server in pool.servers("meta") + pool.servers("node"):
+    for server in pool.own_servers():
         assert b"protocol version" in exchange(server.listen, hello(99), hang_up=False)
         for greeting in (b"", frame(VERSION)):
             exchange(server.listen, greeting + b"GET / HTTP/1.1\r\n\r\n")

@@ -113,7 +113,7 @@ def test_narrow_tokens_do_what_they_say(pool, victims):
     objects = save(writer, "key", 3, 600 * KIB)
     assert not missing(reader, objects)
     assert missing(reader, victims) == list(victims)
-    assert writer.lookup(["key-0"] * kvtarn._native.MAX_KEYS_PER_CALL) == kvtarn._native.MAX_KEYS_PER_CALL
+    assert writer.lookup(["key-0"] * kvtarn.MAX_KEYS_PER_CALL) == kvtarn.MAX_KEYS_PER_CALL
     for change in (lambda: reader.put("new", b"x"), lambda: reader.remove("key-0"), reader.clear):
         with pytest.raises(kvtarn.Rejected):
             change()

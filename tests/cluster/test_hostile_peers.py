@@ -2,40 +2,30 @@
 
 import contextlib
 import random
-import resource
 import select
 import struct
 import time
-from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, SANITIZED, Pool, missing, repeatedly, save
+from harness import KIB, MIB, SANITIZED, Pool, missing, peak_memory, raise_file_limit, repeatedly, save
 from harness.wire import VERSION, Line, connect, field, frame
 
 TOKEN = "the-pool-token-of-these-tests"
 MOST_GROWTH_BYTES = 128 * MIB
 
 
-def peak_bytes(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * KIB
-
-
-def our_servers(pool: Pool) -> list:
-    return pool.servers("meta") + pool.servers("node")
-
-
 def our_ports(pool: Pool) -> list[str]:
-    return [address for server in our_servers(pool) for address in (server.listen, server.http)]
+    return [address for server in pool.own_servers() for address in (server.listen, server.http)]
 
 
 @pytest.fixture
 def besieged(make_pool):
     """A pool that must serve every call of an honest client meanwhile, and must not grow much."""
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    raise_file_limit()
     pool = make_pool(meta=1, nodes=2, token=TOKEN)
     client = pool.client()
     objects = save(client, "key", 8, 64 * KIB)
-    before = {server: peak_bytes(server.pid) for server in our_servers(pool)}
+    before = {server: peak_memory(server.pid) for server in pool.own_servers()}
 
     def read():
         assert not missing(client, objects)
@@ -44,7 +34,7 @@ def besieged(make_pool):
         yield pool
     assert not missing(client, save(pool.client(), "later", 8, KIB))
     for server, peak in before.items():
-        assert SANITIZED or peak_bytes(server.pid) - peak < MOST_GROWTH_BYTES, server.name
+        assert SANITIZED or peak_memory(server.pid) - peak < MOST_GROWTH_BYTES, server.name
 
 
 def test_garbage(besieged):
@@ -85,7 +75,7 @@ def test_huge_frames_under_a_narrow_token(besieged):
     who = {"token": besieged.token("--read=ours"), "namespace": "ours"}
     empty_lookups = frame(field(1, b"") * (15 * MIB))
     with contextlib.ExitStack() as stack:
-        for server in our_servers(besieged):
+        for server in besieged.own_servers():
             for data in [empty_lookups] + [empty_lookups[:-1]] * 8:
                 line = stack.enter_context(Line(server.listen, **who))
                 with contextlib.suppress(ConnectionError):
@@ -100,7 +90,7 @@ def test_half_a_frame_is_not_kept_for_ever(besieged):
 
 def test_a_peer_that_asks_and_never_listens(besieged):
     requests = {"meta": frame(field(40, b"")) * 10000, "node": frame(field(6, b"")) * 10000}
-    for server in our_servers(besieged)[:2]:
+    for server in besieged.own_servers()[:2]:
         with Line(server.listen, token=besieged.token("--monitor")) as line, pytest.raises(ConnectionError):
             while True:
                 line.send_bytes(requests[server.role])

@@ -6,26 +6,18 @@ import socket
 from collections import Counter
 
 from harness import KIB, MIB, fetch, free_address, missing, repeatedly, run, save, scrape, start, wait_until
+from harness.wire import connect
 
 TOKEN = "the-pool's-secret"
-
-
-def servers(pool) -> list:
-    return pool.servers("meta") + pool.servers("node")
 
 
 def totals(pool) -> Counter:
     """Each series, summed over the servers that are running."""
     sums = Counter()
-    for server in servers(pool):
+    for server in pool.own_servers():
         if fetch(server.http, "/healthz")[0]:
             sums.update(scrape(server.http))
     return sums
-
-
-def connect(address: str) -> socket.socket:
-    host, port = address.split(":")
-    return socket.create_connection((host, int(port)), timeout=60)
 
 
 def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
@@ -41,7 +33,7 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
     pool.client(namespace="private-tenant").put("private-prompt", b"private-payload")
 
     seen = ""
-    for server in servers(pool):
+    for server in pool.own_servers():
         assert fetch(server.http, "/healthz") == fetch(server.http, "/readyz") == (200, "ok\n")
         for path in ["/metrics", "/", "/status.json"] if server.role == "meta" else ["/metrics"]:
             for token in wrong:

@@ -1,25 +1,18 @@
 """A storage node as a neighbour: what it takes of its host's memory and network, and how it leaves."""
 
 import contextlib
-import re
-import resource
 import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from harness import MIB, SANITIZED, payload, save, wait_until
+from harness import MIB, SANITIZED, payload, peak_memory, raise_file_limit, save, wait_until
 from harness.wire import VERSION, frame
 
 DONATED = 256 * MIB
 ALLOWED = DONATED * 1.03 + 128 * MIB
 HELLO = frame(VERSION)
-
-
-def peak_memory(pid: int) -> int:
-    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def wait_for_a_read(pool) -> None:
@@ -31,8 +24,7 @@ def wait_for_a_read(pool) -> None:
 def test_memory_stays_bounded_under_tiny_objects_and_thousands_of_connections(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, memory=DONATED)
     node, client = pool.servers("node")[0], pool.client()
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    most_files = raise_file_limit()
 
     with contextlib.ExitStack() as stack:
         host, port = node.listen.split(":")

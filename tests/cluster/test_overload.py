@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MIB, missing, payload, save, wait_until
+from harness import MIB, missing, payload, raise_file_limit, save, wait_until
 from harness.wire import Line, ask, key_field
 
 # The nodes' links are capped so low that they limit the pool on any machine, however busy.
@@ -71,10 +71,9 @@ def time_gets(client, objects: dict[str, bytes]) -> str:
 
 @pytest.mark.parametrize(("role", "count"), [("node", 15_000), ("meta", 5_000)])
 def test_thousands_of_idle_connections_are_held_and_hinder_nobody(make_pool, role, count):
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    most = raise_file_limit()
     if most < count + 1000:
         pytest.skip(f"a process may open only {most} files here")
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     pool = make_pool(meta=1, nodes=1, replicas=1)
     server, client = pool.servers(role)[0], pool.client()
     objects = save(client, "key", 8, MIB)

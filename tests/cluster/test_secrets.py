@@ -25,7 +25,7 @@ def admits(address: str, token: str) -> bool:
 
 
 def addresses(pool: Pool) -> list[str]:
-    return [server.listen for server in pool.servers() if server.role != "etcd"]
+    return [server.listen for server in pool.own_servers()]
 
 
 def test_no_secret_or_key_is_on_the_wire_or_in_logs_or_listings(make_pool):

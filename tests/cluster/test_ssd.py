@@ -2,10 +2,9 @@
 
 import itertools
 import time
-from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, SANITIZED, missing, payload, repeatedly, save, wait_until
+from harness import KIB, MIB, SANITIZED, missing, payload, peak_memory, repeatedly, save, wait_until
 
 
 def tiers_of(pool, key: str) -> list[str]:
@@ -148,11 +147,7 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     put_tiny(range(200))
     assert 100_000 < pool.status()["objects"] < 190_000
 
-    def peak_bytes() -> int:
-        status = Path(f"/proc/{pool['store-a'].pid}/status").read_text()
-        return int(status.split("VmHWM:")[1].split()[0]) * KIB
-
-    peaks = [peak_bytes()]
+    peaks = [peak_memory(pool["store-a"].pid)]
     pool.kill("store-a")
     pool.restart("store-a")
     wait_until(lambda: client.get("tiny-150-0") == b"tiny-150-0", "the node to serve again")
@@ -160,6 +155,6 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     assert pool.status()["objects"] > 100_000
     use_every_buffer("after")
     put_tiny(range(200, 220))
-    peaks.append(peak_bytes())
+    peaks.append(peak_memory(pool["store-a"].pid))
     print("MiB over the donation:", [(peak - memory) // MIB for peak in peaks])
     assert max(peaks) <= memory * 1.03 + 128 * MIB

@@ -157,7 +157,7 @@ def test_http_uses_tls_and_nothing_older_than_1_3(make_pool):
     pool = make_pool(meta=1, nodes=1, tls=True, token=TOKEN)
     context, old = trusting(pool.dir / "tls"), trusting(pool.dir / "tls")
     old.maximum_version = ssl.TLSVersion.TLSv1_2
-    for server in pool.servers("meta") + pool.servers("node"):
+    for server in pool.own_servers():
         assert b"kvtarn_" in fetch(f"https://{server.http}/metrics", context, Authorization=f"Bearer {TOKEN}")
         with pytest.raises(OSError):
             fetch(f"http://{server.http}/healthz")

@@ -114,6 +114,10 @@ class Pool:
             if role in (None, entry["role"])
         ]
 
+    def own_servers(self) -> list[Server]:
+        """Those that are not etcd."""
+        return self.servers("meta") + self.servers("node")
+
     def names(self, role: str | None = None) -> list[str]:
         return [server.name for server in self.servers(role)]
 

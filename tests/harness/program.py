@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import itertools
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -105,6 +106,18 @@ def _is_stopped(pid: int) -> bool:
     except OSError:  # A thread ended meanwhile.
         return False
     return all(state in "Tt" for state in states)
+
+
+def peak_memory(pid: int) -> int:
+    """The most bytes that the process has had resident."""
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) << 10
+
+
+def raise_file_limit() -> int:
+    """Lets this process open as many files as it may, and returns that number."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    return most
 
 
 def free_address() -> str:

@@ -5,13 +5,12 @@ import ctypes
 import gc
 import mmap
 import os
-import re
 import weakref
 from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import all_paused, wait_until
+from harness import all_paused, peak_memory, wait_until
 from kvtarn import PutResult
 
 SIZE = 8192
@@ -74,13 +73,10 @@ def test_memory_that_would_need_a_copy_is_refused(client, wrap):
 
 
 def peak_memory_growth(action) -> int:
-    def peak():
-        return int(re.search(r"VmHWM:\s+(\d+)", Path("/proc/self/status").read_text())[1]) << 10
-
     Path("/proc/self/clear_refs").write_text("5")
-    before = peak()
+    before = peak_memory(os.getpid())
     action()
-    return peak() - before
+    return peak_memory(os.getpid()) - before
 
 
 def test_put_and_restore_make_no_copy(client):
