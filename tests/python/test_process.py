@@ -115,7 +115,9 @@ def test_closing_stops_a_client_in_which_another_thread_waits(pool, call):
         sys.setswitchinterval(3600)  # So this thread goes on only once the other waits in its call.
         waiter = threading.Thread(target=lambda: print({call}))
         waiter.start()
+        other = client.start_lookup(["key"])
         client.close()
+        assert other.done()
         waiter.join()
     """
     with all_paused(pool):
