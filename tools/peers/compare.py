@@ -73,7 +73,7 @@ def await_port(port):
             if probe.connect_ex(("127.0.0.1", port)) == 0:
                 return
         time.sleep(0.05)
-    sys.exit(f"compare: nothing listens on port {port}; see the logs")
+    sys.exit(f"compare: nothing listens on port {port}; see {BUILD}/compare-*.log")
 
 
 def start_mooncake(servers, args):
@@ -86,7 +86,7 @@ def start_mooncake(servers, args):
         servers.start("node", node, MOONCAKE_VARIABLES, stdout=subprocess.PIPE) for _ in range(args.nodes)
     ]
     if not all(b"ready\n" in process.stdout for process in nodes):
-        sys.exit("compare: a Mooncake storage process did not start; see the logs")
+        sys.exit(f"compare: a Mooncake storage process did not start; see {servers.log.name}")
     return [
         "--store",
         BUILD / "tools/peers/mooncake.so",
