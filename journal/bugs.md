@@ -285,5 +285,6 @@ test is still as strict.
   - `replay` checked the lone restores that it times on the idle pool, but a wrong one only counted as a long wait. The run stayed
     `valid`, with exit code 0. *Missed by* the unit tests, whose cheating stores also cheated during the trace.
   - `replay` reported no errors and a p99 of zero after a `--fault` that was due after the run's end, and so never struck.
+    `fanout` said nothing of such a fault.
   - `storm` with more replicas than nodes had every Put refused, and reported its promises kept.
   - `meta` exited 0 when it had counted lost objects, lease violations or wrong answers.

@@ -30,20 +30,21 @@ absl::StatusOr<Fault> Fault::Parse(const std::string& text, std::span<const Serv
   return Fault{text, kinds.at(words[0]), victim->pid, FromSeconds(seconds)};
 }
 
-void Fault::Inflict(Instant start, const std::stop_token& stop) const {
+bool Fault::Inflict(Instant start, const std::stop_token& stop) const {
   const auto wait_until = [&](Instant time) {
     while (Now() < time && !stop.stop_requested())
       std::this_thread::sleep_until(std::min(time, Now() + 50ms));
     return !stop.stop_requested();
   };
-  if (!wait_until(start + at)) return;
-  if (kind == kKill) return void(kill(victim, SIGKILL));
+  if (!wait_until(start + at)) return false;
+  if (kind == kKill) return kill(victim, SIGKILL) == 0;
   const Instant end = start + at + kFaultWindow;
   do {
     kill(victim, SIGSTOP);
     wait_until(kind == kPause ? end : Now() + 9ms);
     kill(victim, SIGCONT);
   } while (wait_until(Now() + 1ms) && Now() < end);
+  return true;
 }
 
 }  // namespace kvtarn::bench

@@ -23,7 +23,8 @@ struct Fault {
   static absl::StatusOr<Fault> Parse(const std::string& text, std::span<const Server> servers);
 
   // Waits for its time and strikes. A pause or a slowing lasts kFaultWindow, and this returns after it.
-  void Inflict(Instant start, const std::stop_token& stop) const;
+  // Returns whether it struck: it may be stopped first.
+  bool Inflict(Instant start, const std::stop_token& stop) const;
 
   std::string text;
   Kind kind = kKill;

@@ -219,6 +219,7 @@ absl::StatusOr<Report> Rush::Run() {
   KVTARN_TRY(start.status());
   crew.Start(*start);
   std::vector<FanoutSamples> others(kBystanderLanes);
+  bool struck = false;
   {
     std::vector<std::jthread> bystander;
     for (int lane = 0; lane < kBystanderLanes; ++lane) {
@@ -226,7 +227,7 @@ absl::StatusOr<Report> Rush::Run() {
           [&, lane](const std::stop_token& stop) { others[lane] = StandBy(*client, lane, *start, stop); });
     }
     const std::jthread saboteur([&](const std::stop_token& stop) {
-      if (options_.fault) options_.fault->Inflict(*start + kQuietSpell, stop);
+      struck = options_.fault && options_.fault->Inflict(*start + kQuietSpell, stop);
     });
     // Readers who share a buffer go one after another.
     const uint32_t turns = (readers_here_ + buffers_ - 1) / buffers_ + 1;
@@ -242,6 +243,7 @@ absl::StatusOr<Report> Rush::Run() {
   KVTARN_TRY(Gather(*client, samples));
   Report report = Summarize(samples, hot_.bytes());
   report["buffers_here"] = buffers_;
+  if (options_.fault) report["fault_struck"] = struck;
   if (options_.part != 0) return report;
   AddPoolFigures(pool_, before, report);
   for (const std::string& key : hot_.keys) client->Remove(key);

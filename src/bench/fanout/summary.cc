@@ -50,7 +50,10 @@ void AddPoolFigures(const Pool& pool, const launch::Survey& before, Report& repo
   report["busiest_node_share"] = Figure(Ratio(most_sent, total_sent));
   report["extra_copies"] = copies(after) - copies(before);
 
-  const auto held = [&] { return Total(pool.Survey(), &wire::NodeStats::reserved_bytes) > 0; };
+  const auto held = [&] {
+    const launch::Survey survey = pool.Survey();
+    return survey.nodes.empty() || Total(survey, &wire::NodeStats::reserved_bytes) > 0;
+  };
   while (held() && Now() - ended < kLongestWaitForSpace) std::this_thread::sleep_for(100ms);
   report["space_back_s"] = Figure(held() ? kInfinite : ToSeconds(Now() - ended));
 }
