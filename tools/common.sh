@@ -39,6 +39,7 @@ build() {
   [[ -f build/$1/build.ninja ]] || cmake --preset "$1" --log-level=WARNING >&2
   local quiet=()
   [[ -t 2 ]] || quiet=(--quiet)
+  [[ -f build/$1/.ninja_deps ]] || say "Compiling build/$1. The first time, this can take ten minutes on two cores"
   ninja -C "build/$1" -j "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}" "${quiet[@]}" "${@:2}" >&2
 }
 

@@ -55,7 +55,7 @@ absl::Status CountDown(const AdminFlags& flags, const std::string& noun,
     fell = Now();
     if (fell < next_line) continue;
     next_line = fell + 1s;
-    absl::FPrintF(stderr, "%s: %d %s to move\n", flags.name, least, noun);
+    absl::FPrintF(stderr, "%s: %s to move: %d\n", flags.name, noun, least);
   }
   return absl::DeadlineExceededError(
       absl::StrCat("no ", noun, " have left ", flags.name, " for ", FormatDuration(flags.stall),

@@ -32,7 +32,9 @@ absl::Status Put(Client& client, const ObjectFlags& flags) {
     case PutResult::kExists:
       break;
     case PutResult::kRefused:
-      return absl::UnavailableError("the pool is out of reach or has no room for this; see `kvtarn status`");
+      return absl::UnavailableError(
+          "the pool is out of reach, has no room for this, or has fewer nodes up than replicas; "
+          "see `kvtarn status`");
     case PutResult::kUnknown:
       return absl::UnavailableError("the outcome was lost; it is safe to try again");
   }
