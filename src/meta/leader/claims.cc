@@ -7,10 +7,21 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kMaxClaims = 32'768;
-constexpr size_t kMaxWaiters =
-    4'096;  // Any more are told to wait, and learn the outcome when they ask again.
+// Any more are told to wait, and learn the outcome when they ask again.
+constexpr size_t kMaxWaitersPerClaim = 4'096;
+constexpr size_t kMaxWaiters = 32'768;
 constexpr int kMaxAvoidedNodes = 32;
 constexpr size_t kDeadTicketsRemembered = 256;
+
+size_t HashOf(const std::string& address) { return std::hash<std::string>()(address); }
+
+std::vector<size_t> AvoidedNodes(const wire::Claim& request) {
+  const auto& all = request.avoid_nodes();
+  std::vector<size_t> latest;
+  std::transform(all.end() - std::min(all.size(), kMaxAvoidedNodes), all.end(), std::back_inserter(latest),
+                 HashOf);
+  return latest;
+}
 
 }  // namespace
 
@@ -24,13 +35,12 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
     Answer(caller, wire::ClaimAnswer::LAPSED);
     return;
   }
-  const auto& avoid = request.avoid_nodes();
   Decide(key,
          {.caller = std::move(caller),
           .attempt = request.attempt(),
           .size_bytes = request.size_bytes(),
           .replicas = request.replicas() == 0 ? tenure_.commons().default_replicas : request.replicas(),
-          .avoid_nodes = {avoid.end() - std::min(avoid.size(), kMaxAvoidedNodes), avoid.end()},
+          .avoid_nodes = AvoidedNodes(request),
           .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
           .heard_at = tenure_.now()});
 }
@@ -98,7 +108,8 @@ void Claims::Wait(LiveClaim& claim, Writer writer) {
   const uint64_t attempt = writer.attempt;
   const bool known = claim.waiters.contains(attempt);
   tenure_.counters().claims_waited += !known;
-  if (known || claim.waiters.size() < kMaxWaiters) claim.waiters.insert_or_assign(attempt, std::move(writer));
+  if (known || (claim.waiters.size() < kMaxWaitersPerClaim && waiters_ < kMaxWaiters))
+    waiters_ += claim.waiters.insert_or_assign(attempt, std::move(writer)).second;
 }
 
 std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
@@ -111,8 +122,9 @@ std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
                            .size_bytes = writer.size_bytes,
                            .wanted_replicas = writer.replicas}};
   const auto suits = [&](NodeId node) {
-    return attachments_.OpenOf(node) &&
-           std::ranges::find(writer.avoid_nodes, commons.fleet[node].address) == writer.avoid_nodes.end();
+    return attachments_.OpenOf(node) && std::ranges::none_of(writer.avoid_nodes, [&](size_t avoided) {
+             return avoided == HashOf(commons.fleet[node].address);
+           });
   };
   absl::InlinedVector<NodeId, 4> chosen;
   while (chosen.size() < writer.replicas) {
@@ -149,7 +161,7 @@ void Claims::Abandon(const wire::Abandon& request) {
   const auto live = claims_.find(key);
   if (live == claims_.end()) return;
   if (live->second.attempt == request.attempt()) return EndUnpublished(key);
-  live->second.waiters.erase(request.attempt());
+  waiters_ -= live->second.waiters.erase(request.attempt());
 }
 
 const Ticket* Claims::Live(const Key& key) const {
@@ -173,6 +185,7 @@ void Claims::EndUnpublished(const Key& key) {
 void Claims::End(const Key& key) {
   const auto ended = claims_.extract(key);
   if (!ended || ended.mapped().waiters.empty()) return;
+  waiters_ -= ended.mapped().waiters.size();
   std::vector<Writer> waiters;
   for (auto& [attempt, writer] : ended.mapped().waiters) {
     if (writer.heard_at + tenure_.timing().claim_term > tenure_.now()) waiters.push_back(std::move(writer));
@@ -182,7 +195,7 @@ void Claims::End(const Key& key) {
   for (Writer& writer : waiters) {
     if (const auto heir = claims_.find(key); heir != claims_.end()) {
       const uint64_t attempt = writer.attempt;
-      heir->second.waiters.emplace(attempt, std::move(writer));
+      waiters_ += heir->second.waiters.emplace(attempt, std::move(writer)).second;
     } else {
       Decide(key, std::move(writer));
     }

@@ -56,7 +56,7 @@ class Claims {
     uint64_t attempt;
     uint32_t size_bytes;
     uint32_t replicas;
-    std::vector<std::string> avoid_nodes;
+    std::vector<size_t> avoid_nodes;  // Hashes of addresses, whose length is the writer's to choose.
     std::optional<Object> in_doubt;
     Instant heard_at;
   };
@@ -82,6 +82,7 @@ class Claims {
   Attachments& attachments_;
   Removals& removals_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
+  size_t waiters_ = 0;  // Of all the claims.
   Timers<Key> lapses_;
   std::deque<Ticket> dead_;
   // It starts anywhere, so that shards do not share ids, and low enough never to wrap round.

@@ -69,6 +69,29 @@ TEST_F(LeaderTest, NineHundredWritersHaveOneWinnerHoweverLongItsCopyTakes) {
   }
 }
 
+TEST_F(LeaderTest, AWriterCannotFillTheLeadersMemoryByWaiting) {
+  AddNodes({"a", "b"});
+  for (uint64_t key = 0; key < 50; ++key) {
+    Claim(key, 1);
+    wire::Message message;
+    wire::Claim& claim = *message.add_claims();
+    *claim.mutable_key() = KeyOf(key);
+    claim.set_size_bytes(100);
+    for (uint64_t attempt = 2; attempt < 2'002; ++attempt) {
+      claim.set_attempt(attempt);
+      ASSERT_EQ(Send("writer", message).claim_answers(0).outcome(), ClaimAnswer::WAIT);
+    }
+  }
+  // Only the waiters that it has kept are told of the outcome unasked.
+  for (uint64_t key = 0; key < 50; ++key) Publish(Write(Claim(key, 1)));
+  EXPECT_LT(heard_["writer"].claim_answers_size(), 40'000);
+
+  const wire::Publish publish = Write(Claim(50, 1));
+  Claim(50, 2);
+  Publish(publish);
+  EXPECT_EQ(heard_["writer-2"].claim_answers_size(), 1) << "there is room again";
+}
+
 TEST_F(LeaderTest, TheLiveliestWaiterInheritsAndTheLatePublishIsRejected) {
   AddNodes({"a", "b"});
   const ClaimAnswer stalled = Claim(1, 1);
