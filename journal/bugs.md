@@ -155,8 +155,13 @@ No test has ever seen a client return a wrong byte.
 - **Some shards still had one copy 9 s after a partition, while others had three.** Their server was then killed, which forced a
   rebuild. A leader copies two shards at a time, and each pair took 0.2 to 0.4 s on a starved machine. It went in the shards'
   order, and handed over leadership in between. Now a leader with a lone copy makes no third copies and no handovers for balance.
-  The pace is unchanged, so a starved machine can still take longer than the checker's 4 s. *Found by* `faults` (`saved`) at a
-  load average of 150. *Missed by* the replication tests, which looked only at the end state.
+  *Found by* `faults` (`saved`) at a load average of 150. *Missed by* the replication tests, which looked only at the end state.
+- **Copying 64 shards took 32 calls to etcd, one after another.** That fits the 9 s above, though that run's etcd was not timed. A
+  leader chose the next two shards only when it planned a swap, and so not while a call was under way; and a leader with no backup
+  is always reading etcd. It now invites every missing copy at once, sends the snapshots two at a time, and lists whichever are
+  ready in each swap. It also hands over no shard that lacks a copy. In the replication tests, with 150 ms to a call, every shard
+  had two copies after 0.61 s and not 5.3 s, and three after 0.92 s and not 8.8 s. *Found by* reading the code. *Missed by* those
+  tests, whose etcd took 2 ms.
 - **An idle pool told restores that it was overloaded.** A leader whose round has been open for 1.2 s sheds requests. One that had
   been cut off and replaced did so in the 0.2 s between hearing clients again and hearing of its heir. That is inferred from the
   times: two clients were shed just then, and neither call can have been held back by its own backlog, the first suspect. A stuck

@@ -5,8 +5,8 @@
 namespace kvtarn::meta {
 namespace {
 
-// For each leader. Few snapshots keep its turns short; few handovers keep leaders from overshooting together.
-constexpr int kMaxSnapshots = 2;
+// Of the moves that one leader makes for balance. Few keep leaders from overshooting together.
+constexpr int kMaxReliefs = 2;
 constexpr int kMaxHandovers = 2;
 constexpr Incarnation kNobody{};
 
@@ -32,11 +32,11 @@ void Steward::Count(ShardId shard, int sign) {
 
   const LeaderLog* log = copies_.Leading(shard);
   const Follower* joiner = log != nullptr ? log->joiner() : nullptr;
-  lone_ += log != nullptr && joiner == nullptr && record.backups.empty() ? sign : 0;
+  lone_ += log != nullptr && record.backups.empty() ? sign : 0;
   if (joiner == nullptr) return;
   if (!record.Has(joiner->id)) load_[joiner->id].copies += sign;
   joiners_ += sign;
-  snapshots_ += joiner->standing == Standing::kCopying ? sign : 0;
+  copying_ += joiner->standing == Standing::kCopying ? sign : 0;
 }
 
 void Steward::Plan() {
@@ -96,25 +96,28 @@ void Steward::Trim(ShardRecord& record) {
   };
   const Incarnation extra = std::ranges::max(record.backups, {}, rank);
   const size_t staying = Staying(record);
-  if (Leaving(extra) ? staying >= std::clamp<size_t>(usable_.size(), 1, kCopies) : staying > kCopies) {
+  if (Leaving(extra) ? staying >= WantedCopies() : staying > kCopies) {
     std::erase(record.backups, extra);
   }
 }
 
+// Every missing copy is begun at once, so that one swap can list many. Copies sends them a few at a time.
 void Steward::Recruit(const ShardRecord& record, LeaderLog& log) {
-  if (snapshots_ >= kMaxSnapshots || stopping_) return;
+  if (stopping_) return;
   if (lone_ > 0 && !record.backups.empty()) return;  // One more failure would lose those.
   const Incarnation recruit = EmptiestOutsider(record);
   if (recruit == kNobody) return;
   const bool relieves =
       std::ranges::any_of(record.backups, [&](auto id) { return load_[id].copies > load_[recruit].copies; });
-  if (Staying(record) < kCopies || relieves) log.Invite(recruit);
+  if (Staying(record) < kCopies || (relieves && copying_ < kMaxReliefs)) log.Invite(recruit);
 }
 
 void Steward::ConsiderHandover(ShardId shard, const ShardRecord& record) {
   const Incarnation heir = FewestLeads(record.backups);
   if (heir == kNobody) return;
-  if (Leaving(self_) || (DeservesLead(heir) && handovers_ < kMaxHandovers && lone_ == 0))
+  // Copies come before balance: an heir's swaps would have to compete with this server's.
+  const bool safe = lone_ == 0 && Staying(record) >= WantedCopies();
+  if (Leaving(self_) || (safe && DeservesLead(heir) && handovers_ < kMaxHandovers))
     copies_.BeginHandover(shard, heir);
 }
 
@@ -187,6 +190,8 @@ size_t Steward::Staying(const ShardRecord& record) const {
   return !Leaving(record.leader) +
          std::ranges::count_if(record.backups, [&](auto id) { return !Leaving(id); });
 }
+
+size_t Steward::WantedCopies() const { return std::clamp<size_t>(usable_.size(), 1, kCopies); }
 
 bool Steward::Usable(Incarnation id) const { return std::ranges::count(usable_, id) > 0; }
 

@@ -41,6 +41,8 @@ class Steward {
 
   bool Leaving(Incarnation id) const;
   size_t Staying(const ShardRecord& record) const;
+  // As many as the usable servers allow.
+  size_t WantedCopies() const;
   // Fit to be given more.
   bool Usable(Incarnation id) const;
   // Whether handing it the shard would even things out, and leave this server its share.
@@ -57,9 +59,9 @@ class Steward {
   const bool stopping_;
   std::vector<Incarnation> usable_;
   absl::btree_map<Incarnation, Load> load_;
-  int lone_ = 0;  // Shards that it leads with no other copy, made or begun.
+  int lone_ = 0;  // Shards that it leads with no backup.
   int joiners_ = 0;
-  int snapshots_ = 0;
+  int copying_ = 0;  // Joiners that have yet to catch up.
   int handovers_ = 0;
 };
 

@@ -5,6 +5,12 @@
 #include "wire/frame.h"
 
 namespace kvtarn::meta {
+namespace {
+
+// That a server sends at once. Few keep its turns short.
+constexpr int kMaxSnapshots = 2;
+
+}  // namespace
 
 void Copies::FollowRecord(Instant now) {
   if (namespaces_ != record_.namespaces) {
@@ -143,6 +149,8 @@ bool Copies::Advance(Instant now) {
 bool Copies::Flush(Instant now, bool heartbeat) {
   bool more = false;
   int64_t budget_bytes = wire::kMaxFrameBytes / 4;
+  auto snapshots = std::ranges::count_if(
+      copies_, [](const Copy& copy) { return copy.serving && copy.leader->InMidSnapshot(); });
   for (uint32_t i = 0; i < copies_.size(); ++i) {
     Copy& copy = copies_[i];
     if (copy.leader) {
@@ -151,7 +159,7 @@ bool Copies::Flush(Instant now, bool heartbeat) {
         index_->RoundDone(now, ShardId{i}, Round{copy.leader->last()});
         more = true;
       } else if (copy.serving) {
-        copy.leader->AddSnapshotPart(now, *index_);
+        snapshots += copy.leader->AddSnapshotPart(now, *index_, snapshots < kMaxSnapshots);
       }
       if (heartbeat) copy.leader->Nudge();
       copy.leader->Send(budget_bytes);

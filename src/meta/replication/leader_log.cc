@@ -47,11 +47,13 @@ bool LeaderLog::Seal() {
 }
 
 // One part at a time, because the joiner's server has other shards' rounds to acknowledge behind it.
-void LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
-  if (joiner() == nullptr) return;
+bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index, bool may_begin) {
+  if (joiner() == nullptr) return false;
   Follower& follower = followers_.back();
-  if (follower.snapshot_end != 0 || follower.acked < follower.last_part) return;
-  if (follower.joined_at == 0) {
+  const bool begins = follower.joined_at == 0;
+  if (follower.snapshot_end != 0 || follower.acked < follower.last_part || (begins && !may_begin))
+    return false;
+  if (begins) {
     follower.joined_at = last() + 1;
     follower.snapshot_began = now;
     follower.acked = follower.sent = last();
@@ -61,6 +63,11 @@ void LeaderLog::AddSnapshotPart(Instant now, Replicated& index) {
   tail_.Push(std::move(part));
   follower.last_part = last();
   if (!more) follower.snapshot_end = last();
+  return begins;
+}
+
+bool LeaderLog::InMidSnapshot() const {
+  return joiner() != nullptr && joiner()->joined_at != 0 && joiner()->snapshot_end == 0;
 }
 
 void LeaderLog::Send(int64_t& budget_bytes) {

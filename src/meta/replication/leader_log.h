@@ -49,8 +49,10 @@ class LeaderLog {
 
   // Begins the next round, if there is a reason to. Returns whether there was.
   bool Seal();
-  // After Seal. Does nothing unless a joiner is ready for one.
-  void AddSnapshotPart(Instant now, Replicated& index);
+  // After Seal. Does nothing unless a joiner is ready for one. Returns whether this began its snapshot.
+  bool AddSnapshotPart(Instant now, Replicated& index, bool may_begin);
+  // A snapshot has begun, and parts remain to be made.
+  bool InMidSnapshot() const;
   // Stops when the budget is spent.
   void Send(int64_t& budget_bytes);
   // Each heartbeat: prompts followers whose acknowledgement is late, and gives up joiners that are stuck.

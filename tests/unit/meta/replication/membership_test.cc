@@ -62,6 +62,25 @@ TEST(Membership, EveryShardGetsASecondCopyBeforeAnyGetsAThird) {
   EXPECT_TRUE(pool.Settle());
 }
 
+TEST(Membership, ASlowEtcdDoesNotSetThePaceOfCopying) {
+  TestPool pool(3, 64);
+  ASSERT_TRUE(pool.Settle());
+  const auto every_shard_has = [&](size_t least, size_t most) {
+    return [&pool, least, most] {
+      return std::ranges::all_of(pool.record().shards, [&](const ShardRecord& shard) {
+        return shard.backups.size() + 1 >= least && shard.backups.size() + 1 <= most;
+      });
+    };
+  };
+  pool[1].paused = pool[2].paused = true;
+  ASSERT_LT(pool.RunUntil(every_shard_has(1, 1)), 5s);
+  pool.etcd_delay = 150ms;
+  pool.Heal();
+  EXPECT_LT(pool.RunUntil(every_shard_has(2, 3)) / 1ms, 1500);
+  EXPECT_LT(pool.RunUntil(every_shard_has(3, 3)) / 1ms, 1500);
+  EXPECT_TRUE(pool.Settle());
+}
+
 TEST(Membership, ARetirementThatWouldDoHarmIsRefused) {
   TestPool pool(2);
   ASSERT_TRUE(pool.Settle());

@@ -18,7 +18,7 @@ void TestPool::Server::Swap(std::string expected, std::string desired, Done done
     return pool->Deliver(*this, 200ms, [done](Instant now) { done(now, std::nullopt); });
   pool->events_.emplace(pool->now_ + pool->random.Jitter(pool->jitter + kStep), [=, this] {
     if (pool->etcd_value == expected) pool->etcd_value = desired;
-    pool->Deliver(*this, pool->random.Jitter(pool->jitter + kStep),
+    pool->Deliver(*this, pool->etcd_delay + pool->random.Jitter(pool->jitter + kStep),
                   [done, value = pool->etcd_value](Instant now) { done(now, value); });
   });
 }

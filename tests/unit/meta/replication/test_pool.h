@@ -71,6 +71,7 @@ class TestPool {
   std::vector<std::pair<std::string, std::string>> held_swaps;
   double loss = 0;  // Also the chance that a frame is repeated.
   Duration jitter{};
+  Duration etcd_delay{};      // Of each answer.
   double write_chance = 0.1;  // For each shard, each millisecond.
 
  private:
