@@ -111,6 +111,14 @@ No test has ever seen a client return a wrong byte.
   incarnation that it was ignoring once the other has been silent for 0.75 s, well before the node would be absent.
   *Found by* the simulator, in one seed of a million (955304600836 at 0aaf163), and only because it excuses the same
   thing after a restart but did not know that a failed SSD also begins an incarnation.
+- **A FREE could still be lost for good:** with its leader, or on a node that was never missed. Every FREE that its node did not ask
+  for is now repeated until it is confirmed ([who-owns-space-and-leases.md](who-owns-space-and-leases.md)). *Known* since the
+  last fix; a check that the pool ends empty showed it in 37 of 10,000 seeds. *Missed by* the simulator's own check, which empties a
+  node by eviction.
+- **A dead node could make a shard forget its Removes.** The ghosts of a node that never came back stayed for ever, whatever had
+  condemned them, and filled the 4,096 places that also bar removed replicas on absent nodes. Another node could then return with
+  a removed key. Only a Remove's ghost now outlasts its node. *Found by* reading the code. *Missed by* the simulator and `faults`,
+  whose pools are too small.
 
 ## Deadlocks
 

@@ -193,7 +193,7 @@ other grounds, under the old checker too. Six pools were sharing 24 cores at a l
 
 | Failure | Cause |
 |---|---|
-| `liveness`: 240 KiB of SSD outlived the last Clear | A real leak: a FREE was sent only once to an absent node. It is now repeated. One that is lost before the node is missed could still do this. |
+| `liveness`: 240 KiB of SSD outlived the last Clear | A real leak: a FREE was sent only once to an absent node. It is now repeated. So, since, is one that is lost before the node is missed, or with its leader. |
 | `saved`, in the same run: an object with one replica was lost, and no log said so | Its node had restarted, and its shard was rebuilt. Nine seconds after a partition had healed, some shards still had only one copy, whose server was then killed. The checker allows 4 s for a server's return, so it did not expect a rebuild. The checker is not changed; [the copying no longer waits for etcd](bugs.md#replication-and-etcd). |
 | `saved`: one restore said "overloaded" after 1.9 s | Probably shed by its own client, whose limit is a third of the call's time. **Not confirmed.** |
 | `saved`: one restore said "unavailable" after 2.3 s, with its only node up | **Not explained.** The next read of that key succeeded. |

@@ -26,9 +26,19 @@ which keeps the deadline and gets no new grant. That one idea serves remove, cle
 returns, and an inventory that offers a displaced object; "closed to new leases" needed no flag. `Removals` is the only
 code that takes a replica out.
 
-**FREE may be lost, and mostly that is fine.** The node keeps a replica that the index lacks, proposes it when it is cold,
-and hears FREE then. After a *remove* it is not fine, since the node's next inventory would bring the key back. Those ghosts
-stay in the log until the node confirms.
+**A wrong guess: that a lost FREE does not matter,** since the node proposes the replica when it is cold, and hears FREE then. In a
+pool with room to spare it never does, and a Clear cannot reach what the index lacks. Three special cases and a second, unlogged
+list of recent FREEs grew up around that, and still leaked. Now every replica that is to be freed is a condemned ghost until its node
+confirms, except the one that a node has itself proposed, since it goes on asking.
+
+| How a FREE is confirmed | Cost | Seeds of 10,000 that left a replica behind after a last Clear |
+|---|---|---|
+| Only in the special cases (cc6489b) | none | 37 |
+| Each with a RECHECK, answered at once | A frame for each eviction: about a sixth more frames at the target load, by arithmetic. In six runs side by side, at a load average of 80 to 210, the busiest server took from 4% less to 14% more CPU. Too noisy to clear it. | not run |
+| **The node answers with its next heartbeat** | Two log entries for each eviction, and no frame | 0 |
+
+The Clear and the check were added to the simulator for the occasion. They are not kept, because one leak is still possible: a late
+repeat of a proposal is granted after the node has stopped asking, and that FREE is lost too.
 
 **Every grant is logged, even one that an earlier grant seems to cover.** Skipping those looked like a free saving on hot keys.
 But the leader's clock may be the slow one: it can see 255 ms left where a backup sees 55.

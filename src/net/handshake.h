@@ -11,7 +11,7 @@
 
 namespace kvtarn::net {
 
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 // Servers hang up on a peer that takes longer over it.
 inline constexpr Duration kHandshakeTimeout = 5s;
 

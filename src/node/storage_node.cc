@@ -4,6 +4,11 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
+namespace {
+
+constexpr size_t kMostUnreportedFrees = 256;
+
+}  // namespace
 
 StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk)
     : config_(std::move(config)),
@@ -93,8 +98,10 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
     ReportOn(key, id);
-  } else if (verdict.outcome() == wire::Verdict::FREE && replica != nullptr) {
-    Free(*replica);
+  } else if (verdict.outcome() == wire::Verdict::FREE) {
+    if (replica != nullptr) Free(*replica);
+    freed_.emplace_back(key, id);
+    if (freed_.size() == kMostUnreportedFrees) ReportFreed();
   } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
     EvictorOf(*replica).Kept(*replica, verdict, now);
     drainer_.Kept(*replica, verdict, now);
@@ -148,6 +155,12 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id) {
   } else {
     attachments_.Report(key, id, replica->damaged ? wire::ReplicaReport::DAMAGED : wire::ReplicaReport::HELD);
   }
+}
+
+// No leader waits for these, so they share a heartbeat's frame.
+void StorageNode::ReportFreed() {
+  for (const auto& [key, id] : freed_) ReportOn(key, id);
+  freed_.clear();
 }
 
 void StorageNode::Disconnected(Instant, const Address& peer) { leaders_.Doubt(peer); }
@@ -271,6 +284,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_draining(drainer_.draining());
   for (const ShardId shard : attachments_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
   for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
+  ReportFreed();
 }
 
 wire::NodeStats StorageNode::Stats(Instant now) const {

@@ -71,6 +71,7 @@ class StorageNode final : public Actor {
   void Free(Replica& replica);
   void Rechecked(Instant now, Replica& replica, bool sound);
   void ReportOn(const Key& key, ReplicaId id);
+  void ReportFreed();
   void SsdFailed();
   Intake& IntakeOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.intake() : intake_; }
   Evictor& EvictorOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.evictor() : evictor_; }
@@ -97,6 +98,7 @@ class StorageNode final : public Actor {
   Copier copier_;
   Withdrawals withdrawals_;
 
+  std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   HeartbeatPace heartbeats_{config_.timing};

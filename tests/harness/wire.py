@@ -15,7 +15,7 @@ from typing import Self
 from harness.program import TREE
 
 # The first field of a Hello or a Welcome: kProtocolVersion.
-VERSION = b"\x08\x02"
+VERSION = b"\x08\x03"
 
 
 @functools.cache

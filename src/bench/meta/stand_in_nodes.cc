@@ -73,6 +73,7 @@ class StandInNodes : public Actor {
     uint64_t map_version = 0;
     int64_t excess = 0;  // Replicas beyond what it began with, less those proposed to make room.
     std::vector<Shard> shards;
+    std::vector<wire::Verdict> freed;  // To be reported with its next heartbeat.
   };
 
   enum class Motive { kMakeRoom, kTestLease, kTimeLease };
@@ -118,7 +119,7 @@ class StandInNodes : public Actor {
     }
   }
 
-  void Beat(const Node& node) {
+  void Beat(Node& node) {
     wire::Heartbeat heartbeat;
     heartbeat.set_name(node.name);
     heartbeat.set_incarnation(1);
@@ -135,6 +136,20 @@ class StandInNodes : public Actor {
     for (const Address& server : leaders_.servers()) {
       *FrameTo(node, Line(server, node.number)).mutable_heartbeat() = heartbeat;
     }
+    for (const wire::Verdict& verdict : node.freed) {
+      const Address& leader = leaders_.LeaderOf(ShardId{verdict.scope().shard()});
+      if (!leader.empty()) Report(node, Line(leader, node.number), verdict, wire::ReplicaReport::MISSING);
+    }
+    node.freed.clear();
+  }
+
+  void Report(const Node& node, const Address& line, const wire::Verdict& verdict,
+              wire::ReplicaReport::State state) {
+    wire::ReplicaReport& report = *FrameTo(node, line).add_replica_reports();
+    *report.mutable_scope() = verdict.scope();
+    *report.mutable_key() = verdict.key();
+    report.set_replica(verdict.replica());
+    report.set_state(state);
   }
 
   // The shard, unless the scope is that of a deposed leader.
@@ -187,15 +202,12 @@ class StandInNodes : public Actor {
     const int side = SideOf(node, object);
     const bool has = row.replicas[side] == verdict.replica() && Has(node, object);
     if (verdict.outcome() == wire::Verdict::FREE && has) Free(now, node, object);
+    if (verdict.outcome() == wire::Verdict::FREE) node.freed.push_back(verdict);
     if (verdict.outcome() == wire::Verdict::KEEP)
       Keep(now, node, object, FromMicros(verdict.retry_after_us()));
     if (verdict.outcome() != wire::Verdict::PUBLISHED && verdict.outcome() != wire::Verdict::RECHECK) return;
 
-    wire::ReplicaReport& report = *FrameTo(node, line).add_replica_reports();
-    *report.mutable_scope() = verdict.scope();
-    *report.mutable_key() = verdict.key();
-    report.set_replica(verdict.replica());
-    report.set_state(has ? wire::ReplicaReport::HELD : wire::ReplicaReport::MISSING);
+    Report(node, line, verdict, has ? wire::ReplicaReport::HELD : wire::ReplicaReport::MISSING);
     const uint16_t held = Ledger::kHeld << side;
     if (!has || row.flags.fetch_or(held) & held) return;
     shard->objects.push_back(object);

@@ -23,7 +23,6 @@ class Writer {
     ((std::memcpy(next, &values, sizeof values), next += sizeof values), ...);
     bytes_.append(fields, sizeof fields);
   }
-  void Flag(bool flag) { Fields(uint8_t{flag}); }
   void Deadline(Instant deadline) { Fields(Count<microseconds>(deadline - now_)); }
   void Past(Instant past) { Fields(Count<milliseconds>(now_ - past)); }
   template <typename Sequence>
@@ -56,7 +55,6 @@ class Reader {
     const char* next = Take((sizeof values + ...));
     if (next != nullptr) ((std::memcpy(&values, next, sizeof values), next += sizeof values), ...);
   }
-  void Flag(bool& flag) { flag = Next<uint8_t>() != 0; }
   void Deadline(Instant& deadline) {
     const auto micros = Next<uint32_t>();
     deadline = micros == 0 ? kLongAgo : now_ + microseconds(micros);
@@ -118,7 +116,7 @@ void Layout(Io& io, Kind& entry) {
   } else if constexpr (std::is_same_v<Bare, SetGhost>) {
     io.Fields(entry.replica, entry.ghost.key);
     io.Deadline(entry.ghost.leased_until);
-    io.Flag(entry.ghost.condemned);
+    io.Fields(entry.ghost.stays);
     io.Text(entry.ghost.node);
   } else if constexpr (std::is_same_v<Bare, EraseGhost>) {
     io.Fields(entry.replica);
@@ -141,6 +139,8 @@ bool IsValid(const SetRecord& entry) {
 bool IsValid(const SetAttachment& entry) {
   return Raw(entry.slot) < kMaxSlots && entry.attachment.state <= Attachment::State::kSuperseded;
 }
+
+bool IsValid(const SetGhost& entry) { return entry.ghost.stays <= Ghost::Until::kFreed; }
 
 bool IsValid(const auto&) { return true; }
 

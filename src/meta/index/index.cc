@@ -93,7 +93,7 @@ void Index::Do(Instant now, const SetGhost& entry) {
   fading_.erase({ghost.leased_until, entry.replica});
   const Instant before = std::exchange(ghost, entry.ghost).leased_until;
   ghost.leased_until = std::max(ghost.leased_until, before);
-  if (!ghost.condemned) fading_.emplace(ghost.leased_until, entry.replica);
+  if (!ghost.condemned()) fading_.emplace(ghost.leased_until, entry.replica);
 }
 
 void Index::Do(Instant, const EraseGhost& entry) {

@@ -79,11 +79,18 @@ struct Attachment {
 
 // A replica that has left the index, and so gets no new lease, but may still be under an old one (R8).
 struct Ghost {
+  // The last two condemn it: its node is to free it, and meanwhile it cannot be adopted.
+  enum class Until : uint8_t {
+    kLeaseEnds,
+    kFreedOrNodeGone,
+    kFreed,  // Its key was removed, which a node that returns must not undo.
+  };
+
+  bool condemned() const { return stays != Until::kLeaseEnds; }
+
   Key key;
   Instant leased_until = kLongAgo;
-  // Its node is to free it. The ghost stays until the node has, and bars the replica from being adopted. Any
-  // other ghost goes when its lease ends.
-  bool condemned = false;
+  Until stays = Until::kLeaseEnds;
   std::string node;
 
   bool operator==(const Ghost&) const = default;

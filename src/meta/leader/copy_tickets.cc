@@ -69,7 +69,8 @@ void CopyTickets::CondemnDemotions(const Key& key) {
   const auto demotes = [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; };
   for (auto ticket = FindTicket(key, demotes); ticket != tickets_.end(); ticket = FindTicket(key, demotes)) {
     KVTARN_REACHED("removed_while_being_demoted");
-    removals_.Condemn(key, ticket->first.second, tenure_.fleet()[ticket->second.target_node].name, kLongAgo);
+    removals_.Condemn(key, ticket->first.second, tenure_.fleet()[ticket->second.target_node].name,
+                      Cause::kRemoved);
     // An inventory may bring the object back, and a condemned replica must not be published even then (R8).
     if (KVTARN_MUTANT("condemned_copy_published")) return;
     End(tickets_.find(ticket->first));

@@ -100,7 +100,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     ++counters.evictions;
     Observe(counters.eviction_age, proposal.idle);
   }
-  leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes);
+  leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes, proposal.replica);
 }
 
 }  // namespace

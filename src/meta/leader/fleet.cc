@@ -64,7 +64,6 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (incarnation != node.incarnation) node.former_incarnation = std::exchange(node.incarnation, incarnation);
   if (arrived) {
     ++version_;
-    ++node.returns;
     KVTARN_LOG(kInfo, "node is present", {"node", node.name}, {"address", heartbeat.address()});
   }
 
@@ -84,7 +83,6 @@ void Fleet::Connect(NodeId id, const Address& connection) {
   Node& node = (*this)[id];
   if (node.connected && node.connection == connection) return;
   if (node.connected) by_connection_.erase(node.connection);
-  ++node.returns;
   node.connected = true;
   node.connection = connection;
   by_connection_[connection] = id;

@@ -41,7 +41,6 @@ struct alignas(64) Node {
   Incarnation former_incarnation{};
   Duration silence{};
   uint32_t unattached_shards = 0;
-  uint32_t returns = 0;  // From absence, or on a new connection. What it was told before may be lost.
   wire::NodeStats stats;
   // These belong to FanOut.
   Duration hot_load{};

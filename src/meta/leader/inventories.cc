@@ -87,10 +87,12 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
 
   const auto& ghosts = tenure_.index().ghosts();
   const auto ghost = ghosts.find(replica.id);
-  const bool condemned = ghost != ghosts.end() && ghost->second.condemned;
+  const auto stays = ghost != ghosts.end() ? ghost->second.stays : Ghost::Until::kLeaseEnds;
   const Instant leased_until = ghost != ghosts.end() ? ghost->second.leased_until : kLongAgo;
-  const bool removed = withdrawals_.Covers(object) && !KVTARN_MUTANT("adopted_while_withdrawn");
-  const bool unfit = condemned || removed || !object.IsValid() || tenure_.IsCleared(object);
+  const bool removed = stays == Ghost::Until::kFreed ||
+                       (withdrawals_.Covers(object) && !KVTARN_MUTANT("adopted_while_withdrawn"));
+  const bool unfit =
+      stays != Ghost::Until::kLeaseEnds || removed || !object.IsValid() || tenure_.IsCleared(object);
   // A node that was away may have been first to report, with an object that had been given up and put again.
   const bool younger = record && record->object.id != object.id &&
                        (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
@@ -103,7 +105,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   if (unfit || displaced) {
     if (displaced) KVTARN_REACHED("offered_replica_displaced");
     ++tenure_.counters().replicas_not_adopted;
-    return removals_.Condemn(object.key, replica.id, attachments_.NodeOf(slot).name, kLongAgo);
+    return removals_.Condemn(object.key, replica.id, attachments_.NodeOf(slot).name,
+                             removed ? Cause::kRemoved : Cause::kSuperseded);
   }
 
   KVTARN_REACHED("replica_adopted");

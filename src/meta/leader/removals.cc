@@ -8,8 +8,7 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kDeparturesRemembered = 1024;
-constexpr size_t kGhostsAwaitingNodes = 4096;
-constexpr size_t kFreesRemembered = 256;
+constexpr size_t kMaxStranded = 4096;
 constexpr int kRemindersPerTurn = 64;
 
 uint64_t& CounterOf(Counters& counters, Cause cause) {
@@ -42,7 +41,7 @@ std::string_view NameOf(Cause cause) {
 
 Removals::Removals(Tenure& tenure, Attachments& attachments) : tenure_(tenure), attachments_(attachments) {
   for (const auto& [replica, ghost] : tenure.index().ghosts()) {
-    if (ghost.condemned) reminders_.emplace(FreeAt(replica), replica);
+    if (ghost.condemned()) reminders_.emplace(FreeAt(replica), replica);
   }
 }
 
@@ -72,11 +71,12 @@ void Removals::DropAll(Record& record, Cause cause) {
   Drop(record, cause, [](const Replica&) { return true; });
 }
 
-void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes) {
+void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes,
+                    std::optional<ReplicaId> proposed) {
   Replicas staying;
   for (const Replica& replica : record.replicas) {
     if (goes(replica)) {
-      Dispose(record, replica, cause);
+      Dispose(record, replica, cause, replica.id == proposed);
     } else {
       staying.push_back(replica);
     }
@@ -93,7 +93,7 @@ void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Re
   departures_.push_front({object.key, cause, tenure_.now()});
 }
 
-void Removals::Dispose(const Record& record, const Replica& replica, Cause cause) {
+void Removals::Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed) {
   const Key& key = record.object.key;
   const std::string& node = tenure_.index().attachment(replica.slot).node;
   ++CounterOf(tenure_.counters(), cause);
@@ -107,50 +107,20 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
       KVTARN_REACHED("replica_lost_under_lease");
       tenure_.Commit(SetGhost{replica.id, {.key = key, .leased_until = record.leased_until}});
     }
-    return;
-  }
-  // If a plain FREE is lost, the node keeps the replica until it proposes it or an inventory offers it again.
-  // That could undo a Remove that the node is absent for. Otherwise it only wastes space, so neither a large
-  // Clear nor a dead node's evictions may fill the shard with ghosts.
-  const bool must_arrive =
-      cause == Cause::kRemoved ||
-      (cause == Cause::kCleared && reminders_.size() < kGhostsAwaitingNodes / 2) ||
-      (!attachments_.IsReachable(replica.slot) && reminders_.size() < kGhostsAwaitingNodes / 4);
-  if (leased || must_arrive || tenure_.rebuilding() || !attachments_.IsOpen(replica.slot)) {
-    return Condemn(key, replica.id, node, leased ? record.leased_until : kLongAgo);
-  }
-  TellFree(replica.slot, key, replica.id);
-}
-
-void Removals::TellFree(Slot slot, const Key& key, ReplicaId replica) {
-  attachments_.TellVerdict(slot, key, replica, wire::Verdict::FREE);
-  if (frees_.size() == kFreesRemembered) frees_.pop_front();
-  frees_.push_back({key, replica, attachments_.IdOf(slot), slot, attachments_.NodeOf(slot).returns,
-                    tenure_.now() + 2 * tenure_.timing().node_absent});
-}
-
-// A node may have been cut off already when it was told, and is missed only later. The repeat goes under the
-// same attachment, so no inventory can have put the replica back, and it is as safe as a late delivery.
-void Removals::RepeatDoubtfulFrees() {
-  while (!frees_.empty() && frees_.front().check_at <= tenure_.now()) {
-    Free sent = frees_.front();
-    frees_.pop_front();
-    if (!attachments_.IsOpen(sent.slot) || attachments_.IdOf(sent.slot) != sent.attachment) continue;
-    const bool reachable = attachments_.IsReachable(sent.slot);
-    if (reachable && attachments_.NodeOf(sent.slot).returns == sent.returns) continue;
-    if (reachable && tenure_.Admits(Tenure::Priority::kBackground)) {
-      TellFree(sent.slot, sent.key, sent.replica);
-    } else {
-      sent.check_at = tenure_.now() + 2 * tenure_.timing().node_absent;
-      frees_.push_back(sent);
-    }
+  } else if (proposed && !leased) {
+    attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE);
+  } else {
+    Condemn(key, replica.id, node, cause, leased ? record.leased_until : kLongAgo);
   }
 }
 
-void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Instant leased_until) {
-  tenure_.Commit(
-      SetGhost{replica, {.key = key, .leased_until = leased_until, .condemned = true, .node = node}});
-  reminders_.emplace(FreeAt(replica), replica);
+void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
+                       Instant leased_until) {
+  const auto stays = cause == Cause::kRemoved ? Ghost::Until::kFreed : Ghost::Until::kFreedOrNodeGone;
+  tenure_.Commit(SetGhost{replica, {.key = key, .leased_until = leased_until, .stays = stays, .node = node}});
+  if (const std::optional<Slot> slot = SlotOf(node); slot && attachments_.IsOpen(*slot))
+    return Remind(replica);
+  reminders_.emplace(FreeAt(replica), replica);  // An inventory may have opened it by the end of this turn.
 }
 
 void Removals::Freed(ReplicaId replica, const std::string& node) {
@@ -172,37 +142,40 @@ std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
 }
 
 Instant Removals::Poll() {
-  RepeatDoubtfulFrees();  // It needs no timer: every tick of the fleet polls.
   const Instant now = tenure_.now();
+  while (const std::optional<ReplicaId> replica = stranded_.TakeDue(now)) reminders_.emplace(now, *replica);
   for (int i = 0; i < kRemindersPerTurn && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
     if (!tenure_.Admits(Tenure::Priority::kBackground)) return now + tenure_.timing().copy_heartbeat;
     const ReplicaId replica = reminders_.begin()->second;
     reminders_.erase(reminders_.begin());
     Remind(replica);
   }
-  return reminders_.empty() ? kNever : std::max(reminders_.begin()->first, now + 1ms);
+  return std::min(stranded_.next(),
+                  reminders_.empty() ? kNever : std::max(reminders_.begin()->first, now + 1ms));
+}
+
+std::optional<Slot> Removals::SlotOf(const std::string& node) const {
+  const std::optional<NodeId> id = tenure_.fleet().Find(node);
+  return id ? attachments_.CurrentOf(*id) : std::nullopt;
 }
 
 void Removals::Remind(ReplicaId replica) {
   const auto found = tenure_.index().ghosts().find(replica);
-  if (found == tenure_.index().ghosts().end() || !found->second.condemned) return;
+  if (found == tenure_.index().ghosts().end() || !found->second.condemned()) return;
   if (FreeAt(replica) > tenure_.now()) return void(reminders_.emplace(FreeAt(replica), replica));
 
   const Ghost& ghost = found->second;
-  const std::optional<NodeId> node = tenure_.fleet().Find(ghost.node);
-  const std::optional<Slot> slot = node ? attachments_.CurrentOf(*node) : std::nullopt;
+  const std::optional<Slot> slot = SlotOf(ghost.node);
   if (!slot) {
     KVTARN_REACHED("condemned_replica_outlives_its_node");
-    // The node may return with it, and undo a Remove that it was present for.
-    if (reminders_.size() >= kGhostsAwaitingNodes || KVTARN_MUTANT("removal_forgotten_with_node"))
-      return tenure_.Commit(EraseGhost{replica});
-    return void(reminders_.emplace(tenure_.now() + tenure_.timing().grace, replica));
+    // If the node returns, its inventory will offer the replica, and that must not undo a Remove.
+    const bool stays = ghost.stays == Ghost::Until::kFreed && stranded_.size() < kMaxStranded &&
+                       !KVTARN_MUTANT("removal_forgotten_with_node");
+    if (stays) return stranded_.Set(tenure_.now() + tenure_.timing().grace, replica);
+    return tenure_.Commit(EraseGhost{replica});
   }
-  if (attachments_.IsReachable(*slot)) {
+  if (attachments_.IsReachable(*slot))
     attachments_.TellVerdict(*slot, ghost.key, replica, wire::Verdict::FREE);
-    // FREE has no answer. This has: MISSING.
-    attachments_.TellVerdict(*slot, ghost.key, replica, wire::Verdict::RECHECK);
-  }
   reminders_.emplace(tenure_.now() + tenure_.timing().verdict_wait, replica);
 }
 

@@ -1,7 +1,7 @@
 // The one way in which a replica leaves the index, and the one place that lets a node free it (R7, R8).
 //
-// A replica that leaves under a lease becomes a ghost, which keeps the lease's deadline. If it is to be freed
-// the ghost is condemned: once the lease is over, its node is told until it confirms.
+// A replica that leaves becomes a ghost, which keeps its lease's deadline. If it is to be freed the ghost is
+// condemned: once the lease is over its node is told, by this leader or the next, until it confirms.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "meta/leader/attachments.h"
+#include "meta/leader/timers.h"
 
 namespace kvtarn::meta {
 
@@ -28,13 +29,17 @@ class Removals {
   bool Tidy(Record& record);
   bool IsTidy(const Record& record) const;
 
-  // Takes the replicas that `goes` accepts out of the index, and out of `record`.
-  void Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes);
+  // Takes the replicas that `goes` accepts out of the index, and out of `record`. The node of `proposed`
+  // has just asked to free it, and will ask until it is answered, so that one needs no ghost unless it is
+  // leased.
+  void Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes,
+            std::optional<ReplicaId> proposed = std::nullopt);
   void DropOne(Record& record, Cause cause, ReplicaId replica);
   void DropAll(Record& record, Cause cause);
 
   // Has a replica that is not in the index freed, as soon as that is safe.
-  void Condemn(const Key& key, ReplicaId replica, const std::string& node, Instant leased_until);
+  void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
+               Instant leased_until = kLongAgo);
   // Its node says that it does not have the replica.
   void Freed(ReplicaId replica, const std::string& node);
 
@@ -52,25 +57,15 @@ class Removals {
   Instant Poll();
 
  private:
-  // A recent FREE that left no ghost.
-  struct Free {
-    Key key;
-    ReplicaId replica;
-    AttachmentId attachment;
-    Slot slot;
-    uint32_t returns;  // Its node's, when it was sent.
-    Instant check_at;
-  };
-
-  void Dispose(const Record& record, const Replica& replica, Cause cause);
-  void TellFree(Slot slot, const Key& key, ReplicaId replica);
-  void RepeatDoubtfulFrees();
+  void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
+  std::optional<Slot> SlotOf(const std::string& node) const;
+  // Says FREE if it can, and sets the next reminder.
   void Remind(ReplicaId replica);
 
   Tenure& tenure_;
   Attachments& attachments_;
   absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
-  std::deque<Free> frees_;
+  Timers<ReplicaId> stranded_;  // Reminders that wait for a node which has been given up.
   std::deque<Departure> departures_;
 };
 

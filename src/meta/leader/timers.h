@@ -22,6 +22,7 @@ class Timers {
     return subject;
   }
 
+  size_t size() const { return timers_.size(); }
   Instant next() const { return timers_.empty() ? kNever : timers_.front().first; }
 
  private:

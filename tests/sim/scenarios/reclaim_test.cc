@@ -189,6 +189,20 @@ TEST_F(Reclaim, FreeFromAnEarlierAttachmentArrivesAfterTheReplicaIsAdoptedAndLea
   EXPECT_EQ(ReplicasOf(item).size(), 1u);
 }
 
+TEST_F(Reclaim, FreeForTheOtherHolderDiesWithItsLeader) {
+  Boot({.nodes = 2, .memory_bytes = 1000});
+  const Item item = Saved();
+  Hold([](const Packet& packet) { return Says(packet, wire::Verdict::FREE); });
+  client(1).settings.replicas = 1;  // So only one node wants the space.
+  Restart({&client(1)});
+  BeginPut(NewItem(), 5s, 1);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  leader().Kill();
+  StopHolding();
+  RunFor(2 * kTiming.verdict_wait);
+  EXPECT_TRUE(ReplicasOf(item).empty());
+}
+
 TEST_F(Reclaim, ReaderOutlastsItsLeaseAndKeepsItsPin) {
   Boot({.nodes = 1, .replicas = 1, .memory_bytes = 1000});
   const Item item = Saved();

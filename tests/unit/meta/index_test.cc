@@ -33,7 +33,7 @@ class Entries {
                               random_.NewId<Incarnation>(), std::string(random_.Below(40), 'n')}};
       case 4:
         if (random_.Chance(0.2)) return EraseGhost{AnyGhost()};
-        return SetGhost{AnyGhost(), {AnyKey(), Soon(now), true, "node"}};
+        return SetGhost{AnyGhost(), {AnyKey(), Soon(now), Ghost::Until::kFreed, "node"}};
       default:
         return SetRecord{AnyRecord(now)};
     }

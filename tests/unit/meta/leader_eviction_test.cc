@@ -66,6 +66,19 @@ TEST_F(LeaderTest, AFreeIsRepeatedIfItsNodeWasCutOffButNotYetMissed) {
   EXPECT_FALSE(Holds(replicas[1]));
 }
 
+TEST_F(LeaderTest, ALostFreeIsRepeatedThoughItsNodeIsNeverMissedAndItsLeaderDies) {
+  AddNodes({"a", "b"});
+  for (const bool leader_dies : {false, true}) {
+    const auto replicas = Put(leader_dies);
+    nodes_[replicas[1].node()].silent = true;
+    EXPECT_EQ(Evict(leader_dies, replicas[0]).outcome(), Verdict::FREE);
+    nodes_[replicas[1].node()].silent = false;
+    if (leader_dies) FailOver();
+    Pass(3 * timing_.node_absent);
+    EXPECT_FALSE(Holds(replicas[1])) << leader_dies;
+  }
+}
+
 TEST_F(LeaderTest, ALookupThatTheNodeDidNotSeeRefreshesIt) {
   AddNodes({"a", "b"});
   const auto replicas = Put(1);
@@ -116,6 +129,32 @@ TEST_F(LeaderTest, ARemovedKeyIsNotBroughtBackByAHolderThatLeftBeforeItsLeaseEnd
   Pass(1s);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
   EXPECT_FALSE(Holds(replicas[0]) || Holds(replicas[1]));
+}
+
+TEST_F(LeaderTest, WhatADeadNodeNeverFreedDoesNotCrowdOutTheMemoryOfARemove) {
+  AddNodes({"dead"});
+  for (uint64_t key = 1; key <= 5'000; ++key) {
+    Put(key, 1);
+    Lookup(key, 2s);
+  }
+  nodes_["dead"].silent = true;
+  AddNodes({"away"});
+  ClearNamespace();
+  Pass(2 * timing_.grace);
+
+  constexpr uint64_t kRemoves = 13;  // One a second, until the node is about to be given up.
+  for (uint64_t key = 0; key < kRemoves; ++key) Put(key, 1);
+  AddNodes({"b", "c"});
+  nodes_["away"].silent = true;
+  for (uint64_t key = 0; key < kRemoves; ++key) {
+    Pass(1s);
+    Remove(key);
+  }
+  Pass(2 * timing_.grace);
+  nodes_["away"].silent = nodes_["dead"].silent = false;
+  Pass(2 * timing_.grace);
+  for (uint64_t key = 0; key < kRemoves; ++key) EXPECT_EQ(Lookup(key).outcome(), LookupAnswer::MISS) << key;
+  EXPECT_TRUE(nodes_["away"].published.empty() && nodes_["dead"].published.empty());
 }
 
 TEST_F(LeaderTest, ANodeThatMissesAClearStillFreesItsReplicas) {

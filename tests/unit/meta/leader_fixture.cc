@@ -132,8 +132,7 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
     if (verdict.outcome() == wire::Verdict::PUBLISHED)
       node.published.insert(node.sealed.extract(verdict.replica()));
     if (verdict.outcome() == wire::Verdict::FREE) node.published.erase(verdict.replica());
-    if (verdict.outcome() != wire::Verdict::PUBLISHED && verdict.outcome() != wire::Verdict::RECHECK)
-      continue;
+    if (verdict.outcome() == wire::Verdict::PENDING || verdict.outcome() == wire::Verdict::KEEP) continue;
     wire::ReplicaReport& report = About(name, verdict.key().low(), reply.add_replica_reports());
     report.set_replica(verdict.replica());
     if (node.published.contains(verdict.replica())) report.set_state(wire::ReplicaReport::HELD);

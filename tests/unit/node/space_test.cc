@@ -177,7 +177,21 @@ TEST_F(NodeTest, ARecheckFindsDamageAndReportsItUntilItIsFreed) {
 
   Rule(1, Verdict::FREE);
   Pass(1s);
-  EXPECT_THAT(TakeSent().replica_reports(), IsEmpty());
+  const auto reports = TakeSent().replica_reports();
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_EQ(reports[0].state(), wire::ReplicaReport::MISSING);
+}
+
+TEST_F(NodeTest, EveryFreeIsAnsweredWithTheNextHeartbeat) {
+  Put(1);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    TakeSent();
+    Rule(1, Verdict::FREE);
+    Pass(timing_.node_heartbeat);
+    const auto reports = TakeSent().replica_reports();
+    ASSERT_EQ(reports.size(), 1);
+    EXPECT_EQ(reports[0].state(), wire::ReplicaReport::MISSING);
+  }
 }
 
 TEST_F(NodeTest, ADrainingNodeTakesNothingAndOffersEverything) {
