@@ -264,6 +264,7 @@ clean. The bugs below were planted for the occasion, and not kept, unless they h
   4a640df fixes that in one condition. On it, 100,000 seeds around that one passed, and so did all of `./dev test`, with its three fault
   pools. The run on real machines has not been repeated since.
 - A rebuild could keep the older of two objects if a recovery of etcd had set the epochs back: [promises.md](../docs/promises.md)
-  says when. The nemesis never runs `kvtarn recover`, so no history here goes near that.
+  says when. No small change closes it. Trusting the clock alone would fail whenever the clock is wrong, and calling an epoch
+  above the leader's "older" would misorder it against those from before both recoveries. The nemesis never runs `kvtarn recover`, so no history here goes near that.
 - The nemesis rots disks but does not make them fail, so the checker has no excuse for a removed key that returns from a failed SSD.
   Whoever adds that fault must add the excuse.

@@ -39,7 +39,6 @@ class Replicator {
 
   // It has stopped serving a shard, and etcd does not yet name the heir.
   bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
-  bool enrolled() const { return roster_.enrolled(); }
   const PoolRecord& record() const { return keeper_.record(); }
   // Why it would be a bad time to stop the next server, or nothing.
   std::string Unready() const;

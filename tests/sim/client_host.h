@@ -28,9 +28,6 @@ class ClientHost final : public Process {
   CallId Clear(NamespaceId name_space, Duration timeout, std::function<void(bool)> done);
   void Cancel(CallId call);
 
-  bool idle() const { return calls_.empty(); }
-  const client::Counters& counters() const { return *counters_; }
-
   // These count from its next start.
   client::Settings settings;
 

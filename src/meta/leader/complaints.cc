@@ -1,5 +1,4 @@
-// Bad replicas (R4): a reader complains, the node rechecks, and the leader drops what the node cannot vouch
-// for.
+// Bad replicas (R4): a reader complains, and the node is told to recheck. Its report goes to verdicts.cc.
 #include "base/log.h"
 #include "base/probe.h"
 #include "meta/leader/leader.h"
@@ -41,26 +40,6 @@ void Complain(Leader& leader, const wire::Complaint& complaint) {
     KVTARN_REACHED("replica_rechecked");
     leader.attachments.TellVerdict(replica->slot, key, replica->id, wire::Verdict::RECHECK);
   }
-}
-
-void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
-  const Key key = FromWire(report.key());
-  const ReplicaId id{report.replica()};
-  if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
-  leader.confirmations.NotHeld(key, id);
-
-  const bool damaged = report.state() == wire::ReplicaReport::DAMAGED;
-  const std::string& node = leader.attachments.NodeOf(from).name;
-  std::optional<Record> record = leader.removals.Find(key);
-  const Replica* replica = record ? record->Find(id) : nullptr;
-  if (replica == nullptr)
-    return damaged ? GiveVerdict(leader, from, key, id) : leader.removals.Freed(id, node);
-  if (replica->slot != from) return;
-
-  KVTARN_REACHED("replica_reported_bad");
-  KVTARN_LOG(kWarn, "a node has lost a replica", {"key", ToString(key)}, {"node", node},
-             {"state", damaged ? "damaged" : "missing"});
-  leader.removals.DropOne(*record, damaged ? Cause::kDamaged : Cause::kLost, id);
 }
 
 }  // namespace kvtarn::meta

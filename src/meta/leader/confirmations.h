@@ -1,5 +1,5 @@
 // Tells nodes that their replicas are published, until they confirm it. Only then is a Put stored (R1): a
-// node that has not heard would drop the replica at its next inventory.
+// node that has not heard would leave the replica out of its next inventory.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -155,7 +155,7 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
     ++tenure_.counters().repairs;
     confirmations_.Await(record->object, {replica}, std::nullopt);
   } else {
-    tenure_.counters().tier_changes += ticket.purpose == wire::CopyOrder::CHANGE_TIER;
+    ++tenure_.counters().tier_changes;
     attachments_.TellVerdict(target, name.first, replica.id, wire::Verdict::PUBLISHED);
   }
   return true;

@@ -1,7 +1,8 @@
 // The one way to make a copy: a ticket for a node to copy an object from a replica, verify it, and publish
 // it.
 //
-// Like a claim, a ticket lives only in its leader (R2). While it does, its source is not evicted.
+// Like a claim, a ticket lives only in its leader (R2). Meanwhile it keeps its source from eviction: see
+// IsSource.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -31,7 +31,7 @@ bool UsedSinceNodeSaw(const Record& record, Instant now, Duration node_idle) {
 }
 
 // Once the replica has left the index it gets no new lease, however hot the object is.
-void Withdraw(const Proposal& proposal, Record& record, Cause cause) {
+void Unlist(const Proposal& proposal, Record& record, Cause cause) {
   Leader& leader = proposal.leader;
   leader.removals.DropOne(record, cause, proposal.replica);
   const Instant free_at = leader.removals.FreeAt(proposal.replica);
@@ -47,7 +47,7 @@ void Drain(const Proposal& proposal, Record& record) {
   }
   if (leader.confirmations.IsAwaiting(proposal.key)) return proposal.KeepBriefly();
   KVTARN_REACHED("replica_drained");
-  Withdraw(proposal, record, Cause::kDrained);
+  Unlist(proposal, record, Cause::kDrained);
 }
 
 bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::Demotion demotion) {
@@ -69,7 +69,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
       !leader.copies.IsSource(proposal.key, proposed.id)) {
     // Its object has been promoted, and may never be free of leases.
     KVTARN_REACHED("promoted_replica_left_ssd");
-    return Withdraw(proposal, record, Cause::kEvicted);
+    return Unlist(proposal, record, Cause::kEvicted);
   }
   if (record.leased_until > now && !KVTARN_MUTANT("early_free")) {
     KVTARN_REACHED("eviction_declined_under_lease");

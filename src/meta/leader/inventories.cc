@@ -85,35 +85,35 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     return tenure_.Commit(SetRecord{*record});
   }
 
+  const auto refuse = [&](Cause cause) {
+    ++tenure_.counters().replicas_not_adopted;
+    removals_.Condemn(object.key, replica.id, attachments_.NodeOf(slot).name, cause);
+  };
   const auto& ghosts = tenure_.index().ghosts();
-  const auto ghost = ghosts.find(replica.id);
-  const auto stays = ghost != ghosts.end() ? ghost->second.stays : Ghost::Until::kLeaseEnds;
-  const Instant leased_until = ghost != ghosts.end() ? ghost->second.leased_until : kLongAgo;
-  const bool removed = stays == Ghost::Until::kFreed ||
-                       (withdrawals_.Covers(object) && !KVTARN_MUTANT("adopted_while_withdrawn"));
-  const bool unfit =
-      stays != Ghost::Until::kLeaseEnds || removed || !object.IsValid() || tenure_.IsCleared(object);
+  const Ghost ghost = ghosts.contains(replica.id) ? ghosts.at(replica.id) : Ghost{};
+  if (ghost.stays == Ghost::Until::kFreed ||
+      (withdrawals_.Covers(object) && !KVTARN_MUTANT("adopted_while_withdrawn"))) {
+    return refuse(Cause::kRemoved);
+  }
+  if (ghost.condemned() || !object.IsValid() || tenure_.IsCleared(object)) return refuse(Cause::kSuperseded);
+
   // A node that was away may have been first to report, with an object that had been given up and put again.
   const bool younger = record && record->object.id != object.id &&
                        (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
-  if (!unfit && younger && (tenure_.rebuilding() || KVTARN_MUTANT("superseded_after_grace"))) {
+  if (younger && (tenure_.rebuilding() || KVTARN_MUTANT("superseded_after_grace"))) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }
-  const bool displaced =
-      record && (record->object != object || record->replicas.size() >= kMaxReplicasPerRecord);
-  if (unfit || displaced) {
-    if (displaced) KVTARN_REACHED("offered_replica_displaced");
-    ++tenure_.counters().replicas_not_adopted;
-    return removals_.Condemn(object.key, replica.id, attachments_.NodeOf(slot).name,
-                             removed ? Cause::kRemoved : Cause::kSuperseded);
+  if (record && (record->object != object || record->replicas.size() >= kMaxReplicasPerRecord)) {
+    KVTARN_REACHED("offered_replica_displaced");
+    return refuse(Cause::kSuperseded);
   }
 
   KVTARN_REACHED("replica_adopted");
   ++tenure_.counters().replicas_adopted;
   if (!record) record = Record{.object = object};
   record->replicas.push_back(replica);
-  record->leased_until = std::max(record->leased_until, leased_until);
+  record->leased_until = std::max(record->leased_until, ghost.leased_until);
   tenure_.Commit(SetRecord{*record});
   if (claims_.Live(object.key) != nullptr) {
     KVTARN_REACHED("adoption_ends_claim");

@@ -50,8 +50,12 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request);
 
 // publish.cc
 void Publish(Leader& leader, const Address& from, const wire::Publish& request);
+
+// verdicts.cc
 // Tells a node whether a replica is published, pending or dead (R2).
 void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica);
+// A node confirms a publish or a FREE, or has lost a replica.
+void Report(Leader& leader, Slot from, const wire::ReplicaReport& report);
 
 // evictions.cc
 void Evict(Leader& leader, Slot from, const wire::Eviction& proposal);
@@ -61,7 +65,6 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request);
 
 // complaints.cc
 void Complain(Leader& leader, const wire::Complaint& complaint);
-void Report(Leader& leader, Slot from, const wire::ReplicaReport& report);
 
 // explain.cc
 void Explain(Leader& leader, const Address& from, const wire::Explain& request);

@@ -1,4 +1,4 @@
-// Deciding a ticket (R2): publishing it for its writer, and telling its nodes what became of it.
+// Deciding a ticket (R2): publishing it for its writer, or rejecting it.
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
@@ -73,24 +73,6 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   leader.tenure.Commit(SetRecord{{.object = object, .replicas = *replicas}});
   leader.confirmations.Await(object, *replicas, caller);
   leader.claims.EndPublished(key);
-}
-
-void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
-  const auto tell = [&](wire::Verdict::Outcome outcome) {
-    leader.attachments.TellVerdict(from, key, replica, outcome);
-  };
-  const std::optional<Record> record = leader.removals.Find(key);
-  if (record && record->Find(replica) != nullptr) return tell(wire::Verdict::PUBLISHED);
-
-  const Ticket* ticket = leader.claims.Live(key);
-  const bool claimed =
-      ticket != nullptr && std::ranges::count(ticket->targets, replica, &Ticket::Target::replica) > 0;
-  if (claimed || KVTARN_MUTANT("tickets_never_die") || leader.copies.HasTicket(key, replica) ||
-      leader.removals.FreeAt(replica) > leader.tenure.now()) {
-    return tell(wire::Verdict::PENDING);
-  }
-  KVTARN_REACHED("ticket_called_dead");
-  tell(wire::Verdict::FREE);
 }
 
 }  // namespace kvtarn::meta

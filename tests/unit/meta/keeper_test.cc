@@ -5,6 +5,8 @@
 namespace kvtarn::meta {
 namespace {
 
+constexpr Timing kTiming;
+
 // Glances and reads are answered separately, as a starved member and etcd's log might answer them.
 struct TwoFacedEtcd : Etcd {
   void Glance(Done done) override { glance = std::move(done); }
@@ -22,7 +24,7 @@ TEST(Keeper, OnlyEtcdsLogCanShowThatItIsBehind) {
   for (const uint64_t logged : {74, 75, 76}) {
     TwoFacedEtcd etcd;
     int answers = 0;
-    Keeper keeper(etcd, Timing(), {[](Instant, const PoolRecord&) {}, [&](Instant) { ++answers; }});
+    Keeper keeper(etcd, kTiming, {[](Instant, const PoolRecord&) {}, [&](Instant) { ++answers; }});
     keeper.Overhear(Instant(), Version(75));
     keeper.Glance();
     etcd.glance(Instant(), Version(74));
@@ -38,7 +40,7 @@ TEST(Keeper, OnlyEtcdsLogCanShowThatItIsBehind) {
 
 TEST(Keeper, APeerIsNotBelievedThatAnEpochHasASecondLeader) {
   TwoFacedEtcd etcd;
-  Keeper keeper(etcd, Timing(), {[](Instant, const PoolRecord&) {}, [](Instant) {}});
+  Keeper keeper(etcd, kTiming, {[](Instant, const PoolRecord&) {}, [](Instant) {}});
   keeper.Overhear(Instant(), Version(1));
   PoolRecord next = keeper.record();
   next.version = 2;
