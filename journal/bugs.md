@@ -203,7 +203,7 @@ No test has ever seen a client return a wrong byte.
   streams to a paused reader look like a crowd for up to a second.
 - **A writer could make a leader keep any amount of memory.** Each claim kept up to 4,096 waiters for as long as it was renewed, and
   each waiter 32 addresses of any length. A shard now keeps 32,768 waiters in all, and only hashes of the addresses. *Found by*
-  reading the code. *Missed by* the tests of hostile peers, which send lookups.
+  reading the code. *Missed by* every layer of tests.
 
 ## Nodes and disks
 

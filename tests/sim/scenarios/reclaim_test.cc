@@ -198,6 +198,7 @@ TEST_F(Reclaim, FreeForTheOtherHolderDiesWithItsLeader) {
   BeginPut(NewItem(), 5s, 1);
   ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
   leader().Kill();
+  client(1).Kill();
   StopHolding();
   RunFor(2 * kTiming.verdict_wait);
   EXPECT_TRUE(ReplicasOf(item).empty());
