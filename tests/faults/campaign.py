@@ -27,11 +27,11 @@ SHAPES = {
 _ROOMY_S = 150  # For longer than this, the same number of prompts is spread more thinly.
 
 
-def run_pool(folder: Path, shape: Shape, seconds: float, seed: int, routed: bool) -> None:
+def run_pool(folder: Path, shape: Shape, seconds: float, seed: int, routed: bool, slow_links: bool) -> None:
     if not shape.full and seconds > _ROOMY_S:
         shape = Shape(shape.memory, shape.ssd, shape.prompts_per_s * _ROOMY_S / seconds, full=False)
     cluster = Cluster(folder, shape, (network.Routed if routed else network.Loopback)(NAMES), seed)
-    nemesis = Nemesis(cluster, seed)
+    nemesis = Nemesis(cluster, seed, slow_links)
     try:
         cluster.start(*SERVERS)
         cluster.wait_ready()
@@ -54,6 +54,7 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
         f"--pool={name}",
         f"--seconds={options.seconds}",
         f"--seed={options.seed}",
+        *["--slow-links"] * options.slow_links,
     ]
     command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
     ran = subprocess.run([*command, f"--inside={folder}"]).returncode == 0
@@ -75,16 +76,20 @@ def main() -> None:
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="fixes choices, not timing")
     parser.add_argument("--no-namespaces", action="store_true", help="use loopback, and cut nothing")
+    parser.add_argument("--slow-links", action="store_true", help="also cap one node's link, or every link")
     parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     names = options.pool or list(SHAPES)
     if options.inside:
         seed = options.seed * len(SHAPES) + list(SHAPES).index(names[0])
-        run_pool(options.inside, SHAPES[names[0]], options.seconds, seed, not options.no_namespaces)
+        routed = not options.no_namespaces
+        run_pool(options.inside, SHAPES[names[0]], options.seconds, seed, routed, options.slow_links)
         return
 
     routed = not options.no_namespaces and network.namespaces_are_allowed()
+    if options.slow_links and not routed:
+        parser.error("--slow-links needs network namespaces")
     where = "in network namespaces" if routed else "on loopback, WITHOUT PARTITIONS"
     print(f"faults: --seed {options.seed} --seconds {options.seconds:g}, {where}", flush=True)
     with ThreadPoolExecutor(len(names) if side_by_side else 1) as threads:

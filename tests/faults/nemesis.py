@@ -12,16 +12,19 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from cluster import CLIENTS, ETCDS, METAS, NODES, SERVERS, Cluster
 
 # Mean seconds of peace between one role's faults.
-_PEACE_S = {"meta": 5, "store": 6, "etcd": 10, "client": 6}
+_PEACE_S = {"meta": 5, "store": 6, "etcd": 10, "client": 6, "links": 4}
+_CRAWL_MBIT_PER_S = 100
+_CONGESTED_MBIT_PER_S = 200
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, slow_links: bool) -> None:
         self._cluster = cluster
         self._threads = ThreadPoolExecutor(
             len(_PEACE_S)
         )  # A process on loopback dies with its parent thread.
-        self._lanes = [_Lane(cluster, random.Random(f"{seed}/{role}"), role) for role in _PEACE_S]
+        roles = [role for role in _PEACE_S if slow_links or role != "links"]
+        self._lanes = [_Lane(cluster, random.Random(f"{seed}/{role}"), role) for role in roles]
         self._dice = random.Random(seed)
 
     def run(self, seconds: float) -> None:
@@ -38,7 +41,7 @@ class Nemesis:
 class _Lane:
     def __init__(self, cluster: Cluster, dice: random.Random, role: str) -> None:
         self._cluster, self._dice, self._role = cluster, dice, role
-        self._names = {"meta": METAS, "store": NODES, "etcd": ETCDS, "client": CLIENTS}[role]
+        self._names = {"meta": METAS, "store": NODES, "etcd": ETCDS, "client": CLIENTS, "links": NODES}[role]
         self._kinds = [self.kill, self._pause]
         if role in ("meta", "store"):
             self._kinds.append(self._stop)
@@ -48,6 +51,8 @@ class _Lane:
             self._kinds += [self._wipe, self._rewind, self._rot]
         if cluster.network.can_cut:
             self._kinds += [self._cut, self._cut, self._link]
+        if role == "links":
+            self._kinds = [self._crawl, self._crawl, self._congest]
         self._deck = []
 
     def run(self, end: float) -> None:
@@ -112,6 +117,16 @@ class _Lane:
             self._cluster.network.dropping([link]),
         ):
             self._hold()
+
+    def _crawl(self, names: list[str]) -> None:
+        self._slow(names[:1], _CRAWL_MBIT_PER_S)
+
+    def _congest(self, _: list[str]) -> None:
+        self._slow(SERVERS + CLIENTS, _CONGESTED_MBIT_PER_S)
+
+    def _slow(self, names: list[str], mbit_per_s: int) -> None:
+        with self._fault("slow", names), self._cluster.network.capped(names, mbit_per_s):
+            time.sleep(self._dice.uniform(10, 30))
 
     def _replace(self, names: list[str]) -> None:
         with self._fault("wipe", names[:1]):

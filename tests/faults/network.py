@@ -1,4 +1,4 @@
-"""An address for each process and, where namespaces are allowed, a router that can drop packets."""
+"""An address for each process and, where namespaces are allowed, a router that can drop and slow packets."""
 
 import contextlib
 import os
@@ -82,3 +82,20 @@ class Routed:
             yield
         finally:
             _shell("\n".join(f"ip rule del {rule}" for rule in rules))
+
+    @contextlib.contextmanager
+    def capped(self, names: list[str], mbit_per_s: int):
+        """Caps these hosts' links each way. A packet that would wait over 100 ms is lost."""
+
+        def on_both_ends(verb: str, queue: str = "") -> None:
+            for name in names:
+                _shell(f"""
+                    tc qdisc {verb} dev {name} root {queue}
+                    tc -n {name} qdisc {verb} dev eth0 root {queue}
+                """)
+
+        on_both_ends("add", f"tbf rate {mbit_per_s}mbit burst 128k latency 100ms")
+        try:
+            yield
+        finally:
+            on_both_ends("del")
