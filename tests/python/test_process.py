@@ -61,11 +61,11 @@ def test_ctrl_c_ends_a_call_and_returns_its_buffer(pool):
         try:
             call.result()
         except KeyboardInterrupt:
-            call.cancel() if not call.done() else print("ended by the interrupt")
+            call.cancel() if not call.done() else print(call.result().stopped_by)
             buffer.append(0)
     """
-    with all_paused(pool):
-        assert output_of(start(script, pool.address)) == "ended by the interrupt"
+    with all_paused(pool):  # A call that was left to end by itself would say "unavailable".
+        assert output_of(start(script, pool.address)) == "timeout"
 
 
 def test_children_forked_under_load_use_the_client_and_leave_the_parent_unharmed(shared_pool, namespace):
