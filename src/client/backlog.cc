@@ -8,8 +8,6 @@ namespace {
 constexpr uint64_t kLeastBytes = 1 << 20;
 constexpr int kManyTransfers = 32;
 constexpr Duration kMemory = 500ms;
-// Calls that come later take their share of the link too, and one node may be slower than the rest.
-constexpr int kSafetyFactor = 3;
 
 }  // namespace
 

@@ -11,6 +11,15 @@
 
 namespace kvtarn::client {
 
+// Work begins only if it should end this many times sooner than it must: calls that come later take their
+// share of the link too, one node may be slower than the rest, and all news of a pace is old.
+inline constexpr int kSafetyFactor = 3;
+
+// A call that has been held back for a third of its time is shed: its caller does better without it.
+inline bool HeldBackTooLong(Instant now, Instant since, Instant deadline) {
+  return 2 * (now - since) > deadline - now;
+}
+
 class Backlog {
  public:
   // Taken when a transfer starts.

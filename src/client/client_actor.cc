@@ -33,8 +33,8 @@ void ClientActor::Restore(CallStart start, RestoreRequest request, std::function
 void ClientActor::Publish(CallStart start, const std::vector<HashedKey>& keys,
                           std::vector<ConstPieces> buffers,
                           std::function<void(std::vector<PutResult>)> done) {
-  Add(start.id,
-      std::make_unique<PublishCall>(context_, start.deadline, keys, std::move(buffers), std::move(done)));
+  Add(start.id, std::make_unique<PublishCall>(context_, start.now, start.deadline, keys, std::move(buffers),
+                                              std::move(done)));
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "client/backlog.h"
 #include "wire/common.pb.h"
 
 namespace kvtarn::client {
@@ -27,10 +28,9 @@ class CrowdedWork {
 
   bool crowded() const { return total_s_ > 0; }
 
-  // In a third of the time left, since the news is old, and others are deciding as this call is.
   bool Fits(size_t streams) const {
-    return !crowded() ||
-           std::max(total_s_ / static_cast<double>(streams), longest_s_) < ToSeconds(time_left_) / 3;
+    return !crowded() || std::max(total_s_ / static_cast<double>(streams), longest_s_) <
+                             ToSeconds(time_left_) / kSafetyFactor;
   }
 
  private:

@@ -15,9 +15,12 @@ constexpr Duration kPatience = 150ms;
 
 }  // namespace
 
-PublishCall::PublishCall(Context& context, Instant deadline, const std::vector<HashedKey>& keys,
+PublishCall::PublishCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
                          std::vector<ConstPieces> buffers, std::function<void(std::vector<PutResult>)> done)
-    : Call(context, deadline), done_(std::move(done)) {
+    : Call(context, deadline),
+      done_(std::move(done)),
+      patient_until_(now + std::min(kPatience, (deadline - now) / 10)),
+      moved_at_(now) {
   for (uint32_t i = 0; i < keys.size(); ++i) {
     puts_.emplace_back(context, keys[i], i, std::move(buffers[i]), [this] { Wake(); });
   }
@@ -28,13 +31,11 @@ void PublishCall::Expire(StopReason /*why*/) {
 }
 
 Instant PublishCall::Advance(Instant now) {
-  if (patient_until_ == kNever) patient_until_ = now + std::min(kPatience, (deadline() - now) / 10);
   held_back_ = false;
   while (streams_.size() < kStreams && StartStream(now)) {
   }
-  if (moved_at_ == kNever || !streams_.empty()) moved_at_ = now;
-  // Like a restore, it is shed once it has been held back for a third of its time.
-  if (held_back_ && streams_.empty() && 2 * (now - moved_at_) > deadline() - now) RefuseUnsent();
+  if (!streams_.empty()) moved_at_ = now;
+  if (held_back_ && streams_.empty() && HeldBackTooLong(now, moved_at_, deadline())) RefuseUnsent();
   bool advancing = held_back_;
   for (Stream& stream : streams_) {
     Watch(now, stream);

@@ -11,7 +11,7 @@ namespace kvtarn::client {
 
 class PublishCall final : public Call {
  public:
-  PublishCall(Context& context, Instant deadline, const std::vector<HashedKey>& keys,
+  PublishCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
               std::vector<ConstPieces> buffers, std::function<void(std::vector<PutResult>)> done);
 
  private:
@@ -35,8 +35,8 @@ class PublishCall final : public Call {
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;
   bool held_back_ = false;  // A copy is ready, but the client's backlog has no room for it.
-  Instant patient_until_ = kNever;
-  Instant moved_at_ = kNever;  // When it began, or last had a stream.
+  const Instant patient_until_;
+  Instant moved_at_;  // When it began, or last had a stream.
 };
 
 }  // namespace kvtarn::client

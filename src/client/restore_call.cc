@@ -31,20 +31,20 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
 }
 
 void RestoreCall::Expire(StopReason why) {
-  DropChunksPastGap();
+  Settle();  // Those behind a gap stop for the gap's reason.
   for (Chunk& chunk : chunks_) chunk.read.Fail(why);
+  Settle();
 }
 
 Instant RestoreCall::Advance(Instant now) {
   for (Stream& stream : streams_) Watch(now, stream);
-  DropChunksPastGap();
+  Settle();
   const Instant wake = KeepLeased(now);
   for (Stream& stream : streams_) {
     const auto settled = [&](const auto& stripe) { return chunks_[stripe.first].read.outcome().has_value(); };
     if (std::ranges::all_of(stream.stripes, settled)) stream.transfer.Cancel(context_.mover);
   }
   StartStreams(now);
-  if (admission_ == Admission::kShed) KeepLeased(now);  // Which finds every chunk settled.
 
   if ((streams_.empty() || KVTARN_MUTANT("call_ends_before_its_transfers")) && settled_ == chunks_.size()) {
     Report(now);
@@ -54,25 +54,23 @@ Instant RestoreCall::Advance(Instant now) {
   return watching ? std::min(wake, now + timing().resend / 10) : wake;
 }
 
-void RestoreCall::DropChunksPastGap() {
-  if (past_gaps_) return;
-  std::optional<StopReason> gap;
+// Stops asking about the chunks that have their outcome. A gap decides all that follow it.
+void RestoreCall::Settle() {
+  StopReason gap = StopReason::kNone;
   for (size_t i = settled_; i < chunks_.size(); ++i) {
     ChunkRead& read = chunks_[i].read;
-    if (gap) read.Fail(*gap);
-    if (read.outcome().value_or(StopReason::kNone) != StopReason::kNone) gap = read.outcome();
+    if (gap != StopReason::kNone) read.Fail(gap);
+    if (!read.outcome()) continue;
+    if (!past_gaps_ && read.outcome() != StopReason::kNone) gap = *read.outcome();
+    context_.questions.Withdraw(chunks_[i].lookup);
+    if (i == settled_) ++settled_;
   }
 }
 
 Instant RestoreCall::KeepLeased(Instant now) {
   Instant wake = kNever;
-  for (size_t i = settled_; i < chunks_.size(); ++i) {
-    Chunk& chunk = chunks_[i];
-    if (chunk.read.outcome()) {
-      context_.questions.Withdraw(chunk.lookup);
-      if (i == settled_) ++settled_;
-      continue;
-    }
+  for (Chunk& chunk : std::span(chunks_).subspan(settled_)) {
+    if (chunk.read.outcome()) continue;
     if (chunk.lookup == Tag{} && (now >= chunk.renew_at || chunk.read.WantsLookup())) LookUp(now, chunk);
     wake = std::min({wake, chunk.lookup == Tag{} ? chunk.renew_at : kNever, chunk.read.RestedAt(now)});
   }
@@ -180,7 +178,6 @@ bool RestoreCall::NodesHaveRoom(Instant now, size_t end, uint64_t wanted_bytes) 
     work.Add(chunks_[i].read.crowding(), chunks_[i].read.wanted_bytes(), StripeBytes(wanted_bytes));
   }
   if (!work.Fits(streams)) {
-    admission_ = Admission::kShed;
     Expire(StopReason::kOverloaded);
     return false;
   }
@@ -188,13 +185,12 @@ bool RestoreCall::NodesHaveRoom(Instant now, size_t end, uint64_t wanted_bytes) 
   return !work.crowded() || length_known;
 }
 
-// A restore that is held back for a third of its time is shed: the caller does better to compute.
 bool RestoreCall::Admit(Instant now, uint64_t wanted_bytes) {
   if (admission_ != Admission::kAdmitted) {
     if (wanted_bytes == 0) return false;
     if (!context_.reading.Admits(now, wanted_bytes, deadline())) {
       admission_ = Admission::kHeldBack;
-      if (2 * (now - started_at_) > deadline() - now) Expire(StopReason::kOverloaded);
+      if (HeldBackTooLong(now, started_at_, deadline())) Expire(StopReason::kOverloaded);
       return false;
     }
     admission_ = Admission::kAdmitted;

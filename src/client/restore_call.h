@@ -37,7 +37,7 @@ class RestoreCall final : public Call {
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
-  void DropChunksPastGap();
+  void Settle();
   Instant KeepLeased(Instant now);
   void LookUp(Instant now, Chunk& chunk);
   void Watch(Instant now, Stream& stream);
@@ -58,7 +58,7 @@ class RestoreCall final : public Call {
   std::vector<Chunk> chunks_;
   size_t settled_ = 0;  // The chunks before this one have their outcome.
   std::list<Stream> streams_;
-  enum class Admission { kUnasked, kHeldBack, kShed, kAdmitted } admission_ = Admission::kUnasked;
+  enum class Admission { kUnasked, kHeldBack, kAdmitted } admission_ = Admission::kUnasked;
   uint64_t backlog_bytes_ = 0;  // This call's part of the client's.
 };
 
