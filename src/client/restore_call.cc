@@ -121,6 +121,10 @@ void RestoreCall::Watch(Instant now, Stream& stream) {
     return transfer.Cancel(context_.mover);
   }
   const bool slow = !stream.relayed && context_.health.Slow(transfer.bytes_moved, now - transfer.started_at);
+  if (slow && !std::exchange(stream.reported_slow, true)) {
+    const auto& [index, stripe] = stream.stripes.front();
+    chunks_[index].read.ReportSlow(stripe);
+  }
   for (const auto& [index, stripe] : stream.stripes) {
     ChunkRead& read = chunks_[index].read;
     if (slow && read.LeaveIfBetterElsewhere(now, transfer.node, transfer.bytes_moved > 0)) {

@@ -32,6 +32,7 @@ class RestoreCall final : public Call {
     Backlog::Mark mark;
     bool relayed = false;
     bool relay_stalled = false;
+    bool reported_slow = false;
   };
 
   void Expire(StopReason why) override;

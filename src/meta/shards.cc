@@ -84,6 +84,9 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
   for (const auto& item : message.complaints()) {
     if (Leader* leader = admit(item.key(), Priority::kLookup, {})) Complain(*leader, item);
   }
+  for (const auto& item : message.slow_reads()) {
+    if (Leader* leader = admit(item.key(), Priority::kLookup, {})) NoteSlowRead(*leader, from, item);
+  }
   if (message.has_explain()) {
     Leader* leader = admit(message.explain().key(), Priority::kLookup, 0);
     if (leader != nullptr) Explain(*leader, from, message.explain());
@@ -160,6 +163,7 @@ Instant Shards::Poll(Instant now) {
   commons_->now = now;
   const bool tick = now >= commons_->fleet.next_tick();
   const std::vector<NodeId> gone = commons_->fleet.Tick(now);
+  if (tick) commons_->stragglers.Tick(now);
   const uint64_t generations = commons_->log.generations_version();
   const bool wake_all = std::exchange(generations_version_, generations) != generations || tick;
 

@@ -10,6 +10,7 @@
 #include "meta/leader/counters.h"
 #include "meta/leader/fleet.h"
 #include "meta/leader/placement.h"
+#include "meta/leader/stragglers.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
 
@@ -26,6 +27,7 @@ struct Commons {
   PagePool pages{};
   ApplyQueue unapplied{};
   Fleet fleet{timing};
+  Stragglers stragglers{fleet};
   Placement placement{fleet, random};
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.

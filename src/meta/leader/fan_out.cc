@@ -114,9 +114,10 @@ bool FanOut::Count(Demand& demand, const Record& record) {
 void FanOut::Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const {
   if (demand.busy_until > tenure_.now() && answer.locations_size() > 1 &&
       answer.locations(0).replica() == Raw(demand.last_choice) &&
-      answer.locations(0).tier() == answer.locations(1).tier() &&
-      attachments_.IsReachable(record.Find(ReplicaId{answer.locations(1).replica()})->slot)) {
-    answer.mutable_locations()->SwapElements(0, 1);
+      answer.locations(0).tier() == answer.locations(1).tier()) {
+    const Slot second = record.Find(ReplicaId{answer.locations(1).replica()})->slot;
+    if (attachments_.IsReachable(second) && !attachments_.NodeOf(second).slow)
+      answer.mutable_locations()->SwapElements(0, 1);
   }
   demand.last_choice = ReplicaId{answer.locations(0).replica()};
 }

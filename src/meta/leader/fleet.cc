@@ -161,6 +161,7 @@ void Fleet::Report(wire::MetaStatus& status) const {
     out.set_rack(node.rack);
     out.set_up(node.reachable());
     out.set_draining(node.draining);
+    out.set_slow(node.slow);
     out.set_unattached_shards(node.unattached_shards);
     *out.mutable_stats() = node.stats;
   }

@@ -32,6 +32,7 @@ struct alignas(64) Node {
   Presence presence = Presence::kAbsent;
   bool connected = false;
   bool draining = false;
+  bool slow = false;     // This belongs to Stragglers.
   uint32_t repairs = 0;  // Those in progress that it sends or receives.
   std::string address;   // Where it serves bytes.
   Address connection;    // Where it hears this server.

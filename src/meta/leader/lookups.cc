@@ -17,8 +17,8 @@ struct Candidate {
 
 using Candidates = absl::InlinedVector<Candidate, 4>;
 
-// Reachable before doubtful, memory before SSD, the reader's own node before others; then by chance, which
-// spreads the readers.
+// Reachable before doubtful, memory before SSD, the reader's own node before others, a slow one last; then by
+// chance, which spreads the readers.
 Candidates Rank(const Leader& leader, const Record& record, const std::string& local_node) {
   Candidates candidates;
   for (const Replica& replica : record.replicas) {
@@ -26,7 +26,8 @@ Candidates Rank(const Leader& leader, const Record& record, const std::string& l
     const Node& node = leader.attachments.NodeOf(replica.slot);
     const bool local = !local_node.empty() && node.name == local_node;
     const uint64_t rank = uint64_t{!node.connected} << 63 | uint64_t{replica.tier == Tier::kSsd} << 62 |
-                          uint64_t{!local} << 61 | leader.tenure.commons().random.Next() >> 3;
+                          uint64_t{!local} << 61 | uint64_t{node.slow} << 60 |
+                          leader.tenure.commons().random.Next() >> 4;
     candidates.push_back({rank, &replica, &node, local});
   }
   std::ranges::sort(candidates, {}, &Candidate::rank);
@@ -80,6 +81,14 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   ToWire(record->object, answer.mutable_object());
   AddLocations(candidates, answer);
   if (request.will_read()) leader.fan_out.Direct(*record, request, answer);
+}
+
+void NoteSlowRead(Leader& leader, const Address& from, const wire::SlowRead& read) {
+  ++leader.tenure.counters().slow_reads;
+  const std::optional<Record> record = leader.removals.Find(FromWire(read.key()));
+  const Replica* replica = record ? record->Find(ReplicaId{read.replica()}) : nullptr;
+  if (replica != nullptr && leader.attachments.IsVisible(replica->slot))
+    leader.tenure.commons().stragglers.Hear(leader.attachments.NodeIdOf(replica->slot), from);
 }
 
 }  // namespace kvtarn::meta

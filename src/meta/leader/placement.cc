@@ -24,8 +24,12 @@ std::optional<NodeId> Placement::Choose(uint32_t size_bytes, std::span<const Nod
     const auto shares_rack = [&](NodeId holder) { return fleet_[holder].rack == rack; };
     return (rack.empty() || std::ranges::none_of(holders, shares_rack)) && fits(id);
   };
-  const auto apart = several_racks_ && !holders.empty() ? NextInTurn(size_bytes, fits_apart) : std::nullopt;
-  return apart ? apart : NextInTurn(size_bytes, fits);
+  const auto best = [&](const auto& accepts) {
+    const auto brisk = NextInTurn(size_bytes, [&](NodeId id) { return !fleet_[id].slow && accepts(id); });
+    return brisk ? brisk : NextInTurn(size_bytes, accepts);
+  };
+  const auto apart = several_racks_ && !holders.empty() ? best(fits_apart) : std::nullopt;
+  return apart ? apart : best(fits);
 }
 
 void Placement::Reweigh() {
@@ -37,10 +41,11 @@ void Placement::Reweigh() {
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
     const Node& node = fleet_[NodeId{i}];
     if (!node.takes_replicas()) continue;
-    age_sum += static_cast<double>(node.stats.eviction_age_us());
-    full_nodes += node.stats.eviction_age_us() > 0;
     if (first_rack == nullptr) first_rack = &node.rack;
     several_racks_ |= node.rack != *first_rack;
+    if (node.slow) continue;  // It is given nothing, so its age says nothing.
+    age_sum += static_cast<double>(node.stats.eviction_age_us());
+    full_nodes += node.stats.eviction_age_us() > 0;
   }
 
   shares_.resize(fleet_.size());

@@ -24,7 +24,7 @@ class Placement {
   Placement(const Fleet& fleet, Random& random) : fleet_(fleet), random_(random) {}
 
   // A node that can take the object and that `suits` accepts, other than its `holders` and, if there is one,
-  // in a rack that none of them is in.
+  // in a rack that none of them is in. A slow node is the last resort.
   std::optional<NodeId> Choose(uint32_t size_bytes, std::span<const NodeId> holders,
                                absl::FunctionRef<bool(NodeId)> suits);
 
