@@ -206,14 +206,6 @@ bool ChunkRead::LeaveIfBetterElsewhere(Instant now, const Address& node, bool be
   });
 }
 
-void ChunkRead::ReportSlow(const Stripe& stripe) {
-  const Source* source = FindSource(stripe.replica);
-  if (source == nullptr || source->location.tier() != wire::MEMORY) return;
-  wire::SlowRead& report = *context_.questions.ToLeaderOf(key_.key).add_slow_reads();
-  ToWire(key_.key, report.mutable_key());
-  report.set_replica(Raw(stripe.replica));
-}
-
 Instant ChunkRead::RestedAt(Instant now) const {
   Instant earliest = kNever;
   for (const Source& source : sources_) {

@@ -39,8 +39,6 @@ class ChunkRead {
   // `begun` does not go back to one that was slow before: if all are swamped, moving only loses its last
   // block.
   bool LeaveIfBetterElsewhere(Instant now, const Address& node, bool begun);
-  // Tells the leader, which can spare other readers the same.
-  void ReportSlow(const Stripe& stripe);
   // Every replica that it knows of has failed, and only a new lookup can help; or a relay has.
   bool WantsLookup() const;
   // A relay's readers are too many to fall on the replicas. Each reports it in a lookup, and reads nothing

@@ -36,6 +36,12 @@ void Questions::Withdraw(Tag& tag) {
   tag = {};
 }
 
+void Questions::ReportSlow(const Address& node) {
+  for (const Address& server : leaders_.servers()) {
+    if (!refusing_.contains(server)) outbox_.To(server).add_slow_nodes(node);
+  }
+}
+
 void Questions::Receive(Instant now, const Address& from, const wire::Message& message) {
   refusing_.erase(from);
   if (message.has_map() && leaders_.Learn(message.map())) {

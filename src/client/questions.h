@@ -37,6 +37,8 @@ class Questions {
   void Withdraw(Tag& tag);
   // The batch for the key's leader, for what needs no answer.
   wire::Message& ToLeaderOf(const Key& key) { return outbox_.To(leaders_.LeaderOf(key)); }
+  // Tells every server, since each places and ranks replicas by itself.
+  void ReportSlow(const Address& node);
 
   void Receive(Instant now, const Address& from, const wire::Message& message);
   void Disconnected(Instant now, const Address& peer);

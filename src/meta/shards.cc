@@ -84,9 +84,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
   for (const auto& item : message.complaints()) {
     if (Leader* leader = admit(item.key(), Priority::kLookup, {})) Complain(*leader, item);
   }
-  for (const auto& item : message.slow_reads()) {
-    if (Leader* leader = admit(item.key(), Priority::kLookup, {})) NoteSlowRead(*leader, from, item);
-  }
+  for (const auto& node : message.slow_nodes()) commons_->stragglers.Hear(node, from);
+  commons_->counters.slow_reads += message.slow_nodes_size();
   if (message.has_explain()) {
     Leader* leader = admit(message.explain().key(), Priority::kLookup, 0);
     if (leader != nullptr) Explain(*leader, from, message.explain());

@@ -43,8 +43,8 @@ bool Rights::Screen(wire::Message& batch) const {
         return all(batch.lookups(), Level::kRead);
       case wire::Message::kComplaintsFieldNumber:
         return all(batch.complaints(), Level::kRead);
-      case wire::Message::kSlowReadsFieldNumber:
-        return all(batch.slow_reads(), Level::kRead);
+      case wire::Message::kSlowNodesFieldNumber:
+        return level_ >= Level::kRead;
       case wire::Message::kExplainFieldNumber:
         return MayUse(batch.explain().key(), Level::kRead);
       case wire::Message::kClaimsFieldNumber:

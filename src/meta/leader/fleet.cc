@@ -7,14 +7,13 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kMaxNodes = 100'000;
-constexpr size_t kMaxNameBytes = 255;
 // How long the status goes on listing a node that is gone.
 constexpr Duration kRemembered = 1h;
 
 bool IsValid(const wire::Heartbeat& heartbeat) {
   return !heartbeat.name().empty() && !heartbeat.address().empty() && heartbeat.incarnation() != 0 &&
          std::max({heartbeat.name().size(), heartbeat.address().size(), heartbeat.rack().size()}) <=
-             kMaxNameBytes;
+             Fleet::kMaxNameBytes;
 }
 
 }  // namespace

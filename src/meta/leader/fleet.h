@@ -50,6 +50,8 @@ struct alignas(64) Node {
 
 class Fleet {
  public:
+  static constexpr size_t kMaxNameBytes = 255;  // Also of an address or a rack.
+
   explicit Fleet(const Timing& timing) : timing_(timing) {}
 
   uint32_t size() const { return static_cast<uint32_t>(nodes_.size()); }

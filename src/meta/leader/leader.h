@@ -47,7 +47,6 @@ struct Leader {
 
 // lookups.cc
 void Lookup(Leader& leader, const Address& from, const wire::Lookup& request);
-void NoteSlowRead(Leader& leader, const Address& from, const wire::SlowRead& read);
 
 // publish.cc
 void Publish(Leader& leader, const Address& from, const wire::Publish& request);

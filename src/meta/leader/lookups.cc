@@ -83,12 +83,4 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   if (request.will_read()) leader.fan_out.Direct(*record, request, answer);
 }
 
-void NoteSlowRead(Leader& leader, const Address& from, const wire::SlowRead& read) {
-  ++leader.tenure.counters().slow_reads;
-  const std::optional<Record> record = leader.removals.Find(FromWire(read.key()));
-  const Replica* replica = record ? record->Find(ReplicaId{read.replica()}) : nullptr;
-  if (replica != nullptr && leader.attachments.IsVisible(replica->slot))
-    leader.tenure.commons().stragglers.Hear(leader.attachments.NodeIdOf(replica->slot), from);
-}
-
 }  // namespace kvtarn::meta

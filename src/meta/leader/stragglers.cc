@@ -10,51 +10,69 @@ namespace {
 
 constexpr Duration kMemory = 2s;
 // A node needs this many reports, and as many again for each that the average other node has.
-constexpr double kEvidence = 3;
-// A node that is still slow when its mark lapses is marked for twice as long.
-constexpr Duration kShortestTerm = 2s;
-constexpr Duration kLongestTerm = 32s;
+constexpr double kEvidence = 4;
+// A node that is soon found slow again is marked for four times as long.
+constexpr Duration kShortestTerm = 4s;
+constexpr Duration kLongestTerm = 64s;
 // A mark costs the pool that node's space, so few nodes can have one, whatever readers say.
 constexpr uint32_t kNodesPerMark = 8;
 constexpr uint32_t kLeastNodes = 3;
+constexpr size_t kMaxNews = 4096;
+constexpr size_t kMaxReadersPerTick = 64;
 
 }  // namespace
 
-void Stragglers::Hear(NodeId node, const Address& reader) {
-  Suspect& suspect = suspects_[node];
-  if (std::exchange(suspect.last_reader, reader) != reader) ++suspect.reports;
+void Stragglers::Hear(const std::string& address, const Address& reader) {
+  if (address.size() > Fleet::kMaxNameBytes || news_.size() >= kMaxNews) return;
+  auto& readers = news_[address];
+  if (readers.size() < kMaxReadersPerTick) readers.insert(reader);
+}
+
+double Stragglers::CountReports(Instant now) {
+  const double kept = std::exp(-ToSeconds(now - std::exchange(last_tick_, now)) / ToSeconds(kMemory));
+  records_.resize(fleet_.size());
+  double total = 0;
+  for (uint32_t i = 0; i < fleet_.size(); ++i) {
+    const Node& node = fleet_[NodeId{i}];
+    double& reports = records_[i].reports;
+    // What was said of a node that had died says nothing of its next life.
+    reports = node.present() ? reports * kept : 0;
+    if (const auto named = news_.find(node.address); named != news_.end() && node.present())
+      reports += static_cast<double>(named->second.size());
+    total += reports;
+  }
+  news_.clear();
+  return total;
 }
 
 void Stragglers::Tick(Instant now) {
-  const double kept = std::exp(-ToSeconds(now - std::exchange(last_tick_, now)) / ToSeconds(kMemory));
-  double total = 0;
-  for (auto& [node, suspect] : suspects_) total += suspect.reports *= kept;
-
+  const double total = CountReports(now);
   const uint32_t nodes = fleet_.heard();
-  for (auto& [node, suspect] : suspects_) {
-    if (nodes >= kLeastNodes &&
-        suspect.reports >= kEvidence * (1 + (total - suspect.reports) / (nodes - 1))) {
-      Mark(now, node, suspect);
-    } else if (fleet_[node].slow && now >= suspect.marked_until) {
-      KVTARN_LOG(kInfo, "node is no longer avoided", {"node", fleet_[node].name});
-      fleet_[node].slow = false;
-      --marked_;
+  uint32_t marked = 0;
+  for (uint32_t i = 0; i < fleet_.size(); ++i) {
+    Node& node = fleet_[NodeId{i}];
+    if (node.slow && (now >= records_[i].marked_until || !node.present())) {
+      KVTARN_LOG(kInfo, "node is no longer marked as slow", {"node", node.name});
+      node.slow = false;
     }
+    marked += node.slow;
   }
-  absl::erase_if(suspects_, [&](const auto& each) {
-    return each.second.reports < 0.1 && each.second.marked_until < now - kLongestTerm;
-  });
-}
+  if (nodes < kLeastNodes) return;
 
-void Stragglers::Mark(Instant now, NodeId node, Suspect& suspect) {
-  if (!fleet_[node].slow) {
-    if (marked_ >= std::max(1U, fleet_.heard() / kNodesPerMark)) return;
-    KVTARN_LOG(kWarn, "node is slow; avoiding it", {"node", fleet_[node].name});
-    fleet_[node].slow = true;
-    ++marked_;
-    suspect.term = std::clamp(2 * suspect.term, kShortestTerm, kLongestTerm);
+  for (uint32_t i = 0; i < fleet_.size(); ++i) {
+    Node& node = fleet_[NodeId{i}];
+    Record& record = records_[i];
+    if (record.reports < kEvidence * (1 + (total - record.reports) / (nodes - 1))) continue;
+    if (!node.slow) {
+      if (marked >= std::max(1U, nodes / kNodesPerMark)) continue;
+      KVTARN_LOG(kWarn, "node is slow; steering clients away from it", {"node", node.name});
+      node.slow = true;
+      ++marked;
+      const bool again = record.marked_until > now - kLongestTerm;
+      record.term = again ? std::min(4 * record.term, kLongestTerm) : kShortestTerm;
+    }
+    record.marked_until = now + record.term;
   }
-  suspect.marked_until = now + suspect.term;
 }
 
 }  // namespace kvtarn::meta

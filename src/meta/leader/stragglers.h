@@ -2,11 +2,12 @@
 // speed, and marks them as `slow`. They are then read last and given nothing new (journal/slow-nodes.md).
 //
 // Such a node's heartbeats are punctual, so only its readers can tell. They report the reads that lag. A
-// burst makes reads lag everywhere, and one reader may have a bad path of its own, so a node is marked only
-// if several readers name it far more often than the others. A mark lapses, since few reads means no news.
+// burst makes reads lag everywhere, so a node is marked only if it is named far more often than the others. A
+// mark lapses, since a node that is avoided makes no news.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "meta/leader/fleet.h"
 
@@ -16,23 +17,24 @@ class Stragglers {
  public:
   explicit Stragglers(Fleet& fleet) : fleet_(fleet) {}
 
-  void Hear(NodeId node, const Address& reader);
+  // A read from the node at this address has lagged. A reader counts once between two ticks.
+  void Hear(const std::string& address, const Address& reader);
   // With each of the fleet's ticks.
   void Tick(Instant now);
 
  private:
-  struct Suspect {
+  struct Record {
     double reports = 0;  // Older ones count for less.
-    Address last_reader;
-    Duration term{};  // Of its latest mark.
+    Duration term{};     // Of its latest mark.
     Instant marked_until = Instant::min();
   };
 
-  void Mark(Instant now, NodeId node, Suspect& suspect);
+  // Returns the reports of all nodes together.
+  double CountReports(Instant now);
 
   Fleet& fleet_;
-  absl::btree_map<NodeId, Suspect> suspects_;
-  uint32_t marked_ = 0;
+  std::vector<Record> records_;                                          // By node.
+  absl::flat_hash_map<std::string, absl::flat_hash_set<Address>> news_;  // Since the last tick.
   Instant last_tick_{};
 };
 
