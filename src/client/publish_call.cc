@@ -64,11 +64,15 @@ void PublishCall::RefuseUnsent() {
 }
 
 void PublishCall::Watch(Instant now, Stream& stream) {
-  stream.transfer.Observe(now, context_.mover);
-  const bool stalled = now - stream.transfer.advanced_at > timing().node_absent;
-  if (stalled) context_.health.Suspect(now, stream.transfer.node);
+  WatchedTransfer& transfer = stream.transfer;
+  transfer.Observe(now, context_.mover);
+  const bool slow =
+      context_.health.Slow(transfer.bytes_moved, now - std::max(transfer.started_at, patient_until_));
+  if (slow && std::exchange(transfer.report_if_slow, false)) context_.questions.ReportSlow(transfer.node);
+  const bool stalled = now - transfer.advanced_at > timing().node_absent;
+  if (stalled) context_.health.Suspect(now, transfer.node);
   const auto wanted = [](const auto& entry) { return entry.first->Wants(entry.second); };
-  if (stalled || std::ranges::none_of(stream.copies, wanted)) stream.transfer.Cancel(context_.mover);
+  if (stalled || std::ranges::none_of(stream.copies, wanted)) transfer.Cancel(context_.mover);
 }
 
 // Takes the earliest copy that waits, and as many later ones for the same node as make a full load.

@@ -32,7 +32,6 @@ class RestoreCall final : public Call {
     Backlog::Mark mark;
     bool relayed = false;
     bool relay_stalled = false;
-    bool report_if_slow = true;  // Once, and only of memory.
   };
 
   void Expire(StopReason why) override;

@@ -12,6 +12,7 @@ struct WatchedTransfer {
   Instant advanced_at = started_at;
   uint64_t bytes_moved = 0;
   bool cancelled = false;
+  bool report_if_slow = true;  // Once, and not of a read from SSD.
 
   void Observe(Instant now, const Mover& mover) {
     if (bytes_moved == 0 && mover.Queued(id)) started_at = advanced_at = now;

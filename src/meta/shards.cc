@@ -85,7 +85,7 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
     if (Leader* leader = admit(item.key(), Priority::kLookup, {})) Complain(*leader, item);
   }
   for (const auto& node : message.slow_nodes()) commons_->stragglers.Hear(node, from);
-  commons_->counters.slow_reads += message.slow_nodes_size();
+  commons_->counters.slow_transfers += message.slow_nodes_size();
   if (message.has_explain()) {
     Leader* leader = admit(message.explain().key(), Priority::kLookup, 0);
     if (leader != nullptr) Explain(*leader, from, message.explain());

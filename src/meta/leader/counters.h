@@ -42,7 +42,7 @@ namespace kvtarn::meta {
   X(replicas_not_adopted)                                                                         \
   X(complaints)                                                                                   \
   X(complaints_under_lease) /* A guard fired (R4): the reader's replica was listed and leased. */ \
-  X(slow_reads)                                                                                   \
+  X(slow_transfers)                                                                               \
   X(repairs)                                                                                      \
   X(tier_changes)                                                                                 \
   X(fan_out_copies)                                                                               \

@@ -80,7 +80,13 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   answer.set_outcome(wire::LookupAnswer::HIT);
   ToWire(record->object, answer.mutable_object());
   AddLocations(candidates, answer);
-  if (request.will_read()) leader.fan_out.Direct(*record, request, answer);
+  if (!request.will_read()) return;
+  leader.fan_out.Direct(*record, request, answer);
+  // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
+  if (const Candidate& best = candidates.front(); best.node->slow && !best.local) {
+    KVTARN_REACHED("object_wanted_from_a_slow_node");
+    leader.repairs.MakeWayFor(key, best.replica->id);
+  }
 }
 
 }  // namespace kvtarn::meta

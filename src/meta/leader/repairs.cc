@@ -104,7 +104,7 @@ bool Repairs::Start(const Job& job) {
   // On a full node a repair saves one object at the cost of another, so a node with room comes first.
   const auto has_room = [&](NodeId node) {
     const auto shares_rack = [&](NodeId holder) { return fleet[holder].rack == fleet[node].rack; };
-    return fleet[node].stats.eviction_age_us() == 0 && suits(node) &&
+    return fleet[node].stats.eviction_age_us() == 0 && !fleet[node].slow && suits(node) &&
            (fleet[node].rack.empty() || std::ranges::none_of(holders, shares_rack));
   };
   Placement& placement = tenure_.commons().placement;
@@ -112,7 +112,7 @@ bool Repairs::Start(const Job& job) {
   if (!target) target = placement.Choose(record->object.size_bytes, holders, suits);
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
-    if (job.leaving != ReplicaId{})
+    if (job.leaving != ReplicaId{} && holders.size() < record->replicas.size())
       KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }

@@ -1,4 +1,5 @@
-// Copying objects to other nodes: those that have lost a replica, and those on a node that is draining.
+// Copying objects to other nodes: those that have lost a replica, and those on a node that is draining or
+// slow.
 //
 // The rate is bounded by how many copies one server keeps going, in all and on any one node.
 #pragma once
@@ -16,7 +17,7 @@ class Repairs {
   Repairs(Tenure& tenure, Attachments& attachments, Removals& removals, CopyTickets& copies)
       : tenure_(tenure), attachments_(attachments), removals_(removals), copies_(copies) {}
 
-  // Queues a copy that lets `leaving` go. If the queue is full, its node will propose it again.
+  // Queues a copy that lets `leaving` go. If the queue is full, it will be asked for again.
   void MakeWayFor(const Key& key, ReplicaId leaving);
 
   // Whether the object has all the holders it wants without the attachment, none of them draining or absent.
