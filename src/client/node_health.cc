@@ -1,7 +1,5 @@
 #include "client/node_health.h"
 
-#include <cmath>
-
 namespace kvtarn::client {
 namespace {
 
@@ -14,9 +12,7 @@ constexpr size_t kMaxSuspects = 16;
 
 void NodeHealth::NoteFinished(uint64_t bytes, Duration took) {
   if (bytes < kMinSampleBytes) return;
-  // A geometric mean, so that one slow node among the rest does not come to seem usual.
-  const double seconds_per_byte = ToSeconds(std::max<Duration>(took, 1us)) / static_cast<double>(bytes);
-  usual_seconds_per_byte_ *= std::pow(seconds_per_byte / usual_seconds_per_byte_, 1.0 / 8);
+  usual_seconds_per_byte_ += (ToSeconds(took) / static_cast<double>(bytes) - usual_seconds_per_byte_) / 8;
 }
 
 bool NodeHealth::Slow(uint64_t bytes, Duration elapsed) const {
