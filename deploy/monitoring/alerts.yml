@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: Most objects are evicted within a minute of their last use. The pool is too small for its traffic.
 
+      - alert: KvtarnSlowNode
+        # A mark lapses now and then, so this looks at an average.
+        expr: max by (pool) (avg_over_time(kvtarn_meta_slow_nodes[10m])) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: A node is far slower than the others, and is being avoided. `kvtarn status` names it; check its link.
+
       - alert: KvtarnSsdFailed
         expr: kvtarn_node_ssd_failed == 1
         labels: {severity: warning}

@@ -1,18 +1,22 @@
 #include "client/node_health.h"
 
+#include <cmath>
+
 namespace kvtarn::client {
 namespace {
 
 // A shorter transfer measures the round trip, not the pace.
 constexpr uint64_t kMinSampleBytes = 512 * 1024;
-constexpr double kSlowFactor = 4;
+constexpr double kSlowFactor = 5;
 constexpr size_t kMaxSuspects = 16;
 
 }  // namespace
 
 void NodeHealth::NoteFinished(uint64_t bytes, Duration took) {
   if (bytes < kMinSampleBytes) return;
-  usual_seconds_per_byte_ += (ToSeconds(took) / static_cast<double>(bytes) - usual_seconds_per_byte_) / 8;
+  // A geometric mean, so that one slow node among the rest does not come to seem usual.
+  const double seconds_per_byte = ToSeconds(std::max<Duration>(took, 1us)) / static_cast<double>(bytes);
+  usual_seconds_per_byte_ *= std::pow(seconds_per_byte / usual_seconds_per_byte_, 1.0 / 8);
 }
 
 bool NodeHealth::Slow(uint64_t bytes, Duration elapsed) const {

@@ -65,6 +65,7 @@ std::string StateOf(const wire::NodeStatus& node) {
   if (!node.up()) return "absent";
   if (node.stats().ssd_failed()) return "SSD failed";
   if (node.draining()) return "draining";
+  if (node.slow()) return "slow";
   return IsAttaching(node) ? "attaching" : "up";
 }
 

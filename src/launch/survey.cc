@@ -138,7 +138,9 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     const absl::StatusOr<wire::NodeMessage> answer =
         net::AskNode(node.address(), identity, question, patience);
     const bool answered = answer.ok() && answer->node_status().name() == node.name();
+    const bool slow = node.slow();  // Which the node itself does not know.
     if (answered) node = answer->node_status();
+    node.set_slow(slow);
     node.set_up(answered);
     const std::lock_guard lock(mutex);
     if (!answered) survey.unanswering.insert(node.name());

@@ -105,6 +105,10 @@ void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& ou
   const double up = std::ranges::count_if(status.nodes(), &wire::NodeStatus::up);
   out.Gauge("nodes", "Nodes as this server hears them. One that is absent is counted for an hour.", "state",
             {{"up", up}, {"absent", status.nodes_size() - up}});
+  out.Gauge("slow_nodes", "Nodes that it steers clients away from.",
+            static_cast<double>(std::ranges::count_if(status.nodes(), &wire::NodeStatus::slow)));
+  out.Counter("slow_transfers", "Transfers that clients found far slower than usual.",
+              counters.Take("slow_transfers"));
   out.Counter("attachment_events", "Attachments of a node to a shard.", "event",
               counters.TakeAll("attachments_"));
 }

@@ -8,15 +8,6 @@ from harness import KIB, MIB, missing, payload, repeatedly, save, wait_until
 SIZE = 256 * KIB
 
 
-def holders_of(pool, key: str) -> set[str]:
-    lines = pool.run("explain", key).stdout.splitlines()
-    return {line.split()[3] for line in lines if line.split()[0] == "replica"}
-
-
-def node_status(pool, name: str) -> dict:
-    return next(node for node in pool.status()["nodes"] if node["name"] == name)
-
-
 def wait_for_repair(pool) -> None:
     wait_until(lambda: pool.status()["under_replicated"] > 0, "the loss to be noticed")
     wait_until(lambda: pool.status()["under_replicated"] == 0, "the repair", timeout=120)
@@ -56,7 +47,7 @@ def test_replicas_stay_in_different_racks_through_a_repair(make_pool):
     objects = save(pool.client(), "object", 100, SIZE)
 
     def racks() -> set[str]:
-        return {"".join(sorted(name[0] for name in holders_of(pool, key))) for key in objects}
+        return {"".join(sorted(name[0] for name in pool.holders_of(key))) for key in objects}
 
     assert racks() == {"xy"}
     nodes["x1"].kill()
@@ -69,7 +60,7 @@ def test_a_drain_moves_everything_off_even_what_is_always_leased(make_pool):
     pool = make_pool(nodes=3, replicas=1, memory="16MiB", ssd="256MiB")
     client = pool.client()
     objects = save(client, "cold", 400, SIZE) | (hot := save(client, "hot", 30, SIZE))
-    assert node_status(pool, "store-a")["ssd_used_bytes"] > 0
+    assert pool.node_status("store-a")["ssd_used_bytes"] > 0
 
     def read():
         assert client.lookup(list(hot)) == len(hot)
@@ -77,7 +68,7 @@ def test_a_drain_moves_everything_off_even_what_is_always_leased(make_pool):
 
     with repeatedly(read):
         pool.run("drain", "store-a")
-    assert node_status(pool, "store-a")["replicas"] == 0
+    assert pool.node_status("store-a")["replicas"] == 0
     pool.kill("store-a")
     assert not missing(client, objects)
 
@@ -89,9 +80,9 @@ def test_a_new_node_takes_its_share_without_being_flooded(make_pool):
     pool.run("add", "node")
     pool.wait_healthy()
     newcomer = pool.names("node")[-1]
-    assert node_status(pool, newcomer)["replicas"] == 0
+    assert pool.node_status(newcomer)["replicas"] == 0
 
     save(client, "first", 400, 128 * KIB)
-    assert 0.15 < node_status(pool, newcomer)["payload_bytes_received"] / (400 * 128 * KIB) < 0.6
+    assert 0.15 < pool.node_status(newcomer)["payload_bytes_received"] / (400 * 128 * KIB) < 0.6
     save(client, "rest", 2000, 128 * KIB)
-    assert node_status(pool, newcomer)["ssd_used_bytes"] > 28 * MIB
+    assert pool.node_status(newcomer)["ssd_used_bytes"] > 28 * MIB

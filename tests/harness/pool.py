@@ -69,6 +69,13 @@ class Pool:
     def status(self) -> dict:
         return json.loads(self.run("status", "--json").stdout)
 
+    def node_status(self, name: str) -> dict:
+        return next(node for node in self.status()["nodes"] if node["name"] == name)
+
+    def holders_of(self, key: str) -> set[str]:
+        lines = self.run("explain", key).stdout.splitlines()
+        return {line.split()[3] for line in lines if line.split()[0] == "replica"}
+
     def total(self, counter: str) -> int:
         """The sum of one of the nodes' counters, all of which must be up."""
         nodes = wait_until(self._nodes_if_all_up, "every node to answer")

@@ -104,6 +104,19 @@ tests:
           - {labels: '{alertname="KvtarnSlowLookups"}', value: 1}
           - {labels: '{alertname="KvtarnEarlyEviction"}', value: 1}
 
+  - name: a node is slow, though its mark lapses now and then
+    interval: 1m
+    input_series:
+      - {series: kvtarn_meta_slow_nodes, values: 0x20 1 0x28 1x4 0 1x4}
+    promql_expr_test:
+      - eval_time: 25m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 1h
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KvtarnSlowNode"}', value: 1}
+
   - name: one disk has died, and another is worn and corrupts a chunk
     interval: 1m
     input_series:

@@ -85,7 +85,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
   if (const Candidate& best = candidates.front(); best.node->slow && !best.local) {
     KVTARN_REACHED("object_wanted_from_a_slow_node");
-    leader.repairs.MakeWayFor(key, best.replica->id);
+    leader.repairs.TryToBypass(key, best.replica->id);
   }
 }
 

@@ -16,6 +16,11 @@ constexpr size_t kJobsPerStep = 32;
 
 void Repairs::MakeWayFor(const Key& key, ReplicaId leaving) { Enqueue({key, leaving}); }
 
+void Repairs::TryToBypass(const Key& key, ReplicaId slow) {
+  if (tenure_.rebuilding() || !tenure_.Admits(Tenure::Priority::kBackground)) return;
+  if (tenure_.commons().repairs < kMaxRepairsPerServer) Start({key, slow});
+}
+
 bool Repairs::CanSpare(const Record& record, Slot slot) const {
   const auto stays = [&](const Replica& replica) {
     return replica.slot != slot && attachments_.IsOpen(replica.slot) &&
@@ -112,7 +117,7 @@ bool Repairs::Start(const Job& job) {
   if (!target) target = placement.Choose(record->object.size_bytes, holders, suits);
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
-    if (job.leaving != ReplicaId{} && holders.size() < record->replicas.size())
+    if (job.leaving != ReplicaId{} && fleet[source_node].draining)
       KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }

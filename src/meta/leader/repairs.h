@@ -17,8 +17,10 @@ class Repairs {
   Repairs(Tenure& tenure, Attachments& attachments, Removals& removals, CopyTickets& copies)
       : tenure_(tenure), attachments_(attachments), removals_(removals), copies_(copies) {}
 
-  // Queues a copy that lets `leaving` go. If the queue is full, it will be asked for again.
+  // Queues a copy that lets `leaving` go. If the queue is full, its node will propose it again.
   void MakeWayFor(const Key& key, ReplicaId leaving);
+  // The same copy, of a replica on a slow node. It is not queued, where it would delay those that matter.
+  void TryToBypass(const Key& key, ReplicaId slow);
 
   // Whether the object has all the holders it wants without the attachment, none of them draining or absent.
   bool CanSpare(const Record& record, Slot slot) const;

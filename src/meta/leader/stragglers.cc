@@ -14,18 +14,18 @@ constexpr double kEvidence = 4;
 // A node that is soon found slow again is marked for four times as long.
 constexpr Duration kShortestTerm = 4s;
 constexpr Duration kLongestTerm = 64s;
-// A mark costs the pool that node's space, so few nodes can have one, whatever readers say.
+// A mark costs the pool that node's space, so few nodes can have one, whatever clients say.
 constexpr uint32_t kNodesPerMark = 8;
 constexpr uint32_t kLeastNodes = 3;
 constexpr size_t kMaxNews = 4096;
-constexpr size_t kMaxReadersPerTick = 64;
+constexpr size_t kMaxClientsPerTick = 64;
 
 }  // namespace
 
-void Stragglers::Hear(const std::string& address, const Address& reader) {
+void Stragglers::Hear(const std::string& address, const Address& client) {
   if (address.size() > Fleet::kMaxNameBytes || news_.size() >= kMaxNews) return;
-  auto& readers = news_[address];
-  if (readers.size() < kMaxReadersPerTick) readers.insert(reader);
+  auto& clients = news_[address];
+  if (clients.size() < kMaxClientsPerTick) clients.insert(client);
 }
 
 double Stragglers::CountReports(Instant now) {

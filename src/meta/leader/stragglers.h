@@ -1,8 +1,8 @@
 // Finds the nodes that are alive but far slower than the rest, as when a link has come up at a tenth of its
 // speed, and marks them as `slow`. They are then read last and given nothing new (journal/slow-nodes.md).
 //
-// Such a node's heartbeats are punctual, so only its readers can tell. They report the reads that lag. A
-// burst makes reads lag everywhere, so a node is marked only if it is named far more often than the others. A
+// Such a node's heartbeats are punctual, so only clients can tell. They report the transfers that lag. A
+// burst makes them lag everywhere, so a node is marked only if it is named far more often than the others. A
 // mark lapses, since a node that is avoided makes no news.
 #pragma once
 
@@ -17,8 +17,8 @@ class Stragglers {
  public:
   explicit Stragglers(Fleet& fleet) : fleet_(fleet) {}
 
-  // A read from the node at this address has lagged. A reader counts once between two ticks.
-  void Hear(const std::string& address, const Address& reader);
+  // A transfer at the node with this address has lagged. A client counts once between two ticks.
+  void Hear(const std::string& address, const Address& client);
   // With each of the fleet's ticks.
   void Tick(Instant now);
 

@@ -1,0 +1,36 @@
+"""A node whose link is far slower than the rest, but whose heartbeats are punctual."""
+
+import itertools
+
+from harness import MIB, ask, missing, payload, repeatedly, save, wait_until
+
+SIZE = 1 * MIB
+
+
+def test_what_is_read_from_a_slow_node_comes_to_be_held_elsewhere(make_pool):
+    pool = make_pool(nodes=3, replicas=1, memory="64MiB")
+    pool.add_node("limping", "--max-rate", "2MB")
+    client = pool.client(timeout=60)
+    objects = save(client, "object", 16, SIZE)
+    keys = itertools.cycle(objects)
+
+    def read():
+        key = next(keys)
+        assert client.get(key) == payload(key, SIZE)
+
+    def stranded() -> list[str]:
+        return [key for key in objects if pool.holders_of(key) == {"limping"}]
+
+    assert stranded()
+    with repeatedly(read, read, read):
+        wait_until(lambda: not stranded(), "the slow node to be bypassed", timeout=120)
+    assert not missing(client, objects)
+
+
+def test_the_status_names_a_slow_node(make_pool):
+    pool = make_pool(nodes=3, meta=1, memory="8MiB")
+    report = f'slow_nodes: "{pool.node_status("store-b")["address"]}" map_request {{}}'
+    with repeatedly(lambda: ask(pool.address, report)):
+        wait_until(lambda: pool.node_status("store-b")["slow"], "the mark")
+        assert "slow" in next(line for line in pool.run("status").stdout.splitlines() if "store-b" in line)
+    assert not pool.node_status("store-a")["slow"]

@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include "leader_fixture.h"
+
+namespace kvtarn::meta {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SlowNodeTest : public LeaderTest {
+ protected:
+  SlowNodeTest() { AddNodes({"a", "b", "c", "d"}); }
+
+  // Ten clients name each of these nodes.
+  void Report(std::initializer_list<std::string> nodes) {
+    wire::Message message;
+    for (const std::string& node : nodes) message.add_slow_nodes(node);
+    for (int i = 0; i < 10; ++i) Send("client-" + std::to_string(i), message);
+    Pass(timing_.node_heartbeat);
+  }
+
+  std::vector<std::string> Slow() {
+    std::vector<std::string> names;
+    const wire::MetaStatus status = Status();
+    for (const wire::NodeStatus& node : status.nodes()) {
+      if (node.slow()) names.push_back(node.name());
+    }
+    return names;
+  }
+
+  std::string FirstToRead(uint64_t key) {
+    wire::Message message;
+    *message.add_lookups()->mutable_key() = KeyOf(key);
+    message.mutable_lookups(0)->set_will_read(true);
+    return Send("reader", message).lookup_answers().at(0).locations(0).node();
+  }
+};
+
+TEST_F(SlowNodeTest, OnlyANodeThatStandsOutIsMarked) {
+  Report({"a", "b", "c", "d"});
+  EXPECT_THAT(Slow(), IsEmpty()) << "a burst";
+  Pass(20s);
+
+  wire::Message repeats;
+  for (int i = 0; i < 100; ++i) repeats.add_slow_nodes("a");
+  Send("client", repeats);
+  Report({"nobody"});
+  EXPECT_THAT(Slow(), IsEmpty()) << "the streams of one restore, and an unknown address";
+
+  Report({"a"});
+  EXPECT_THAT(Slow(), ElementsAre("a"));
+}
+
+TEST_F(SlowNodeTest, ClientsCannotHaveMuchOfThePoolAvoided) {
+  AddNodes({"e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p"});
+  for (int i = 0; i < 10; ++i) Report({"a", "b", "c"});
+  EXPECT_EQ(Slow().size(), 2u);
+}
+
+TEST_F(SlowNodeTest, AMarkLapsesButLastsLongerEachTime) {
+  Report({"a"});
+  Pass(7s);
+  EXPECT_THAT(Slow(), IsEmpty());
+  Report({"a"});
+  Pass(14s);
+  EXPECT_THAT(Slow(), ElementsAre("a"));
+  Pass(5s);
+  EXPECT_THAT(Slow(), IsEmpty());
+}
+
+TEST_F(SlowNodeTest, ItIsReadLastAndWrittenToOnlyIfItMustBe) {
+  const std::string slow = Put(1, 2).at(0).node();
+  Report({slow});
+  for (int i = 0; i < 20; ++i) EXPECT_NE(FirstToRead(1), slow);
+  EXPECT_TRUE(Readable(1).contains(slow));
+
+  for (uint64_t key = 2; key < 20; ++key) {
+    for (const wire::Target& target : Put(key, 3)) EXPECT_NE(target.node(), slow);
+  }
+  for (auto& [name, node] : nodes_) node.draining = name == (slow == "a" ? "b" : "a");
+  Pass(timing_.node_heartbeat);
+  EXPECT_EQ(Put(20, 3).size(), 3u);
+}
+
+TEST_F(SlowNodeTest, WhatIsReadFromItIsCopiedElsewhereOnce) {
+  const std::string slow = Put(1, 1).at(0).node();
+  Report({slow});
+  EXPECT_THAT(Readable(1), ElementsAre(slow)) << "a lookup alone copies nothing";
+  EXPECT_EQ(FirstToRead(1), slow);
+  for (int i = 0; i < 5; ++i) EXPECT_NE(FirstToRead(1), slow);
+  EXPECT_EQ(Readable(1).size(), 2u);
+}
+
+}  // namespace
+}  // namespace kvtarn::meta
