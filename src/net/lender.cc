@@ -8,7 +8,8 @@
 namespace kvtarn::net {
 namespace {
 
-constexpr int kPipeBytes = 1 << 20;
+// An unprivileged user may have 64 MiB of pipes in all, and each transfer under way needs one.
+constexpr int kPipeBytes = 256 << 10;
 
 }  // namespace
 
