@@ -66,9 +66,8 @@ void PublishCall::RefuseUnsent() {
 void PublishCall::Watch(Instant now, Stream& stream) {
   WatchedTransfer& transfer = stream.transfer;
   transfer.Observe(now, context_.mover);
-  const bool slow =
-      context_.health.Slow(transfer.bytes_moved, now - std::max(transfer.started_at, patient_until_));
-  if (slow && std::exchange(transfer.report_if_slow, false)) context_.questions.ReportSlow(transfer.node);
+  if (context_.health.Slow(transfer.bytes_moved, now - std::max(transfer.started_at, patient_until_)))
+    transfer.ReportSlow(now, context_);
   const bool stalled = now - transfer.advanced_at > timing().node_absent;
   if (stalled) context_.health.Suspect(now, transfer.node);
   const auto wanted = [](const auto& entry) { return entry.first->Wants(entry.second); };

@@ -121,7 +121,7 @@ void RestoreCall::Watch(Instant now, Stream& stream) {
     return transfer.Cancel(context_.mover);
   }
   const bool slow = !stream.relayed && context_.health.Slow(transfer.bytes_moved, now - transfer.started_at);
-  if (slow && std::exchange(transfer.report_if_slow, false)) context_.questions.ReportSlow(transfer.node);
+  if (slow && !stream.from_ssd) transfer.ReportSlow(now, context_);
   for (const auto& [index, stripe] : stream.stripes) {
     ChunkRead& read = chunks_[index].read;
     if (slow && read.LeaveIfBetterElsewhere(now, transfer.node, transfer.bytes_moved > 0)) {
@@ -227,7 +227,7 @@ void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t st
     part.request.set_waited_us(ToMicros(now - started_at_));
     bytes += stripe.length;
     stream->relayed |= source->relay();
-    stream->transfer.report_if_slow &= source->tier() == wire::MEMORY;
+    stream->from_ssd |= source->tier() == wire::SSD;
     stream->stripes.emplace_back(i, stripe);
     transfer.reads.push_back(std::move(part));
   }

@@ -30,6 +30,7 @@ class RestoreCall final : public Call {
     WatchedTransfer transfer;
     std::vector<std::pair<size_t, ChunkRead::Stripe>> stripes;  // By chunk.
     Backlog::Mark mark;
+    bool from_ssd = false;
     bool relayed = false;
     bool relay_stalled = false;
   };

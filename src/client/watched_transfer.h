@@ -1,7 +1,7 @@
 // A transfer as its owner sees it: how long it has run, and when its bytes last advanced.
 #pragma once
 
-#include "peer/mover.h"
+#include "client/call.h"
 
 namespace kvtarn::client {
 
@@ -12,7 +12,7 @@ struct WatchedTransfer {
   Instant advanced_at = started_at;
   uint64_t bytes_moved = 0;
   bool cancelled = false;
-  bool report_if_slow = true;  // Once, and not of a read from SSD.
+  Instant next_report = Instant::min();
 
   void Observe(Instant now, const Mover& mover) {
     if (bytes_moved == 0 && mover.Queued(id)) started_at = advanced_at = now;
@@ -20,6 +20,13 @@ struct WatchedTransfer {
       bytes_moved = moved;
       advanced_at = now;
     }
+  }
+
+  // Again and again while it is so, since the slower a node is, the fewer transfers it gets to spoil.
+  void ReportSlow(Instant now, Context& context) {
+    if (now < next_report) return;
+    next_report = now + context.settings.timing.node_heartbeat;
+    context.questions.ReportSlow(node);
   }
 
   void Cancel(Mover& mover) {

@@ -2,7 +2,8 @@
 
 import itertools
 
-from harness import MIB, ask, missing, payload, repeatedly, save, wait_until
+from harness import MIB, missing, payload, repeatedly, save, wait_until
+from harness.wire import ask
 
 SIZE = 1 * MIB
 
