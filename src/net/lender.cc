@@ -8,8 +8,7 @@
 namespace kvtarn::net {
 namespace {
 
-// An unprivileged user may have 64 MiB of pipes in all, and each transfer under way needs one.
-constexpr int kPipeBytes = 256 << 10;
+constexpr int kPipeBytes = 1 << 20;
 
 }  // namespace
 
