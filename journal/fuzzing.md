@@ -1,6 +1,6 @@
 # Fuzzing, and the sanitizers
 
-No input from a peer, etcd, a disk or an operator may crash a process. `./dev test fuzz` holds that with eleven libFuzzer
+No input from a peer, etcd, a disk or an operator may crash a process. `./dev test fuzz` holds that with thirteen libFuzzer
 targets, built by Clang 16 with the address and undefined-behaviour sanitizers.
 
 ## Reaching the logic
@@ -18,7 +18,7 @@ It can fail: with the range check taken out of `StorageNode::OpenRead`, it crash
 ## The campaign
 
 The aim was an hour of CPU for each target. In the first campaign only `messages` got that, over three versions of that target. The campaign ran at
-low priority on 32 cores that were heavily overloaded. `./dev test fuzz --seconds 3600` does it in full on 11 idle cores.
+low priority on 32 cores that were heavily overloaded. `./dev test fuzz --seconds 3600` does it in full on 13 idle cores.
 
 | Target | Inputs | Minutes of CPU | Found |
 |---|---|---|---|
@@ -44,9 +44,20 @@ snapshots and acknowledgements, and in the record that they pass on. `etcd` and 
 | `label` | 49,730,000 | 60 | Nothing |
 | `messages`, after Remove and Put had changed | 1,004 before the fix, 7,857 after | 3, then 20 | An overflow in a cancelled call |
 
-Not fuzzed: a node's connection after the handshake and a client's reading of its answers, which get only the garbage of
-`tests/cluster/test_hostile_peers.py`; and what the etcd members that `kvtarn up` starts say of their membership. SQLite, toml++,
-cpp-httplib, libcurl and protobuf's runtime are not instrumented, so `http` is nearly blind.
+Two more came with 4dfdded, for the bytes' own connection. `connection` sends a real node reads, writes and receipts, mostly
+sound, over a socket, and pairs the answers with them: only a write that matches its sum is sealed, a read gets its replica's bytes,
+and nothing stays pinned. `answers` plays a node to the real mover, which must stay within its buffers and report true sums.
+
+| Target | Inputs | Minutes, on a busy machine | Found |
+|---|---|---|---|
+| `connection` | 83,800 | 2 processes for 30 | Nothing |
+| `answers` | 220,837 | 2 processes for 30 | Nothing |
+
+They can fail. A node that served any replica was caught by input 25, one that sealed without comparing sums by input 47, and a
+mover that counted an unfinished block by input 54.
+
+Not fuzzed: those two under TLS or with a token, and what the etcd members that `kvtarn up` starts say of their membership. SQLite,
+toml++, cpp-httplib, libcurl and protobuf's runtime are not instrumented, so `http` is nearly blind.
 
 ## Real pools under the sanitizers
 
@@ -55,7 +66,7 @@ reported.** Four tests of memory bounds are skipped.
 
 | Suite | `PRESET=asan` | `PRESET=tsan` |
 |---|---|---|
-| `cluster` | 218 passed at 0ef1e3d; 223 at 23ee583, with the test's correction in 0aaf163 | 221 passed at cd5c0e5, on six idle cores |
+| `cluster` | 218 passed at 0ef1e3d; 223 at 23ee583, with the test's correction in 0aaf163; 226 at 43660aa | 221 passed at cd5c0e5, on six idle cores; 225 passed and one failed at 1f2917f |
 | `faults`, each pool by itself for 100 s | All three passed at cd5c0e5 | All three passed at cd5c0e5, on six idle cores |
 
 ThreadSanitizer gave four false reports. It cannot see atomics inside Debian's libraries: `absl::Notification` gave way to
@@ -67,6 +78,8 @@ The runs that did not pass:
 - Four early runs of `cluster`, at a load average of 100 to 600, lost ports to other pools or starved. A new pool now chooses again.
 - Two of `cluster` under `tsan`, at a load of 150 to 210. In both the metadata benchmark found its servers not ready, and in one a
   load was too slow to finish its rounds.
+- The one at 1f2917f, at a load of about 140, in the same way: before its fault, the metadata benchmark found its servers not
+  ready. Starvation is the likely cause, but their logs were not kept.
 - One of `cluster` under `asan`, through a race in a test's own setup; see [bugs.md](bugs.md).
 - One of `faults` under each, with three pools on under two cores. The pools never filled, and reads gave up on servers that were
   not being run; only a sample of those violations was traced. The one under `tsan` also had the report about `recv`.
