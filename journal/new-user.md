@@ -79,6 +79,28 @@ on several machines, and replacing an etcd member or restoring its snapshot by h
 | The client sets its own threads' affinity, and no page said so. | The client's guide does. |
 | `kvtarn bench meta` overloads a busy machine at its default rates, and reports infinite waits and leases kept 2 s too long. | The guide has a small command, and explains the overstay. |
 
+## The third try
+
+At 44feee3, in another new root on 2 cores, with the other cores busy. `./dev demo` passed in 7 min 47 s, and `./dev python` then took
+55 s. This time the steps that had been left out were run too: the comparison, replacing an etcd member, restoring its snapshot, a
+benchmark in parts, LMCache's check, and the recipe for adding a message. Several machines were loopback addresses. Not run were
+`vllm serve`, SGLang's server, systemd, Docker, Kubernetes, Grafana, and the benchmarks at full size.
+
+| Met | Now |
+|---|---|
+| `tools/compare`, the source of the README's table, **failed**: Mooncake's wheel needs `libnuma1`, which our machines all had. | It installs it, and its errors name the log. |
+| The recipe for adding a message did not compile, and left out the client's half. | It has every step, and was followed as far as a linked binary. |
+| The C++ guide did not say how to install the library, nor the limits on keys and objects. | It does. |
+| LMCache's check reported no successful lookup, since by default it asks for absent keys. | The command asks for stored ones, and the guide says what to expect. |
+| On 2 cores, the example of a node's death ran two nodes at two replicas, so 81% of Puts were refused. | It names eight nodes, and the operations guide asks for a spare one. |
+| `etcdctl` was neither installed nor told where etcd is. | The guide says both. |
+| Promise 9 gave Puts 15 s after the loss of every metadata server, where 47 s was measured at 30 M objects. | It names the wait for the nodes' reports. |
+| The README and the architecture page used "lease", "shard", "round" and "ticket" before saying what they are. | They define them. |
+
+On 2 busy cores at 2 Gbit/s, in one run of the guide's small comparison, kvtarn did not beat Redis: a p99 of 74 ms against 58, and 3.3
+CPU-seconds per GB against 1.3 (Mooncake Store: 257 ms and 2.7). Part of that is etcd and the metadata servers, which used about a
+third of a core in another run at a light load.
+
 ## Left as it is
 
 - **The first build is slow,** and `./dev test` needs three: release, check and fuzz. Precompiled headers were not tried.
