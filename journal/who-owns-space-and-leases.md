@@ -40,6 +40,13 @@ confirms, except the one that a node has itself proposed, since it goes on askin
 The Clear and the check were added to the simulator for the occasion. They are not kept, because one leak is still possible: a late
 repeat of a proposal is granted after the node has stopped asking, and that FREE is lost too.
 
+"No frame" was at first untrue: each confirmation began a round of its own, and each ghost's timer woke the server. Now the erasure
+waits for the shard's next ghost, and the timer for the next turn. Three builds ran side by side, five times, at a load average of
+about 100 (`kvtarn bench meta --objects 20000 --nodes 100 --drivers 1 --lookups 8000 --puts 1000 --seconds 8`). The busiest server
+took 0.265 cores before any of this, 0.300 at 07193fa, and 0.267 now. At five to eight times the Puts, where that machine could not
+keep up, it took 5 to 18% more than before, and no less than at 07193fa. **The capacity on a quiet machine has not been measured
+again.**
+
 **Every grant is logged, even one that an earlier grant seems to cover.** Skipping those looked like a free saving on hot keys.
 But the leader's clock may be the slow one: it can see 255 ms left where a backup sees 55.
 

@@ -116,6 +116,7 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
 
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
                        Instant leased_until) {
+  EraseFreed();
   const auto stays = cause == Cause::kRemoved ? Ghost::Until::kFreed : Ghost::Until::kFreedOrNodeGone;
   tenure_.Commit(SetGhost{replica, {.key = key, .leased_until = leased_until, .stays = stays, .node = node}});
   if (const std::optional<Slot> slot = SlotOf(node); slot && attachments_.IsOpen(*slot))
@@ -126,7 +127,11 @@ void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& nod
 void Removals::Freed(ReplicaId replica, const std::string& node) {
   const auto ghost = tenure_.index().ghosts().find(replica);
   if (ghost == tenure_.index().ghosts().end() || ghost->second.node != node) return;
-  if (FreeAt(replica) <= tenure_.now()) tenure_.Commit(EraseGhost{replica});
+  if (FreeAt(replica) <= tenure_.now()) freed_.insert(replica);
+}
+
+void Removals::EraseFreed() {
+  for (const ReplicaId replica : std::exchange(freed_, {})) tenure_.Commit(EraseGhost{replica});
 }
 
 Instant Removals::FreeAt(ReplicaId replica) const {
@@ -143,15 +148,18 @@ std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
 
 Instant Removals::Poll() {
   const Instant now = tenure_.now();
-  while (const std::optional<ReplicaId> replica = stranded_.TakeDue(now)) reminders_.emplace(now, *replica);
+  for (Timers<ReplicaId>* timers : {&repeats_, &stranded_}) {
+    while (const std::optional<ReplicaId> replica = timers->TakeDue(now)) {
+      if (tenure_.index().ghosts().contains(*replica)) reminders_.emplace(now, *replica);
+    }
+  }
   for (int i = 0; i < kRemindersPerTurn && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
     if (!tenure_.Admits(Tenure::Priority::kBackground)) return now + tenure_.timing().copy_heartbeat;
     const ReplicaId replica = reminders_.begin()->second;
     reminders_.erase(reminders_.begin());
     Remind(replica);
   }
-  return std::min(stranded_.next(),
-                  reminders_.empty() ? kNever : std::max(reminders_.begin()->first, now + 1ms));
+  return reminders_.empty() ? kNever : std::max(reminders_.begin()->first, now + 1ms);
 }
 
 std::optional<Slot> Removals::SlotOf(const std::string& node) const {
@@ -160,6 +168,7 @@ std::optional<Slot> Removals::SlotOf(const std::string& node) const {
 }
 
 void Removals::Remind(ReplicaId replica) {
+  if (freed_.contains(replica)) return EraseFreed();
   const auto found = tenure_.index().ghosts().find(replica);
   if (found == tenure_.index().ghosts().end() || !found->second.condemned()) return;
   if (FreeAt(replica) > tenure_.now()) return void(reminders_.emplace(FreeAt(replica), replica));
@@ -176,7 +185,7 @@ void Removals::Remind(ReplicaId replica) {
   }
   if (attachments_.IsReachable(*slot))
     attachments_.TellVerdict(*slot, ghost.key, replica, wire::Verdict::FREE);
-  reminders_.emplace(tenure_.now() + tenure_.timing().verdict_wait, replica);
+  repeats_.Set(tenure_.now() + tenure_.timing().verdict_wait, replica);
 }
 
 }  // namespace kvtarn::meta

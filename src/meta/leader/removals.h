@@ -61,11 +61,16 @@ class Removals {
   std::optional<Slot> SlotOf(const std::string& node) const;
   // Says FREE if it can, and sets the next reminder.
   void Remind(ReplicaId replica);
+  void EraseFreed();
 
   Tenure& tenure_;
   Attachments& attachments_;
   absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
-  Timers<ReplicaId> stranded_;  // Reminders that wait for a node which has been given up.
+  // These become reminders at the first Poll after their time, which the fleet's ticks bring soon enough.
+  Timers<ReplicaId> repeats_;
+  Timers<ReplicaId> stranded_;  // Their nodes have been given up.
+  // Ghosts whose nodes have confirmed. Erasing one is not worth a round, so it waits to share another's.
+  absl::btree_set<ReplicaId> freed_;
   std::deque<Departure> departures_;
 };
 
