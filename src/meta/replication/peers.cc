@@ -1,6 +1,7 @@
 #include "meta/replication/peers.h"
 
 #include "base/probe.h"
+#include "base/trial.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -47,7 +48,11 @@ bool Peers::Hear(const wire::Replication& frame) {
     const bool prompt = beat_ - frame.echo() < kBeatsOfTheSlow;
     const bool was_silent = Silent(it->first);
     if (peer.echo != 0 && (was_silent || (prompt && Slow(it->first)))) Shun(it->first);
-    if (prompt) peer.prompt_at = awake_;
+    if (prompt) peer.prompt_at = awake_, peer.behind_for = {};
+    if (peer.echo != 0) {
+      const Duration age = static_cast<int64_t>(beat_ - peer.echo) * timing_.copy_heartbeat;
+      peer.worst_age = std::max(peer.worst_age, std::min(age, KVTARN_TRIAL(CAP) * timing_.copy_silence));
+    }
     peer.echo = frame.echo();
     peer.echoed_at = awake_;
     peer.failed_connections = 0;
@@ -68,6 +73,19 @@ bool Peers::Beat(Instant now) {
   if (now < next_beat_) return false;
   next_beat_ = now + timing_.copy_heartbeat;
   ++beat_;
+  Duration least = Duration::max();
+  const bool any_prompt = std::ranges::any_of(peers_, [&](const auto& other) {
+    return other.second.echo != 0 && awake_ - other.second.prompt_at < timing_.copy_silence / 2;
+  });
+  for (auto& [id, peer] : peers_) {
+    if (any_prompt) peer.behind_for += timing_.copy_heartbeat;
+    peer.worst_age -= peer.worst_age / 256;
+    if (awake_ - peer.echoed_at < 10 * timing_.copy_silence) least = std::min(least, peer.worst_age);
+  }
+  if (least == Duration::max()) least = {};
+  patience_ = std::max(timing_.copy_silence,
+                       std::min(KVTARN_TRIAL(FACTOR) * least, KVTARN_TRIAL(CAP) * timing_.copy_silence));
+  if (KVTARN_TRIAL(FIXED)) patience_ = KVTARN_TRIAL(FIXED) * timing_.copy_silence;
   for (auto& [id, peer] : peers_) {
     peer.frame_due = true;
     if (Responsive(id)) peer.record_version_sent = 0;  // In case it was lost.
@@ -108,11 +126,12 @@ bool Peers::Responsive(Incarnation id) const { return id == self_ || (Of(id).ech
 bool Peers::Silent(Incarnation id) const {
   if (id == self_) return false;
   const Peer& peer = Of(id);
-  return Gone(id) || peer.failed_connections == kFailuresOfTheDead ||
-         awake_ - peer.echoed_at > timing_.copy_silence;
+  return Gone(id) || peer.failed_connections == kFailuresOfTheDead || awake_ - peer.echoed_at > patience_;
 }
 
 bool Peers::Slow(Incarnation id) const {
+  if (KVTARN_TRIAL(WITNESS) && Of(id).behind_for < 10 * timing_.copy_silence) return false;
+  if (KVTARN_TRIAL(NOSLOW) && patience_ > timing_.copy_silence) return false;
   if (id == self_ || awake_ - Of(id).prompt_at < 10 * timing_.copy_silence) return false;
   return std::ranges::any_of(peers_, [&](const auto& other) {
     return other.second.echo != 0 && awake_ - other.second.prompt_at < timing_.copy_silence / 2;
@@ -125,8 +144,8 @@ bool Peers::isolated() const {
   int lately_lost = 0;
   for (const auto& [id, peer] : peers_) {
     const Duration quiet = awake_ - peer.echoed_at;
-    if (quiet < timing_.copy_silence / 2 && !Silent(id)) return false;
-    lately_lost += peer.holds_copies && quiet < 2 * timing_.copy_silence;
+    if (quiet < patience_ / 2 && !Silent(id)) return false;
+    lately_lost += peer.holds_copies && quiet < 2 * patience_;
   }
   return lately_lost >= 2;
 }

@@ -30,6 +30,8 @@ class Peers {
   Duration awake() const { return awake_; }
   void AdvanceClock(Instant now);
 
+  Duration patience() const { return patience_; }
+
   // Follows the record's list of servers.
   void Track(const PoolRecord& record);
   // Returns false for a frame that is not from a known peer to this incarnation.
@@ -77,6 +79,8 @@ class Peers {
     uint64_t echo = 0;
     Duration echoed_at{};
     Duration prompt_at{};
+    Duration worst_age{};
+    Duration behind_for{};
     int failed_connections = 0;  // Since it last echoed.
     uint64_t record_version = 0;
     uint64_t record_version_sent = 0;
@@ -97,6 +101,7 @@ class Peers {
   Outbox& outbox_;
   absl::btree_map<Incarnation, Peer> peers_;
   Duration awake_{};
+  Duration patience_ = timing_.copy_silence;
   Instant last_turn_ = kNever;
   Instant next_beat_{};
   uint64_t beat_ = 1;
