@@ -1,6 +1,6 @@
 """Fills the links of a pool in network namespaces with restores, and prints a JSON object for each case.
 
-Unless a case pauses a server, every absence and failover is a mistake. A probe shows what they cost small calls.
+Unless a case pauses a server, every absence and failover is a mistake. A probe shows their cost.
 """
 
 import argparse

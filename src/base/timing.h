@@ -30,7 +30,8 @@ struct Timing {
   // longer than Guarded(max_lease).
   Duration grace = 12s;
 
-  // The copies of a shard hear from each other this often, and act after this much silence (R9).
+  // The copies of a shard hear from each other this often, and act after this much silence (R9), or up to
+  // three times as much on a congested network.
   Duration copy_heartbeat = 30ms;
   Duration copy_silence = 300ms;
 

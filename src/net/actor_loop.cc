@@ -77,6 +77,8 @@ class ActorLoop::Impl {
           }));
   }
 
+  void ExpectLosses() { stations_.front()->porter.ExpectLosses(); }
+
   void Run(Actor& actor) {
     actor_ = &actor;
     PreferShortWaits();
@@ -270,6 +272,7 @@ class ActorLoop::Impl {
 ActorLoop::ActorLoop(Identity identity) : impl_(std::make_unique<Impl>(std::move(identity))) {}
 ActorLoop::~ActorLoop() = default;
 void ActorLoop::Serve(Fd listener, int threads) { impl_->Serve(std::move(listener), threads); }
+void ActorLoop::ExpectLosses() { impl_->ExpectLosses(); }
 void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }
 void ActorLoop::Stop() { impl_->Stop(); }
 void ActorLoop::Post(std::function<void(Instant)> event) { impl_->Post(std::move(event)); }

@@ -24,6 +24,10 @@ class ActorLoop {
   // them.
   void Serve(Fd listener, int threads);
 
+  // Before Run: the connections that it dials carry heartbeats beside payload, so they RetransmitPromptly.
+  // That does not suit a busy one, which it slows when a queue on the way suddenly fills.
+  void ExpectLosses();
+
   // Drives the actor on the calling thread until Stop.
   void Run(Actor& actor);
 

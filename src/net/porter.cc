@@ -1,10 +1,6 @@
 #include "net/porter.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-
 #include "base/log.h"
-#include "base/trial.h"
 #include "net/clock.h"
 #include "net/handshake.h"
 #include "wire/frame.h"
@@ -65,19 +61,13 @@ Task<void> Porter::RunOutbound(LinkPtr link, std::function<void(const absl::Stat
   }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
   if (!absl::IsUnavailable(dialled)) answered(dialled);
+  if (dialled.ok() && expects_losses_) RetransmitPromptly(link->stream->socket());
   if (dialled.ok()) co_await ReceiveAll(link);
   recently_failed_[peer] = Now();
   Drop(*link);
 }
 
 Task<void> Porter::ReceiveAll(LinkPtr link) {
-  const auto set = [&](int level, int option, int value) {
-    if (KVTARN_TRIAL(DIALLED) && link->inbound) return;
-    if (value != 0) setsockopt(link->stream->socket().get(), level, option, &value, sizeof value);
-  };
-  set(SOL_SOCKET, SO_PRIORITY, KVTARN_TRIAL(PRIORITY));
-  set(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, KVTARN_TRIAL(THIN));
-  set(IPPROTO_TCP, /*TCP_RTO_MIN_US*/ 45, KVTARN_TRIAL(RTO));
   link->open = true;
   link->abort_at = kNever;
   StartSending(link);
@@ -165,13 +155,6 @@ void Porter::Sweep() {
   const Instant now = Now();
   const std::vector<std::string> tokens = identity_.Tokens();
   for (const auto& [line, link] : links_) {
-    if (KVTARN_TRIAL(FOLLOW) && link->open && !link->inbound) {
-      tcp_info info{};
-      socklen_t length = sizeof info;
-      getsockopt(link->stream->socket().get(), IPPROTO_TCP, TCP_INFO, &info, &length);
-      const int floor = std::clamp<int>(KVTARN_TRIAL(FOLLOW) * info.tcpi_rtt, KVTARN_TRIAL(RTO), 200'000);
-      setsockopt(link->stream->socket().get(), IPPROTO_TCP, 45, &floor, sizeof floor);
-    }
     if (now >= std::min(link->abort_at, link->frame_due) || link->line->rights.RevokedBy(tokens))
       link->stream->Abort();
   }

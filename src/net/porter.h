@@ -36,6 +36,8 @@ class Porter {
   void Accept(LinePtr line, Fd socket);
   // The same, whatever happens. `answered` hears how the server took the handshake, if it did answer.
   void Dial(LinePtr line, std::function<void(const absl::Status&)> answered);
+  // Lines that are dialled from now on RetransmitPromptly.
+  void ExpectLosses() { expects_losses_ = true; }
 
   void Send(const Shipment& shipment);
   void HangUpAll();
@@ -69,6 +71,7 @@ class Porter {
   asio::io_context& io_;
   const Identity& identity_;
   Inbox& inbox_;
+  bool expects_losses_ = false;
   absl::flat_hash_map<uint64_t, LinkPtr> links_;
   absl::flat_hash_map<Address, Instant> recently_failed_;
 };

@@ -88,6 +88,14 @@ void PreferCubic(const Fd& socket) {
   }
 }
 
+void RetransmitPromptly(const Fd& socket) {
+  constexpr int kRtoMinOption = 45;  // TCP_RTO_MIN_US, which older headers lack.
+  const int on = 1;
+  const int floor_us = 50'000;  // Above the 40 ms for which a receiver may delay its acknowledgement.
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &on, sizeof on);
+  setsockopt(socket.get(), IPPROTO_TCP, kRtoMinOption, &floor_us, sizeof floor_us);
+}
+
 void LimitReceiveBuffers(const Fd& listener, int bytes) {
   setsockopt(listener.get(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
 }

@@ -49,6 +49,10 @@ void LimitReceiveBuffers(const Fd& listener, int bytes);
 // if the host allows it. Any other choice of the host's stands.
 void PreferCubic(const Fd& socket);
 
+// For a connection that carries too little to reveal a lost packet by the next: has the kernel send it again
+// without doubling its pauses and, from Linux 6.15, after 50 ms instead of 200.
+void RetransmitPromptly(const Fd& socket);
+
 // Lets this process open as many files as the system allows.
 void RaiseFileLimit();
 // Has the kernel make room now for some thousands of descriptors. Left to itself it doubles a process's table

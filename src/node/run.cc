@@ -60,6 +60,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   const bool lends = options.identity.tls_dir.empty();
   net::Workers workers(options.threads, lends ? net::Workers::Bursts::kShort : net::Workers::Bursts::kLong);
   net::ActorLoop loop(options.identity);
+  loop.ExpectLosses();
   SharedNode* shared = nullptr;
   const auto post = [&](std::function<void(Instant)> event) {
     loop.Post([&shared, event = std::move(event)](Instant) {

@@ -1,6 +1,5 @@
 // Finding a key's replicas for a reader, and leasing them.
 #include "base/probe.h"
-#include "base/trial.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
 
@@ -23,13 +22,10 @@ using Candidates = absl::InlinedVector<Candidate, 4>;
 Candidates Rank(const Leader& leader, const Record& record, const std::string& local_node) {
   Candidates candidates;
   for (const Replica& replica : record.replicas) {
-    if (!leader.attachments.IsOpen(replica.slot)) continue;
+    if (!leader.attachments.IsVisible(replica.slot)) continue;
     const Node& node = leader.attachments.NodeOf(replica.slot);
-    const bool crowded = node.stats.link().sending().stream_bytes_per_s() > 0;
-    const bool offered = KVTARN_TRIAL(OFFER) == 1 || (KVTARN_TRIAL(OFFER) == 2 && crowded);
-    if (!node.present() && !(offered && node.connected)) continue;
     const bool local = !local_node.empty() && node.name == local_node;
-    const uint64_t rank = uint64_t{!node.reachable()} << 63 | uint64_t{replica.tier == Tier::kSsd} << 62 |
+    const uint64_t rank = uint64_t{!node.connected} << 63 | uint64_t{replica.tier == Tier::kSsd} << 62 |
                           uint64_t{!local} << 61 | uint64_t{node.slow} << 60 |
                           leader.tenure.commons().random.Next() >> 4;
     candidates.push_back({rank, &replica, &node, local});
@@ -84,7 +80,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   answer.set_outcome(wire::LookupAnswer::HIT);
   ToWire(record->object, answer.mutable_object());
   AddLocations(candidates, answer);
-  if (!request.will_read() || !candidates.front().node->present()) return;
+  if (!request.will_read()) return;
   leader.fan_out.Direct(*record, request, answer);
   // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
   if (const Candidate& best = candidates.front(); best.node->slow && !best.local) {

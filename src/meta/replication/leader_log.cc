@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/trial.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -99,7 +98,7 @@ void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
 
 void LeaderLog::Nudge() {
   if (const Follower* follower = joiner(); follower != nullptr && follower->standing != Standing::kProposed) {
-    const Duration patience = (follower->standing == Standing::kCopying ? 4 : 1) * peers_.patience();
+    const Duration patience = (follower->standing == Standing::kCopying ? 4 : 1) * timing_.copy_silence;
     const bool stuck =
         follower->joined_at != 0 &&
         (Lag(follower->acked) > patience || tail_.Bytes(follower->acked, last()) > kMaxJoinerBacklogBytes);
@@ -207,8 +206,7 @@ const Follower* LeaderLog::joiner() const {
 
 bool LeaderLog::Stalled(Incarnation id) const {
   const auto follower = std::ranges::find(followers_, id, &Follower::id);
-  return follower != followers_.end() &&
-         Lag(follower->acked) > (KVTARN_TRIAL(DROP) ? timing_.copy_silence : peers_.patience());
+  return follower != followers_.end() && Lag(follower->acked) > timing_.copy_silence;
 }
 
 }  // namespace kvtarn::meta

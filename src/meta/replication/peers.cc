@@ -1,7 +1,6 @@
 #include "meta/replication/peers.h"
 
 #include "base/probe.h"
-#include "base/trial.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -11,6 +10,14 @@ constexpr int kFailuresOfTheDead = 2;
 
 // An echo that is this many heartbeats old took more than two of them to come back.
 constexpr uint64_t kBeatsOfTheSlow = 3;
+
+// On a quiet network, the latest echo is at most this many heartbeats old when the next one comes.
+constexpr int64_t kBeatsOfThePunctual = 2;
+// Patience is this many times the lateness seen, and at most this many times the usual: still under a second.
+constexpr int kMarginOverLateness = 4;
+constexpr int kMostPatience = 3;
+// Lateness is forgotten by this fraction at each heartbeat, which halves it in five seconds.
+constexpr int kFading = 256;
 
 }  // namespace
 
@@ -48,16 +55,37 @@ bool Peers::Hear(const wire::Replication& frame) {
     const bool prompt = beat_ - frame.echo() < kBeatsOfTheSlow;
     const bool was_silent = Silent(it->first);
     if (peer.echo != 0 && (was_silent || (prompt && Slow(it->first)))) Shun(it->first);
-    if (prompt) peer.prompt_at = awake_, peer.behind_for = {};
-    if (peer.echo != 0) {
-      const Duration age = static_cast<int64_t>(beat_ - peer.echo) * timing_.copy_heartbeat;
-      peer.worst_age = std::max(peer.worst_age, std::min(age, KVTARN_TRIAL(CAP) * timing_.copy_silence));
+    if (was_silent || peer.echo == 0) peer.returned_at = awake_;
+    NoteLateness(peer);
+    if (prompt) {
+      peer.prompt_at = awake_;
+      peer.lagged_for = {};
     }
     peer.echo = frame.echo();
     peer.echoed_at = awake_;
     peer.failed_connections = 0;
   }
   return true;
+}
+
+// One that is catching up after an outage of its own says nothing about the network.
+void Peers::NoteLateness(Peer& peer) {
+  if (awake_ - peer.returned_at < timing_.copy_silence) return;
+  const int64_t beats_late = static_cast<int64_t>(beat_ - peer.echo) - kBeatsOfThePunctual;
+  peer.lateness = std::clamp(beats_late * timing_.copy_heartbeat, peer.lateness, MostPatience());
+}
+
+Duration Peers::MostPatience() const { return kMostPatience * timing_.copy_silence; }
+
+// It follows the best peer, since going on without a server helps only if some other is easier to reach.
+void Peers::ReviewPatience() {
+  std::optional<Duration> least;
+  for (auto& [id, peer] : peers_) {
+    peer.lateness -= peer.lateness / kFading;
+    const bool long_lost = awake_ - peer.echoed_at > 2 * MostPatience();
+    if (!long_lost) least = std::min(least.value_or(peer.lateness), peer.lateness);
+  }
+  patience_ = std::clamp(kMarginOverLateness * least.value_or(0s), timing_.copy_silence, MostPatience());
 }
 
 bool Peers::Disconnected(const Address& address) {
@@ -73,20 +101,10 @@ bool Peers::Beat(Instant now) {
   if (now < next_beat_) return false;
   next_beat_ = now + timing_.copy_heartbeat;
   ++beat_;
-  Duration least = Duration::max();
-  const bool any_prompt = std::ranges::any_of(peers_, [&](const auto& other) {
-    return other.second.echo != 0 && awake_ - other.second.prompt_at < timing_.copy_silence / 2;
-  });
+  ReviewPatience();
+  const bool one_is_prompt = OneIsPrompt();
   for (auto& [id, peer] : peers_) {
-    if (any_prompt) peer.behind_for += timing_.copy_heartbeat;
-    peer.worst_age -= peer.worst_age / 256;
-    if (awake_ - peer.echoed_at < 10 * timing_.copy_silence) least = std::min(least, peer.worst_age);
-  }
-  if (least == Duration::max()) least = {};
-  patience_ = std::max(timing_.copy_silence,
-                       std::min(KVTARN_TRIAL(FACTOR) * least, KVTARN_TRIAL(CAP) * timing_.copy_silence));
-  if (KVTARN_TRIAL(FIXED)) patience_ = KVTARN_TRIAL(FIXED) * timing_.copy_silence;
-  for (auto& [id, peer] : peers_) {
+    if (one_is_prompt) peer.lagged_for += timing_.copy_heartbeat;
     peer.frame_due = true;
     if (Responsive(id)) peer.record_version_sent = 0;  // In case it was lost.
   }
@@ -129,13 +147,14 @@ bool Peers::Silent(Incarnation id) const {
   return Gone(id) || peer.failed_connections == kFailuresOfTheDead || awake_ - peer.echoed_at > patience_;
 }
 
-bool Peers::Slow(Incarnation id) const {
-  if (KVTARN_TRIAL(WITNESS) && Of(id).behind_for < 10 * timing_.copy_silence) return false;
-  if (KVTARN_TRIAL(NOSLOW) && patience_ > timing_.copy_silence) return false;
-  if (id == self_ || awake_ - Of(id).prompt_at < 10 * timing_.copy_silence) return false;
-  return std::ranges::any_of(peers_, [&](const auto& other) {
-    return other.second.echo != 0 && awake_ - other.second.prompt_at < timing_.copy_silence / 2;
+bool Peers::OneIsPrompt() const {
+  return std::ranges::any_of(peers_, [&](const auto& peer) {
+    return peer.second.echo != 0 && awake_ - peer.second.prompt_at < timing_.copy_silence / 2;
   });
+}
+
+bool Peers::Slow(Incarnation id) const {
+  return Of(id).lagged_for >= 10 * timing_.copy_silence && OneIsPrompt();
 }
 
 bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()) || Slow(id); }
@@ -144,8 +163,10 @@ bool Peers::isolated() const {
   int lately_lost = 0;
   for (const auto& [id, peer] : peers_) {
     const Duration quiet = awake_ - peer.echoed_at;
-    if (quiet < patience_ / 2 && !Silent(id)) return false;
-    lately_lost += peer.holds_copies && quiet < 2 * patience_;
+    if (quiet < timing_.copy_silence / 2 && !Silent(id)) return false;
+    // Congestion refuses no connections, and a client that is refused waits only for Timing::Failover.
+    const Duration allowed = peer.failed_connections == kFailuresOfTheDead ? timing_.copy_silence : patience_;
+    lately_lost += peer.holds_copies && quiet < allowed + timing_.copy_silence;
   }
   return lately_lost >= 2;
 }

@@ -30,8 +30,6 @@ class Peers {
   Duration awake() const { return awake_; }
   void AdvanceClock(Instant now);
 
-  Duration patience() const { return patience_; }
-
   // Follows the record's list of servers.
   void Track(const PoolRecord& record);
   // Returns false for a frame that is not from a known peer to this incarnation.
@@ -53,7 +51,7 @@ class Peers {
   bool Silent(Incarnation id) const;
   // It has been slow to answer for a long time, and since another peer is prompt, the fault is not here.
   bool Slow(Incarnation id) const;
-  // Whether to go on without it. A server that hears nobody suspects itself first, and waits twice as long,
+  // Whether to go on without it. A server that hears nobody suspects itself first, and waits longer,
   // so that the other side of a partition gets to etcd before it.
   bool Failed(Incarnation id) const;
   bool isolated() const;
@@ -79,8 +77,9 @@ class Peers {
     uint64_t echo = 0;
     Duration echoed_at{};
     Duration prompt_at{};
-    Duration worst_age{};
-    Duration behind_for{};
+    Duration returned_at{};      // From silence.
+    Duration lagged_for{};       // Since it was last prompt, but only while another peer was.
+    Duration lateness{};         // The worst of its recent echoes.
     int failed_connections = 0;  // Since it last echoed.
     uint64_t record_version = 0;
     uint64_t record_version_sent = 0;
@@ -95,12 +94,17 @@ class Peers {
 
   // A blank for this server itself, or one that is gone.
   const Peer& Of(Incarnation id) const;
+  bool OneIsPrompt() const;
+  void NoteLateness(Peer& peer);
+  void ReviewPatience();
+  Duration MostPatience() const;
 
   Incarnation self_;
   const Timing& timing_;
   Outbox& outbox_;
   absl::btree_map<Incarnation, Peer> peers_;
   Duration awake_{};
+  // The silence that is put up with: copy_silence, or more if every peer has lately been late.
   Duration patience_ = timing_.copy_silence;
   Instant last_turn_ = kNever;
   Instant next_beat_{};

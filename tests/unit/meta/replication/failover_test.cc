@@ -88,6 +88,87 @@ TEST(Failover, ServersThatAreAllFarApartKeepTheirCopies) {
   EXPECT_EQ(pool.etcd_value, before);
 }
 
+// Queues fill on every link, and stay full.
+void Congest(TestPool& pool) {
+  for (Duration delay = 10ms; delay <= 140ms; delay += 10ms) {
+    for (int server = 0; server < 3; ++server) pool[server].extra_delay = delay;
+    pool.Run(30ms);
+  }
+  pool.Run(4s);
+}
+
+TEST(Failover, CongestionDeposesNobody) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  pool.write_chance = 0;
+  const std::string before = pool.etcd_value;
+  Congest(pool);
+  pool[0].unheard_by = {1, 2};
+  pool.Run(600ms);
+  pool[0].unheard_by = {};
+  pool.Run(2s);
+  EXPECT_EQ(pool.etcd_value, before);
+}
+
+TEST(Failover, TheLastServerOutOfAJamIsNotCalledSlow) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  const std::string before = pool.etcd_value;
+  for (int server = 0; server < 3; ++server) pool[server].extra_delay = 100ms;
+  pool.Run(5s);
+  pool[0].extra_delay = pool[1].extra_delay = {};
+  pool.Run(2s);
+  EXPECT_EQ(pool.etcd_value, before);
+}
+
+TEST(Failover, PatienceIsBoundedAndComesOnlyOfCongestion) {
+  const auto outages = [](TestPool& pool) {
+    for (int server = 0; server < 3; ++server) {
+      pool[server].paused = true;
+      pool.Run(1s);
+      pool[server].paused = false;
+      pool.Run(200ms);
+    }
+  };
+  const auto one_far_away = [](TestPool& pool) {
+    pool[0].extra_delay = 250ms;
+    pool.Run(2s);
+  };
+  const struct {
+    std::string_view past;
+    std::function<void(TestPool&)> inject;
+    Duration since;
+    Duration bound;
+  } scenarios[] = {
+      {"congestion", Congest, 0s, 1s},
+      {"congestion, long ago", Congest, 20s, 450ms},
+      {"each server paused in turn", outages, 0s, 450ms},
+      {"only this server was late", one_far_away, 0s, 450ms},
+  };
+  for (const auto& scenario : scenarios) {
+    SCOPED_TRACE(scenario.past);
+    TestPool pool(3);
+    ASSERT_TRUE(pool.Settle());
+    scenario.inject(pool);
+    pool.Heal();
+    ASSERT_TRUE(pool.Settle());
+    pool.Run(scenario.since);
+    pool[0].paused = true;
+    EXPECT_LT(pool.RunUntilServing(), scenario.bound);
+  }
+}
+
+TEST(Failover, CongestionDoesNotDelayTheSurvivorOfTwoThatAreKilled) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  Congest(pool);
+  pool.Heal();
+  ASSERT_TRUE(pool.Settle());
+  pool.Kill(0);
+  pool.Kill(1);
+  EXPECT_LT(pool.RunUntilServing(), 750ms);
+}
+
 TEST(Failover, ServersThatWerePausedTogetherBlameNobody) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
