@@ -192,8 +192,12 @@ No test has ever seen a client return a wrong byte.
   by* the fuzzer of messages, under the undefined-behaviour sanitizer. *Missed by* the simulator, which is not built with it.
 - **With 200 clients at three times the capacity, no call finished** ([overload.md](overload.md)). *Found by* `kvtarn bench replay`.
   *Missed by* the cluster test, which had two clients, and the simulator, whose links have no capacity.
-- **Open: a node whose link is swamped can be called absent,** and new readers are then turned away ([fan-out.md](fan-out.md)). *Found by*
-  `kvtarn bench fanout` on real links with fan-out off. *Missed by* every run under `--max-rate`, which does not hold up heartbeats.
+- **A node whose link was swamped was called absent,** and new readers were turned away. It is now [rare](busy-is-not-dead.md). *Found by*
+  `kvtarn bench fanout` on real links with fan-out off. *Missed by* every run under `--max-rate`, which loses no heartbeats.
+- **The last metadata server to come out of a jam was deposed as slow,** though all had been as late. *Found by*
+  `tools/measure-congestion`. *Missed by* the unit test, whose delays never ended, and the simulator, which allows any failover.
+- **Open: metadata servers still depose each other on links that lose many packets,** or whose round trips pass a second
+  ([busy-is-not-dead.md](busy-is-not-dead.md)). *Found by* `tools/measure-congestion`, and on real links.
 - **Past their capacity the metadata servers answered 2% of their load,** and went on working through repeats after it had ended.
   See [metadata-speed.md](metadata-speed.md). *Found by* an audit of `kvtarn bench meta --ramp` that did not end. *Missed by* the
   simulator, whose servers take no time.

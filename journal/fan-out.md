@@ -58,6 +58,7 @@ the node, where transfers take short turns, into the network.
 800 streams, a node's heartbeats do not get through its link for 1.5 s. A reader then gave up as soon as one of its streams
 stalled for 0.75 s. It now reads on while any stream from that node advances. With that, 15 of 100 failed, and the median
 waited 34 s, of a possible 32. Nothing gives heartbeats a way past payload on a full link, short of `--max-rate`.
+(The heartbeats [turned out](busy-is-not-dead.md) to be lost rather than queued, and are now sent again sooner.)
 
 ## The choices
 

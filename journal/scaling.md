@@ -60,4 +60,4 @@ Our traffic was also harsher than we had meant: its 80 copies of one trace burst
 each copy started at another point, the same load caused no failover and no failure.
 
 Left: a node repeats an eviction every 100 ms, a Put costs four frames between node and leader, and silence is judged by a
-fixed time however slow the network has lately been.
+fixed time however slow the network has lately been. (That last has [since changed](busy-is-not-dead.md).)
