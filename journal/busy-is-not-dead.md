@@ -19,7 +19,7 @@ was "slow" if it had been late for 3 s and another was prompt *now*, so the last
 
 ## The options
 
-All are behind switches in TRIAL. Runs are 40 s, and a range covers all that were made.
+All are behind switches in f04497c, and f2071ea keeps the winners. Runs are 40 s, and a range covers all that were made.
 
 | A node behind a shallow queue | Runs | Absences | Restores "unavailable" | |
 |---|---|---|---|---|
