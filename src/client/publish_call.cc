@@ -1,7 +1,5 @@
 #include "client/publish_call.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -13,6 +11,7 @@ constexpr size_t kMaxCopiesPerStream = 128;
 // Space that is reserved for a slow write has already been taken from the cache, so little may be under way.
 constexpr Duration kLongestBacklog = 300ms;
 // Nodes may hold a publish back for restores: for this long in all, and at most a tenth of its time.
+constexpr Duration kPatience = 150ms;
 
 }  // namespace
 
@@ -20,7 +19,7 @@ PublishCall::PublishCall(Context& context, Instant now, Instant deadline, const 
                          std::vector<ConstPieces> buffers, std::function<void(std::vector<PutResult>)> done)
     : Call(context, deadline),
       done_(std::move(done)),
-      patient_until_(now + std::min<Duration>(KVTARN_TRIAL("patience", 150) * 1ms, (deadline - now) / 10)),
+      patient_until_(now + std::min(kPatience, (deadline - now) / 10)),
       moved_at_(now) {
   for (uint32_t i = 0; i < keys.size(); ++i) {
     puts_.emplace_back(context, keys[i], i, std::move(buffers[i]), [this] { Wake(); });
@@ -33,7 +32,7 @@ void PublishCall::Expire(StopReason /*why*/) {
 
 Instant PublishCall::Advance(Instant now) {
   held_back_ = false;
-  while (streams_.size() < static_cast<size_t>(KVTARN_TRIAL("streams", kStreams)) && StartStream(now)) {
+  while (streams_.size() < kStreams && StartStream(now)) {
   }
   if (!streams_.empty()) moved_at_ = now;
   if (held_back_ && streams_.empty() && HeldBackTooLong(now, moved_at_, deadline())) RefuseUnsent();

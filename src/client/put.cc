@@ -4,8 +4,6 @@
 #include "client/crowding.h"
 #include "wire/convert.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -27,7 +25,7 @@ Instant Put::Poll(Instant now, bool advancing) {
     if (now < due_at_) return due_at_;
     phase_ = Phase::kClaiming;
     attempt_ = context_.random.Next() | 1;
-    if (attempts_++ == 0 && KVTARN_TRIAL("avoid", 1)) avoid_ = context_.health.Suspects(now);
+    if (attempts_++ == 0) avoid_ = context_.health.Suspects(now);
     AskForClaim(now, false);
   }
   if (phase_ != Phase::kCopying || question_ != Tag{}) return kNever;

@@ -5,8 +5,6 @@
 #include "client/lookup_call.h"
 #include "wire/convert.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -126,7 +124,7 @@ void RestoreCall::Watch(Instant now, Stream& stream) {
   if (slow && !stream.from_ssd) transfer.ReportSlow(now, context_);
   for (const auto& [index, stripe] : stream.stripes) {
     ChunkRead& read = chunks_[index].read;
-    if (slow && KVTARN_TRIAL("move", 1) && read.LeaveIfBetterElsewhere(now, transfer.node, transfer.bytes_moved > 0)) {
+    if (slow && read.LeaveIfBetterElsewhere(now, transfer.node, transfer.bytes_moved > 0)) {
       KVTARN_REACHED("client_left_a_slow_replica");
       ++context_.counters.slow_transfers_moved;
       context_.health.Suspect(now, transfer.node);
