@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/log.h"
-#include "base/probe.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -47,32 +46,40 @@ double Stragglers::CountReports(Instant now) {
 
 void Stragglers::Tick(Instant now) {
   const double total = CountReports(now);
+  for (const NodeId id : std::vector(marked_)) {
+    if (now >= records_[Raw(id)].marked_until || !fleet_[id].present()) Unmark(id);
+  }
   const uint32_t nodes = fleet_.heard();
-  uint32_t marked = 0;
-  for (uint32_t i = 0; i < fleet_.size(); ++i) {
-    Node& node = fleet_[NodeId{i}];
-    if (node.slow && (now >= records_[i].marked_until || !node.present())) {
-      KVTARN_LOG(kInfo, "node is no longer marked as slow", {"node", node.name});
-      node.slow = false;
-    }
-    marked += node.slow;
-  }
   if (nodes < kLeastNodes) return;
-
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
-    Node& node = fleet_[NodeId{i}];
-    Record& record = records_[i];
-    if (record.reports < kEvidence * (1 + (total - record.reports) / (nodes - 1))) continue;
-    if (!node.slow) {
-      if (marked >= std::max(1U, nodes / kNodesPerMark)) continue;
-      KVTARN_LOG(kWarn, "node is slow; steering clients away from it", {"node", node.name});
-      node.slow = true;
-      ++marked;
-      const bool again = record.marked_until > now - kLongestTerm;
-      record.term = again ? std::min(4 * record.term, kLongestTerm) : kShortestTerm;
-    }
-    record.marked_until = now + record.term;
+    const double reports = records_[i].reports;
+    if (reports >= kEvidence * (1 + (total - reports) / (nodes - 1))) Mark(now, NodeId{i});
   }
+}
+
+void Stragglers::Mark(Instant now, NodeId id) {
+  Record& record = records_[Raw(id)];
+  if (!fleet_[id].slow) {
+    if (marked_.size() >= std::max(1U, fleet_.heard() / kNodesPerMark)) {
+      // One that nobody has named lately may have recovered, and this one is doing harm now.
+      const auto reports_of = [&](NodeId each) { return records_[Raw(each)].reports; };
+      const NodeId quietest = std::ranges::min(marked_, {}, reports_of);
+      if (kEvidence * reports_of(quietest) > record.reports) return;
+      Unmark(quietest);
+    }
+    KVTARN_LOG(kWarn, "node is slow; steering clients away from it", {"node", fleet_[id].name});
+    fleet_[id].slow = true;
+    marked_.push_back(id);
+    const bool again = record.marked_until > now - kLongestTerm;
+    record.term = again ? std::min(4 * record.term, kLongestTerm) : kShortestTerm;
+  }
+  record.marked_until = now + record.term;
+}
+
+void Stragglers::Unmark(NodeId id) {
+  KVTARN_LOG(kInfo, "node is no longer marked as slow", {"node", fleet_[id].name});
+  fleet_[id].slow = false;
+  std::erase(marked_, id);
 }
 
 }  // namespace kvtarn::meta

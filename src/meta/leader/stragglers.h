@@ -31,9 +31,12 @@ class Stragglers {
 
   // Returns the reports of all nodes together.
   double CountReports(Instant now);
+  void Mark(Instant now, NodeId id);
+  void Unmark(NodeId id);
 
   Fleet& fleet_;
-  std::vector<Record> records_;                                          // By node.
+  std::vector<Record> records_;  // By node.
+  std::vector<NodeId> marked_;
   absl::flat_hash_map<std::string, absl::flat_hash_set<Address>> news_;  // Since the last tick.
   Instant last_tick_{};
 };

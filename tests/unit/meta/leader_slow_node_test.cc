@@ -69,6 +69,16 @@ TEST_F(SlowNodeTest, AMarkLapsesButLastsLongerEachTime) {
   EXPECT_THAT(Slow(), IsEmpty());
 }
 
+TEST_F(SlowNodeTest, ANodeThatHasGoneQuietGivesUpItsMarkToOneThatIsNamedNow) {
+  for (int term = 0; term < 2; ++term) {
+    Report({"a"});
+    Pass(10s);
+  }
+  ASSERT_THAT(Slow(), ElementsAre("a"));
+  Report({"b"});
+  EXPECT_THAT(Slow(), ElementsAre("b"));
+}
+
 TEST_F(SlowNodeTest, ItIsReadLastAndWrittenToOnlyIfItMustBe) {
   const std::string slow = Put(1, 2).at(0).node();
   Report({slow});
