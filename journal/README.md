@@ -32,6 +32,7 @@ If you read only three, read the first of each of the first three tables.
 | [ssd-saturation](ssd-saturation.md) | What should a node do when its disk cannot keep up? |
 | [metadata-speed](metadata-speed.md) | What limits a metadata server? |
 | [overload](overload.md) | What happens at three times the capacity, or with 900 writers of one key? |
+| [slow-nodes](slow-nodes.md) | What does one bad link do to every restore, and who can notice it? |
 | [busy-is-not-dead](busy-is-not-dead.md) | Why was a server on a full link taken for dead, and what stops that without slowing a failover? |
 | [fan-out](fan-out.md) | How do 900 readers get one prompt? |
 | [scaling](scaling.md) | Do waits grow with the pool? |

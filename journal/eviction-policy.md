@@ -81,4 +81,15 @@ Two replicas halve the cache and so double its pace, and an object goes when eit
 points there, and 7 on traffic whose pauses are about as long as the cache lasts. A real pool lost 5.8 on such traffic, before the
 change to 1/256. Both effects shrink as nodes grow: at 96 GB a node holds 4,000 chunks, for minutes.
 
+With two replicas, runs that moved many streams to the other replica also lost most hits, so we suspected the client. It was not
+that. On three seeds of 14 s of mixed traffic (`f5189de`, with switches in `KVTARN_TRIAL`):
+
+| | Points against the ideal LRU | p99, ms |
+|---|---|---|
+| As built | -3.1, -2.6, -4.9 | 55, 99, 86 |
+| Puts do not avoid a node that was slow to read | -3.1, -2.7, -4.5 | 62, 92, 72 |
+| No stream is moved | -4.0, -2.6, -4.4 | 54, 97, 90 |
+| Puts give way for 50 ms, not 150 | -3.3, -2.2, -4.0 | 77, 108, 118 |
+| Eight streams to a publish, not four | -3.5, -2.0, -4.8 | 61, 101, 115 |
+
 Very small nodes are bad. With 256 nodes of 64 MB, two or three chunks each, the hit rate was 22 points under the ideal.

@@ -71,6 +71,8 @@ idle thread, and each `post` by which a transfer yielded woke another. A busy so
 ## Wrong guesses, and what was not tried
 
 - Smaller socket buffers, to keep packets in the cache, made a plain loop slower. `SO_RCVLOWAT` changed nothing.
+- Pipes of 256 KiB would let an unprivileged user lend to four times as many readers at once (`ad11099`). They cost nodes 4 to 7%
+  more CPU, and p99 was 3 to 13% higher in three pairs of runs, so the pipes stay at 1 MiB.
 - Slowing publishes to one stream was expected to clear the way for restores. It did not show, and it cost hits.
 - io_uring was not built for the network. With a system call for each 256 KiB to 1 MiB, entering the kernel does not appear in
   the profile, and its zero-copy send copies on loopback anyway.

@@ -28,6 +28,9 @@ struct alignas(64) Node {
   bool present() const { return presence == Presence::kPresent; }
   bool reachable() const { return present() && connected; }
   bool takes_replicas() const { return reachable() && !draining; }
+  double capacity_bytes() const {
+    return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
+  }
 
   Presence presence = Presence::kAbsent;
   bool connected = false;

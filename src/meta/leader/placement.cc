@@ -56,11 +56,9 @@ void Placement::Reweigh() {
     const double correction =
         age == 0 || age_sum == 0 ? kMaxCorrection
                                  : std::clamp(age * full_nodes / age_sum, 1 / kMaxCorrection, kMaxCorrection);
-    const double capacity =
-        static_cast<double>(node.stats.memory_bytes()) + static_cast<double>(node.stats.ssd_bytes());
-    if (!node.present() || capacity == 0) continue;
+    if (!node.present() || node.capacity_bytes() == 0) continue;
     Share& share = shares_[i];
-    share.weight = capacity * correction;
+    share.weight = node.capacity_bytes() * correction;
     // A newcomer is owed nothing, and each server fits it in somewhere else.
     if (share.due < latest_turn_ || share.due == 0)
       share.due = latest_turn_ + random_.Fraction() * kLeastTurnBytes / share.weight;

@@ -8,7 +8,7 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr Duration kMemory = 2s;
-// A node needs this many reports, and as many again for each that the average other node has.
+// A node needs this many reports, and as many again for each that the others' would lead one to expect.
 constexpr double kEvidence = 4;
 // A node that is soon found slow again is marked for four times as long.
 constexpr Duration kShortestTerm = 4s;
@@ -27,25 +27,28 @@ void Stragglers::Hear(const std::string& address, const Address& client) {
   if (clients.size() < kMaxClientsPerTick) clients.insert(client);
 }
 
-double Stragglers::CountReports(Instant now) {
+Stragglers::Totals Stragglers::CountReports(Instant now) {
   const double kept = std::exp(-ToSeconds(now - std::exchange(last_tick_, now)) / ToSeconds(kMemory));
   records_.resize(fleet_.size());
-  double total = 0;
+  Totals total;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
     const Node& node = fleet_[NodeId{i}];
     double& reports = records_[i].reports;
-    // What was said of a node that had died says nothing of its next life.
-    reports = node.present() ? reports * kept : 0;
-    if (const auto named = news_.find(node.address); named != news_.end() && node.present())
-      reports += static_cast<double>(named->second.size());
-    total += reports;
+    if (!node.present()) {
+      reports = 0;  // What was said of a node that had died says nothing of its next life.
+      continue;
+    }
+    const auto named = news_.find(node.address);
+    reports = reports * kept + (named == news_.end() ? 0 : static_cast<double>(named->second.size()));
+    total.reports += reports;
+    total.capacity_bytes += node.capacity_bytes();
   }
   news_.clear();
   return total;
 }
 
 void Stragglers::Tick(Instant now) {
-  const double total = CountReports(now);
+  const Totals total = CountReports(now);
   for (const NodeId id : std::vector(marked_)) {
     if (now >= records_[Raw(id)].marked_until || !fleet_[id].present()) Unmark(id);
   }
@@ -53,7 +56,11 @@ void Stragglers::Tick(Instant now) {
   if (nodes < kLeastNodes) return;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
     const double reports = records_[i].reports;
-    if (reports >= kEvidence * (1 + (total - reports) / (nodes - 1))) Mark(now, NodeId{i});
+    if (reports < kEvidence) continue;
+    // A large node has a large share of all transfers, and so of those that lag.
+    const double capacity = fleet_[NodeId{i}].capacity_bytes();
+    const double share = std::max(1.0 / (nodes - 1), capacity / (total.capacity_bytes - capacity + 1));
+    if (reports >= kEvidence * (1 + share * (total.reports - reports))) Mark(now, NodeId{i});
   }
 }
 

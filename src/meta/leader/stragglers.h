@@ -29,8 +29,13 @@ class Stragglers {
     Instant marked_until = Instant::min();
   };
 
-  // Returns the reports of all nodes together.
-  double CountReports(Instant now);
+  // Of the nodes that are present.
+  struct Totals {
+    double reports = 0;
+    double capacity_bytes = 0;
+  };
+
+  Totals CountReports(Instant now);
   void Mark(Instant now, NodeId id);
   void Unmark(NodeId id);
 

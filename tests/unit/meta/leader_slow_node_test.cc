@@ -52,6 +52,16 @@ TEST_F(SlowNodeTest, OnlyANodeThatStandsOutIsMarked) {
   EXPECT_THAT(Slow(), ElementsAre("a"));
 }
 
+TEST_F(SlowNodeTest, ALargeNodeMayBeNamedAsMuchMoreOftenAsItIsLarger) {
+  for (const std::string large : {"a", "nobody"}) {
+    for (auto& [name, node] : nodes_) node.memory_bytes = uint64_t{name == large ? 8U : 1U} << 30;
+    Pass(20s);
+    Report({"b", "c", "d"});
+    for (int i = 0; i < 8; ++i) Report({"a"});
+    EXPECT_EQ(Slow().empty(), large == "a");
+  }
+}
+
 TEST_F(SlowNodeTest, ClientsCannotHaveMuchOfThePoolAvoided) {
   AddNodes({"e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p"});
   for (int i = 0; i < 10; ++i) Report({"a", "b", "c"});
