@@ -119,6 +119,11 @@ No test has ever seen a client return a wrong byte.
   condemned them, and filled the 4,096 places that also bar removed replicas on absent nodes. Another node could then return with
   a removed key. Only a Remove's ghost now outlasts its node. *Found by* reading the code. *Missed by* the simulator and `faults`,
   whose pools are too small.
+- **A damaged replica came back, after its key had been removed.** A reader's complaint dropped it, its node froze before it was told,
+  and the key was put again and removed. Since 07193fa only a Remove's ghosts outlived their node, so this one was forgotten, and
+  adopted when the node returned. Promise 11 excuses an absent node, and the checksum would have stopped the bytes; but the leader
+  had known better. A damaged replica's ghost now stays too. *Found by* one simulated seed in a million, 731782933294 at 1ad15e4.
+  *Missed by* the fault runs, whose rot the node finds for itself.
 
 ## Deadlocks
 

@@ -83,7 +83,7 @@ struct Ghost {
   enum class Until : uint8_t {
     kLeaseEnds,
     kFreedOrNodeGone,
-    kFreed,  // Its key was removed, which a node that returns must not undo.
+    kFreed,  // It was removed or found damaged, which a node that returns must not undo.
   };
 
   bool condemned() const { return stays != Until::kLeaseEnds; }

@@ -117,7 +117,8 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
                        Instant leased_until) {
   EraseFreed();
-  const auto stays = cause == Cause::kRemoved ? Ghost::Until::kFreed : Ghost::Until::kFreedOrNodeGone;
+  const bool barred = cause == Cause::kRemoved || cause == Cause::kDamaged;
+  const auto stays = barred ? Ghost::Until::kFreed : Ghost::Until::kFreedOrNodeGone;
   tenure_.Commit(SetGhost{replica, {.key = key, .leased_until = leased_until, .stays = stays, .node = node}});
   if (const std::optional<Slot> slot = SlotOf(node); slot && attachments_.IsOpen(*slot))
     return Remind(replica);

@@ -208,6 +208,25 @@ TEST_F(LeaderTest, ABadReplicaDoesNotPoisonAHotKey) {
   }
 }
 
+TEST_F(LeaderTest, ABadReplicaDoesNotReturnWithANodeThatWasGivenUp) {
+  AddNodes({"a"});
+  const auto replicas = Put(1, 1);
+  AddNodes({"b", "c"});
+  nodes_["a"].silent = true;
+  wire::Message message;
+  wire::Complaint& complaint = *message.add_complaints();
+  *complaint.mutable_key() = KeyOf(1);
+  complaint.set_replica(replicas[0].replica());
+  complaint.set_wrong_object(true);
+  Send("reader", message);
+
+  Pass(2 * timing_.grace);
+  nodes_["a"].silent = false;
+  Pass(2 * timing_.grace);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
+  EXPECT_FALSE(Holds(replicas[0]));
+}
+
 TEST_F(LeaderTest, ASpareGoesAloneAndOnlyIfItHasATwin) {
   AddNodes({"a", "b"});
   const auto replicas = Put(1);
