@@ -61,10 +61,14 @@ on `98b3745`, and 211 to 213 on `3f5aa2c`. No run read a wrong byte.
 The ideal LRU keeps all eight nodes, so the hit rate cannot return to normal: a mark costs that node's space. The p99 leaves out the
 warm-up, in which the first mark falls. Until then, and again when a mark lapses, restores still wait: up to 0.9 s in these runs.
 
-**In a healthy pool** no node was marked in nine such runs, with 2 to 220 reports each. Their p99 went from 54, 58, 138, 123, 59, 82,
-174, 116 and 69 ms to 50, 89, 159, 145, 55, 73, 195, 120 and 78. That is higher in six of nine, and we cannot rule out a small cost.
-But the last six also had [smaller pipes](moving-bytes.md#wrong-guesses-and-what-was-not-tried), which cost CPU and were taken out
-again, and the host kept the cores waiting six times as long in the run of 89.
+**In a healthy pool** no node was marked in nine such runs, with 2 to 220 reports each. But p99 was higher in six of them, by up to
+half. One of those had a starved host, and four had [smaller pipes](moving-bytes.md#wrong-guesses-and-what-was-not-tried), which were
+taken out again. So we compared `44feee3` with the finished `1ad15e4`, on quiet machines. Again no node was marked.
+
+| p99, ms | chat, seed 211 | agent, 212 | shared, 213 | Seven eighths on SSD, 20 Gbit/s, seeds 7311 to 7313 |
+|---|---|---|---|---|
+| Before | 116 | 142 | 78 | 674, 767, 661 |
+| After | 129 | 126 | 68 | 626, 689, 626 |
 
 ## A wrong turn
 
