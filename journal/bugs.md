@@ -66,6 +66,10 @@ No test has ever seen a client return a wrong byte.
   shards, while a client's old connection to it was still timing out. That one failure ended every call that had waited 1.2 s.
   The 1.2 s now count from the failure. *Found by* `./dev test faults` (`saved`, once in about 100 runs of a pool). *Missed by* the
   simulator, which accepts "unavailable" once there have been faults.
+- **A server that had been cut off called a saved object unavailable.** Its nodes' connections recovered one by one, the last 1.6 s
+  after the cut. By then it had taken over from a killed leader, and the other holder had been stopped, so reads failed for 0.3 s.
+  For 3 s after it begins to hear nodes again, a server now has a reader ask again if it can reach no holder. *Found by*
+  `./dev test faults`, in one pool of twelve at 420 s. *Missed by* the simulator, which lets any read fail once faults have begun.
 
 ## Remove and Clear
 

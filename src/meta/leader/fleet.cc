@@ -110,6 +110,7 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
   const bool doubtful = 2 * heard_ < expected;
   // If it hears them again, it was cut off. Those still absent may have been running until this moment.
   const bool was_deaf = !doubtful && heard_ > heard_in_doubt_;
+  if (heard_ > heard_in_doubt_) hearing_due_ = listened_ + 2 * timing_.node_absent;
   heard_in_doubt_ = doubtful ? heard_ : UINT32_MAX;
 
   std::vector<NodeId> gone;

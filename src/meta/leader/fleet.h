@@ -83,6 +83,8 @@ class Fleet {
   bool AwaitsFirstHeartbeats() const;
   // Likewise: a node's connection has only just ended, as every node's does when a token is replaced.
   bool AwaitsReconnection() const { return listened_ < reconnection_due_; }
+  // Likewise: it has just begun to hear nodes again after missing most. Connections recover one by one.
+  bool RecoversHearing() const { return listened_ < hearing_due_; }
 
   // This server has listened for long enough that a node which it has not heard is really silent.
   bool KnowsWhoIsAbsent() const { return listened_ >= timing_.node_absent; }
@@ -105,6 +107,7 @@ class Fleet {
   Instant last_tick_{};
   Duration listened_{};
   Duration reconnection_due_{};
+  Duration hearing_due_{};
   uint32_t heard_ = 0;
   uint32_t heard_in_doubt_ = UINT32_MAX;  // At the last tick, if that was under half.
   uint64_t version_ = 0;

@@ -34,6 +34,13 @@ Candidates Rank(const Leader& leader, const Record& record, const std::string& l
   return candidates;
 }
 
+// No holder can be reached, but that may only be because this server is young or was cut off.
+bool MaySoonKnowBetter(const Fleet& fleet, const Record& record, const Candidates& candidates) {
+  if (candidates.empty() && fleet.AwaitsFirstHeartbeats()) return true;
+  return fleet.RecoversHearing() && candidates.size() < record.replicas.size() &&
+         (candidates.empty() || !candidates.front().node->connected);
+}
+
 // One replica from each node: a reader that turns away from a node gains nothing from its other tier.
 void AddLocations(const Candidates& candidates, wire::LookupAnswer& answer) {
   absl::InlinedVector<const Node*, kMaxLocations> named;
@@ -57,7 +64,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   const Key key = FromWire(request.key());
   const std::optional<Record> record = leader.removals.Find(key);
   const Candidates candidates = record ? Rank(leader, *record, request.local_node()) : Candidates();
-  if (record && candidates.empty() && tenure.fleet().AwaitsFirstHeartbeats()) {
+  if (record && MaySoonKnowBetter(tenure.fleet(), *record, candidates)) {
     return Defer(tenure.commons().outbox, from, request.tag(), wire::Deferral::NOT_LEADER);
   }
   auto& answer = tenure.Say<wire::LookupAnswer>(from);

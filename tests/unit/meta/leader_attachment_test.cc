@@ -148,6 +148,25 @@ TEST_F(TwoObjectsTest, OnceARebuildIsOverEvenAYoungerObjectDisplacesNothing) {
   EXPECT_FALSE(Holds(younger_[0]) || Holds(younger_[1]));
 }
 
+TEST_F(LeaderTest, ALeaderThatWasCutOffWaitsAWhileForTheLastHolderToBeHeard) {
+  AddNodes({"late", "dead"});
+  Put(1, 2);
+  AddNodes({"a", "b", "c"});
+  for (auto& [name, node] : nodes_) node.silent = true;
+  Pass(2 * timing_.node_absent);
+  for (auto& [name, node] : nodes_) node.silent = name == "late";
+  Pass(timing_.node_absent / 2);
+  EXPECT_EQ(Readable(1), std::set<std::string>{"dead"}) << "a holder that can be reached is named at once";
+
+  nodes_["dead"].silent = true;
+  leader_->Disconnected(now_, "dead");
+  wire::Message message;
+  *message.add_lookups()->mutable_key() = KeyOf(1);
+  EXPECT_EQ(Send("reader", message).deferrals_size(), 1);
+  Pass(2 * timing_.node_absent);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
+}
+
 TEST_F(LeaderTest, ALateNodesReplicasAreAdoptedUnlessTheKeyHasAnotherObject) {
   AddNodes({"late"});
   const auto kept = Put(1, 1);
