@@ -21,19 +21,21 @@ their author had read the source or the simulator. To repeat the check on one ma
 | One winner; "exists" needs another Put | 1 | `winners`, `exists` |
 | "Refused" and "exists" bytes are never read | 0 | `losers` |
 | A call ends, and leaves its buffers alone | its timeout | `deadline` (1 s of slack), `buffers` |
-| One or two metadata servers, or etcd, may fail with nothing lost | 0.35 s, 0.65 s, 0 s | `saved`: no read with 5 s may fail |
-| A shard with no copy is rebuilt from the nodes | lookups in 3 s, Puts 12 s later | `saved` (8 s), `liveness` |
+| One or two metadata servers, or etcd, may fail with nothing lost | 0.35 s, 0.65 s, 0 s; up to 0.6 s more after congestion | `saved`: no read with 5 s may fail |
+| A shard with no copy is rebuilt from the nodes | lookups in 3 s; Puts 12 s later, or after the last inventory | `saved` (8 s), `liveness` |
 | A dead writer's space returns | 5 s | `liveness` (10 s) |
 | Lost replicas are made again | "a bounded rate" | `liveness`: no problems within 45 s |
 | A Clear is final. So is a Remove, whatever crashes, but for absent nodes and old disks | 0 reads | `cleared`, `removed` |
 | A Remove acts once, confirmed or not: it takes no Put that began after it | 0 | `saved`, `winners` |
 | A Put acts once: its own retry never brings back what was removed or cleared | 0 reads | `removed`, `cleared` |
 | Shedding costs a restore, and never a saved object or a right answer | | `bytes`; `saved`, which excuses "overloaded" only as it does "timeout" |
+| A slow node, the copies made to bypass it, and congestion cost only time | | all, with `--slow-links`, which excuses nothing |
+| A FREE is repeated until its node confirms it | no space leaks | `liveness`: empty after the last Clear |
 | An etcd member replaced as a learner harms nothing | | all, with that fault |
 | SIGTERM ends a server cleanly; none dies by itself | | the nemesis, `crash` |
 
-The documents promise more than these histories can show. A second reader went through them again at 85bb820, and a third at
-d39c750, and found a test for each of the rest. All are in `tests/cluster` unless they say otherwise.
+The documents promise more than these histories can show. A second reader went through them again at 85bb820, a third at
+d39c750 and a fourth at 1ad15e4, and found a test for each of the rest. All are in `tests/cluster` unless they say otherwise.
 
 | Promise | Held by |
 |---|---|
@@ -44,6 +46,9 @@ d39c750, and found a test for each of the rest. All are in `tests/cluster` unles
 | A metadata server lets a burst wait, sheds only from a standing queue, and never sheds work under way | `tests/unit/net/inbox_test.cc` |
 | A saturated SSD skips demotions, but not for one writer; it turns restores away, but never a Get | `test_ssd`, `tests/unit/node/ssd/ssd_tier_test.cc`. No real process is tested for the second half. |
 | A Put gives way to restores, for 150 ms at most | `tests/unit/node/right_of_way_test.cc`. The load here has such Puts, but times them only against their deadlines. |
+| A slow node is marked, bypassed and tried again; one in eight at most | `test_slow_node`, `tests/unit/meta/leader_slow_node_test.cc` |
+| Congestion delays a failover by 0.6 s at most, and not for longer than 20 s | `tests/unit/meta/replication/failover_test.cc`. No real process is timed. |
+| A name server that hangs delays no deadline, and a disk that has failed no Remove | `tests/unit/net/stream_test.cc`, `tests/unit/node/ssd/ssd_tier_test.cc` |
 | A hot chunk spreads, and a relay's death costs only time | `test_fan_out` |
 | What was on SSD outlives a restart or a power cut; bad disks; the write budget | `test_ssd`, `test_bad_disks`. Clients cannot see tiers. |
 | A rolling restart fails no restore; drains; racks | `test_rolling_restart`, `test_repair` |
@@ -54,6 +59,9 @@ d39c750, and found a test for each of the rest. All are in `tests/cluster` unles
 
 Promise 2's 13.5 s was timed at d39c750, by pausing a node of a local pool. Servers that had heard it gave its replicas up 13.3 to
 13.5 s into the pause. One that was started 5 s into it did so 12.0 s after its own start. The promise now says both.
+
+Promise 9's times have twice been lengthened, for a large rebuild and for congestion. The requirements set no time for a failover.
+They ask that leases end within a stated bound and that no call block for ever, and promises 4 and 7 are unchanged.
 
 No history was recorded at the operator's size: 1,800 nodes, 900 writers of a key, or 30 million objects. Only benchmarks go there.
 
@@ -67,7 +75,65 @@ No history was recorded at the operator's size: 1,800 nodes, 900 writers of a ke
 - **Leases are judged by reads,** 1 to 1.8 s after a lookup, and not by the log: a deposed leader may log an eviction that never commits.
 - **Keys follow the clock,** so clients race for the same ones without talking, on any number of machines.
 
-## Results
+## The last check
+
+It was made by someone who had written none of the system until its two fixes, which another person read. It was made three times,
+on fresh seeds, because each of the first two found a bug. The checker and its limits were never changed.
+**No run showed a wrong byte, an early free, a second winner, an unexplained loss, leaked space, a crash or a late call.** The runs on real
+machines did not pass, though: the checker excuses nothing for slow links, and [objected](#the-objections) to a few restores each time.
+
+| | 1ad15e4 | a6f35e5 | 1c5c737, the final code |
+|---|---|---|---|
+| **A million [simulated seeds](simulator.md#campaigns)** | **1 failed** | Clean | Clean |
+| **Three pools for 420 s,** in namespaces: seed | 316911784 | 23693347 | 735509511 |
+| Faults; calls | 590; 520,071 | 583; 559,241 | 612; 590,045 |
+| Objections | 0 | 0 | 0 |
+| **The same with `--slow-links`:** seed | 781749661 | 360549411 | 16363750 |
+| Faults; calls | 648; 479,035 | 670; 412,948 | 648; 438,361 |
+| Objections | 0 | **3** | 0 |
+| **Ten virtual machines,** 19 min: seed of the load | 4129292311 | 900807060 | 806829536 |
+| Calls; hits; stored Puts | 421,029; 894,471; 52,035 | 422,689; 900,158; 50,958 | 429,684; 898,474; 51,114 |
+| Machines that lost power (times that all ten did) | 49 (3) | 63 (4) | 92 (7) |
+| Partitions; capped links; spells of congestion | 18; 16; 6 | 28; 12; 6 | 17; 21; 2 |
+| The latest call ended | 8 ms late | 13 ms late | 9 ms late |
+| Objections | **6** | **5** | **7** |
+
+The machines, of 2 to 6 cores, were three for etcd and metadata, five for nodes and two for clients. They ran two pools at once: one
+with SSDs that was 85 to 94% full at the median, and one with room to spare. A power loss dropped unsynced writes. Partitions lasted 3
+to 16 s, some one way. One node's link was capped at 50, 100 or 200 Mbit/s for 10 to 30 s. Congestion was 20 s of 300 Mbit/s, 20 to 80 ms
+of delay and 1% loss on every link. Meanwhile processes were killed, stopped, paused and restarted on empty disks. Every pool was
+healthy when first asked afterwards, and empty as soon as it was cleared.
+
+### The objections
+
+The checker objects once for each key, so one restore can draw several. All but the first were `saved`.
+
+| Commit | Objections | What happened | Verdict |
+|---|---|---|---|
+| 1ad15e4 | A seed | A damaged replica came back after its key's Remove. | [A bug](bugs.md#remove-and-clear), fixed in a6f35e5. |
+| | 3 | Misses, whose evictions were logged 62 to 68 ms after the read began. | The clocks: see below. |
+| | 3 | Two restores timed out at 50 Mbit/s, just after their other holder was wiped. One prompt alone was asked for 37 MB in those 5 s, in which the link carries 31. | Overload |
+| a6f35e5 | 3 | Three restores said "unavailable" although one holder was running. Slow links had no part in it. | [A bug](bugs.md#saved-objects), fixed in 1c5c737. |
+| | 4 | Two restores of 7.1 MB were shed at once, at 50 Mbit/s, while others of that size were timing out. | Overload |
+| | 1 | A restore of 4.4 MB was shed in congestion, in which another of 3 MB took its client 4.1 s. | Overload |
+| 1c5c737 | 1 | A restore timed out at 50 Mbit/s. Slow reads that overlapped it wanted 70 MB, not all from that node; the link carries 31. Seven others of the same 2 MB were among them. | Overload |
+| | 1 | One was shed after 1.7 s at 100 Mbit/s. Thirteen restores wanted 40 MB from a single replica, which takes 3.2 s. | Overload |
+| | 5 | Two, of 3.9 and 10 MB, were shed after 1.7 s in congestion, while their clients' other reads took 2.0 s for 2.7 MB and 3.8 s for 3.5 MB. | Overload |
+
+"Overload" is a judgement by hand. The requirements allow a miss then, and [promises.md](../docs/promises.md) now says so too. Some of
+the shed restores might have ended in time.
+
+**The clocks.** The checker was told that they agreed within 50 ms, and in the first run they did not. A confirmed Remove is logged
+during its call, and by some 2,400 of those, one client's clock was 59 to 72 ms behind. With the clients' times shifted, and the same
+50 ms, those three objections went. In the later runs the offsets were measured all along by round trips, and applied before the
+verdict.
+
+**What the second fix costs.** While nodes trickle back after most were lost, a read of a key with no reachable holder now waits, for
+3 s after each return or until its deadline, where it used to fail at once.
+
+A rehearsal also showed a recovered node keeping [the only mark](slow-nodes.md#what-a-mark-does) from one that had become slow.
+
+## Earlier results
 
 Four bugs, all fixed; [bugs.md](bugs.md) has each. A Remove was undone by a returning node (7413653) and by a rebuild (d680cb7);
 cleared space leaked (d680cb7); and in a rebuild an outdated object displaced a saved one (8ac2cfd). No wrong byte, early free,
@@ -75,7 +141,7 @@ second winner of a race or late call was ever seen.
 
 | Commit | Where | Run | Violations |
 |---|---|---|---|
-| d680cb7, with the change of 8ac2cfd | ten virtual machines | 30 min 42 s; see below | 0 |
+| d680cb7, with the change of 8ac2cfd | ten virtual machines | 31 min; 80 power losses, 47 partitions, 516,777 calls | 0 |
 | 4471e3e | 32 shared cores, namespaces | seeds 909864335 and 910631832; three pools for 240 s each | 0 |
 | 8a7c90b | the same | the default run, seed 330857038; 2 min 34 s with its build | 0 |
 | 8a7c90b | the same, on loopback | seed 83061819, 120 s | 0 |
@@ -85,27 +151,10 @@ second winner of a race or late call was ever seen.
 | 6db0004, after the fix in 9f08319 | the same | seed 741263565; three pools for 100 s each | 0 |
 | 5873b31 | ten virtual machines | 9.5 min; 43 power losses, 26 partitions, 140,536 calls | 0 |
 | 0aaf163 | namespaces, each pool on 8 cores of its own | seed 478235202; three pools for 420 s each: 615 faults, 598,769 calls, 1,109,509 hits, 119,897 stored Puts; the latest call ended 12 ms late | 0 |
-| 0aaf163 | ten virtual machines | 19 min; see below | 0 |
+| 0aaf163 | ten virtual machines | 19 min; 101 power losses, 32 partitions, 258,604 calls | 0 |
 
-The ten machines were three for etcd and metadata, five nodes (four with SSD) and two for clients, of 2 to 4 cores, with
-`--skew 0.05`. The pool was 95.6% full at the median. There were 516,777 calls, 1,080,144 hits and 80,415 stored Puts; the latest
-call ended 11 ms past its deadline. Machines lost power, and with it their unsynced writes, 80 times; in five events all ten did. They
-were cut off 47 times, for 3 to 16 s and some one way, and given delays of up to 150 ms, with loss or reordering, which excuse
-nothing. Processes were also killed, stopped, paused and restarted on empty disks. Partitions were entered in the fault log from pings
-between the machines.
-
-That was the first run. The last, at 0aaf163, had the same layout and kinds of fault, and was made by someone who had written none of
-the system or the checker. Seed 230981635 drew the load and the faults of processes; 487855209 and 330517393 drew those of machines.
-
-| | |
-|---|---|
-| Full | 95.1% at the median, 99.5% at most |
-| Calls | 258,604, of which 3,900 Removes; 519,235 hits, 54,820 of them late in a lease; 46,704 stored Puts. The latest ended 9 ms late. |
-| Machines | 101 losses of power, counting eight events in which all ten lost it; 32 partitions; 19 spells of delay |
-| Processes | 44 kills, 25 stops, 46 pauses (some of a whole machine) and 8 restarts on an empty disk |
-| Afterwards | Healthy, with no space reserved, when first asked; 300 of 300 Puts stored; empty as soon as it was cleared |
-
-A million [simulated seeds](simulator.md#campaigns) ran on the same commit, and one failed: see [below](#still-open).
+No run before the last check had slow links. The million [simulated seeds](simulator.md#campaigns) on 0aaf163 found
+[one more bug](bugs.md#remove-and-clear).
 
 On one machine, the SSD pool is 94 to 96% full at the median. The memory pool is 89 to 92%, and peaks at 96 to 98%: its nodes hold only eight of
 the largest objects.
@@ -258,11 +307,26 @@ clean. The bugs below were planted for the occasion, and not kept, unless they h
 | The test of failing reads limits the file's size before it cuts it short | Stricter. No assertion changed, and the fault can no longer be undone by a demotion. |
 | The simulator's restores may be turned away by a busy SSD | No check changed. |
 
+### Changed between 44feee3 and 1ad15e4
+
+No fault test, simulator check or checker was changed, and all 46 deliberate bugs were still caught at 05b296d.
+
+| Change | Planted bug | Verdict |
+|---|---|---|
+| After a FREE, the test of a damaged replica wants one MISSING report, not none | A damaged replica is not freed: caught | As strict. The protocol changed. |
+| The played node of the leader's tests answers FREE | FREE is said under a lease; a new leader does not repeat FREEs: two tests caught each | As strict. |
+| The scenario of the lost FREE stops its writer | A new leader does not repeat FREEs: caught | Stricter. |
+| The replay's tests spoil the trace and the idle restores separately | Wrong chunks are not counted: caught | As strict. |
+| The test of Ctrl-C orders its signal by the GIL | The call is not cancelled: caught. Signals are never looked at: **missed**, by the old test too | As strict, but weak: the call ended by itself. Since 0db298c it catches both. |
+| Helpers moved to the harness; `tests/mutants/run` refuses unknown names | | As strict, by reading. `peak_memory` sees a peak of 200 MiB. |
+
 ## Still open
 
-- On 0aaf163 one simulated seed in a million failed `removed`: [a stale heartbeat made a running node absent](bugs.md#remove-and-clear).
-  4a640df fixes that in one condition. On it, 100,000 seeds around that one passed, and so did all of `./dev test`, with its three fault
-  pools. The run on real machines has not been repeated since.
+- The checker objects to a restore that is rightly shed behind a slow link, as above. Telling those from needless ones would take the
+  placement of replicas and the links' rates, which clients cannot see. Until then each is judged by hand.
+- The last fix covers a server that has begun to hear its nodes again. One that leads while it hears none, or that misses a node for
+  over 3 s more, still says "unavailable". The fix was shown by a unit test; the coincidence that led to it is too rare for clean runs to prove.
+- Of the last four runs of a million seeds, two had one failure each. More such bugs are likely to be left.
 - A rebuild could keep the older of two objects if a recovery of etcd had set the epochs back: [promises.md](../docs/promises.md)
   says when. No small change closes it. Trusting the clock alone would fail whenever the clock is wrong, and calling an epoch
   above the leader's "older" would misorder it against those from before both recoveries. The nemesis never runs `kvtarn recover`, so no history here goes near that.

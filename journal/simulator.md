@@ -62,6 +62,9 @@ All are `./dev test sim --first N --seeds M`, on 12 to 16 cores of a machine tha
 | 0ef1e3d, with the stricter checks of 6d988d4 | 150,000 from 7,000,000 | 237 hours | Clean. |
 | 0aaf163, on 96 idle cores | 1,000,008 from 955,304,191,561 | 1,580 hours | **One failure**, in 11.8 billion events: 955304600836, `removed`. [A stale heartbeat made a running node absent](bugs.md#remove-and-clear). |
 | 4a640df, with the fix for that | 100,000 from 955,304,550,000 | 158 hours | No failure. They include the seed above. |
+| 1ad15e4, on 40 idle cores | 1,000,000 from 731,782,632,070 | 1,577 hours | **One failure**: 731782933294, `removed`. [A damaged replica came back](bugs.md#remove-and-clear). |
+| a6f35e5, with the fix for that | 1,000,000 from 377,888,505,503 | 1,577 hours | **Clean**, in 11.8 billion events. |
+| 1c5c737 | 1,000,000 from 803,014,457,021 | 1,578 hours | **Clean**, in 11.8 billion events. |
 
 No seed has shown a wrong byte. [bugs.md](bugs.md) has the bugs that were found. The one early free came in a single seed
 of the first 1.6 million, though its code had been there throughout, so a million is not plenty.
