@@ -66,7 +66,7 @@ reported.** Four tests of memory bounds are skipped.
 
 | Suite | `PRESET=asan` | `PRESET=tsan` |
 |---|---|---|
-| `cluster` | 218 passed at 0ef1e3d; 223 at 23ee583, with the test's correction in 0aaf163; 226 at 43660aa | 221 passed at cd5c0e5, on six idle cores; 225 passed and one failed at 1f2917f |
+| `cluster` | 218 passed at 0ef1e3d; 223 at 23ee583, with the test's correction in 0aaf163; 226 at 43660aa; 228 at a6f35e5 | 221 passed at cd5c0e5, on six idle cores; 225 passed and one failed at 1f2917f; 228 passed at a6f35e5, at a load of about 30 |
 | `faults`, each pool by itself for 100 s | All three passed at cd5c0e5 | All three passed at cd5c0e5, on six idle cores |
 
 ThreadSanitizer gave four false reports. It cannot see atomics inside Debian's libraries: `absl::Notification` gave way to

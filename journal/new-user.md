@@ -101,6 +101,9 @@ On 2 busy cores at 2 Gbit/s, in one run of the guide's small comparison, kvtarn 
 CPU-seconds per GB against 1.3 (Mooncake Store: 257 ms and 2.7). Part of that is etcd and the metadata servers, which used about a
 third of a core in another run at a light load.
 
+Afterwards the README's two commands were run cold in two more new roots, on 2 cores, and passed: at 1ad15e4 in 8 min 2 s and 42 min
+55 s, and at a6f35e5 in 8 min 22 s and 45 min 42 s.
+
 ## Left as it is
 
 - **The first build is slow,** and `./dev test` needs three: release, check and fuzz. Precompiled headers were not tried.
