@@ -69,7 +69,9 @@ class PrefixCache:
         whole = torch.stack([torch.cat([layer.keys, layer.values]) for layer in state.layers])
         chunks = whole.split(CHUNK_TOKENS, dim=3)
         new = slice(restored_tokens // CHUNK_TOKENS, len(keys))
-        self.client.publish(keys[new], [chunk.contiguous() for chunk in chunks[new]])
+        self.client.publish(
+            keys[new], [chunk.contiguous() for chunk in chunks[new]], prefix=keys[: new.start]
+        )
 
 
 @torch.inference_mode()

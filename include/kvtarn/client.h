@@ -3,7 +3,7 @@
 //   kvtarn::Client client({.address = "127.0.0.1:7001", .name_space = "llama-3-8b/bf16"});
 //   const size_t cached = client.Restore(keys, buffers).count;
 //   ... compute the chunks from `cached` on ...
-//   client.Publish(std::span(keys).subspan(cached), computed);
+//   client.Publish(std::span(keys).subspan(cached), computed, {.prefix = std::span(keys).first(cached)});
 //
 // Every method may be called from any thread. Every call ends by its deadline, and never touches its
 // buffers after it has ended. Trouble in the pool is a result. Only two things throw: misuse
@@ -94,6 +94,10 @@ struct CallOptions {
   std::optional<std::chrono::nanoseconds> timeout;
   // Restore only: also read the keys after the first that fails, for batches that are not a prefix.
   bool past_gaps = false;
+  // Publish only: the keys that come before these in the prompt, whether or not they are cached. With them
+  // the pool knows how deep each chunk lies, and keeps a prompt on few nodes. They are read before the call
+  // returns.
+  std::span<const std::string> prefix = {};
 };
 
 // Names an asynchronous call, to cancel it.

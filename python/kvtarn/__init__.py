@@ -5,7 +5,7 @@
         keys = kvtarn.chunk_keys(token_ids)
         cached = client.restore(keys, buffers).count
         ...  # Compute the chunks from `cached` on.
-        client.publish(keys[cached:], buffers[cached:])
+        client.publish(keys[cached:], buffers[cached:], prefix=keys[:cached])
 
 docs/python.md is the guide. The adapters for inference engines are in kvtarn.engines.
 """

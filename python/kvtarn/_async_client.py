@@ -54,12 +54,17 @@ class AsyncClient:
         )
 
     async def publish(
-        self, keys: Iterable[Key], buffers: Iterable[Buffer], *, timeout: float | None = None
+        self,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        prefix: Iterable[Key] = (),
+        *,
+        timeout: float | None = None,
     ) -> list[PutResult]:
         """See Client.publish."""
         watcher = self._watch()
         return await watcher.result(
-            self.blocking.start_publish(keys, buffers, timeout=timeout, completions=watcher.ended)
+            self.blocking.start_publish(keys, buffers, prefix, timeout=timeout, completions=watcher.ended)
         )
 
     async def remove(self, key: Key, *, timeout: float | None = None) -> bool:

@@ -90,10 +90,19 @@ class Client:
         return self.start_restore(keys, buffers, past_gaps=past_gaps, timeout=timeout).result()
 
     def publish(
-        self, keys: Iterable[Key], buffers: Iterable[Buffer], *, timeout: float | None = None
+        self,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        prefix: Iterable[Key] = (),
+        *,
+        timeout: float | None = None,
     ) -> list[PutResult]:
-        """Saves each buffer under its key. Give keys in prompt order, so that the tail is evicted first."""
-        return self.start_publish(keys, buffers, timeout=timeout).result()
+        """Saves each buffer under its key. Give keys in prompt order, so that the tail is evicted first.
+
+        `prefix` is the keys that come before these in the prompt, whether or not they are cached. With them
+        the pool knows how deep each chunk lies, and keeps a prompt on few nodes.
+        """
+        return self.start_publish(keys, buffers, prefix, timeout=timeout).result()
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
@@ -137,13 +146,16 @@ class Client:
         self,
         keys: Iterable[Key],
         buffers: Iterable[Buffer],
+        prefix: Iterable[Key] = (),
         *,
         timeout: float | None = None,
         completions: Completions | None = None,
     ) -> Call[list[PutResult]]:
         """publish(), without waiting."""
         return start(
-            lambda call: self._connection.publish(call, keys, buffers, timeout), _put_results, completions
+            lambda call: self._connection.publish(call, keys, buffers, prefix, timeout),
+            _put_results,
+            completions,
         )
 
     def start_remove(

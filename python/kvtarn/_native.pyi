@@ -46,7 +46,12 @@ class Connection:
         timeout: float | None,
     ) -> None: ...
     def publish(
-        self, call: Call, keys: Iterable[Key], buffers: Iterable[Buffer], timeout: float | None
+        self,
+        call: Call,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        prefix: Iterable[Key],
+        timeout: float | None,
     ) -> None: ...
     def get(self, call: Call, key: Key, timeout: float | None) -> None: ...
     def remove(self, call: Call, key: Key, timeout: float | None) -> None: ...

@@ -50,15 +50,19 @@ void StartRestore(Connection& connection, Call& call, nb::handle keys, nb::handl
   call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), ToOptions(timeout, past_gaps)));
 }
 
-void StartPublish(Connection& connection, Call& call, nb::handle keys, nb::handle buffers, Seconds timeout) {
+void StartPublish(Connection& connection, Call& call, nb::handle keys, nb::handle buffers, nb::handle prefix,
+                  Seconds timeout) {
   const auto names = ToKeys(keys);
+  const auto earlier = ToKeys(prefix);
+  CallOptions options = ToOptions(timeout);
+  options.prefix = earlier;
   const auto pieces = call.memory().ForReading(buffers);
   const auto done = [outcome = call.outcome()](std::vector<PutResult> results) {
     outcome->puts = std::move(results);
     outcome->End();
   };
   const auto client = connection.client();
-  call.Started(client, client->PublishAsync(names, pieces, done, ToOptions(timeout)));
+  call.Started(client, client->PublishAsync(names, pieces, done, options));
 }
 
 void StartGet(Connection& connection, Call& call, nb::handle key, Seconds timeout) {
@@ -171,7 +175,8 @@ NB_MODULE(_native, module) {
       .def("lookup", &StartLookup, "call"_a, "keys"_a.none(), "timeout"_a.none())
       .def("restore", &StartRestore, "call"_a, "keys"_a.none(), "buffers"_a.none(), "past_gaps"_a,
            "timeout"_a.none())
-      .def("publish", &StartPublish, "call"_a, "keys"_a.none(), "buffers"_a.none(), "timeout"_a.none())
+      .def("publish", &StartPublish, "call"_a, "keys"_a.none(), "buffers"_a.none(), "prefix"_a.none(),
+           "timeout"_a.none())
       .def("get", &StartGet, "call"_a, "key"_a.none(), "timeout"_a.none())
       .def("remove", &StartRemove, "call"_a, "key"_a.none(), "timeout"_a.none())
       .def("clear", &StartClear, "call"_a, "timeout"_a.none())

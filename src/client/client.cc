@@ -173,10 +173,12 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
     Require(IsObjectSize(size), "an object is 1 byte to ", kMaxObjectBytes >> 20,
             " MiB long, and this one has ", size, " bytes");
   }
-  return impl_->Start(options, [hashed = impl_->Hash(keys, buffers.size()),
-                                bytes = std::vector(buffers.begin(), buffers.end()),
-                                done = std::move(done)](ClientActor& logic, CallStart start) mutable {
-    logic.Publish(start, hashed, std::move(bytes), std::move(done));
+  client::PublishRequest request{.keys = impl_->Hash(keys, buffers.size()),
+                                 .buffers = {buffers.begin(), buffers.end()}};
+  for (const std::string& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);
+  return impl_->Start(options, [request = std::move(request), done = std::move(done)](
+                                   ClientActor& logic, CallStart start) mutable {
+    logic.Publish(start, std::move(request), std::move(done));
   });
 }
 

@@ -2,7 +2,6 @@
 
 #include "client/command_call.h"
 #include "client/lookup_call.h"
-#include "client/publish_call.h"
 #include "wire/convert.h"
 
 namespace kvtarn::client {
@@ -30,10 +29,9 @@ void ClientActor::Restore(CallStart start, RestoreRequest request, std::function
                                               std::move(done)));
 }
 
-void ClientActor::Publish(CallStart start, const std::vector<HashedKey>& keys,
-                          std::vector<ConstPieces> buffers,
+void ClientActor::Publish(CallStart start, PublishRequest request,
                           std::function<void(std::vector<PutResult>)> done) {
-  Add(start.id, std::make_unique<PublishCall>(context_, start.now, start.deadline, keys, std::move(buffers),
+  Add(start.id, std::make_unique<PublishCall>(context_, start.now, start.deadline, std::move(request),
                                               std::move(done)));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/publish_call.h"
 #include "client/restore_call.h"
 
 namespace kvtarn::client {
@@ -20,8 +21,7 @@ class ClientActor final : public Actor {
 
   void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
-  void Publish(CallStart start, const std::vector<HashedKey>& keys, std::vector<ConstPieces> buffers,
-               std::function<void(std::vector<PutResult>)> done);
+  void Publish(CallStart start, PublishRequest request, std::function<void(std::vector<PutResult>)> done);
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);
   void Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done);
 

@@ -15,14 +15,15 @@ constexpr Duration kPatience = 150ms;
 
 }  // namespace
 
-PublishCall::PublishCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
-                         std::vector<ConstPieces> buffers, std::function<void(std::vector<PutResult>)> done)
+PublishCall::PublishCall(Context& context, Instant now, Instant deadline, PublishRequest request,
+                         std::function<void(std::vector<PutResult>)> done)
     : Call(context, deadline),
       done_(std::move(done)),
       patient_until_(now + std::min(kPatience, (deadline - now) / 10)),
       moved_at_(now) {
-  for (uint32_t i = 0; i < keys.size(); ++i) {
-    puts_.emplace_back(context, keys[i], i, std::move(buffers[i]), [this] { Wake(); });
+  for (size_t i = 0; i < request.keys.size(); ++i) {
+    const auto depth = static_cast<uint32_t>(request.prefix.size() + i);
+    puts_.emplace_back(context, request.keys[i], depth, std::move(request.buffers[i]), [this] { Wake(); });
   }
 }
 

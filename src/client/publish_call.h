@@ -9,10 +9,16 @@
 
 namespace kvtarn::client {
 
+struct PublishRequest {
+  std::vector<HashedKey> keys;
+  std::vector<ConstPieces> buffers;
+  std::vector<Key> prefix;  // The chunks that come before these in their prompt.
+};
+
 class PublishCall final : public Call {
  public:
-  PublishCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
-              std::vector<ConstPieces> buffers, std::function<void(std::vector<PutResult>)> done);
+  PublishCall(Context& context, Instant now, Instant deadline, PublishRequest request,
+              std::function<void(std::vector<PutResult>)> done);
 
  private:
   struct Stream {

@@ -44,6 +44,11 @@ def test_a_restore_stops_at_the_first_gap(client):
     assert buffers[3] == b"D"
 
 
+def test_a_prefix_need_not_be_cached_and_is_not_published(client):
+    assert client.publish(["c"], [b"C"], prefix=["a", "b"]) == [PutResult.STORED]
+    assert client.start_lookup(["a", "b", "c"]).result().found == [False, False, True]
+
+
 def test_a_buffer_of_the_wrong_size_is_a_result(client):
     client.put("key", b"four")
     for size in (3, 5):
@@ -126,6 +131,8 @@ def test_a_wrong_token_raises():
         (ValueError, lambda c: kvtarn.Client("no-port")),
         (ValueError, lambda c: kvtarn.Client(c.address, replicas=0)),
         (ValueError, lambda c: kvtarn.Client(c.address, replicas=4)),
+        (ValueError, lambda c: c.publish(["a"], [b"x"], prefix=[""])),
+        (TypeError, lambda c: c.publish(["a"], [b"x"], prefix="one key, not a list")),
         (TypeError, lambda c: c.get(7)),
         (TypeError, lambda c: c.get(None)),
         (TypeError, lambda c: c.lookup("one key, not a list")),

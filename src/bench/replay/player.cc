@@ -100,7 +100,8 @@ class Player {
     computing_.pop_front();
     Store::Publishing call{.ids = {sample.ids().begin() + sample.restored(), sample.ids().end()},
                            .deadline = Now() + stage_.timeout,
-                           .done = [this, &sample](const auto& results) { Published(sample, results); }};
+                           .done = [this, &sample](const auto& results) { Published(sample, results); },
+                           .prefix = {sample.ids().begin(), sample.ids().begin() + sample.restored()}};
     for (const uint64_t id : call.ids) call.chunks.push_back(stage_.tape.Chunk(id, sample.chunk_bytes()));
     lock.unlock();
     stage_.store.Publish(std::move(call));

@@ -26,8 +26,10 @@ class PoolStore : public Store {
   }
 
   void Publish(Publishing call) override {
-    client_.PublishAsync(KeysOf(call.ids), InOnePiece(call.chunks), std::move(call.done),
-                         Until(call.deadline));
+    const std::vector<std::string> prefix = KeysOf(call.prefix);
+    CallOptions options = Until(call.deadline);
+    options.prefix = prefix;
+    client_.PublishAsync(KeysOf(call.ids), InOnePiece(call.chunks), std::move(call.done), options);
   }
 
   std::map<std::string, uint64_t> Counters() const override { return client_.Counters(); }

@@ -31,6 +31,7 @@ class Store {
     std::vector<std::span<const std::byte>> chunks;
     Instant deadline;
     std::function<void(std::vector<PutResult>)> done;
+    std::vector<uint64_t> prefix = {};  // The ids that come before these in their prompt.
   };
 
   virtual ~Store() = default;
