@@ -128,6 +128,11 @@ No test has ever seen a client return a wrong byte.
   adopted when the node returned. Promise 11 excuses an absent node, and the checksum would have stopped the bytes; but the leader
   had known better. A damaged replica's ghost now stays too. *Found by* one simulated seed in a million, 731782933294 at 1ad15e4.
   *Missed by* the fault runs, whose rot the node finds for itself.
+- **A confirmed Clear could act a second time, and erase Puts that were stored after it.** The record in etcd remembered the ids of
+  a namespace's last four Clears, so a request that was held up for five cleared it again. One that had timed out could also take
+  Puts that began long afterwards. A Clear now fixes a horizon first, as a Remove does ([remove.md](remove.md#clear)), and the
+  scenarios in `clear_test.cc` fail on the old logic. *Known*, and documented as a limit. *Missed by* the simulator, which excused
+  any object of an old generation without asking which call had ended it, and by `faults`, which let an unconfirmed Clear take anything.
 
 ## Deadlocks
 

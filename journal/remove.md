@@ -34,6 +34,22 @@ shard in the order of keys, which costs 8 bytes for each.
 
 A claim from before the horizon is ended, or it could be published after the nodes had withdrawn its replicas.
 
+## Clear
+
+A Clear had the same hole. It gave its namespace a new, random generation in etcd, and the record kept the ids of the last four
+requests, so that a repeat would be recognised. A fifth Clear in between made it forget.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Keep more ids. | No number is safe against a late duplicate, and each costs 8 bytes of the record for every namespace. |
+| Read the generation through etcd's log, then replace it only if it is still the same. | Acts once, with one swap. But a call that timed out could act at any later time, and take Puts that began after it. |
+| Count generations for the whole pool, and give the count as the horizon. | The index has a table row for each namespace and generation in use. One client that clears often would multiply everybody's rows. |
+| **Begin a new generation of the namespace, then void the earlier ones.** | Two swaps in place of one. The second request names a fixed set of objects, so nothing need be remembered. |
+
+Generations are now ordered: each is the version of the record in which it began, and a recovery of etcd raises versions as it does
+epochs. That also mends a loss. A recovery from a disk that lacked a Clear used to void everything that was stored *after* the
+Clear, since its generation no longer matched.
+
 ## The order of objects
 
 A horizon needs an exact order. The 64-bit id packed an era, the end of the epoch and a count, and was right only within 2,048

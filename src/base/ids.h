@@ -22,7 +22,8 @@ enum class PoolId : uint64_t {};
 enum class AttachmentId : uint64_t {};
 // A digest of the namespace's name.
 enum class NamespaceId : uint64_t {};
-// Zero until the namespace is first cleared, then random.
+// Each Clear begins a new generation of its namespace, numbered with the version of the pool's record in
+// which it began. So a later one is greater, and the first is zero.
 enum class Generation : uint64_t {};
 
 template <typename Id>

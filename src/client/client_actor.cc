@@ -36,23 +36,24 @@ void ClientActor::Publish(CallStart start, PublishRequest request,
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
-  const auto request = [key](uint64_t tag, const std::optional<wire::Birth>& horizon, wire::Message& batch) {
+  const auto request = [key](uint64_t tag, const std::optional<wire::Horizon>& horizon,
+                             wire::Message& batch) {
     wire::Remove& remove = *batch.add_removes();
     remove.set_tag(tag);
     ToWire(key, remove.mutable_key());
-    if (horizon) *remove.mutable_horizon() = *horizon;
+    if (horizon) *remove.mutable_horizon() = horizon->birth();
   };
   Add(start.id,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, key, request, std::move(done)));
 }
 
 void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done) {
-  const auto clear_id = context_.random.NewId<uint64_t>();
-  const auto request = [name_space, clear_id](uint64_t tag, const auto& /*horizon*/, wire::Message& batch) {
+  const auto request = [name_space](uint64_t tag, const std::optional<wire::Horizon>& horizon,
+                                    wire::Message& batch) {
     wire::ClearNamespace& clear = *batch.add_clears();
     clear.set_tag(tag);
     clear.set_name_space(Raw(name_space));
-    clear.set_clear_id(clear_id);
+    if (horizon) clear.set_horizon(horizon->generation());
   };
   // Any server will do, and a shard's leader is one that is alive.
   Add(start.id,

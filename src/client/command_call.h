@@ -1,4 +1,5 @@
-// Remove and Clear: one request, repeated until a server says that it is done.
+// Remove and Clear: one request, which is answered with a horizon and then repeated with that horizon until a
+// server says that it is done.
 #pragma once
 
 #include <optional>
@@ -11,7 +12,7 @@ class CommandCall final : public Call {
  public:
   // Adds the request to a batch. `horizon` is the first that a leader has answered with, if any has.
   using Writer =
-      std::function<void(uint64_t tag, const std::optional<wire::Birth>& horizon, wire::Message& batch)>;
+      std::function<void(uint64_t tag, const std::optional<wire::Horizon>& horizon, wire::Message& batch)>;
 
   // The request goes to the leader of `key`.
   CommandCall(Context& context, Instant now, Instant deadline, const Key& key, Writer request,
@@ -26,7 +27,7 @@ class CommandCall final : public Call {
   void Hear(Instant now, Answer answer) {
     if (const auto* horizon = std::get_if<const wire::Horizon*>(&answer)) {
       if (horizon_) return;
-      horizon_ = (*horizon)->birth();
+      horizon_ = **horizon;
       context_.questions.RepeatAt(tag_, now);
     } else if (answer != Answer(NoAnswer::kOverloaded)) {
       Settle(std::holds_alternative<const wire::Done*>(answer));
@@ -50,7 +51,7 @@ class CommandCall final : public Call {
   }
 
   Writer request_;
-  std::optional<wire::Birth> horizon_;
+  std::optional<wire::Horizon> horizon_;
   Tag tag_;
   bool confirmed_ = false;
   std::function<void(bool)> done_;

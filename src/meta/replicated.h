@@ -65,9 +65,10 @@ class ShardLog {
   // One way of being congested: a round has been open for longer than a failover takes.
   virtual bool Stuck(ShardId shard) const = 0;
 
-  // The namespace's generation, from a reading of etcd that is no older than this server's latest
-  // StartLeading, nor than any Clear that has been answered while it led.
+  // These two are from a reading of etcd that is no older than this server's latest StartLeading, nor than
+  // any step of a Clear that has been answered while it led. The first is the generation for new tickets.
   virtual Generation CurrentGeneration(NamespaceId name_space) const = 0;
+  virtual bool IsCleared(NamespaceId name_space, Generation generation) const = 0;
   // Grows whenever any generation changes.
   virtual uint64_t generations_version() const = 0;
 };

@@ -124,7 +124,7 @@ def test_narrow_tokens_do_what_they_say(pool, victims):
 
 CHANGES = [
     f"removes {{ {VICTIM} }}",
-    f"clears {{ name_space: {namespace_id('theirs')} clear_id: 7 }}",
+    f"clears {{ name_space: {namespace_id('theirs')} horizon: 1 }}",
     f"claims {{ {key_field('new', 'theirs')} attempt: 1 size_bytes: 1 }}",
     f"publishes {{ object {{ {VICTIM} }} }}",
     f"abandons {{ {VICTIM} }}",

@@ -194,11 +194,11 @@ class KeyCheck:
         reasons = {drop.reason for drop in drops}
         for name, calls in (("removed", self._key.removes), ("cleared", self._key.clears)):
             for call in calls:
-                # One that was not confirmed may land at any later time, but then the log says so. Even so, a
-                # Remove takes no Put that began after it was over.
+                # One that was not confirmed may land at any later time, but then the log says so. Even so, it
+                # takes no Put that began after it was over.
                 over = call.end if call.results else call.begin + call.timeout
                 late = name in reasons and not (call.results and call.results[0])
-                late = late and (name == "cleared" or put_began <= over)
+                late = late and put_began <= over
                 if call.begin <= end and (late or begin <= over):
                     return name
         if "evicted" in reasons and self._full and not leased:

@@ -157,6 +157,10 @@ FORBIDDEN = {
         "saved",
         Story().call("remove", 1, False).put(2, 2).drop(3, "removed", None).miss(4),
     ),
+    "a late clear that takes a later put": (
+        "saved",
+        Story().call("clear", 1, False).put(2, 2).drop(3, "cleared", None).miss(4),
+    ),
     "a late remove that makes room for a second winner": (
         "winners",
         Story().call("remove", 1, False).put(2, 2).drop(3, "removed", None).put(4, 3),

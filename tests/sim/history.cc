@@ -1,7 +1,5 @@
 #include "sim/history.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "wire/convert.h"
 
 namespace kvtarn::sim {
@@ -74,6 +72,11 @@ void History::Sent(const Packet& packet) {
     Request& request = requests_.at(remove.tag());
     if (request.horizon_at == kNotYet)
       keys_[request.key].removable_until = request.horizon_at = scheduler_.now();
+  }
+  // So does a Clear.
+  for (const auto& clear : message.clears()) {
+    if (clear.horizon() != 0 && clears_with_horizon_.insert(clear.tag()).second)
+      clearable_until_[NamespaceId{clear.name_space()}] = scheduler_.now();
   }
   for (const auto& done : message.dones()) {
     const auto request = requests_.find(done.tag());
@@ -197,9 +200,12 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const ObjectFacts& object = *sighting.object;
   const Time since = sighting.from;
   if (object.proposed_at >= since || object.granted_at <= key.removable_until || key.collides) return true;
-  const auto& namespaces = etcd_.record().namespaces;
-  const auto name_space = namespaces.find(object.key.name_space);
-  if (name_space != namespaces.end() && name_space->second.generation != object.generation) return true;
+  const auto clearable = clearable_until_.find(object.key.name_space);
+  if (clearable != clearable_until_.end() && object.put->began_at <= clearable->second) {
+    const auto& namespaces = etcd_.record().namespaces;
+    const auto name_space = namespaces.find(object.key.name_space);
+    if (name_space != namespaces.end() && object.generation < name_space->second.cleared_before) return true;
+  }
   // A rebuilt index shows the first object that a node offers for a key, and keeps the youngest (R11).
   const auto rival = [&](const ObjectFacts* other) { return other != &object && other->listed_at >= since; };
   if (absences_.RebuiltSince(object.key, since) && std::ranges::any_of(key.listed, rival)) return true;

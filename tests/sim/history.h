@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "sim/absences.h"
 #include "sim/leases.h"
@@ -83,6 +84,9 @@ class History {
   absl::flat_hash_map<uint64_t, Request> requests_;  // By tag, which each client's life begins at random.
   absl::node_hash_map<Key, KeyFacts> keys_;
   std::vector<Clear> clears_;
+  absl::flat_hash_set<uint64_t> clears_with_horizon_;  // Their tags.
+  // A Clear may take the objects of Puts that had begun by then.
+  absl::flat_hash_map<NamespaceId, Time> clearable_until_;
 };
 
 }  // namespace kvtarn::sim

@@ -14,7 +14,7 @@ Ledger::Ledger(Scheduler& scheduler, Network& network) : scheduler_(scheduler), 
 
 PutFacts& Ledger::NewPut(const HashedKey& key, uint32_t size_bytes) {
   uint64_t word = puts_.size();
-  PutFacts& put = puts_.emplace_back(PutFacts{.key = key});
+  PutFacts& put = puts_.emplace_back(PutFacts{.key = key, .began_at = scheduler_.now()});
   put.bytes.resize(size_bytes + sizeof word);
   for (size_t at = 0; at < size_bytes; at += sizeof word) {
     std::memcpy(&put.bytes[at], &word, sizeof word);

@@ -21,6 +21,7 @@ struct ObjectFacts;
 struct PutFacts {
   HashedKey key;
   std::vector<std::byte> bytes;  // They begin with the Put's number, so no two Puts are alike.
+  Time began_at{};
   std::vector<ObjectFacts*> attempts;
   std::optional<PutResult> result;
   std::optional<Time> shown;  // When a leader first told somebody of one of its objects.

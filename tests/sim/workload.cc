@@ -114,7 +114,14 @@ void Workload::Remove(ClientHost& client) {
 }
 
 void Workload::Clear(ClientHost& client) {
-  if (!world_.calm) client.Clear(NamespaceId{dice_.Between(1, 2)}, Timeout(), [](bool) {});
+  if (world_.calm) return;
+  // As an engine does after a reset, it fills the namespace again, which gives a stray request something to
+  // take. Now and then it clears again too, so that a request may be overtaken by many later ones.
+  client.Clear(NamespaceId{dice_.Between(1, 2)}, Timeout(), [this, &client](bool) {
+    if (stopped_) return;
+    Publish(client);
+    if (dice_.Chance(0.5)) Clear(client);
+  });
 }
 
 }  // namespace kvtarn::sim

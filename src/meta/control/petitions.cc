@@ -11,11 +11,6 @@ namespace {
 constexpr size_t kMaxHeld = 256;
 constexpr Duration kHeldFor = 5s;
 
-bool HasClear(const PoolRecord& record, NamespaceId name_space, uint64_t clear_id) {
-  const auto it = record.namespaces.find(name_space);
-  return it != record.namespaces.end() && std::ranges::count(it->second.clears, clear_id) > 0;
-}
-
 bool HasRoomFor(const PoolRecord& record, NamespaceId name_space) {
   return record.namespaces.size() < kMaxClearedNamespaces || record.namespaces.contains(name_space);
 }
@@ -24,14 +19,16 @@ bool HasRoomFor(const PoolRecord& record, NamespaceId name_space) {
 
 void Petitions::Clear(const Address& from, const wire::ClearNamespace& request) {
   const NamespaceId name_space{request.name_space()};
-  const auto repeated = [&](const Clearing& held) { return held.from == from && held.tag == request.tag(); };
+  const bool first = request.horizon() == 0;
+  const Generation horizon{KVTARN_MUTANT("clear_acts_twice") && !first ? record_.version : request.horizon()};
+  const auto repeated = [&](const Clearing& held) {
+    return held.from == from && held.tag == request.tag() && held.first == first;
+  };
   if (std::ranges::any_of(clearings_, repeated)) return;
   if (!HasRoomFor(record_, name_space)) {
     KVTARN_LOG(kError, "too many different namespaces have been cleared", {"limit", kMaxClearedNamespaces});
   } else if (clearings_.size() < kMaxHeld) {
-    // An id is never zero, which marks a free place in the record.
-    clearings_.push_back({from, request.tag(), name_space, std::max<uint64_t>(request.clear_id(), 1),
-                          peers_.awake() + kHeldFor});
+    clearings_.push_back({from, request.tag(), name_space, peers_.awake() + kHeldFor, first, horizon});
     return;
   }
   wire::Deferral& deferral = *outbox_.To(from).add_deferrals();
@@ -53,15 +50,7 @@ std::string Petitions::Retire(const Address& from, const wire::Retire& request) 
 }
 
 void Petitions::Plan(PoolRecord& next) {
-  for (const Clearing& clearing : clearings_) {
-    if (clearing.recorded_by != 0 || HasClear(next, clearing.name_space, clearing.clear_id)) continue;
-    if (!HasRoomFor(next, clearing.name_space)) continue;
-    // The generation is drawn here, so that not even a very late repeat can bring an old one back.
-    NamespaceRecord& name_space = next.namespaces[clearing.name_space];
-    name_space.generation = random_.NewId<Generation>();
-    std::shift_right(name_space.clears.begin(), name_space.clears.end(), 1);
-    name_space.clears.front() = clearing.clear_id;
-  }
+  PlanClears(next);
   for (const Retiring& retiring : retirings_) {
     if (ServerRecord* server = next.Server(retiring.server)) server->retiring = true;
     if (retiring.dead)
@@ -69,18 +58,52 @@ void Petitions::Plan(PoolRecord& next) {
   }
 }
 
-std::vector<Address> Petitions::Answer() {
+void Petitions::PlanClears(PoolRecord& next) {
   for (Clearing& clearing : clearings_) {
-    if (clearing.recorded_by == 0 && HasClear(record_, clearing.name_space, clearing.clear_id)) {
-      clearing.recorded_by = record_.version;
+    // A horizon that is beyond the record waits: either this server is behind, or the client made it up.
+    if (clearing.recorded_by != 0 || Raw(clearing.horizon) > next.version) continue;
+    if (!HasRoomFor(next, clearing.name_space)) continue;
+    NamespaceRecord& name_space = next.namespaces[clearing.name_space];
+    if (clearing.first) {
+      if (next.clear_nonce == record_.clear_nonce) next.clear_nonce = random_.NewId<uint64_t>();
+      clearing.nonce = next.clear_nonce;
+      name_space.generation = Generation{next.version + 1};
+    } else {
+      name_space.cleared_before = std::max(name_space.cleared_before, clearing.horizon);
+      // This changes it only if etcd has been recovered, since the first request, from a disk that lacks it.
+      name_space.generation = std::max(name_space.generation, clearing.horizon);
     }
   }
-  std::erase_if(clearings_, [&](const Clearing& clearing) {
-    const bool done = clearing.recorded_by != 0 &&
-                      (LeadersHave(clearing.recorded_by) || KVTARN_MUTANT("clear_confirmed_early"));
-    if (done) outbox_.To(clearing.from).add_dones()->set_tag(clearing.tag);
-    return done || peers_.awake() > clearing.expiry;
-  });
+}
+
+bool Petitions::AnswerClear(Clearing& clearing) {
+  if (clearing.recorded_by == 0) {
+    const auto found = record_.namespaces.find(clearing.name_space);
+    if (found == record_.namespaces.end()) return false;
+    if (clearing.first) {
+      if (clearing.nonce == 0 || clearing.nonce != record_.clear_nonce) return false;
+      clearing.horizon = found->second.generation;
+    } else if (found->second.cleared_before < clearing.horizon) {
+      return false;
+    }
+    clearing.recorded_by = record_.version;
+  }
+  if (clearing.first) {
+    if (!LeadersHave(clearing.recorded_by) && !KVTARN_MUTANT("clear_horizon_given_early")) return false;
+    wire::Horizon& answer = *outbox_.To(clearing.from).add_horizons();
+    answer.set_tag(clearing.tag);
+    answer.set_generation(Raw(clearing.horizon));
+  } else {
+    if (!LeadersHave(clearing.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early")) return false;
+    outbox_.To(clearing.from).add_dones()->set_tag(clearing.tag);
+  }
+  return true;
+}
+
+std::vector<Address> Petitions::Answer() {
+  for (auto it = clearings_.begin(); it != clearings_.end();) {
+    it = AnswerClear(*it) || peers_.awake() > it->expiry ? clearings_.erase(it) : it + 1;
+  }
 
   std::vector<Address> recorded;
   std::erase_if(retirings_, [&](const Retiring& retiring) {

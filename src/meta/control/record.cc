@@ -38,8 +38,9 @@ std::string Serialize(const PoolRecord& record) {
     auto& out = *pool.add_namespaces();
     out.set_id(Raw(id));
     out.set_generation(Raw(name_space.generation));
-    for (const uint64_t clear_id : name_space.clears) out.add_clears(clear_id);
+    out.set_cleared_before(Raw(name_space.cleared_before));
   }
+  pool.set_clear_nonce(record.clear_nonce);
   return pool.SerializeAsString();
 }
 
@@ -67,11 +68,9 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
     record.shards.push_back(std::move(shard));
   }
   for (const auto& in : pool.namespaces()) {
-    NamespaceRecord& name_space = record.namespaces[NamespaceId{in.id()}];
-    name_space.generation = Generation{in.generation()};
-    std::copy_n(in.clears().begin(), std::min<size_t>(in.clears_size(), name_space.clears.size()),
-                name_space.clears.begin());
+    record.namespaces[NamespaceId{in.id()}] = {Generation{in.generation()}, Generation{in.cleared_before()}};
   }
+  record.clear_nonce = pool.clear_nonce();
   return record;
 }
 

@@ -50,9 +50,8 @@ struct ShardRecord {
 };
 
 struct NamespaceRecord {
-  Generation generation{};
-  // The ids of the latest requests to clear it, so that a repeat does not clear it again.
-  std::array<uint64_t, 4> clears{};
+  Generation generation{};      // Of new tickets.
+  Generation cleared_before{};  // Objects of earlier generations are void. Never beyond `generation`.
 
   bool operator==(const NamespaceRecord&) const = default;
 };
@@ -64,6 +63,8 @@ struct PoolRecord {
   std::vector<ServerRecord> servers;
   std::vector<ShardRecord> shards;
   absl::btree_map<NamespaceId, NamespaceRecord> namespaces;  // Those that have been cleared.
+  // Drawn for each swap that begins generations, so that its proposer can tell that swap from any other.
+  uint64_t clear_nonce = 0;
 
   // Null for one that is gone.
   const ServerRecord* Server(Incarnation server) const;

@@ -76,7 +76,8 @@ void Claims::Decide(const Key& key, Writer writer) {
 }
 
 bool Claims::MayHaveBeenErased(const Object& object) const {
-  return object.birth() < tenure_.index().horizon() || tenure_.IsCleared(object);
+  return object.birth() < tenure_.index().horizon() ||
+         object.generation != tenure_.GenerationOf(object.key.name_space);
 }
 
 // R3.

@@ -38,7 +38,7 @@ void Sweeper::Step() {
 
 uint64_t Sweeper::ClearedRecords() const {
   return tenure_.index().records().spaces().CountRecords([&](NamespaceId name_space, Generation generation) {
-    return generation != tenure_.GenerationOf(name_space);
+    return tenure_.commons().log.IsCleared(name_space, generation);
   });
 }
 

@@ -35,7 +35,7 @@ class Tenure {
 
   Generation GenerationOf(NamespaceId name_space) const { return commons_.log.CurrentGeneration(name_space); }
   bool IsCleared(const Object& object) const {
-    return object.generation != GenerationOf(object.key.name_space);
+    return commons_.log.IsCleared(object.key.name_space, object.generation);
   }
 
   // Applies the entry to this copy and logs it for the others.

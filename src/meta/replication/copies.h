@@ -50,6 +50,7 @@ class Copies : public ShardLog {
   bool Congested(ShardId shard) const override { return copies_[Raw(shard)].leader->Congested(); }
   bool Stuck(ShardId shard) const override { return copies_[Raw(shard)].leader->Stuck(); }
   Generation CurrentGeneration(NamespaceId name_space) const override;
+  bool IsCleared(NamespaceId name_space, Generation generation) const override;
   uint64_t generations_version() const override { return generations_version_; }
 
  private:

@@ -95,6 +95,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool Congested(ShardId) const override { return congested_ || stuck_; }
   bool Stuck(ShardId) const override { return stuck_; }
   Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
+  bool IsCleared(NamespaceId, Generation generation) const override { return Raw(generation) < generation_; }
   uint64_t generations_version() const override { return generation_; }
 
   std::unique_ptr<Shards> NewServer();

@@ -15,14 +15,15 @@ std::string Retire(TestPool& pool, int asked, int server, bool dead = false) {
   return pool[asked].replicator->petitions().Retire("operator", request);
 }
 
-// Returns once the request is answered.
-Duration Clear(TestPool& pool, NamespaceId name_space, uint64_t clear_id) {
+// Sends one of a Clear's two requests, and returns the answer.
+wire::Message Clear(TestPool& pool, NamespaceId name_space, uint64_t horizon = 0) {
   wire::ClearNamespace request;
   request.set_name_space(Raw(name_space));
-  request.set_clear_id(clear_id);
+  request.set_horizon(horizon);
   pool[0].told.clear();
   pool[0].replicator->petitions().Clear("client", request);
-  return pool.RunUntil([&] { return !pool[0].told.empty() && pool[0].told[0].dones_size() == 1; }, 3s);
+  pool.RunUntil([&] { return !pool[0].told.empty(); }, 1s);
+  return pool[0].told.empty() ? wire::Message() : pool[0].told[0];
 }
 
 TEST(Membership, ShardsSpreadAsServersComeAndGo) {
@@ -117,20 +118,26 @@ TEST(Clear, IsAnsweredOnlyOnceEveryLeaderKnows) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
   pool[2].paused = true;
-  ASSERT_LT(Clear(pool, kSpace, 11), 1s);
+  const uint64_t first = Clear(pool, kSpace).horizons().at(0).generation();
   EXPECT_EQ(pool.Leads(2), 0);
-  const Generation first = pool[1].index->log().CurrentGeneration(kSpace);
-  EXPECT_NE(first, Generation{});
+  EXPECT_EQ(pool[1].index->log().CurrentGeneration(kSpace), Generation{first});
+  EXPECT_FALSE(pool[1].index->log().IsCleared(kSpace, Generation{}));
+  ASSERT_EQ(Clear(pool, kSpace, first).dones_size(), 1);
+  EXPECT_TRUE(pool[1].index->log().IsCleared(kSpace, Generation{}));
+  EXPECT_FALSE(pool[1].index->log().IsCleared(kSpace, Generation{first}));
 
-  ASSERT_LT(Clear(pool, kSpace, 22), 1s);
-  const Generation second = pool[1].index->log().CurrentGeneration(kSpace);
-  EXPECT_NE(second, first);
-  ASSERT_LT(Clear(pool, kSpace, 11), 1s);  // A late repeat changes nothing.
+  const uint64_t second = Clear(pool, kSpace).horizons().at(0).generation();
+  ASSERT_EQ(Clear(pool, kSpace, second).dones_size(), 1);
+  ASSERT_EQ(Clear(pool, kSpace, first).dones_size(), 1);       // A late repeat changes nothing.
+  EXPECT_EQ(Clear(pool, kSpace, UINT64_MAX).dones_size(), 0);  // Nor does a horizon that nobody gave.
 
   for (int server = 0; server < 3; ++server) pool.Start(server);
   ASSERT_TRUE(pool.Settle());
-  EXPECT_EQ(pool[2].index->log().CurrentGeneration(kSpace), second);
-  EXPECT_EQ(pool[2].index->log().CurrentGeneration(NamespaceId{8}), Generation{});
+  const ShardLog& log = pool[2].index->log();
+  EXPECT_EQ(log.CurrentGeneration(kSpace), Generation{second});
+  EXPECT_TRUE(log.IsCleared(kSpace, Generation{first}));
+  EXPECT_FALSE(log.IsCleared(kSpace, Generation{second}));
+  EXPECT_FALSE(log.IsCleared(NamespaceId{8}, Generation{}));
 }
 
 TEST(Recovery, AServerThatFindsEtcdBehindStops) {

@@ -1,0 +1,78 @@
+// A Clear acts at one moment within its call, however often and however late its requests arrive.
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class Clear : public Scenario {
+ protected:
+  bool Cleared(const Item& item, Duration timeout = 5s) {
+    std::optional<bool> confirmed;
+    client().Clear(item.key.key.name_space, timeout, [&](bool result) { confirmed = result; });
+    return RunUntil([&] { return confirmed.has_value(); }) && *confirmed;
+  }
+};
+
+TEST_F(Clear, RequestsArriveAgainAfterManyLaterClears) {
+  Boot({});
+  const Item item = Saved();
+  world().network.filter = [this](const Packet& packet) {
+    if (!packet.message->clears().empty()) held_.push_back(packet);
+    return true;
+  };
+  ASSERT_TRUE(Cleared(item));
+  StopHolding();
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  for (int later = 0; later < 10; ++later) ASSERT_TRUE(Cleared(item));
+  ASSERT_EQ(Put(item), PutResult::kStored);
+  Release();
+  RunFor(2s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+// The first request is held up, or the second.
+TEST_F(Clear, RequestArrivesAfterItsCallHasFailed) {
+  Boot({});
+  for (const int passed : {0, 1}) {
+    const Item before = Saved();
+    Hold([sent = 0, passed](const Packet& packet) mutable {
+      return !packet.message->clears().empty() && ++sent > passed;
+    });
+    const bool confirmed = Cleared(before, 1s);
+    StopHolding();
+    const Item after = Saved();
+    Release();
+    RunFor(2s);
+    EXPECT_FALSE(confirmed);
+    EXPECT_EQ(Get(after), StopReason::kNone);
+    EXPECT_EQ(Get(before), passed == 0 ? StopReason::kNone : StopReason::kMiss);
+  }
+}
+
+// Until that leader knows of the new generation, its tickets are of the old one, so the horizon must wait for
+// it.
+TEST_F(Clear, OneLeaderIsSlowToHearOfIt) {
+  Boot({.shards = 3});
+  RunFor(5s);  // The leads spread over the servers.
+  Item item = NewItem();
+  while (world().LeaderOf(ShardOf(item.key.key, 3)) == &leader()) item = NewItem();
+  MetaHost& slow = *world().LeaderOf(ShardOf(item.key.key, 3));
+  world().etcd.Cut(slow);
+  world().network.filter = [&](Packet& packet) {
+    if (&packet.to == &slow && packet.message->has_replication())
+      packet.message->mutable_replication()->clear_record();
+    return true;
+  };
+  bool confirmed = false;
+  client(1).Clear(item.key.key.name_space, 10s, [&](bool result) { confirmed = result; });
+  RunFor(100ms);
+  ASSERT_EQ(Put(item), PutResult::kStored);
+  EXPECT_FALSE(confirmed);
+  StopHolding();
+  world().etcd.Mend(slow);
+  ASSERT_TRUE(RunUntil([&] { return confirmed; }));
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
