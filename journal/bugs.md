@@ -13,7 +13,8 @@ Each entry says what went wrong, what was changed, which layer of tests found it
 7. [Storage nodes and their disks](#nodes-and-disks)
 8. [Credentials](#credentials)
 9. [The command line, and the Python package](#the-command-line)
-10. [Faults in the tests and benchmarks themselves](#tests-and-benchmarks)
+10. [The engines' adapters](#engine-adapters)
+11. [Faults in the tests and benchmarks themselves](#tests-and-benchmarks)
 
 No test has ever seen a client return a wrong byte.
 
@@ -282,6 +283,18 @@ no cluster test used a token.
   alive while they waited, so neither `close()` nor the exit stopped its threads, which ran on while OpenSSL was torn down. They are
   now asynchronous underneath, like the rest. *Found by* reading the code, and then in 2 exits of 120 with TLS; none of 600 since.
   *Missed by* the test of exit with busy daemon threads, which has no TLS.
+
+## Engine adapters
+
+- **Wrong tokens after a restore, with every byte intact.** vLLM picks LongRoPE's factors by `--max-model-len`, which was not in the
+  namespace. A tiny Phi-3 served at lengths 1,024 and 2,048 shared state, and gave other tokens than it computes. The namespace was a
+  list of what we knew to matter; it is now everything but what we know not to ([engine-adapters.md](engine-adapters.md)). *Found by*
+  reading vLLM. *Missed by* the tests, whose two servers always had the same flags.
+- **One server emptied the fleet's cache.** vLLM resets its connector on `/sleep` and `/pause`, and SGLang clears its backend on a
+  change of role; both cleared the shared namespace. With the pool down, `/pause` failed. The adapters now decline. *Missed by* a test
+  that asserted the clear.
+- **Refused saves failed good loads.** Three in a row counted as a silent pool, and stopped lookups and loads. Only reads count now.
+  *Missed by* the tests, in which saves and loads only ever failed together.
 
 ## Tests and benchmarks
 

@@ -27,6 +27,23 @@ this is not enough: it picks its kernel, and with it the arrangement inside a bl
 configuration does not say. Each worker now hashes its ranks, layers, backend and hardware into a tag, hands it to the scheduler
 in vLLM's own handshake, and the tag ends every key.
 
+### Everything, less what is known to be harmless
+
+The first namespaces listed what we knew to change the state. `--max-model-len` was not on the list, and gave wrong tokens
+([bugs.md](bugs.md#engine-adapters)). In vLLM 0.36 over forty files of models and layers read that one setting; SGLang has hundreds of
+arguments and nearly a thousand variables. The options were:
+
+| Option | Verdict |
+|---|---|
+| Add the missing setting | Mends one case. The next release has another. |
+| vLLM's own hash for compiled graphs | It answers another question: it leaves out what changes values but not the graph, and takes in the tensor-parallel size. SGLang has none. |
+| Compute a probe prompt at start-up and hash its state | Rounding differs between batches and GPUs, and a short probe misses what only long prompts see. |
+| All settings, less a list of harmless ones | Chosen. A mistake of omission now costs hits. |
+
+The price is misses that nobody expected, so each server logs what its namespace stands for, and one command compares two logs. We
+thought of keeping that record in the pool, but it would be evicted first, as nobody reads it, and a server that only loads may not write.
+A value with no form that is the same in every process, such as a function, makes the server share nothing, and says so.
+
 ## vLLM: staging memory, not its blocks
 
 Reading straight into vLLM's blocks saves a copy on a CPU, and is impossible on a GPU, so the path that we can test would not be

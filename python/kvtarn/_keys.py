@@ -41,22 +41,35 @@ def namespace_for(
     layout: str,
     rank: int = 0,
     world_size: int = 1,
+    tenant: str = "default",
     **more: object,
 ) -> str:
     """A namespace that changes with everything that changes the bytes of a key.
 
-    It reads like "Llama-3.1-8B/bfloat16/0of2/3f9c...": the start is for people, and the end is a hash of
-    all the arguments.
+    It reads like "chat/Llama-3.1-8B/bfloat16/0of2/3f9c...": the start is for people, and the end is a hash
+    of all the arguments but the tenant.
 
     Args:
         revision: Which weights, such as a commit of the model's repository.
         dtype: The type of the stored state, as a name or as NumPy's or PyTorch's dtype.
         layout: How an object's bytes are arranged.
         rank: Which part of the state this process holds, out of `world_size`.
-        more: Anything else that matters, such as quantization or tenant. Values must be JSON-serializable.
+        tenant: The namespace's first part. A token or a quota for "TENANT/*" covers it.
+        more: Anything else that matters, such as quantization. Values must be JSON-serializable.
     """
     dtype_name = getattr(dtype, "__name__", str(dtype)).removeprefix("torch.")
     facts = json.dumps([model, revision, dtype_name, layout, rank, world_size, more], sort_keys=True)
     digest = hashlib.sha256(facts.encode()).hexdigest()[:32]
-    readable = (model.rstrip("/").rpartition("/")[2][:48], dtype_name[:16], f"{rank}of{world_size}")
-    return "/".join([*(re.sub(r"[^A-Za-z0-9._-]", "_", part) for part in readable), digest])
+    check_tenant(tenant)
+    return "/".join([tenant, readable(model), readable(dtype_name), f"{rank}of{world_size}", digest])
+
+
+def check_tenant(tenant: str) -> None:
+    """A tenant's name is never tidied up, since two tenants could then become one."""
+    if not isinstance(tenant, str) or not re.fullmatch(r"[A-Za-z0-9._-]{1,64}", tenant):
+        raise ValueError(f"kvtarn: a tenant is 1 to 64 letters, digits, '.', '_' or '-', not {tenant!r}")
+
+
+def readable(name: str) -> str:
+    """The end of a name or a path, fit to be one part of a namespace."""
+    return re.sub(r"[^A-Za-z0-9._-]", "_", name.rstrip("/").rpartition("/")[2][:48])

@@ -7,8 +7,8 @@ import tempfile
 from harness import PATIENCE_S
 
 
-def kvtarn_adapter(pool, revision: str = "test", timeout: float = PATIENCE_S) -> dict:
-    settings = {"address": pool.address, "revision": revision, "dtype": "uint8"}
+def kvtarn_adapter(pool, revision: str = "test", timeout: float = PATIENCE_S, engine: str = "none") -> dict:
+    settings = {"address": pool.address, "revision": revision, "engine": engine}
     return {
         "type": "native_plugin",
         "module_path": "kvtarn.engines.lmcache",

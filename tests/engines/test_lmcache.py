@@ -76,6 +76,7 @@ def test_a_partial_hit_is_reported_key_by_key(new_adapter):
     assert writer.store(keys, stored), "keys that exist count as stored"
     assert reader.load(keys[:1], objects(1, SIZE * 2)) == [False]
     assert new_adapter("other weights").lookup(keys) == [False] * 4
+    assert new_adapter("partial", engine="vllm 0.32.0 --max-model-len 2048").lookup(keys) == [False] * 4
 
 
 def test_a_submit_returns_while_the_pool_is_silent(new_adapter, shared_pool):

@@ -57,7 +57,10 @@ def extra_config(shared_pool, revision: str, timeout: float = PATIENCE_S) -> dic
     }
 
 
-def backend(host, extra: dict, **changes):
+def backend(host, extra: dict, arguments: dict | None = None, **changes):
+    publish(
+        ServerArgs(model_path="dummy", **arguments or {}), role="scheduler", ranks=SpawnRanks(world_rank=0)
+    )
     ranks = {"tp_rank": 0, "tp_size": 2, "pp_rank": 0, "pp_size": 1, "attn_cp_rank": 0, "attn_cp_size": 1}
     config = HiCacheStorageConfig(
         **ranks,
@@ -110,13 +113,29 @@ def test_pages_go_out_and_come_back_to_other_places(extra, kind, layout):
     assert contents(target, untouched) == before
 
 
-def test_a_miss_ends_the_prefix_and_clear_empties_it(extra):
+def test_a_miss_ends_the_prefix(extra):
     storage = backend(host_pool(device_pool()), extra)
     storage.batch_set_v1(["a", "c"], slots([0, 1]))
     assert storage.batch_exists(["a", "b", "c"]) == 1
     assert storage.batch_get_v1(["a", "b", "c"], slots([2, 3, 4]))[:2] == [True, False]
-    storage.clear()
-    assert not storage.exists("a")
+
+
+def test_one_servers_change_of_role_leaves_the_fleets_cache(extra):
+    switching, other = (backend(host_pool(device_pool()), extra) for _ in range(2))
+    other.batch_set_v1(["a"], slots([0]))
+    switching.clear()
+    assert other.exists("a")
+
+
+def test_every_setting_separates_servers_unless_it_is_harmless(extra, monkeypatch):
+    host = host_pool(device_pool())
+    backend(host, extra).batch_set_v1(["key"], slots([0]))
+    assert backend(host, extra, {"port": 1234, "random_seed": 5, "max_running_requests": 3}).exists("key")
+    assert not backend(host, extra, {"context_length": 1024}).exists("key")
+    assert not backend(host, extra, {"quantization": "fp8"}).exists("key")
+    assert not backend(host, extra, {"json_model_override_args": '{"rope_theta": 1}'}).exists("key")
+    monkeypatch.setenv("SGLANG_SOMETHING_NEW", "1")
+    assert not backend(host, extra).exists("key")
 
 
 def test_state_of_equal_size_but_other_meaning_is_never_shared(shared_pool, extra):

@@ -65,7 +65,7 @@ class Server(contextlib.AbstractContextManager):
             "OMP_NUM_THREADS": "1",
             "VLLM_HOST_IP": "127.0.0.1",
         }
-        environment |= {"GLOO_SOCKET_IFNAME": "lo"}
+        environment |= {"GLOO_SOCKET_IFNAME": "lo", "VLLM_SERVER_DEV_MODE": "1"}
         with log.open("w") as output:
             self.process = subprocess.Popen(
                 [*command, *flags],
@@ -191,6 +191,17 @@ class TestTwoServers:
         )
         assert servers[1].ask(prompt, cache_salt="alice").cached_tokens == 2 * CHUNK
 
+    def test_one_servers_pause_leaves_the_fleets_cache(self, servers, shared_pool):
+        """/sleep resets the connector by the same route."""
+        prompt = new_prompt(600, seed="pause")
+        ask_and_wait_for_saves(servers[0], shared_pool, prompt, objects=2)
+        for outage in (contextlib.nullcontext(), all_paused(shared_pool)):
+            with outage:
+                assert requests.post(f"{servers[0].url}/pause?clear_cache=true").ok
+                assert requests.post(f"{servers[0].url}/resume").ok
+        wait_until_sharing(servers, seed="after the pause")
+        assert servers[1].ask(prompt).cached_tokens == 2 * CHUNK
+
     def test_answers_stay_right_when_requests_preempt_one_another(self, servers, shared_pool, model):
         prompts = [new_prompt(630, seed=f"crowd {n}") for n in range(12)]
         for prompt in prompts[::2]:
@@ -242,6 +253,41 @@ def test_each_rank_restores_its_own_part_in_bfloat16(model_folder, tmp_path, sha
         kept_in_place, restored = servers[0].ask(prompt), servers[1].ask(prompt)
     assert restored.cached_tokens == 3 * CHUNK
     assert restored == kept_in_place
+
+
+def test_longrope_servers_of_different_lengths_share_nothing(tmp_path, shared_pool):
+    """vLLM picks LongRoPE's factors by --max-model-len."""
+    torch.manual_seed(0)
+    rope = {"rope_type": "longrope", "short_factor": [1.0] * 32, "long_factor": [4.0] * 32}
+    config = transformers.Phi3Config(
+        vocab_size=8192,
+        hidden_size=256,
+        intermediate_size=256,
+        num_hidden_layers=2,
+        num_attention_heads=4,
+        max_position_embeddings=4096,
+        original_max_position_embeddings=1024,
+        rope_parameters=rope,
+        initializer_range=0.1,
+        pad_token_id=0,
+        eos_token_id=0,
+    )
+    folder = save_model(transformers.Phi3ForCausalLM(config), tmp_path / "model")
+    with (
+        Server(folder, tmp_path / "short.log", shared_pool, "--max-model-len=1024") as short,
+        Server(folder, tmp_path / "long.log", shared_pool, "--max-num-seqs=7") as long,
+    ):
+        short.wait_until_up()
+        long.wait_until_up()
+        prompt = new_prompt(800, seed="longrope")
+        ask_and_wait_for_saves(short, shared_pool, prompt, objects=3)
+        answer = long.ask(prompt)
+        assert answer.tokens == long.ask(prompt, cache_salt="computed afresh").tokens
+        assert answer.cached_tokens == 0
+    diff = subprocess.run(
+        [sys.executable, "-m", "kvtarn.engines", "diff", short.log, long.log], capture_output=True, text=True
+    )
+    assert [line for line in diff.stdout.splitlines() if line[0] != " "] == ["model_config.max_model_len"]
 
 
 def refusal(server: Server) -> str:

@@ -1,8 +1,13 @@
 """What the engine adapters share, which needs no engine."""
 
+import dataclasses
+import subprocess
+import sys
+
 import kvtarn
 import pytest
 from harness import PATIENCE_S, all_paused, all_stopped, wait_until
+from kvtarn.engines import _identity
 from kvtarn.engines._cache import Breaker, Cache, Settings
 
 
@@ -36,6 +41,69 @@ def test_a_key_that_exists_counts_as_saved(shared_pool, namespace):
     assert cache.save(["a", "b"], [b"A", b"B"]).result() == [True, True]
 
 
+def test_refused_saves_do_not_fail_good_loads(shared_pool, namespace):
+    assert cache_of(shared_pool, namespace).save(["a"], [b"A"]).result() == [True]
+    more_than_the_pool_has = Settings(address=shared_pool.address, revision="r", replicas=3, timeout=1)
+    cache = Cache(more_than_the_pool_has, namespace)
+    for _ in range(Breaker.SILENCES):
+        assert cache.save(["b"], [b"B"]).result() == [False]
+    assert cache.load(["a"], [bytearray(1)]).result() == [True]
+
+
+@dataclasses.dataclass
+class Section:
+    length: int = 1
+    port: int = 1
+    novelty: object = None
+
+
+def name_of(section: Section, **settings) -> str:
+    settings = Settings(address="a", revision="r", **settings)
+    facts = _identity.facts_of({"section": section}, ["section.port", *settings.harmless])
+    return _identity.namespace(settings, "engine", "org/model", facts)
+
+
+def test_only_a_setting_known_to_be_harmless_leaves_the_namespace_alone():
+    assert name_of(Section()) == name_of(Section(port=2)) != name_of(Section(length=2))
+    novelties = [None, 0, "0", False, [0], {"a": None}, {"a": Section()}, {"a": Section(length=2)}, int]
+    assert len({name_of(Section(novelty=novelty)) for novelty in novelties}) == len(novelties)
+    vouched = {"harmless": ["section.length"]}
+    assert name_of(Section(), **vouched) == name_of(Section(length=2), **vouched)
+
+
+def test_a_setting_that_cannot_be_compared_separates_servers(caplog):
+    section = Section(novelty=lambda: None)
+    assert name_of(section) != name_of(section)
+    assert "section.novelty cannot be compared" in caplog.text
+
+
+def test_a_namespace_begins_with_its_tenant():
+    assert name_of(Section()).startswith("default/model/engine/")
+    assert name_of(Section(), tenant="chat").startswith("chat/model/engine/")
+    with pytest.raises(ValueError, match="a tenant is"):
+        name_of(Section(), tenant="chat/*")
+
+
+def test_one_command_shows_what_separates_two_servers(tmp_path, caplog):
+    def log_of(name: str, section: Section) -> str:
+        caplog.clear()
+        name_of(section)
+        (tmp_path / name).write_text(f"noise\n{caplog.text}noise\n")
+        return name
+
+    def diff(*logs: str):
+        command = [sys.executable, "-m", "kvtarn.engines", "diff", *logs]
+        ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+        return ended.returncode, ended.stdout
+
+    first = log_of("a", Section())
+    assert diff(first, log_of("b", Section(length=2, port=2))) == (1, "section.length\n    a: 1\n    b: 2\n")
+    assert diff(first, log_of("b", Section(port=2))) == (0, "Both servers use the same namespace.\n")
+    assert diff(first, "absent") == (2, "")
+    log_of("b", Section(novelty={"api_key": "hush"}))
+    assert "hush" not in caplog.text
+
+
 def test_what_the_client_calls_misuse_is_a_miss(shared_pool, namespace):
     cache = cache_of(shared_pool, namespace)
     assert cache.save(["huge"], [[bytes(1 << 20)] * 257]).result() == [False]
@@ -61,6 +129,9 @@ def test_an_outage_is_a_miss_and_the_cache_reconnects(pool, outage, caplog):
         assert cache.lookup(["a"]).result() == [False]
         assert cache.load(["a"], [bytearray(1)]).result() == [False]
         assert cache.save(["b"], [b"B"]).result() == [False]
+        assert cache.lookup(["a"]).result() == [False]
         assert "not answering" in caplog.text
-    wait_until(lambda: cache.save(["c"], [b"C"]).result() == [True], "it reconnects")
+    wait_until(
+        lambda: cache.save(["c"], [b"C"]).result() == cache.lookup(["c"]).result() == [True], "it reconnects"
+    )
     assert "answering again" in caplog.text

@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self
 
 from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, ReadResult, Rejected
+from kvtarn._keys import check_tenant
 
 log = logging.getLogger("kvtarn")
 
@@ -19,13 +20,17 @@ class Settings:
 
     address: str
     revision: str
-    tenant: str = ""
+    tenant: str = "default"
+    harmless: Sequence[str] = ()
     replicas: int | None = None
     timeout: float = 5.0
     lookup_timeout: float = 0.5
     local_node: str | None = None
 
     def __post_init__(self) -> None:
+        check_tenant(self.tenant)
+        if not isinstance(self.harmless, list | tuple) or not all(isinstance(s, str) for s in self.harmless):
+            raise ValueError("kvtarn: harmless must be a list of the names of an engine's settings")
         if not 0 < self.lookup_timeout <= 60:
             raise ValueError("kvtarn: lookup_timeout must be over 0 and at most 60 seconds")
 
@@ -43,7 +48,8 @@ class Settings:
 class Breaker:
     """Spares requests the wait for a pool that is not answering.
 
-    After a few silent calls in a row it admits one call a second, until any call is answered.
+    After a few silent reads in a row it admits one a second, until one is answered. Saves have no say, since
+    a pool that refuses them may still serve every read, and no request waits for one.
     """
 
     SILENCES = 3
@@ -119,7 +125,7 @@ class Cache:
         self._completions = completions
         self._breaker = Breaker()
         self._complaints: set[type] = set()
-        log.info("kvtarn: using namespace %s of the pool at %s", namespace, settings.address)
+        self.namespace = namespace
 
     def lookup(self, keys: Sequence[Key]) -> Transfer:
         return self._start(self._client.start_lookup, [keys], timeout=self._lookup_timeout)
@@ -129,23 +135,28 @@ class Cache:
 
     def save(self, keys: Sequence[Key], buffers: Sequence[Buffer]) -> Transfer:
         """A key that someone else saved first counts as saved."""
-        return self._start(self._client.start_publish, [keys, buffers])
+        return self._start(self._client.start_publish, [keys, buffers], guarded=False)
 
-    def clear(self) -> bool:
-        try:
-            return self._client.clear()
-        except Rejected as error:
-            self._complain(error)
-            return False
+    def decline_to_clear(self) -> None:
+        """Engines ask to clear their store when they sleep, pause or change role. This one is the fleet's."""
+        log.warning(
+            "kvtarn: the pool keeps this server's state, which other servers share. To erase it for all of "
+            "them, run `kvtarn clear %s`. After a change of weights, restart with a new revision.",
+            self.namespace,
+        )
 
     def close(self) -> None:
         self._client.close()
 
     def _start(
-        self, start: Callable[..., Call[Any]], columns: list[Sequence[Any]], **options: Any
+        self,
+        start: Callable[..., Call[Any]],
+        columns: list[Sequence[Any]],
+        guarded: bool = True,
+        **options: Any,
     ) -> Transfer:
         size = len(columns[0])
-        if size > 0 and self._breaker.admits(time.monotonic()):
+        if size > 0 and (not guarded or self._breaker.admits(time.monotonic())):
             try:
                 # Keys beyond what one call takes are misses.
                 batch = (column[:MAX_KEYS_PER_CALL] for column in columns)
@@ -161,14 +172,11 @@ class Cache:
         except Rejected as error:
             self._complain(error)
             return []
-        if isinstance(result, ReadResult):
-            succeeded = result.found
-            answered = any(succeeded) or result.stopped_by not in ("timeout", "unavailable")
-        else:
-            succeeded = [put.cached for put in result]
-            answered = any(succeeded)
+        if not isinstance(result, ReadResult):
+            return [put.cached for put in result]
+        answered = any(result.found) or result.stopped_by not in ("timeout", "unavailable")
         self._breaker.record(answered, time.monotonic())
-        return succeeded
+        return result.found
 
     def _complain(self, error: Exception) -> None:
         if type(error) not in self._complaints:

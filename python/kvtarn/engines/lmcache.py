@@ -8,14 +8,16 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from kvtarn import Call, Completions, namespace_for
+from kvtarn import Call, Completions
+from kvtarn.engines import _identity
 from kvtarn.engines._cache import Cache, Settings, Transfer
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class LMCacheSettings(Settings):
-    # LMCache's keys name the model and the rank, but not this, and it tells a connector nothing else.
-    dtype: str
+    # LMCache's keys name the model and the rank, and it tells a plug-in nothing else about the engine. So the
+    # operator gives the engine's version and its whole command line, and any difference separates servers.
+    engine: str
 
 
 class KvtarnConnector:
@@ -23,13 +25,8 @@ class KvtarnConnector:
 
     def __init__(self, **adapter_params: Any) -> None:
         settings = LMCacheSettings.parse(adapter_params)
-        namespace = namespace_for(
-            "lmcache",
-            revision=settings.revision,
-            dtype=settings.dtype,
-            layout=f"lmcache {importlib.metadata.version('lmcache')}",
-            tenant=settings.tenant,
-        )
+        facts = {"engine_settings": settings.engine, "version": importlib.metadata.version("lmcache")}
+        namespace = _identity.namespace(settings, "lmcache", "any", _identity.facts_of(facts, ()))
         self._completions = Completions()
         self._cache = Cache(settings, namespace, self._completions)
         self._lock = threading.Lock()

@@ -29,19 +29,23 @@ class KvtarnConnector(KVConnectorBase_V1):
         self._settings = _setup.VllmSettings.parse(self._kv_transfer_config.kv_connector_extra_config)
         _setup.check_supported(vllm_config, kv_cache_config)
         self._geometry = _setup.geometry(self._settings, kv_cache_config)
-        self._cache = Cache(self._settings, _setup.namespace(self._settings, vllm_config, self._geometry))
+        self._cache: Cache | None = None  # The namespace is known once the workers have reported.
 
     @property
     def requires_kv_delivery(self) -> bool:
         return False  # A save that is lost is only a later miss.
 
     def shutdown(self) -> None:
-        self._cache.close()
+        if self._cache is not None:
+            self._cache.close()
 
     # In the scheduler.
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], WorkerTag]) -> None:
-        tags = [worker.tag for worker in metadata.values()]
+        workers = list(metadata.values())
+        tags = [worker.tag for worker in workers]
+        namespace = _setup.namespace(self._settings, self._vllm_config, self._geometry, workers)
+        self._cache = Cache(self._settings, namespace)
         config = self._kv_transfer_config
         self._planner = Planner(
             self._cache, self._geometry, tags, loads=config.is_kv_consumer, saves=config.is_kv_producer
@@ -66,7 +70,8 @@ class KvtarnConnector(KVConnectorBase_V1):
         return False, None
 
     def reset_cache(self) -> bool:
-        return self._cache.clear()
+        self._cache.decline_to_clear()
+        return True
 
     # In each worker.
 
@@ -74,13 +79,18 @@ class KvtarnConnector(KVConnectorBase_V1):
         layers = {
             name: kv_caches[name] for name in sorted(self._kv_cache_config.kv_cache_groups[0].layer_names)
         }
-        self._tag = _setup.worker_tag(self._vllm_config, layers)
+        self._tag = _setup.worker_tag(self._settings, self._vllm_config, layers)
         # Some kernels split each of vLLM's blocks into several of their own.
         blocks = [layer.unflatten(0, (self._kv_cache_config.num_blocks, -1)) for layer in layers.values()]
-        self._mover = Mover(self._cache, self._tag, blocks, self._geometry, self._settings.staging_mib << 20)
+        self._mover = Mover(self._tag.tag, blocks, self._geometry, self._settings.staging_mib << 20)
 
     def get_handshake_metadata(self) -> WorkerTag:
-        return WorkerTag(self._tag)
+        return self._tag
+
+    def bind_connector_metadata(self, connector_metadata: Plan) -> None:
+        super().bind_connector_metadata(connector_metadata)
+        if self._cache is None:
+            self._cache = self._mover.cache = Cache(self._settings, connector_metadata.namespace)
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         self._mover.start_loads(self._get_connector_metadata().loads)

@@ -22,10 +22,10 @@ class _Load:
 
 class Mover:
     def __init__(
-        self, cache: Cache, tag: bytes, layers: list[torch.Tensor], geometry: Geometry, staging_bytes: int
+        self, tag: bytes, layers: list[torch.Tensor], geometry: Geometry, staging_bytes: int
     ) -> None:
         """Each of `layers` is indexed by block. Loads and saves may each hold `staging_bytes`."""
-        self._cache = cache
+        self.cache: Cache | None = None
         self._tag = tag
         # Bytes, because indexing is not implemented for every dtype.
         self._layers = [layer.view(torch.uint8) for layer in layers]
@@ -46,9 +46,7 @@ class Mover:
         for chunks in saves:
             fitting = chunks[: self._staging_chunks - sum(save.size for save in self._saves)]
             if fitting:
-                self._saves.append(
-                    self._cache.save(self._keys(fitting), [self._copy_out(c) for c in fitting])
-                )
+                self._saves.append(self.cache.save(self._keys(fitting), [self._copy_out(c) for c in fitting]))
 
     def start_loads(self, loads: dict[str, list[Chunk]]) -> None:
         self._loads |= {request: _Load(chunks) for request, chunks in loads.items()}
@@ -68,7 +66,7 @@ class Mover:
                 batch = load.chunks[:room]
                 room -= len(batch)
                 load.staging = [self._new_staging() for _ in batch]
-                load.transfer = self._cache.load(self._keys(batch), load.staging)
+                load.transfer = self.cache.load(self._keys(batch), load.staging)
         return ended
 
     def take_failed_blocks(self) -> set[int]:

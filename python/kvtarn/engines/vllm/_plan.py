@@ -23,9 +23,10 @@ class Geometry:
 
 @dataclass
 class WorkerTag(KVConnectorHandshakeMetadata):
-    """Names a worker's part of the state, and its layout. A key is a chunk's hash and then this."""
+    """Names a worker's part of the state. A key is a chunk's hash and then this."""
 
     tag: bytes
+    facts: dict[str, str]
 
 
 @dataclass
@@ -40,5 +41,6 @@ class Chunk:
 class Plan(KVConnectorMetadata):
     """The transfers to start in one step: for each request, its chunks in prompt order."""
 
+    namespace: str
     loads: dict[str, list[Chunk]]
     saves: list[list[Chunk]]

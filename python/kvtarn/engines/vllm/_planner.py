@@ -68,7 +68,7 @@ class Planner:
         loads, self._loads = self._loads, {}
         scheduled = step.num_scheduled_tokens.items() if self._may_save else ()
         saves = (self._completed_chunks(self._visits[name], tokens, step) for name, tokens in scheduled)
-        return Plan(loads, [chunks for chunks in saves if chunks])
+        return Plan(self._cache.namespace, loads, [chunks for chunks in saves if chunks])
 
     def forget(self, request: Request) -> None:
         self._visits.pop(request.request_id, None)

@@ -1,8 +1,6 @@
 """Start-up: what the connector refuses, and what it puts in the names of objects."""
 
 import dataclasses
-import hashlib
-import json
 import platform
 from typing import NoReturn
 
@@ -18,9 +16,9 @@ from vllm.v1.kv_cache_interface import (
     UniformTypeKVCacheSpecs,
 )
 
-from kvtarn import namespace_for
+from kvtarn.engines import _identity
 from kvtarn.engines._cache import Settings
-from kvtarn.engines.vllm._plan import Geometry
+from kvtarn.engines.vllm._plan import Geometry, WorkerTag
 
 # Layers that keep a block for every token until the request ends. Their subclasses do not.
 _WHOLE_STATE_SPECS = (FullAttentionSpec, MLAAttentionSpec)
@@ -39,6 +37,10 @@ def check_supported(config: VllmConfig, kv_cache: KVCacheConfig) -> None:
         )
     if not config.cache_config.prefix_caching_hash_algo.startswith("sha256"):
         raise ValueError("kvtarn: use --prefix-caching-hash-algo sha256; a collision would be a wrong answer")
+    if config.weight_transfer_config is not None:
+        raise ValueError(
+            "kvtarn: a server whose weights change in place would restore the old weights' state"
+        )
     parallel = config.parallel_config
     if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
         _refuse("context parallelism")
@@ -59,37 +61,40 @@ def geometry(settings: VllmSettings, kv_cache: KVCacheConfig) -> Geometry:
     return Geometry(block, settings.chunk_tokens // block, kv_cache.hash_block_size or block)
 
 
-def namespace(settings: VllmSettings, config: VllmConfig, shape: Geometry) -> str:
-    """What the scheduler and all workers agree on."""
-    model, speculation = config.model_config, config.speculative_config
-    architecture = {k: v for k, v in model.hf_config.to_dict().items() if not k.startswith("_")}
-    media = model.multimodal_config and model.multimodal_config.mm_processor_kwargs
-    return namespace_for(
-        model.model,
-        revision=settings.revision,
-        dtype=model.dtype,
-        layout=f"vllm {vllm.__version__} {shape}",
-        world_size=config.parallel_config.world_size,
-        architecture=json.dumps([architecture, media], sort_keys=True, default=str),
-        quantization=[model.quantization, config.cache_config.cache_dtype],
-        draft=speculation and [speculation.method, speculation.model],
-        tenant=settings.tenant,
-    )
+def namespace(settings: VllmSettings, config: VllmConfig, shape: Geometry, workers: list[WorkerTag]) -> str:
+    everything = {field.name: getattr(config, field.name) for field in dataclasses.fields(config)} | {
+        "version": vllm.__version__,
+        "geometry": shape,
+        "env": _identity.environment("VLLM_", "PYTHONHASHSEED"),
+    }
+    if config.load_config.load_format == "dummy":
+        everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
+    facts = _identity.facts_of(everything, _identity.harmless(__package__, settings))
+    for worker in workers:
+        facts |= worker.facts
+    return _identity.namespace(settings, "vllm", config.model_config.model, facts)
 
 
-def worker_tag(config: VllmConfig, layers: dict[str, torch.Tensor]) -> bytes:
+def worker_tag(settings: VllmSettings, config: VllmConfig, layers: dict[str, torch.Tensor]) -> WorkerTag:
     """What only a worker knows. Kernels arrange the inside of a block to suit the hardware, at equal size."""
     modules = config.compilation_config.static_forward_context
-    facts = [
-        [get_pp_group().rank_in_group, get_tp_group().rank_in_group, get_tp_group().world_size],
-        [[name, t.shape[1:], t.dtype, modules[name].get_attn_backend()] for name, t in layers.items()],
-        [current_platform.device_type, current_platform.get_device_capability()],
-    ]
+    hardware = [current_platform.device_type, current_platform.get_device_capability()]
     if current_platform.is_cpu():
-        facts.append(
-            [platform.machine(), torch.backends.cpu.get_cpu_capability(), torch.cpu._is_amx_tile_supported()]
-        )
-    return hashlib.sha256(repr(facts).encode()).digest()[:16]
+        hardware += [
+            platform.machine(),
+            torch.backends.cpu.get_cpu_capability(),
+            torch.cpu._is_amx_tile_supported(),
+        ]
+    rank = f"{get_pp_group().rank_in_group}.{get_tp_group().rank_in_group}"
+    own = {
+        "layers": [
+            [name, t.shape[1:], t.dtype, modules[name].get_attn_backend()] for name, t in layers.items()
+        ],
+        "hardware": hardware,
+        "env": _identity.environment("VLLM_"),
+    }
+    facts = _identity.facts_of(own, _identity.harmless(__package__, settings))
+    return WorkerTag(rank.encode(), {f"worker.{rank}.{name}": text for name, text in facts.items()})
 
 
 def _refuse(what: str) -> NoReturn:

@@ -7,8 +7,10 @@ import torch
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, HiCacheStorageConfig, PoolName
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
+from sglang.srt.runtime_context import get_context
 
-from kvtarn import MAX_OBJECT_BYTES, namespace_for
+from kvtarn import MAX_OBJECT_BYTES
+from kvtarn.engines import _identity
 from kvtarn.engines._cache import Cache, Settings, leading
 
 # Not their subclasses, which keep part of the state in other buffers.
@@ -60,8 +62,7 @@ class KvtarnStorage(HiCacheStorage):
         return self._cache.save(keys, self._pages(host_indices)).result()
 
     def clear(self) -> None:
-        if not self._cache.clear():
-            raise RuntimeError("kvtarn: the pool did not confirm the clear")
+        self._cache.decline_to_clear()
 
     def close(self) -> None:
         if self._cache is not None:
@@ -88,18 +89,21 @@ class KvtarnStorage(HiCacheStorage):
         config, pool = self._config, self.mem_pool_host
         # Where every rank holds the same state, one rank writes it and all read it.
         rank, ranks = (0, 1) if config.is_rank_replicated else (config.tp_rank, config.tp_size)
-        return namespace_for(
-            config.model_name or "",
-            revision=self._settings.revision,
-            dtype=pool.dtype,
-            layout=f"sglang {importlib.metadata.version('sglang')} {type(pool).__name__} {pool.layout}",
-            rank=rank,
-            world_size=ranks,
-            pipeline=[config.pp_rank, config.pp_size, pool.start_layer, pool.end_layer],
-            context=[config.attn_cp_rank, config.attn_cp_size, config.dcp_rank, config.dcp_size],
-            page=[pool.page_size, piece_sizes, repr(pool.page_unified_layout)],
-            tenant=self._settings.tenant,
-        )
+        server = get_context().resolved_server_args_dict()
+        settings = {
+            "version": importlib.metadata.version("sglang"),
+            "args": {name: value for name, value in server.items() if value is not None},
+            "env": _identity.environment("SGLANG_", "SGL_"),
+            "rank": [rank, config.pp_rank, config.attn_cp_rank, config.dcp_rank],
+            "ranks": [ranks, config.pp_size, config.attn_cp_size, config.dcp_size],
+            "layers": [pool.start_layer, pool.end_layer],
+            "page": [type(pool), pool.dtype, pool.layout, pool.page_size, piece_sizes],
+            "page_unified_layout": repr(pool.page_unified_layout),
+        }
+        if server["load_format"] == "dummy":
+            settings["weights_seed"] = server["random_seed"]
+        facts = _identity.facts_of(settings, _identity.harmless(__package__, self._settings))
+        return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
 
 
 def _refuse(what: str) -> NoReturn:
