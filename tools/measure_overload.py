@@ -26,7 +26,7 @@ def surge(clients: int, traffic: str, distinct_prompts: int) -> dict[str, bool]:
             ids = [i % distinct_prompts * PROMPT_CHUNKS + chunk for chunk in range(PROMPT_CHUNKS)]
             print(json.dumps({"timestamp": i, "hash_ids": ids, "chunk_bytes": CHUNK_BYTES}), file=trace)
         trace.flush()
-        pool = ["--nodes=2", f"--memory={memory_bytes}", "--node-flag=--max-rate=100MB"]
+        pool = ["--loopback", "--nodes=2", f"--memory={memory_bytes}", "--node-flag=--max-rate=100MB"]
         load = [f"--load={capacity_gbit_per_s / 2}", "--surge=6", "--seconds=40", f"--timeout={timeout_s}"]
         crowd = [f"--clients={clients}", "--client-threads=1", f"--buffers={64 * MB + 1000 * MB // clients}"]
         result = json.loads(run("bench", "replay", trace.name, *pool, *load, *crowd, "--json").stdout)

@@ -13,13 +13,16 @@
 
 namespace kvtarn::bench {
 
-absl::StatusOr<Fault> Fault::Parse(const std::string& text, std::span<const Server> servers) {
-  const std::map<std::string, Kind> kinds = {{"kill", kKill}, {"pause", kPause}, {"slow", kSlow}};
+absl::StatusOr<Fault> Fault::Parse(const std::string& text, std::span<const Server> servers,
+                                   const Fleet* fleet) {
+  const std::map<std::string, Kind> kinds = {
+      {"kill", kKill}, {"pause", kPause}, {"slow", kSlow}, {"link", kSlowLink}, {"none", kNone}};
   const std::vector<std::string> words = absl::StrSplit(text, absl::ByAnyChar(":@"));
   double seconds = 0;
   if (words.size() != 3 || !kinds.contains(words[0]) || !absl::SimpleAtod(words[2], &seconds) ||
       !(seconds >= 0 && seconds < 1e6)) {
-    return absl::InvalidArgumentError("--fault must be like kill:node@20, pause:store-b@20 or slow:meta@20");
+    return absl::InvalidArgumentError(
+        "--fault must be like kill:node@20, pause:store-b@20, slow:meta@20 or link:node@20");
   }
   const auto victim = std::ranges::find_if(
       servers, [&](const Server& server) { return server.name == words[1] || server.role == words[1]; });
@@ -27,7 +30,11 @@ absl::StatusOr<Fault> Fault::Parse(const std::string& text, std::span<const Serv
     return absl::InvalidArgumentError(
         absl::StrCat("--fault: no server known on this machine has the name or role '", words[1], "'"));
   }
-  return Fault{text, kinds.at(words[0]), victim->pid, FromSeconds(seconds)};
+  if (kinds.at(words[0]) == kSlowLink && (fleet == nullptr || !victim->place)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--fault: ", victim->name, " has no link of its own to slow"));
+  }
+  return Fault{text, kinds.at(words[0]), *victim, FromSeconds(seconds), fleet};
 }
 
 bool Fault::Inflict(Instant start, const std::stop_token& stop) const {
@@ -37,12 +44,18 @@ bool Fault::Inflict(Instant start, const std::stop_token& stop) const {
     return !stop.stop_requested();
   };
   if (!wait_until(start + at)) return false;
-  if (kind == kKill) return kill(victim, SIGKILL) == 0;
+  if (kind == kNone) return true;
+  if (kind == kKill) return kill(victim.pid, SIGKILL) == 0;
   const Instant end = start + at + kFaultWindow;
+  if (kind == kSlowLink) {
+    const bool slowed = fleet->Throttle(*victim.place, 0.1).ok();
+    wait_until(end);
+    return fleet->Throttle(*victim.place, 1).ok() && slowed;
+  }
   do {
-    kill(victim, SIGSTOP);
+    kill(victim.pid, SIGSTOP);
     wait_until(kind == kPause ? end : Now() + 9ms);
-    kill(victim, SIGCONT);
+    kill(victim.pid, SIGCONT);
   } while (wait_until(Now() + 1ms) && Now() < end);
   return true;
 }

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "bench/fleet.h"
 #include "bench/usage.h"
 
 namespace kvtarn::bench {
@@ -16,11 +17,14 @@ struct Fault {
   enum Kind {
     kKill,
     kPause,
-    kSlow,  // It runs for a tenth of every 10 ms.
+    kSlow,      // It runs for a tenth of every 10 ms.
+    kSlowLink,  // Its server's link has a tenth of its rate.
+    kNone,      // Nothing happens, and the same window is reported, to compare a fault with.
   };
 
   // From "KIND:SERVER@SECONDS", such as "kill:store-a@20". SERVER is a name, or a role for its first server.
-  static absl::StatusOr<Fault> Parse(const std::string& text, std::span<const Server> servers);
+  static absl::StatusOr<Fault> Parse(const std::string& text, std::span<const Server> servers,
+                                     const Fleet* fleet = nullptr);
 
   // Waits for its time and strikes. A pause or a slowing lasts kFaultWindow, and this returns after it.
   // Returns whether it struck: it may be stopped first.
@@ -28,8 +32,9 @@ struct Fault {
 
   std::string text;
   Kind kind = kKill;
-  pid_t victim = 0;
+  Server victim;
   Duration at{};
+  const Fleet* fleet = nullptr;
 };
 
 // How long after a fault its cost is measured.

@@ -1,10 +1,14 @@
 #include "bench/part.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 
 #include <set>
 
+#include "base/files.h"
+#include "base/status.h"
 #include "bench/replay/merge.h"
+#include "bench/replay/requests.h"
 #include "bench/replay/summary.h"
 #include "bench/storm/storm.h"
 
@@ -43,9 +47,12 @@ absl::StatusOr<Part> MergeParts(std::span<const Part> parts) {
   return whole;
 }
 
-absl::Status Conclude(const Part& part, bool as_json) {
+absl::Status Conclude(const Part& part, const Output& output) {
   const Report report = part.has_storm() ? Summarize(part.storm()) : Summarize(part.replay());
-  PrintReport(report, as_json);
+  const bool brief = output.brief && part.has_replay();
+  if (brief) absl::FPrintF(output.json ? stderr : stdout, "%s", Brief(report));
+  if (output.json || !brief) PrintReport(report, output.json);
+  if (!output.requests.empty()) KVTARN_TRY(ReplaceFile(output.requests, RequestTable(part.replay())));
   if (report.value("wrong_chunks", 0) > 0) return absl::DataLossError("wrong bytes were restored");
   if (!report.value("promises_kept", true))
     return absl::DataLossError("a chunk had two winners, or wrong bytes");

@@ -12,7 +12,13 @@ namespace kvtarn::bench {
 // Fails unless these are all the parts of one run, each once.
 absl::StatusOr<Part> MergeParts(std::span<const Part> parts);
 
+struct Output {
+  bool json = false;
+  bool brief = false;    // A replay's main figures: alone, or on standard error beside JSON.
+  std::string requests;  // A file for a replay's table of requests.
+};
+
 // Prints the report. The error says that the store broke a promise.
-absl::Status Conclude(const Part& part, bool as_json);
+absl::Status Conclude(const Part& part, const Output& output);
 
 }  // namespace kvtarn::bench

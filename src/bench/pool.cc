@@ -7,9 +7,11 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/files.h"
 #include "base/status.h"
 #include "base/token.h"
 #include "launch/local_pool.h"
+#include "net/clock.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -65,7 +67,70 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(const launch::PoolSpec& spec) 
   return pool;
 }
 
+absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(launch::PoolSpec spec, const Fleet& fleet,
+                                                  const FleetNodes& nodes) {
+  spec.nodes = 0;
+  spec.meta_host = Fleet::kSwitchHost;
+  if (spec.token.empty()) {  // Nobody else can reach the fleet's addresses.
+    spec.meta_flags.push_back("--insecure");
+    spec.node_flags.push_back("--insecure");
+  }
+  auto pool = Start(spec);
+  KVTARN_TRY(pool.status());
+  for (int server = 0; server < fleet.size(); ++server) {
+    KVTARN_TRY(fleet.Within(server, [&] { return (*pool)->StartNode(spec, nodes, server); }));
+  }
+  KVTARN_TRY((*pool)->AwaitFleetNodes());
+  KVTARN_TRY((*pool)->Inspect());
+  return pool;
+}
+
+absl::Status Pool::StartNode(const launch::PoolSpec& spec, const FleetNodes& nodes, int server) {
+  const std::string name = Fleet::NodeName(server);
+  std::vector<std::string> argv = {std::filesystem::read_symlink("/proc/self/exe"), "node"};
+  const auto set = [&](const std::string& flag, const auto& value) {
+    const auto is_given = [&](const std::string& given) { return given.starts_with(flag + "="); };
+    if (std::ranges::none_of(spec.node_flags, is_given)) argv.push_back(absl::StrCat(flag, "=", value));
+  };
+  set("--name", name);
+  set("--listen", Fleet::Host(server) + ":7101");
+  set("--address", address_);
+  set("--memory", spec.memory_bytes);
+  if (spec.ssd_bytes > 0) {
+    set("--ssd", spec.ssd_bytes);
+    set("--dir", absl::StrCat(nodes.real_disk ? dir_ : "/dev/shm", "/", name));
+    set("--ssd-writes-per-day", 0);  // A day's budget means nothing in a run of a minute.
+  }
+  if (nodes.racks > 0) set("--rack", absl::StrCat("rack-", server % nodes.racks));
+  if (!spec.token.empty()) set("--token-file", launch::PoolFile{.dir = dir_}.token_file());
+  if (spec.tls) set("--tls-dir", identity_.tls_dir);
+  argv.insert(argv.end(), spec.node_flags.begin(), spec.node_flags.end());
+
+  const auto process = launch::Spawn(argv, absl::StrCat(dir_, "/", name, ".log"), /*bound=*/true);
+  KVTARN_TRY(process.status());
+  fleet_nodes_.push_back(*process);
+  servers_.push_back({name, "node", process->pid, server});
+  return absl::OkStatus();
+}
+
+absl::Status Pool::AwaitFleetNodes() const {
+  const auto joined = [](const wire::NodeStatus& node) { return node.up() && node.unattached_shards() == 0; };
+  for (const Instant deadline = Now() + 3min; Now() < deadline; std::this_thread::sleep_for(50ms)) {
+    const launch::Survey survey = Survey();
+    if (survey.ready() && std::ranges::count_if(survey.nodes, joined) == std::ssize(fleet_nodes_)) {
+      return absl::OkStatus();
+    }
+    for (size_t i = 0; i < fleet_nodes_.size(); ++i) {
+      if (launch::IsRunning(fleet_nodes_[i])) continue;
+      const std::string log = ReadFile(absl::StrCat(dir_, "/", servers_[i].name, ".log")).value_or("");
+      return absl::AbortedError(absl::StrCat(servers_[i].name, " exited:\n", log));
+    }
+  }
+  return absl::DeadlineExceededError("the servers' nodes never all joined the pool");
+}
+
 Pool::~Pool() {
+  launch::Stop(fleet_nodes_, 0s);
   if (sweeper_.get() >= 0) launch::Down(dir_).IgnoreError();
 }
 

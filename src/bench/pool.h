@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/fleet.h"
 #include "bench/usage.h"
 #include "kvtarn/client.h"
 #include "launch/pool_file.h"
@@ -15,6 +16,13 @@
 
 namespace kvtarn::bench {
 
+// What a fleet's nodes have beyond their PoolSpec.
+struct FleetNodes {
+  int racks = 0;  // Server s is in rack s % racks. Zero gives no labels.
+  // Keep each SSD in the pool's temporary folder. Otherwise it is in memory, so that disks are not the limit.
+  bool real_disk = false;
+};
+
 class Pool {
  public:
   // `dir` is the folder of a pool on this machine, or empty; then its processes are unknown.
@@ -22,6 +30,9 @@ class Pool {
                                                     const std::string& dir);
   // In a temporary folder. It is all gone when this object or this process ends.
   static absl::StatusOr<std::unique_ptr<Pool>> Start(const launch::PoolSpec& spec);
+  // The same with a node on each of the fleet's servers, and the metadata servers in its switch.
+  static absl::StatusOr<std::unique_ptr<Pool>> Start(launch::PoolSpec spec, const Fleet& fleet,
+                                                     const FleetNodes& nodes);
   ~Pool();
 
   // From now on, clients get a token that is derived from the pool's, as a tenant's would be.
@@ -39,12 +50,15 @@ class Pool {
  private:
   Pool() = default;
   absl::Status Inspect();
+  absl::Status StartNode(const launch::PoolSpec& spec, const FleetNodes& nodes, int server);
+  absl::Status AwaitFleetNodes() const;
 
   std::string address_;
   net::Identity identity_;
   std::string narrow_token_;
   std::string dir_;
   std::vector<Server> servers_;
+  std::vector<launch::ProcessId> fleet_nodes_;
   uint64_t capacity_bytes_ = 0;
   net::Fd sweeper_;  // When this closes, the temporary folder goes.
 };

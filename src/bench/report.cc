@@ -60,6 +60,19 @@ void PrintReport(const Report& report, bool as_json) {
   }
 }
 
+std::string FillIn(std::string_view form, const Report& report) {
+  std::string line;
+  bool any = false;
+  for (size_t open; (open = form.find('{')) != form.npos;) {
+    const size_t close = form.find('}', open);
+    const Report::json_pointer path("/" + std::string(form.substr(open + 1, close - open - 1)));
+    any |= report.contains(path);
+    line += std::string(form.substr(0, open)) + (report.contains(path) ? Plain(report.at(path)) : "-");
+    form.remove_prefix(close + 1);
+  }
+  return any ? line + std::string(form) + "\n" : "";
+}
+
 Progress::Progress() : on_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 Progress::~Progress() {

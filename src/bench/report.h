@@ -22,6 +22,10 @@ Report Percentiles(const std::vector<double>& values, double unit = 1);
 // To standard output. People get a line for each entry, without arrays or the zeros among "counters".
 void PrintReport(const Report& report, bool as_json);
 
+// A line in which each {path/to/figure} has been replaced by that figure of the report, or by "-" if it has
+// none. Empty if it has none of them.
+std::string FillIn(std::string_view form, const Report& report);
+
 // One line on standard error that is redrawn in place, and only if that is a terminal.
 class Progress {
  public:

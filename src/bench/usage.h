@@ -14,6 +14,7 @@ struct Server {
   std::string name;
   std::string role;
   pid_t pid = 0;
+  std::optional<uint32_t> place;  // Which of a fleet's servers it is on, if any.
 };
 
 // User and system time together. Nothing if the process is gone.

@@ -46,7 +46,7 @@ void AddFloorCommand(Command& bench) {
 
 struct MergeFlags {
   std::vector<std::string> files;
-  bool json = false;
+  bench::Output output;
 };
 
 absl::Status Merge(const MergeFlags& flags) {
@@ -59,14 +59,15 @@ absl::Status Merge(const MergeFlags& flags) {
     }
   }
   const auto whole = bench::MergeParts(parts);
-  return whole.ok() ? bench::Conclude(*whole, flags.json) : whole.status();
+  return whole.ok() ? bench::Conclude(*whole, flags.output) : whole.status();
 }
 
 void AddMergeCommand(Command& bench) {
   Command& merge = bench.Subcommand("merge", "Report on a benchmark that several machines shared");
   auto& flags = merge.Keep<MergeFlags>();
   merge.Add("RECORD", flags.files, "What --record wrote on each machine").Required();
-  merge.Add("--json", flags.json, "Print the result as JSON");
+  merge.Add("--json", flags.output.json, "Print the result as JSON");
+  AddReplayOutputFlags(merge, flags.output);
   merge.Run([&flags] { return Merge(flags); });
 }
 

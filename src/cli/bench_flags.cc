@@ -16,20 +16,22 @@ void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags) {
   command.Add("--nodes", spec.nodes, "If no pool is named, one is started: its storage nodes", 1, 1000);
   command.Add("--meta", spec.meta, "Its metadata servers", 1, 64);
   command.AddSize("--memory", spec.memory_bytes, "The memory of each of its nodes", 1 << 20);
-  command.AddSize("--ssd", spec.ssd_bytes, "The SSD space of each of its nodes, under $TMPDIR");
+  command.AddSize("--ssd", spec.ssd_bytes, "The SSD space of each of its nodes");
   command.Add("--tls", spec.tls, "Have it use TLS");
   command.Add("--narrow-token", flags.narrow_token, "Give the clients a token derived from the pool's");
   command.Add("--node-flag", spec.node_flags, "A flag for its nodes: --node-flag=--threads=4");
   command.Add("--meta-flag", spec.meta_flags, "A flag for its metadata servers");
 }
 
-absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags) {
+absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags, const bench::Fleet* fleet,
+                                                      const bench::FleetNodes& nodes) {
   PoolFlags& named = flags.named;
   if (named.names_a_pool()) KVTARN_TRY(Resolve(named));
   if (flags.narrow_token && named.token.empty())
     return absl::InvalidArgumentError("--narrow-token needs --token");
   flags.spec.token = named.token;
   auto pool = named.names_a_pool() ? bench::Pool::Join(named.address, named.identity(), named.dir)
+              : fleet != nullptr   ? bench::Pool::Start(flags.spec, *fleet, nodes)
                                    : bench::Pool::Start(flags.spec);
   if (pool.ok() && flags.narrow_token) (*pool)->NarrowClientToken();
   return pool;
@@ -57,16 +59,22 @@ uint64_t RunId(const PartFlags& flags) {
   return flags.parts > 1 ? bench::Mix(std::bit_cast<uint64_t>(flags.start_at)) : FreshSeed();
 }
 
+void AddReplayOutputFlags(Command& command, bench::Output& output) {
+  command.Add("--brief", output.brief, "Print only a replay's main figures; with --json, on standard error");
+  command.Add("--requests", output.requests, "Write a line of CSV for each request of a replay")
+      .Shown("FILE");
+}
+
 void AddResultFlags(Command& command, ResultFlags& flags) {
   command.Add("--record", flags.record, "Keep every sample here, for kvtarn bench merge").Shown("FILE");
-  command.Add("--json", flags.json, "Print the result as JSON");
+  command.Add("--json", flags.output.json, "Print the result as JSON");
 }
 
 absl::Status Finish(bench::Part part, const PartFlags& parts, const ResultFlags& result) {
   part.set_index(parts.part);
   part.set_count(parts.parts);
   part.set_run(RunId(parts));
-  absl::Status status = bench::Conclude(part, result.json);
+  absl::Status status = bench::Conclude(part, result.output);
   if (!result.record.empty()) status.Update(ReplaceFile(result.record, part.SerializeAsString()));
   return status;
 }

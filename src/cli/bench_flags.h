@@ -25,7 +25,9 @@ struct BenchPoolFlags {
 };
 
 void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags);
-absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags);
+absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags,
+                                                      const bench::Fleet* fleet = nullptr,
+                                                      const bench::FleetNodes& nodes = {});
 
 // For a run from several machines, each of which plays one part.
 struct PartFlags {
@@ -41,9 +43,11 @@ uint64_t RunId(const PartFlags& flags);
 
 struct ResultFlags {
   std::string record;
-  bool json = false;
+  bench::Output output;
 };
 
+// --brief and --requests.
+void AddReplayOutputFlags(Command& command, bench::Output& output);
 void AddResultFlags(Command& command, ResultFlags& flags);
 // Reports on this machine's part, of which the record has been filled in, and keeps it if asked to.
 absl::Status Finish(bench::Part part, const PartFlags& parts, const ResultFlags& result);

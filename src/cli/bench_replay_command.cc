@@ -21,39 +21,104 @@
 namespace kvtarn::cli {
 namespace {
 
-// The standard run is for 32 cores. The defaults shrink with a smaller machine.
-constexpr double kStandardCores = 32;
-constexpr double kStandardGbitPerS = 100;
-constexpr double kStandardPoolfuls = 60;
 constexpr double kMostOfferedBytes = 1e14;
-double MachineShare() { return std::min(1.0, net::UsableCores() / kStandardCores); }
+
+// The standard runs are for 32 cores. The defaults shrink with a smaller machine.
+double MachineShare() { return std::min(1.0, net::UsableCores() / 32.0); }
 int Scaled(int standard, int least) { return std::max(least, static_cast<int>(standard * MachineShare())); }
 
+// A number that is still zero after parsing gets its default from Complete, as that depends on the run's
+// shape.
 struct ReplayFlags {
   std::string trace;
   std::string workload = "mix";
   uint64_t seed = 0;
   uint64_t chunk_bytes = 4 << 20;
-  double gbit_per_s = 0;
+  std::string load;
+  double gbit_per_s = 0;  // Zero is a trace's own pace.
   double poolfuls = 0;
   double seconds = 0;
   double surge = 1;
   bool dump = false;
 
-  BenchPoolFlags pool{.spec = {.nodes = Scaled(8, 2),
-                               .memory_bytes = MachineShare() >= 0.25 ? 2'000'000'000u : 500'000'000u,
-                               .replicas = 1}};
+  bool loopback = false;
+  double scale = 0;
+  bench::Link link;
+  bench::FleetNodes nodes;
+
+  BenchPoolFlags pool{.spec = {.nodes = 0, .memory_bytes = 0, .replicas = 0}};
   std::string store = "kvtarn";
+  std::string local_node;
   std::vector<std::string> pids;
   std::string fault;
 
-  uint32_t clients = Scaled(24, 2);
+  uint32_t clients = 0;
   int client_threads = 0;
   Duration timeout = 5s;
   bench::ReplayOptions replay;
   PartFlags parts;
   ResultFlags result;
+
+  // A run has one of three shapes: a fleet of servers that it makes on this machine; real servers, each of
+  // which plays a part and says how fast its --link is; or no links at all.
+  bool makes_fleet() const { return !loopback && !pool.named.names_a_pool(); }
+  uint32_t servers() const { return makes_fleet() ? pool.spec.nodes : link.gbit_per_s > 0 ? parts.parts : 0; }
 };
+
+template <typename T>
+void Default(T& value, auto standard) {
+  if (value == 0) value = static_cast<T>(standard);
+}
+
+void CompleteFleet(ReplayFlags& flags) {
+  launch::PoolSpec& spec = flags.pool.spec;
+  Default(flags.scale, std::max(MachineShare(), 0.05));
+  Default(flags.link.gbit_per_s, 10 * flags.scale);
+  Default(flags.link.queue_bytes, std::max(1e6, 4e5 * flags.link.gbit_per_s));
+  Default(spec.nodes, 8);
+  if (spec.memory_bytes == 0) Default(spec.ssd_bytes, 3400e6 * flags.scale);
+  Default(spec.memory_bytes, 600e6 * flags.scale);
+}
+
+absl::Status CompleteLoad(ReplayFlags& flags) {
+  const bool has_links = flags.servers() > 0;
+  if (flags.load.empty() && has_links) flags.load = "50%";
+  if (flags.load.empty()) {
+    if (flags.trace.empty()) flags.gbit_per_s = 100 * MachineShare() * flags.parts.parts;
+    return absl::OkStatus();
+  }
+  const bool share = flags.load.ends_with('%');
+  double number = 0;
+  if (!absl::SimpleAtod(flags.load.substr(0, flags.load.size() - share), &number) ||
+      !(number > 0 && number <= 1e6)) {
+    return absl::InvalidArgumentError("--load must be Gbit/s, like 40, or a share of the links, like 50%");
+  }
+  if (share && !has_links) {
+    return absl::InvalidArgumentError("--load can be a share only where there are links; give Gbit/s");
+  }
+  flags.gbit_per_s = share ? number / 100 * flags.link.gbit_per_s * flags.servers() : number;
+  return absl::OkStatus();
+}
+
+absl::Status Complete(ReplayFlags& flags) {
+  launch::PoolSpec& spec = flags.pool.spec;
+  if (flags.loopback && flags.link.gbit_per_s > 0) {
+    return absl::InvalidArgumentError("--loopback has no --link");
+  }
+  if (flags.makes_fleet()) CompleteFleet(flags);
+  const bool has_links = flags.servers() > 0;
+  Default(flags.scale, 1);
+  Default(spec.nodes, has_links ? flags.servers() : Scaled(8, 2));
+  Default(spec.memory_bytes, MachineShare() >= 0.25 ? 2e9 : 5e8);
+  Default(spec.replicas, has_links && flags.store == "kvtarn" ? launch::PoolSpec().replicas : 1);
+  Default(flags.clients, has_links ? 1 : Scaled(24, 2));
+  if (flags.seconds == 0 && (has_links || flags.trace.empty())) Default(flags.poolfuls, has_links ? 10 : 60);
+  Default(flags.seed, 1 + RunId(flags.parts) % 999'999'999);
+  return CompleteLoad(flags);
+}
+
+// The bytes that the pool holds for each byte stored.
+double Redundancy(const launch::PoolSpec& spec) { return spec.replicas; }
 
 absl::StatusOr<bench::Trace> LoadTrace(const ReplayFlags& flags) {
   std::ifstream file(flags.trace);
@@ -64,12 +129,10 @@ absl::StatusOr<bench::Trace> LoadTrace(const ReplayFlags& flags) {
   return trace;
 }
 
-// How many bytes the run is to offer at this load, which is zero for a trace's own pace.
-double BytesToOffer(const ReplayFlags& flags, double gbit_per_s, uint64_t capacity_bytes) {
-  const bool standard = flags.trace.empty() && flags.poolfuls == 0 && flags.seconds == 0;
-  const double poolfuls = standard ? kStandardPoolfuls : flags.poolfuls;
-  const double for_poolfuls = poolfuls * static_cast<double>(capacity_bytes);
-  const double for_seconds = flags.seconds * bench::SurgeStretch(flags.surge) * gbit_per_s * bench::kGB / 8;
+double BytesToOffer(const ReplayFlags& flags, uint64_t capacity_bytes) {
+  const double for_poolfuls = flags.poolfuls * static_cast<double>(capacity_bytes);
+  const double for_seconds =
+      flags.seconds * bench::SurgeStretch(flags.surge) * flags.gbit_per_s * bench::kGB / 8;
   double bytes = kMostOfferedBytes;
   for (const double limit : {for_poolfuls, for_seconds}) {
     if (limit > 0) bytes = std::min(bytes, limit);
@@ -77,18 +140,20 @@ double BytesToOffer(const ReplayFlags& flags, double gbit_per_s, uint64_t capaci
   return bytes;
 }
 
-// Gives a trace its length and its pace. An empty one is generated first.
+// Gives a trace its sizes, its length and its pace. An empty one is generated first.
 void Shape(bench::Trace& trace, const ReplayFlags& flags, uint64_t capacity_bytes) {
-  double gbit_per_s = flags.gbit_per_s;
-  if (gbit_per_s == 0 && trace.empty()) gbit_per_s = kStandardGbitPerS * MachineShare() * flags.parts.parts;
-  const double bytes = BytesToOffer(flags, gbit_per_s, capacity_bytes);
+  const double bytes = BytesToOffer(flags, capacity_bytes);
   if (trace.empty()) {
+    // Where there are links, every redundancy meets the same traffic, so that its price shows.
+    const double cache_bytes =
+        static_cast<double>(capacity_bytes) / (flags.servers() > 0 ? 1 : Redundancy(flags.pool.spec));
     trace = bench::Generate(bench::WorkloadsByName().at(flags.workload), flags.seed,
-                            capacity_bytes / flags.pool.spec.replicas, bytes);
+                            static_cast<uint64_t>(cache_bytes / flags.scale), bytes / flags.scale);
   }
-  const bool by_time = flags.seconds > 0 && gbit_per_s == 0;
+  bench::Scale(trace, flags.scale);
+  const bool by_time = flags.seconds > 0 && flags.gbit_per_s == 0;
   bench::Shorten(trace, bytes, by_time ? bench::FromSeconds(flags.seconds) : Duration::max());
-  if (gbit_per_s > 0) bench::Pace(trace, gbit_per_s);
+  if (flags.gbit_per_s > 0) bench::Pace(trace, flags.gbit_per_s);
   bench::Surge(trace, flags.surge);
 }
 
@@ -99,13 +164,19 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
                                         : std::filesystem::path(flags.trace).stem().string());
   setup.set_seed(flags.trace.empty() ? flags.seed : 0);
   setup.set_parts(flags.parts.parts);
-  setup.set_clients(flags.clients * flags.parts.parts);
+  setup.set_clients(flags.clients * std::max(flags.servers(), flags.parts.parts));
   setup.set_capacity_bytes(capacity_bytes);
   setup.set_replicas(flags.pool.spec.replicas);
   setup.set_seconds(ToSeconds(trace.back().arrival));
   setup.set_surge(flags.surge);
   setup.set_timeout_s(ToSeconds(flags.timeout));
   setup.set_start_at(flags.parts.start_at);
+  setup.set_redundancy(Redundancy(flags.pool.spec));
+  setup.set_scale(flags.scale);
+  setup.set_servers(flags.servers());
+  setup.set_link_gbit_per_s(flags.link.gbit_per_s);
+  setup.set_racks(flags.nodes.racks);
+  setup.set_ssd_bytes(flags.pool.spec.ssd_bytes * flags.pool.spec.nodes);
   return setup;
 }
 
@@ -119,7 +190,24 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
     if (memory_bytes == 0) return std::nullopt;
     return bench::Ratio(bench::Total(survey, &wire::NodeStats::memory_used_bytes), memory_bytes);
   };
-  return {bench::PoolOpener(options), pool.servers(), fill};
+  const auto counters = [&pool] {
+    const launch::Survey survey = pool.Survey();
+    using Stats = wire::NodeStats;
+    return std::map<std::string, uint64_t>{
+        {"payload_bytes_received", bench::Total(survey, &Stats::payload_bytes_received)},
+        {"payload_bytes_sent", bench::Total(survey, &Stats::payload_bytes_sent)},
+        {"memory_reads", bench::Total(survey, &Stats::memory_reads)},
+        {"ssd_reads", bench::Total(survey, &Stats::ssd_reads)},
+        {"ssd_reads_shed", bench::Total(survey, &Stats::ssd_reads_shed)},
+        {"ssd_demotions_skipped", bench::Total(survey, &Stats::ssd_demotions_skipped)},
+        {"ssd_bytes_written", bench::Total(survey, &Stats::ssd_bytes_written)}};
+  };
+  options.local_node = flags.local_node;
+  std::vector<std::string> local_nodes;
+  for (uint32_t i = 0; flags.makes_fleet() && i < flags.servers(); ++i) {
+    local_nodes.push_back(bench::Fleet::NodeName(i));
+  }
+  return {bench::PoolOpener(options, local_nodes), pool.servers(), fill, counters};
 }
 
 // Adds the servers of --pid, and finds the victim of --fault.
@@ -135,7 +223,7 @@ absl::Status NameServers(ReplayFlags& flags, bench::Subject& subject) {
     subject.servers.push_back(server);
   }
   if (flags.fault.empty()) return absl::OkStatus();
-  const auto fault = bench::Fault::Parse(flags.fault, subject.servers);
+  const auto fault = bench::Fault::Parse(flags.fault, subject.servers, flags.replay.fleet);
   KVTARN_TRY(fault.status());
   if (const double seconds = flags.replay.setup.seconds(); ToSeconds(fault->at) > seconds) {
     return absl::InvalidArgumentError(
@@ -147,7 +235,8 @@ absl::Status NameServers(ReplayFlags& flags, bench::Subject& subject) {
 
 absl::StatusOr<bench::Reference> StartReference(const ReplayFlags& flags, const bench::Tape& tape) {
   const launch::PoolSpec& spec = flags.pool.spec;
-  if (flags.parts.parts == 1) return bench::Reference::Start(tape, spec.nodes, spec.memory_bytes);
+  if (flags.parts.parts == 1)
+    return bench::Reference::Start(tape, spec.nodes, spec.memory_bytes, flags.replay.fleet);
   auto addresses = net::ParseAddressList(flags.pool.named.address);
   if (!addresses.ok() || addresses->size() != flags.parts.parts) {
     return absl::InvalidArgumentError(
@@ -161,8 +250,7 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
   const launch::PoolSpec& spec = flags.pool.spec;
   const bench::Setup& setup = flags.replay.setup = MakeSetup(flags, trace, capacity_bytes);
   flags.replay.part = flags.parts.part;
-  const bench::Plan plan =
-      bench::MakePlan(std::move(trace), RunId(flags.parts), setup.clients(), capacity_bytes / spec.replicas);
+  const bench::Plan plan = bench::MakePlan(std::move(trace), RunId(flags.parts), setup);
   const bench::Tape tape = bench::MakeTape(plan, setup);
 
   bench::Subject subject;
@@ -183,8 +271,8 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
   bench::Part part;
   *part.mutable_replay() = *record;
   const absl::Status finished = Finish(std::move(part), flags.parts, flags.result);
-  // The first part still needs every server, to time its idle restores.
-  if (reference.ok() && flags.parts.part != 0) std::this_thread::sleep_for(15s);
+  // The first part still needs every server, to time its idle restores, and any part for its last calls.
+  if (reference.ok() && flags.parts.parts > 1) std::this_thread::sleep_for(15s);
   return finished;
 }
 
@@ -192,18 +280,27 @@ absl::Status CheckFlags(const ReplayFlags& flags) {
   if (flags.store != "kvtarn" && flags.store != "sockets" && !flags.store.ends_with(".so")) {
     return absl::InvalidArgumentError("--store must be kvtarn, sockets, or the path of a plug-in (.so)");
   }
+  if (flags.makes_fleet() && (flags.servers() < 2 || flags.servers() > bench::Fleet::kMostServers)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("--nodes must be from 2 to ", bench::Fleet::kMostServers, ", unless with --loopback"));
+  }
   return Check(flags.parts, flags.pool);
 }
 
 absl::Status Replay(ReplayFlags& flags) {
+  KVTARN_TRY(Complete(flags));
   KVTARN_TRY(CheckFlags(flags));
   auto trace = flags.trace.empty() ? bench::Trace() : LoadTrace(flags);
   KVTARN_TRY(trace.status());
-  if (flags.seed == 0) flags.seed = 1 + RunId(flags.parts) % 999'999'999;
+
+  absl::StatusOr<std::unique_ptr<bench::Fleet>> fleet = nullptr;
+  if (flags.makes_fleet() && !flags.dump) fleet = bench::Fleet::Make(flags.pool.spec.nodes, flags.link);
+  KVTARN_TRY(fleet.status());
+  flags.replay.fleet = fleet->get();
 
   absl::StatusOr<std::unique_ptr<bench::Pool>> pool = nullptr;
   if (flags.store == "kvtarn" && (!flags.dump || flags.pool.named.names_a_pool()))
-    pool = OpenPool(flags.pool);
+    pool = OpenPool(flags.pool, fleet->get(), flags.nodes);
   KVTARN_TRY(pool.status());
   const launch::PoolSpec& spec = flags.pool.spec;
   const uint64_t capacity_bytes = flags.pool.named.names_a_pool() && *pool != nullptr
@@ -224,13 +321,32 @@ void AddTrafficFlags(Command& replay, ReplayFlags& flags) {
   replay.Add("--seed", flags.seed, "Generate the same traffic again; 0 draws a new seed", 0,
              uint64_t{1} << 53);
   replay.AddSize("--chunk-bytes", flags.chunk_bytes, "For trace lines that give no size", 1, kMaxObjectBytes);
-  replay.Add("--load", flags.gbit_per_s,
-             "Gbit/s offered, restored plus published; 0 is a trace's own pace, or 100 on 32 cores", 0, 1e6);
+  replay
+      .Add("--load", flags.load,
+           "What is offered, restored plus published: a share of the links (by default 50%), or Gbit/s")
+      .Shown("SHARE%|GBIT");
   replay.Add("--poolfuls", flags.poolfuls, "Stop after this many times the pool's capacity", 0, 1e6);
-  replay.Add("--seconds", flags.seconds, "Stop after this long; with neither, the whole trace or 60 poolfuls",
-             0, 1e6);
+  replay.Add("--seconds", flags.seconds,
+             "Stop after this long; with neither, 10 poolfuls (without links 60, or the whole trace)", 0,
+             1e6);
   replay.Add("--surge", flags.surge, "Multiply the load by this for the middle fifth of the run", 1, 1000);
   replay.Add("--dump", flags.dump, "Print the traffic as a trace, and do not play it");
+}
+
+void AddShapeFlags(Command& replay, ReplayFlags& flags) {
+  replay.Add("--loopback", flags.loopback,
+             "Give the servers no links, no SSD and one replica: the second run");
+  replay.Add("--scale", flags.scale,
+             "Multiply chunks, and the defaults of --link, --memory and --ssd, by this; 0 is 1 on 32 cores",
+             0, 1);
+  replay.Add("--link", flags.link.gbit_per_s,
+             "Gbit/s of each server's link; 0 is 10. With --address, what this machine's really has", 0,
+             1000);
+  replay.AddSize("--link-queue", flags.link.queue_bytes,
+                 "The queue at each end of a link; 0 is 4MB at 10 Gbit/s", 0, 1 << 30);
+  replay.Add("--racks", flags.nodes.racks, "Label the nodes with this many racks", 0,
+             bench::Fleet::kMostServers);
+  replay.Add("--real-disk", flags.nodes.real_disk, "Keep the servers' SSDs under $TMPDIR, and not in memory");
 }
 
 }  // namespace
@@ -239,25 +355,35 @@ void AddBenchReplayCommand(Command& bench) {
   Command& replay =
       bench.Subcommand("replay", "Measure how long restores wait under load, checking every byte");
   auto& flags = replay.Keep<ReplayFlags>();
+  replay.Footer(
+      "Unless a pool is named, this starts 8 servers (--nodes) in network namespaces, each with a client, a "
+      "node\n"
+      "of 600MB of memory and 3.4GB of SSD, and a link. Given --memory, there is no SSD but that of --ssd.");
   AddTrafficFlags(replay, flags);
+  AddShapeFlags(replay, flags);
   AddBenchPoolFlags(replay, flags.pool);
   replay.Add("--store", flags.store,
              "kvtarn; sockets, for the best that plain sockets do; or a plug-in's path");
-  replay.Add("--clients", flags.clients, "Client processes on this machine", 1, 1000);
+  replay.Add("--clients", flags.clients, "Client processes on each server; 0 is one, or without links 24", 0,
+             1000);
   replay.Add("--client-threads", flags.client_threads, "Threads of each; 0 is the client's default", 0, 256);
   replay.AddSize("--buffers", flags.replay.buffer_bytes,
                  "Buffer memory of each; 0 is enough for a pool that keeps up");
   replay.Add("--timeout", flags.timeout, "A restore that takes longer counts as infinite");
   replay
       .Add("--fault", flags.fault,
-           "Kill, pause or slow a server on this machine, by name or role: kill:node@20")
+           "kill, pause or slow a server, slow its link, or do none of these; by name or role: link:node@20")
       .Shown("KIND:SERVER@SECONDS");
   replay.Add("--pid", flags.pids, "Count this server's CPU, if the pool has no --dir: node=4242")
       .Shown("ROLE=PID");
   AddPartFlags(replay, flags.parts);
+  replay.Add("--local-node", flags.local_node, "The name of the storage node on this machine");
+  replay.Add("--device", flags.replay.device,
+             "The network device of this machine's --link, to count its bytes");
   replay.Add("--floor-from", flags.replay.floor_source, "Take the floor from a kvtarn bench floor --listen")
       .Shown("HOST:PORT");
   AddResultFlags(replay, flags.result);
+  AddReplayOutputFlags(replay, flags.result.output);
   replay.Run([&flags] { return Replay(flags); });
 }
 

@@ -55,6 +55,9 @@ absl::Status Enrol(PoolFile& pool, Role role, int count) {
     const absl::StatusOr<std::vector<std::string>> addresses = FreeAddresses(process.tls_dir.empty() ? 2 : 3);
     KVTARN_TRY(addresses.status());
     process.listen = addresses->front();
+    if (role == Role::kMeta && !pool.spec.meta_host.empty()) {
+      process.listen.replace(0, process.listen.rfind(':'), pool.spec.meta_host);
+    }
     process.http = role == Role::kEtcd && process.tls_dir.empty() ? process.listen : (*addresses)[1];
     process.peer = role == Role::kEtcd ? addresses->back() : "";
     pool.processes.push_back(process);

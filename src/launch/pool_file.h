@@ -20,6 +20,8 @@ struct PoolSpec {
   int replicas = 2;
   std::string token;
   bool tls = false;
+  // Where the first metadata servers listen, if not on loopback. It is for benchmarks, and is not kept.
+  std::string meta_host;
   // Further arguments for every `kvtarn meta` and every `kvtarn node`, such as "--shards=16".
   std::vector<std::string> meta_flags;
   std::vector<std::string> node_flags;

@@ -45,7 +45,15 @@ META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
         (["bench", "storm", "--nodes=1"], "--replicas"),
         (["bench", "fanout", "--nodes=1"], "--replicas"),
         (
-            ["bench", "replay", "--store=sockets", "--memory=64MB", "--seconds=2", "--fault=kill:node@30"],
+            [
+                "bench",
+                "replay",
+                "--loopback",
+                "--store=sockets",
+                "--memory=64MB",
+                "--seconds=2",
+                "--fault=kill:node@30",
+            ],
             "never",
         ),
     ],

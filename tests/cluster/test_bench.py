@@ -1,10 +1,14 @@
 """The benchmarks run and report. What they measure is never asserted."""
 
+import csv
 import json
+import os
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
-from harness import run, wait_until
+from harness import BINARY, run, wait_until
 
 SMALL = ["--clients=2", "--load=0.5", "--seconds=3", "--timeout=60", "--json"]
 
@@ -20,12 +24,50 @@ def test_the_floor_is_measured():
 
 @pytest.mark.parametrize("store", ["kvtarn", "sockets"])
 def test_a_replay_starts_its_own_servers_and_leaves_nothing(tmp_path, store):
-    own = ["--store", store, "--nodes=2", "--memory=256MB"]
+    own = ["--loopback", "--store", store, "--nodes=2", "--memory=256MB"]
     report = json.loads(run("bench", "replay", *own, *SMALL, env={"TMPDIR": str(tmp_path)}).stdout)
     assert report["wrong_chunks"] == report["restores"]["errors"] == 0
     assert report["puts"]["stored"] > 0
     assert report["cpu_s_per_gb"]["node"] > 0
     wait_until(lambda: not list(tmp_path.iterdir()), "the pool's folder to go")
+
+
+FLEET = ["bench", "replay", "--nodes=4", "--scale=0.02", "--seed=1", "--timeout=60", "--json"]
+
+
+@pytest.mark.parametrize("store", ["kvtarn", "sockets"])
+def test_a_fleets_bytes_cross_its_links_and_no_faster_than_they_allow(tmp_path, store):
+    """Each server's link takes 0.4 s for three quarters of this prompt, and all ask for it at once."""
+    prompt = {"hash_ids": list(range(64)), "chunk_bytes": 10_000_000}
+    requests = [{"timestamp": 0, "client": 0, **prompt}]
+    requests += [{"timestamp": 4000, "client": client, **prompt} for client in range(4)]
+    requests += [{"timestamp": 8000, "client": 0, "hash_ids": [99]}]
+    trace, table = write_trace(tmp_path / "trace", requests), tmp_path / "requests.csv"
+    flags = [trace, "--store", store, "--replicas=1", "--load=8%", "--memory=64MB", "--requests", table]
+    report = json.loads(run(*FLEET, *flags).stdout)
+    assert report["wrong_chunks"] == report["restores"]["errors"] == 0
+    rows = [row for row in csv.DictReader(table.open()) if int(row["restored"]) > 0]
+    assert sorted(row["server"] for row in rows) == ["0", "1", "2", "3"]
+    limits_ms = [int(row["restored_bytes"]) * 0.75 / (25e6 * 1448 / 1514) * 1e3 for row in rows]
+    assert [float(row["link_limit_ms"]) for row in rows] == pytest.approx(limits_ms, abs=0.01)
+    assert sum(float(row["wait_ms"]) for row in rows) > 0.9 * sum(limits_ms)
+
+
+def test_a_fleet_that_is_killed_leaves_nothing(tmp_path):
+    command = [BINARY, *FLEET, "--seconds=600"]
+    with subprocess.Popen(command, env=os.environ | {"TMPDIR": str(tmp_path)}) as replay:
+        children = Path(f"/proc/{replay.pid}/task/{replay.pid}/children")
+        # Three members of etcd, three metadata servers, the sweeper of folders, and four nodes and clients.
+        wait_until(lambda: len(children.read_text().split()) == 15, "the fleet to start")
+        spaces = {os.readlink(f"/proc/{pid}/ns/net") for pid in children.read_text().split()}
+        replay.kill()
+    assert len(spaces - {os.readlink("/proc/self/ns/net")}) == 5
+
+    def in_use() -> bool:
+        links = subprocess.run("readlink /proc/[0-9]*/ns/net", shell=True, capture_output=True, text=True)
+        return not spaces.isdisjoint(links.stdout.split())
+
+    wait_until(lambda: not in_use() and not list(tmp_path.iterdir()), "namespaces and folders to go")
 
 
 def test_a_second_replay_on_one_pool_meets_none_of_the_first_ones_keys(pool, tmp_path):
@@ -42,10 +84,10 @@ def test_a_bad_trace_line_is_named_before_anything_starts(tmp_path):
 
 
 def test_a_dumped_workload_is_a_trace(tmp_path):
-    dumped = run("bench", "replay", "--dump", "--workload=agent", "--poolfuls=2").stdout
+    dumped = run("bench", "replay", "--dump", "--loopback", "--workload=agent", "--poolfuls=2").stdout
     (tmp_path / "trace").write_text(dumped)
     assert dumped.count("\n") > 10
-    assert run("bench", "replay", tmp_path / "trace", "--dump").stdout == dumped
+    assert run("bench", "replay", tmp_path / "trace", "--dump", "--loopback").stdout == dumped
 
 
 @pytest.mark.parametrize("benchmark", ["replay", "storm"])

@@ -123,7 +123,15 @@ PEERS = {"mooncake": start_mooncake, "redis": start_redis}
 def replay(store, traffic, seed, args):
     """One run on fresh servers. Returns its report, or None if there is none."""
     name, _, other_build = store.partition("=")
-    command = [other_build or BUILD / "kvtarn", "bench", "replay", "--json", "--seed", str(seed)]
+    command = [
+        other_build or BUILD / "kvtarn",
+        "bench",
+        "replay",
+        "--loopback",
+        "--json",
+        "--seed",
+        str(seed),
+    ]
     command += ["--nodes", str(args.nodes), "--memory", str(args.memory), *args.replay_flags]
     command += [traffic] if Path(traffic).is_file() else ["--workload", traffic]
     with open(BUILD / f"compare-{name}.log", "w") as log, Servers(log) as servers:

@@ -8,6 +8,8 @@ void Merge(const Record& from, Record& into) {
   Record sums;
   *sums.mutable_cpu_s() = into.cpu_s();
   *sums.mutable_counters() = into.counters();
+  *sums.mutable_traffic() = into.traffic();
+  for (const auto& [name, count] : from.traffic()) (*sums.mutable_traffic())[name] += count;
   for (const auto& [role, seconds] : from.cpu_s()) (*sums.mutable_cpu_s())[role] += seconds;
   for (const auto& [name, count] : from.counters()) (*sums.mutable_counters())[name] += count;
   sums.set_buffer_bytes(into.buffer_bytes() + from.buffer_bytes());

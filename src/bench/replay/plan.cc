@@ -1,28 +1,75 @@
 #include "bench/replay/plan.h"
 
+#include <map>
+
 #include "bench/memory.h"
 #include "bench/replay/ideal_lru.h"
+#include "bench/replay/link_limit.h"
 #include "bench/stats.h"
 #include "bench/tape.h"
 
 namespace kvtarn::bench {
+namespace {
 
-Plan MakePlan(Trace trace, uint64_t run, uint32_t clients, uint64_t cache_bytes) {
+// A request is expected to hold its buffers for three times the link limit, and a generous time for the rest.
+void SizeBuffers(Plan& plan, const Setup& setup) {
+  const double least_hold_s = setup.servers() > 0 ? 1 : 0.35;
+  Samples all;
+  for (const Script& script : plan.scripts) {
+    for (const Sample& sample : script) all.push_back(&sample);
+  }
+  const LinkLimit limit(setup, all, IdealBytes);
+  for (const Script& script : plan.scripts) {
+    uint64_t longest = 0, held = 0, most_held = 0;
+    std::multimap<double, uint64_t> returns;  // Bytes, by when they come back.
+    for (const Sample& sample : script) {
+      while (!returns.empty() && returns.begin()->first < sample.arrival_s()) {
+        held -= returns.extract(returns.begin()).mapped();
+      }
+      const uint64_t bytes = Arena::Footprint(sample.ids_size(), sample.chunk_bytes());
+      const double hold_s = least_hold_s + std::min(3 * limit.Ms(sample) / 1e3, setup.timeout_s());
+      returns.emplace(sample.arrival_s() + hold_s, bytes);
+      held += bytes;
+      most_held = std::max(most_held, held);
+      longest = std::max(longest, bytes);
+    }
+    plan.least_buffer_bytes.push_back(longest);
+    plan.ample_buffer_bytes.push_back(most_held);
+  }
+}
+
+}  // namespace
+
+uint64_t CacheBytes(const Setup& setup) {
+  return static_cast<uint64_t>(static_cast<double>(setup.capacity_bytes()) /
+                               std::max(setup.redundancy(), 1.0));
+}
+
+Plan MakePlan(Trace trace, uint64_t run, const Setup& setup) {
+  const uint32_t clients = setup.clients();
+  if (setup.servers() > 0) Route(trace, setup.servers(), clients);
   // The same id at another size is another model's chunk.
   for (Request& request : trace) {
     for (uint64_t& id : request.ids) id = Mix(Mix(id ^ run) + request.chunk_bytes);
   }
-  const std::vector<uint32_t> ideal = IdealPrefixes(trace, cache_bytes);
+  const std::vector<uint32_t> ideal = IdealPrefixes(trace, CacheBytes(setup));
+  const std::vector<uint32_t> ideal_raw = IdealPrefixes(trace, setup.capacity_bytes());
+  const std::vector<uint32_t> ideal_three_quarters = IdealPrefixes(trace, setup.capacity_bytes() / 4 * 3);
 
   Plan plan{.scripts = std::vector<Script>(clients)};
   std::vector<double> restore_bytes;
   for (size_t i = 0; i < trace.size(); ++i) {
     const Request& request = trace[i];
-    Sample& sample = plan.scripts[request.client.value_or(i) % clients].emplace_back();
+    const uint32_t client = request.client.value_or(i) % clients;
+    Sample& sample = plan.scripts[client].emplace_back();
+    sample.set_client(client);
+    sample.set_server(setup.servers() > 0 ? client % setup.servers() : 0);
     sample.set_arrival_s(ToSeconds(request.arrival));
     sample.mutable_ids()->Add(request.ids.begin(), request.ids.end());
     sample.set_chunk_bytes(request.chunk_bytes);
     sample.set_ideal(ideal[i]);
+    sample.set_ideal_raw(ideal_raw[i]);
+    sample.set_ideal_three_quarters(ideal_three_quarters[i]);
     plan.largest_chunk_bytes = std::max(plan.largest_chunk_bytes, request.chunk_bytes);
     if (request.arrival < trace.back().arrival * kWarmUpShare) continue;
     restore_bytes.push_back(static_cast<double>(ideal[i]) * request.chunk_bytes);
@@ -30,23 +77,8 @@ Plan MakePlan(Trace trace, uint64_t run, uint32_t clients, uint64_t cache_bytes)
   }
   plan.floor_bytes = static_cast<uint64_t>(Percentile(restore_bytes, 0.99));
   if (plan.floor_bytes == 0) plan.floor_bytes = plan.largest_chunk_bytes;  // Next to nothing ever hits.
+  SizeBuffers(plan, setup);
   return plan;
-}
-
-uint64_t BufferBytes(const Script& script, uint64_t least_bytes, uint64_t most_bytes) {
-  constexpr double kHoldSeconds = 0.35;  // A generous time for a restore and its check.
-  const auto footprint = [](const Sample& sample) {
-    return Arena::Footprint(sample.ids_size(), sample.chunk_bytes());
-  };
-  uint64_t longest = 0, held = 0, most_held = 0;
-  auto oldest = script.begin();
-  for (const Sample& sample : script) {
-    for (; oldest->arrival_s() + kHoldSeconds < sample.arrival_s(); ++oldest) held -= footprint(*oldest);
-    held += footprint(sample);
-    most_held = std::max(most_held, held);
-    longest = std::max(longest, footprint(sample));
-  }
-  return std::max(longest, std::clamp(most_held, least_bytes, most_bytes));
 }
 
 }  // namespace kvtarn::bench

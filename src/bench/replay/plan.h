@@ -17,16 +17,19 @@ using Script = std::vector<Sample>;
 
 struct Plan {
   std::vector<Script> scripts;  // For every client of every part.
-  uint64_t floor_bytes = 0;     // The p99 of an ideal LRU's restores, so the same whatever the store.
+  // For each script, the buffer space that its longest prompt needs, and that its busiest moment should.
+  std::vector<uint64_t> least_buffer_bytes;
+  std::vector<uint64_t> ample_buffer_bytes;
+  uint64_t floor_bytes = 0;  // The p99 of an ideal LRU's restores, so the same whatever the store.
   uint32_t largest_chunk_bytes = 0;
   std::vector<uint32_t> one_chunk_sizes;  // Of an ideal LRU's one-chunk restores.
 };
 
 // Chunk ids are made afresh from `run`, so that no earlier run's chunks hit. A request that names no client
-// goes to the next in turn.
-Plan MakePlan(Trace trace, uint64_t run, uint32_t clients, uint64_t cache_bytes);
+// is routed, if there are servers with links, and otherwise goes to the next in turn.
+Plan MakePlan(Trace trace, uint64_t run, const Setup& setup);
 
-// Buffer space for the script's busiest moment, within these limits if its longest prompt allows.
-uint64_t BufferBytes(const Script& script, uint64_t least_bytes, uint64_t most_bytes);
+// The capacity that redundancy leaves.
+uint64_t CacheBytes(const Setup& setup);
 
 }  // namespace kvtarn::bench

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include <future>
 #include <thread>
 
 #include "base/random.h"
@@ -50,7 +51,8 @@ class Run {
   }
 
   absl::StatusOr<Record> All() {
-    const bool first = options_.part == 0;
+    // Where there are links, the link limit is the yardstick instead.
+    const bool first = options_.part == 0 && setup_.servers() == 0;
     absl::Status status = first ? TimeFloor() : absl::OkStatus();
     if (status.ok()) status = PlayScripts();
     if (status.ok() && first) status = TimeIdleRestores();
@@ -75,12 +77,22 @@ class Run {
   absl::Status PlayScripts() {
     progress_.Show(0, "starting the clients");
     const int clients = static_cast<int>(setup_.clients() / setup_.parts());
-    const uint64_t least_bytes = options_.buffer_bytes;
-    const uint64_t most_bytes = least_bytes > 0 ? least_bytes : AvailableMemoryBytes() / 2 / clients;
+    const auto client_of = [&](int member) { return member * setup_.parts() + options_.part; };
+    double ample_bytes = 0;
+    for (int i = 0; i < clients; ++i)
+      ample_bytes += static_cast<double>(plan_.ample_buffer_bytes[client_of(i)]);
+    const double affordable =
+        std::min(1.0, Ratio(0.7 * static_cast<double>(AvailableMemoryBytes()), ample_bytes));
     Crew crew(clients, [&](const Member& member) {
-      const Script& script = plan_.scripts[member.index() * setup_.parts() + options_.part];
-      const Prefaulted buffers(BufferBytes(script, least_bytes, most_bytes));
-      const auto store = subject_.open(tape_, buffers.bytes());
+      const uint32_t client = client_of(member.index());
+      const uint32_t server = setup_.servers() > 0 ? client % setup_.servers() : 0;
+      if (options_.fleet != nullptr) options_.fleet->Enter(server);
+      const Script& script = plan_.scripts[client];
+      const auto fitted =
+          static_cast<uint64_t>(static_cast<double>(plan_.ample_buffer_bytes[client]) * affordable);
+      const Prefaulted buffers(std::max(plan_.least_buffer_bytes[client],
+                                        options_.buffer_bytes > 0 ? options_.buffer_bytes : fitted));
+      const auto store = subject_.open(tape_, buffers.bytes(), server);
       const Instant start = member.AwaitStart();
       const Record record = Play(script, MakeStage(*store, buffers, start));
       // Giving memory back is work, which would disturb the clients that are still playing.
@@ -96,10 +108,40 @@ class Run {
     if (const auto& fault = options_.fault) {
       record_.set_fault(fault->text);
       record_.set_fault_s(ToSeconds(fault->at));
+      if (setup_.servers() > 0 && fault->victim.place) record_.set_fault_server(*fault->victim.place);
       saboteur = std::jthread([&](const std::stop_token& stop) { fault->Inflict(*start, stop); });
     }
+    // Asking the nodes can take a while, so this has a thread of its own.
+    auto traffic = std::async(std::launch::async, [&] { return MeasureTraffic(*start); });
     Watch(crew, *start);
+    for (const auto& [name, count] : traffic.get()) (*record_.mutable_traffic())[name] = count;
     return Collect(crew);
+  }
+
+  using Counters = std::map<std::string, uint64_t>;
+
+  Counters MeasureTraffic(Instant start) const {
+    std::this_thread::sleep_until(WarmedUp(start));
+    Counters before = ReadCounters();
+    std::this_thread::sleep_until(start + FromSeconds(setup_.seconds()));
+    Counters growth = ReadCounters();
+    // A node that has died takes its counters with it.
+    for (auto& [name, count] : growth) count -= std::min(count, before[name]);
+    return growth;
+  }
+
+  Counters ReadCounters() const {
+    std::vector<LinkBytes> links;
+    if (!options_.device.empty()) links.push_back(DeviceBytes(options_.device));
+    for (int i = 0; options_.fleet != nullptr && i < options_.fleet->size(); ++i) {
+      links.push_back(options_.fleet->Carried(i));
+    }
+    Counters counters = options_.part == 0 && subject_.counters ? subject_.counters() : Counters();
+    for (const LinkBytes& link : links) {
+      counters["link_bytes_sent"] += link.sent;
+      counters["link_bytes_received"] += link.received;
+    }
+    return counters;
   }
 
   void Watch(Crew& crew, Instant start) {
@@ -132,7 +174,7 @@ class Run {
     progress_.Show(1, "timing one-chunk restores on the idle pool");
     Crew crew(1, [&](const Member& member) {
       const Prefaulted buffers(plan_.largest_chunk_bytes);
-      const auto store = subject_.open(tape_, buffers.bytes());
+      const auto store = subject_.open(tape_, buffers.bytes(), 0);
       const Stage stage = MakeStage(*store, buffers, member.AwaitStart());
       return TimeLoneRestores(plan_.one_chunk_sizes, FreshSeed(), stage).SerializeAsString();
     });

@@ -20,14 +20,17 @@ struct Subject {
   StoreOpener open;
   std::vector<Server> servers;                  // Those on this machine, whose CPU is counted.
   std::function<std::optional<double>()> fill;  // The share of its memory in use, if it can tell.
+  std::function<std::map<std::string, uint64_t>()> counters;  // Its nodes', added up, if it can tell.
 };
 
 struct ReplayOptions {
   Setup setup;
   uint32_t part = 0;          // This machine plays the clients whose number leaves this remainder.
-  uint64_t buffer_bytes = 0;  // For each client. Zero fits them to the trace, within half of the free memory.
+  uint64_t buffer_bytes = 0;  // For each client. Zero fits them to the trace, within most of the free memory.
   std::string floor_source;
   std::optional<Fault> fault;
+  const Fleet* fleet = nullptr;  // The servers, if they are all on this machine.
+  std::string device;            // The network device of this machine's link, if it is one server.
 };
 
 // A tape for this plan, the same on every machine.

@@ -5,6 +5,26 @@
 #include "bench/replay/ideal_lru.h"
 
 namespace kvtarn::bench {
+namespace {
+
+double ShareBetween(double began_s, double ended_s, double from_s, double until_s) {
+  return Ratio(std::max(0.0, std::min(ended_s, until_s) - std::max(began_s, from_s)), ended_s - began_s);
+}
+
+}  // namespace
+
+double RestoredBetween(const Samples& samples, double from_s, double until_s) {
+  return Total(samples, [&](const Sample& s) {
+    return RestoredBytes(s) * ShareBetween(s.began_s(), s.ended_s(), from_s, until_s);
+  });
+}
+
+double StoredBetween(const Samples& samples, double from_s, double until_s) {
+  return Total(samples, [&](const Sample& s) {
+    return StoredBytes(s) *
+           ShareBetween(s.ended_s() + ToSeconds(kPublishDelay), s.published_s(), from_s, until_s);
+  });
+}
 
 std::set<const Sample*> MissesOfSavedData(const Samples& samples, uint64_t cache_bytes) {
   enum Step { kBegan, kRestored, kPublished };

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "bench/replay/ideal_lru.h"
 #include "bench/replay/record.pb.h"
 #include "bench/stats.h"
 #include "kvtarn/client.h"
@@ -19,6 +20,11 @@ inline bool Failed(const Sample& sample) {
 }
 inline double AnswerMs(const Sample& sample) { return (sample.ended_s() - sample.arrival_s()) * 1e3; }
 inline double WaitMs(const Sample& sample) { return Failed(sample) ? kInfinite : AnswerMs(sample); }
+inline double LateMs(const Sample& sample) { return (sample.began_s() - sample.arrival_s()) * 1e3; }
+inline double PublishMs(const Sample& sample) {
+  return sample.puts().empty() ? 0
+                               : (sample.published_s() - sample.ended_s()) * 1e3 - ToMillis(kPublishDelay);
+}
 inline double Bytes(const Sample& sample, double chunks) { return chunks * sample.chunk_bytes(); }
 inline double PromptBytes(const Sample& sample) { return Bytes(sample, sample.ids_size()); }
 inline double RestoredBytes(const Sample& sample) { return Bytes(sample, sample.restored()); }
@@ -58,6 +64,10 @@ inline Samples Arriving(const Samples& samples, double from_s, double before_s) 
 }
 
 inline double P99Ms(const Samples& samples) { return Percentile(Each(samples, WaitMs), 0.99); }
+
+// The bytes that were restored, or stored, between two times. A call's bytes are spread evenly over its time.
+double RestoredBetween(const Samples& samples, double from_s, double until_s);
+double StoredBetween(const Samples& samples, double from_s, double until_s);
 
 // The restores that stopped at a chunk which eviction does not explain: it was saved or restored before they
 // began, and so lately that an LRU of half the size, fed with what really happened, would still hold it.

@@ -1,6 +1,7 @@
 #include "bench/replay/summary.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
 #include <map>
@@ -8,6 +9,7 @@
 
 #include "bench/fault.h"
 #include "bench/replay/ideal_lru.h"
+#include "bench/replay/link_limit.h"
 #include "bench/replay/plan.h"
 #include "bench/replay/samples.h"
 #include "bench/replay/surge_cost.h"
@@ -17,31 +19,37 @@ namespace {
 
 constexpr double kHitRateSlack = 0.05;
 
+Samples AllOf(const Record& record) {
+  Samples all;
+  for (const Sample& sample : record.samples()) all.push_back(&sample);
+  return all;
+}
+
 class Summary {
  public:
   explicit Summary(const Record& record) : record_(record), setup_(record.setup()) {
-    for (const Sample& sample : record.samples()) all_.push_back(&sample);
     measured_ = Arriving(all_, warm_up_s_, kInfinite);
     const double large = Percentile(Each(measured_, PromptBytes), 0.9);
     largest_tenth_ = Where(measured_, [&](const Sample& sample) { return PromptBytes(sample) >= large; });
-    lost_ = MissesOfSavedData(all_, setup_.capacity_bytes() / std::max(setup_.replicas(), 1u));
+    lost_ = MissesOfSavedData(all_, CacheBytes(setup_));
   }
 
   Report Whole() const {
     const std::vector<std::string> flaws = Flaws();
     Report report = {{"setup", SetupReport()}, {"valid", flaws.empty()}};
     if (!flaws.empty()) report["invalid_because"] = absl::StrJoin(flaws, "; ");
-    report.update({{"wait_ms", Percentiles(Each(measured_, WaitMs))},
-                   {"answer_ms", Percentiles(Each(measured_, AnswerMs))},
-                   {"wait_floors", Percentiles(Each(measured_, WaitMs), record_.floor_ms())},
-                   {"floor", FloorReport()},
-                   {"one_chunk", OneChunk()},
+    report["wait_ms"] = Percentiles(Each(measured_, WaitMs));
+    report["answer_ms"] = Percentiles(Each(measured_, AnswerMs));
+    report.update(has_links_ ? AgainstLinkLimit() : AgainstFloor());
+    report.update({{"plain_miss_ms", PlainMisses()},
                    {"hit_rate", HitRates(measured_)},
                    {"hit_rate_largest_tenth", HitRates(largest_tenth_)},
                    {"wrong_chunks", WrongChunks()},
                    {"restores", Restores()},
                    {"puts", PutCounts()},
                    {"gbit_per_s", Throughput()}});
+    if (has_links_) report["links"] = Links();
+    if (!record_.traffic().empty()) report["bytes_per_byte_published"] = Amplification();
     if (!record_.fill().empty()) report["fill"] = Fill();
     AddCpu(report);
     if (!record_.fault().empty()) report["fault"] = FaultCost();
@@ -51,6 +59,7 @@ class Summary {
     report["harness"] = Harness();
     report["counters"] =
         std::map<std::string, uint64_t>(record_.counters().begin(), record_.counters().end());
+    report["traffic"] = std::map<std::string, uint64_t>(record_.traffic().begin(), record_.traffic().end());
     report["series"] = Series();
     return report;
   }
@@ -74,18 +83,74 @@ class Summary {
   }
 
   Report SetupReport() const {
-    return {
-        {"store", setup_.store()},
-        {"traffic", setup_.traffic()},
-        {"seed", setup_.seed()},
-        {"load_gbit_per_s", Figure(Ratio(Total(all_, PromptBytes) * 8 / kGB,
-                                         setup_.seconds() * SurgeStretch(std::max(setup_.surge(), 1.0))))},
-        {"seconds", Figure(setup_.seconds())},
-        {"capacity_bytes", setup_.capacity_bytes()},
-        {"replicas", setup_.replicas()},
-        {"clients", setup_.clients()},
-        {"machines", setup_.parts()},
-        {"cores", record_.cores()}};
+    const double load_gbit_per_s = Ratio(Total(all_, PromptBytes) * 8 / kGB,
+                                         setup_.seconds() * SurgeStretch(std::max(setup_.surge(), 1.0)));
+    Report report = {{"store", setup_.store()},
+                     {"traffic", setup_.traffic()},
+                     {"seed", setup_.seed()},
+                     {"load_gbit_per_s", Figure(load_gbit_per_s)},
+                     {"seconds", Figure(setup_.seconds())},
+                     {"capacity_bytes", setup_.capacity_bytes()},
+                     {"replicas", setup_.replicas()},
+                     {"clients", setup_.clients()},
+                     {"machines", setup_.parts()},
+                     {"cores", record_.cores()}};
+    if (!has_links_) return report;
+    report.update({{"servers", setup_.servers()},
+                   {"link_gbit_per_s", Figure(setup_.link_gbit_per_s())},
+                   {"load_share", Figure(load_gbit_per_s / setup_.link_gbit_per_s() / setup_.servers())},
+                   {"scale", Figure(setup_.scale())},
+                   {"redundancy", Figure(setup_.redundancy())},
+                   {"ssd_bytes", setup_.ssd_bytes()},
+                   {"disk_bytes_per_s", setup_.disk_bytes_per_s()},
+                   {"racks", setup_.racks()}});
+    return report;
+  }
+
+  Report AgainstFloor() const {
+    return {{"wait_floors", Percentiles(Each(measured_, WaitMs), record_.floor_ms())},
+            {"floor", FloorReport()},
+            {"one_chunk", OneChunk()}};
+  }
+
+  Report AgainstLinkLimit() const {
+    return {{"link_limit_ms", Percentiles(limit_.EachMs(measured_))},
+            {"p99_over_link_limit", Figure(Ratio(P99Ms(measured_), limit_.P99Ms(measured_)))}};
+  }
+
+  // Requests of which nothing was cached, and that therefore wait only for the answer.
+  Report PlainMisses() const {
+    const Samples misses = Where(measured_, [](const Sample& sample) {
+      return sample.restored() == 0 && (!Failed(sample) || sample.ideal_raw() == 0);
+    });
+    Report report = Percentiles(Each(misses, WaitMs));
+    report["count"] = misses.size();
+    return report;
+  }
+
+  double Traffic(const std::string& name) const {
+    return record_.traffic().contains(name) ? static_cast<double>(record_.traffic().at(name)) : 0;
+  }
+
+  Report Links() const {
+    const double could_carry = LinkBytesPerS(setup_) * setup_.servers() * (setup_.seconds() - warm_up_s_);
+    return {{"used_out", Figure(Ratio(Traffic("link_bytes_sent"), could_carry))},
+            {"used_in", Figure(Ratio(Traffic("link_bytes_received"), could_carry))}};
+  }
+
+  // Links also carry the restores, whose share is taken off. Whatever they waste stays in.
+  Report Amplification() const {
+    const double stored = StoredBetween(all_, warm_up_s_, setup_.seconds());
+    Report report = Report::object();
+    if (record_.traffic().contains("link_bytes_sent")) {
+      const double restores = RestoredBetween(all_, warm_up_s_, setup_.seconds()) * RemoteShare(setup_);
+      report["on_links"] = Figure(Ratio(Traffic("link_bytes_sent") - restores, stored));
+    }
+    if (record_.traffic().contains("payload_bytes_received")) {
+      report["to_nodes"] = Figure(Ratio(Traffic("payload_bytes_received"), stored));
+      report["to_ssd"] = Figure(Ratio(Traffic("ssd_bytes_written"), stored));
+    }
+    return report;
   }
 
   Report FloorReport() const {
@@ -109,8 +174,13 @@ class Summary {
 
   static Report HitRates(const Samples& samples) {
     const double offered = Total(samples, PromptBytes);
-    return {{"bytes", Figure(Ratio(Total(samples, RestoredBytes), offered))},
-            {"ideal_lru", Figure(Ratio(Total(samples, IdealBytes), offered))}};
+    const auto rate = [&](uint32_t (Sample::*chunks)() const) {
+      return Figure(Ratio(Total(samples, [&](const Sample& s) { return Bytes(s, (s.*chunks)()); }), offered));
+    };
+    return {{"bytes", rate(&Sample::restored)},
+            {"ideal_lru", rate(&Sample::ideal)},
+            {"ideal_lru_three_quarters", rate(&Sample::ideal_three_quarters)},
+            {"ideal_lru_raw", rate(&Sample::ideal_raw)}};
   }
 
   uint64_t Lost(const Samples& samples) const {
@@ -120,8 +190,12 @@ class Summary {
   Report Restores() const {
     std::map<std::string, uint64_t> stops;
     for (const Sample* sample : measured_) ++stops[std::string(ToString(StoppedBy(*sample)))];
+    const auto avoidable = [&](const Sample& s) {
+      return Failed(s) && limit_.Ms(s) <= setup_.timeout_s() * 500;
+    };
     return {{"count", measured_.size()},
             {"errors", Count(measured_, Failed)},
+            {"errors_within_link_limit", Count(measured_, avoidable)},
             {"misses_of_saved_data", Lost(measured_)},
             {"stopped_by", stops}};
   }
@@ -131,16 +205,13 @@ class Summary {
       return Count(measured_, [&](const Sample& sample) { return Puts(sample, result); });
     };
     const Samples publishes = Where(measured_, [](const Sample& sample) { return !sample.puts().empty(); });
-    const auto took_ms = [](const Sample& sample) {
-      return (sample.published_s() - sample.ended_s()) * 1e3 - ToMillis(kPublishDelay);
-    };
     return {
         {"stored", count(PutResult::kStored)},
         {"exists", count(PutResult::kExists)},
         {"refused", count(PutResult::kRefused)},
         {"unknown", count(PutResult::kUnknown)},
         {"refused_share", Figure(Ratio(count(PutResult::kRefused), Total(measured_, &Sample::puts_size)))},
-        {"publish_p99_ms", Figure(Percentile(Each(publishes, took_ms), 0.99))}};
+        {"publish_p99_ms", Figure(Percentile(Each(publishes, PublishMs), 0.99))}};
   }
 
   Report Throughput() const {
@@ -189,20 +260,30 @@ class Summary {
   Report FaultCost() const {
     const Samples before = Arriving(measured_, 0, record_.fault_s() - 1);
     const Samples after = Arriving(all_, record_.fault_s() - 1, record_.fault_s() + ToSeconds(kFaultWindow));
-    return {{"what", record_.fault()},
-            {"p99_before_ms", Figure(P99Ms(before))},
-            {"p99_after_ms", Figure(P99Ms(after))},
-            {"longest_after_ms", Figure(Percentile(Each(after, WaitMs), 1))},
-            {"errors", Count(after, Failed)},
-            {"misses_of_saved_data", Lost(after)}};
+    Report report = {{"what", record_.fault()},
+                     {"p99_before_ms", Figure(P99Ms(before))},
+                     {"p99_after_ms", Figure(P99Ms(after))},
+                     {"longest_after_ms", Figure(Percentile(Each(after, WaitMs), 1))},
+                     {"errors", Count(after, Failed)},
+                     {"misses_of_saved_data", Lost(after)}};
+    if (!record_.has_fault_server()) return report;
+    const auto elsewhere = [&](const Sample& sample) { return sample.server() != record_.fault_server(); };
+    const Samples others = Where(after, elsewhere), others_before = Where(before, elsewhere);
+    report["other_servers"] = {{"restores", others.size()},
+                               {"p99_ms", Figure(P99Ms(others))},
+                               {"link_limit_p99_ms", Figure(limit_.P99Ms(others))},
+                               {"p99_before_ms", Figure(P99Ms(others_before))},
+                               {"link_limit_p99_before_ms", Figure(limit_.P99Ms(others_before))},
+                               {"errors", Count(others, Failed)},
+                               {"misses_of_saved_data", Lost(others)}};
+    return report;
   }
 
   // Whether the harness, or anything else on the machine, got in the way.
   Report Harness() const {
-    const auto late_ms = [](const Sample& sample) { return (sample.began_s() - sample.arrival_s()) * 1e3; };
     const double others_s = CpuSecondsOf("machine") - CpuSecondsOf("harness") - TotalSystemCpuSeconds();
     return {{"cpu_s_per_gb", Figure(Ratio(CpuSecondsOf("harness"), MovedGB()))},
-            {"late_p99_ms", Figure(Percentile(Each(measured_, late_ms), 0.99))},
+            {"late_p99_ms", Figure(Percentile(Each(measured_, LateMs), 0.99))},
             {"buffer_waits", Count(measured_, &Sample::waited_for_buffers)},
             {"buffer_bytes", record_.buffer_bytes()},
             {"other_busy_cores", Figure(Ratio(std::max(others_s, 0.0), setup_.seconds() - warm_up_s_))}};
@@ -232,7 +313,9 @@ class Summary {
   const Record& record_;
   const Setup& setup_;
   const double warm_up_s_ = setup_.seconds() * kWarmUpShare;
-  Samples all_;
+  const bool has_links_ = setup_.servers() > 0;
+  const Samples all_ = AllOf(record_);
+  const LinkLimit limit_{setup_, all_};
   Samples measured_;
   Samples largest_tenth_;
   std::set<const Sample*> lost_;
@@ -241,5 +324,35 @@ class Summary {
 }  // namespace
 
 Report Summarize(const Record& record) { return Summary(record).Whole(); }
+
+std::string Brief(const Report& report) {
+  // Each {path} is replaced by that figure of the report, and a line is left out if it has none of its
+  // figures.
+  constexpr std::string_view kLines[] = {
+      "{setup/store}, {setup/traffic}, seed {setup/seed}: {setup/load_gbit_per_s} Gbit/s for {setup/seconds} "
+      "s, "
+      "{restores/count} restores, {wrong_chunks} wrong chunks",
+      "p99 {wait_ms/p99} ms, p50 {wait_ms/p50} ms; plain miss p99 {plain_miss_ms/p99} ms; failed "
+      "{restores/errors}"
+      " ({restores/errors_within_link_limit} within the link limit)",
+      "link limit p99 {link_limit_ms/p99} ms, p50 {link_limit_ms/p50} ms; p99 over it {p99_over_link_limit}; "
+      "links used {links/used_in}",
+      "floor {floor/ms} ms; p99 over it {wait_floors/p99}",
+      "hits {hit_rate/bytes} (ideal {hit_rate/ideal_lru}, raw {hit_rate/ideal_lru_raw}); Puts refused "
+      "{puts/refused_share}; for each byte published: links {bytes_per_byte_published/on_links}, SSD "
+      "{bytes_per_byte_published/to_ssd}",
+      "{fault/what}: other servers' p99 {fault/other_servers/p99_ms} ms (link limit "
+      "{fault/other_servers/link_limit_p99_ms}), failed {fault/other_servers/errors}; all: p99 "
+      "{fault/p99_after_ms} ms, failed {fault/errors}, misses of saved data {fault/misses_of_saved_data}",
+      "surge: useful share of links {surge/useful_share_of_links}; normal after {surge/recovery_s} s; from 2 "
+      "s "
+      "after, p99 {surge/p99_from_2_s_after_ms} ms (link limit {surge/link_limit_from_2_s_after_ms})",
+      "CPU {cpu_s_per_gb/total} s/GB; harness: late p99 {harness/late_p99_ms} ms, buffer waits "
+      "{harness/buffer_waits}, other busy cores {harness/other_busy_cores}",
+  };
+  std::string text;
+  for (const std::string_view line : kLines) text += FillIn(line, report);
+  return text;
+}
 
 }  // namespace kvtarn::bench

@@ -8,4 +8,7 @@ namespace kvtarn::bench {
 
 Report Summarize(const Record& record);
 
+// The main figures of that report, in a few lines.
+std::string Brief(const Report& report);
+
 }  // namespace kvtarn::bench

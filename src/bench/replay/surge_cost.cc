@@ -1,21 +1,32 @@
 #include "bench/replay/surge_cost.h"
 
 #include "bench/replay/ideal_lru.h"
+#include "bench/replay/link_limit.h"
 #include "bench/replay/plan.h"
 
 namespace kvtarn::bench {
 namespace {
 
-// Of the restores that succeeded and the Puts that stored. A call's bytes are spread evenly over its time.
+Samples Succeeded(const Samples& all) { return Where(all, std::not_fn(Failed)); }
+
 double GoodGbitPerS(const Samples& all, double from_s, double until_s) {
-  const auto share = [&](double began_s, double ended_s) {
-    return Ratio(std::max(0.0, std::min(ended_s, until_s) - std::max(began_s, from_s)), ended_s - began_s);
-  };
-  const double bytes = Total(all, [&](const Sample& s) {
-    return (Failed(s) ? 0 : RestoredBytes(s) * share(s.began_s(), s.ended_s())) +
-           StoredBytes(s) * share(s.ended_s() + ToSeconds(kPublishDelay), s.published_s());
-  });
+  const double bytes = RestoredBetween(Succeeded(all), from_s, until_s) + StoredBetween(all, from_s, until_s);
   return Ratio(bytes * 8 / kGB, until_s - from_s);
+}
+
+Report LinkUse(const Setup& setup, const Samples& all, double from_s, double until_s) {
+  const double middle_s = (from_s + until_s) / 2;
+  const double stored = StoredBetween(all, middle_s, until_s) * setup.redundancy();
+  const auto share = [&](const Samples& restores) {
+    return Figure(Ratio((RestoredBetween(restores, middle_s, until_s) + stored) * RemoteShare(setup),
+                        LinkBytesPerS(setup) * setup.servers() * (until_s - middle_s)));
+  };
+  // The limit is worked out as if the surge had left no queue.
+  const Samples after = Arriving(all, until_s + 2, kInfinite);
+  return {{"useful_share_of_links", share(all)},
+          {"without_short_restores", share(Succeeded(all))},
+          {"link_limit_from_2_s_after_ms", Figure(LinkLimit(setup, after).P99Ms(after))},
+          {"errors_from_2_s_after", Count(after, Failed)}};
 }
 
 }  // namespace
@@ -32,16 +43,19 @@ Report SurgeCost(const Setup& setup, const Samples& all) {
     return std::max(s.ended_s() - s.arrival_s(), s.published_s() - s.ended_s() - ToSeconds(kPublishDelay)) *
            1e3;
   };
-  return {{"offered_gbit_per_s", Figure(Ratio(Total(during, PromptBytes) * 8 / kGB, until_s - from_s))},
-          {"goodput_gbit_per_s", Figure(GoodGbitPerS(all, (from_s + until_s) / 2, until_s))},
-          {"early_goodput_gbit_per_s",
-           Figure(GoodGbitPerS(all, from_s + ToSeconds(kPublishDelay), until_s - setup.timeout_s()))},
-          {"restores", during.size()},
-          {"errors", Count(during, Failed)},
-          {"longest_call_ms", Figure(Percentile(Each(all, call_ms), 1))},
-          {"p99_before_ms", Figure(P99Ms(before))},
-          {"recovery_s", Figure(recovered_s - until_s)},
-          {"p99_from_2_s_after_ms", Figure(P99Ms(Arriving(all, until_s + 2, kInfinite)))}};
+  Report report = {
+      {"offered_gbit_per_s", Figure(Ratio(Total(during, PromptBytes) * 8 / kGB, until_s - from_s))},
+      {"goodput_gbit_per_s", Figure(GoodGbitPerS(all, (from_s + until_s) / 2, until_s))},
+      {"early_goodput_gbit_per_s",
+       Figure(GoodGbitPerS(all, from_s + ToSeconds(kPublishDelay), until_s - setup.timeout_s()))},
+      {"restores", during.size()},
+      {"errors", Count(during, Failed)},
+      {"longest_call_ms", Figure(Percentile(Each(all, call_ms), 1))},
+      {"p99_before_ms", Figure(P99Ms(before))},
+      {"recovery_s", Figure(recovered_s - until_s)},
+      {"p99_from_2_s_after_ms", Figure(P99Ms(Arriving(all, until_s + 2, kInfinite)))}};
+  if (setup.servers() > 0) report.update(LinkUse(setup, all, from_s, until_s));
+  return report;
 }
 
 }  // namespace kvtarn::bench

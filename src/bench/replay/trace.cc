@@ -1,5 +1,6 @@
 #include "bench/replay/trace.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
@@ -9,6 +10,7 @@
 #include <istream>
 #include <ostream>
 
+#include "base/random.h"
 #include "bench/stats.h"
 #include "kvtarn/client.h"
 
@@ -96,6 +98,38 @@ void Pace(Trace& trace, double gbit_per_s) {
   const double seconds = static_cast<double>(OfferedBytes(trace)) * 8 / (gbit_per_s * kGB);
   const double stretch = Ratio(seconds, ToSeconds(trace.back().arrival));
   for (Request& request : trace) request.arrival = FromSeconds(ToSeconds(request.arrival) * stretch);
+}
+
+void Scale(Trace& trace, double factor) {
+  for (Request& request : trace) {
+    request.chunk_bytes = static_cast<uint32_t>(
+        std::clamp<double>(std::round(request.chunk_bytes * factor), 1, kMaxObjectBytes));
+  }
+}
+
+// Traces do not name conversations. A request is taken for the next turn of the one that last used its
+// deepest known chunk, unless another has already gone on from that chunk, as many do from a system prompt's
+// last.
+void Route(Trace& trace, uint32_t servers, uint32_t clients) {
+  constexpr double kLoyalty = 0.9;
+  struct Chunk {
+    uint32_t client = 0;
+    bool continued = false;
+  };
+  absl::flat_hash_map<uint64_t, Chunk> known;
+  Random random(1);
+  for (Request& request : trace) {
+    const auto server = static_cast<uint32_t>(random.Fraction() * servers);
+    uint32_t client = server + servers * static_cast<uint32_t>(random.Fraction() * (clients / servers));
+    const bool loyal = random.Chance(kLoyalty);
+    const auto deepest = std::find_if(request.ids.rbegin(), request.ids.rend(),
+                                      [&](uint64_t id) { return known.contains(id); });
+    if (deepest != request.ids.rend() && !std::exchange(known[*deepest].continued, true) && loyal) {
+      client = known[*deepest].client;
+    }
+    request.client = request.client.value_or(client);
+    for (const uint64_t id : request.ids) known[id].client = *request.client;
+  }
 }
 
 void Surge(Trace& trace, double factor) {

@@ -34,6 +34,14 @@ uint64_t OfferedBytes(const Trace& trace);
 // Stretches or squeezes time, so that the trace offers this load on average.
 void Pace(Trace& trace, double gbit_per_s);
 
+// Multiplies the size of every chunk.
+void Scale(Trace& trace, double factor);
+
+// Gives each request that names no client one of `clients`, of which client c is on server c % `servers`. As
+// behind a router that keeps sessions, a conversation begins anywhere, and nine of its ten turns go where the
+// last one went. A request's server depends on the trace and on `servers` alone.
+void Route(Trace& trace, uint32_t servers, uint32_t clients);
+
 // A surge lasts for this part of a run.
 inline constexpr double kSurgeFrom = 0.4;
 inline constexpr double kSurgeUntil = 0.6;

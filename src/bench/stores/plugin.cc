@@ -7,7 +7,7 @@
 namespace kvtarn::bench {
 
 StoreOpener PluginOpener(std::string library, std::string address) {
-  return [=](const Tape& tape, std::span<std::byte> buffers) {
+  return [=](const Tape& tape, std::span<std::byte> buffers, uint32_t) {
     void* handle = dlopen(library.c_str(), RTLD_NOW | RTLD_GLOBAL);
     void* open = handle == nullptr ? nullptr : dlsym(handle, "OpenPluginStore");
     if (open == nullptr) throw std::runtime_error(dlerror());

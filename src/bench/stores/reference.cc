@@ -110,14 +110,20 @@ class ReferenceStore : public Store {
 
 }  // namespace
 
-absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64_t memory_bytes) {
+absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64_t memory_bytes,
+                                           const Fleet* fleet) {
   Reference reference;
   std::vector<net::Fd> listeners;
   for (int i = 0; i < servers; ++i) {
-    auto listener = net::Listen("127.0.0.1:0");
-    KVTARN_TRY(listener.status());
-    reference.addresses_.push_back(absl::StrCat("127.0.0.1:", net::LocalPort(*listener)));
-    listeners.push_back(*std::move(listener));
+    const std::string host = fleet != nullptr ? Fleet::Host(i) : "127.0.0.1";
+    const auto listen = [&]() -> absl::Status {
+      auto listener = net::Listen(host + ":0");
+      KVTARN_TRY(listener.status());
+      reference.addresses_.push_back(absl::StrCat(host, ":", net::LocalPort(*listener)));
+      listeners.push_back(*std::move(listener));
+      return absl::OkStatus();
+    };
+    KVTARN_TRY(fleet != nullptr ? fleet->Within(i, listen) : listen());
   }
   KVTARN_TRY(reference.Serve(tape, listeners, memory_bytes));
   return reference;
@@ -156,7 +162,7 @@ absl::Status Reference::Serve(const Tape& tape, const std::vector<net::Fd>& list
 }
 
 StoreOpener Reference::Opener(int replicas) const {
-  return [servers = addresses_, replicas](const Tape& tape, std::span<std::byte>) {
+  return [servers = addresses_, replicas](const Tape& tape, std::span<std::byte>, uint32_t) {
     return std::make_unique<ReferenceStore>(tape, servers, replicas);
   };
 }
@@ -164,7 +170,7 @@ StoreOpener Reference::Opener(int replicas) const {
 std::vector<Server> Reference::servers() const {
   std::vector<Server> servers;
   for (int i = 0; i < crew_->size(); ++i)
-    servers.push_back({absl::StrCat("sockets-", i), "node", crew_->pid(i)});
+    servers.push_back({absl::StrCat("sockets-", i), "node", crew_->pid(i), i});
   return servers;
 }
 

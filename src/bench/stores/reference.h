@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "bench/crew.h"
+#include "bench/fleet.h"
 #include "bench/stores/store.h"
 #include "bench/usage.h"
 #include "net/socket.h"
@@ -19,8 +20,10 @@ namespace kvtarn::bench {
 
 class Reference {
  public:
-  // The servers are a crew, and run until this object is destroyed.
-  static absl::StatusOr<Reference> Start(const Tape& tape, int servers, uint64_t memory_bytes);
+  // The servers are a crew, and run until this object is destroyed. With a fleet, one is on each of its
+  // servers.
+  static absl::StatusOr<Reference> Start(const Tape& tape, int servers, uint64_t memory_bytes,
+                                         const Fleet* fleet);
   // For a run in parts: starts only the server at `addresses[here]`, and leaves the rest to the other parts.
   static absl::StatusOr<Reference> StartOneOf(const Tape& tape, std::vector<std::string> addresses,
                                               size_t here, uint64_t memory_bytes);

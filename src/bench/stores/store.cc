@@ -40,9 +40,11 @@ class PoolStore : public Store {
 
 }  // namespace
 
-StoreOpener PoolOpener(ClientOptions options) {
-  return [options = std::move(options)](const Tape&, std::span<std::byte>) {
-    return std::make_unique<PoolStore>(options);
+StoreOpener PoolOpener(ClientOptions options, std::vector<std::string> local_nodes) {
+  return [=](const Tape&, std::span<std::byte>, uint32_t server) {
+    ClientOptions here = options;
+    if (!local_nodes.empty()) here.local_node = local_nodes[server];
+    return std::make_unique<PoolStore>(here);
   };
 }
 

@@ -42,7 +42,9 @@ class Store {
 };
 
 // Called in each client process. Every chunk will lie on the tape, and every buffer within `buffers`.
-using StoreOpener = std::function<std::unique_ptr<Store>(const Tape& tape, std::span<std::byte> buffers)>;
+// `server` is the one that the process is on.
+using StoreOpener =
+    std::function<std::unique_ptr<Store>(const Tape& tape, std::span<std::byte> buffers, uint32_t server)>;
 
 // The keys under which chunks are stored.
 inline std::vector<std::string> KeysOf(std::span<const uint64_t> ids) {
@@ -51,7 +53,7 @@ inline std::vector<std::string> KeysOf(std::span<const uint64_t> ids) {
   return keys;
 }
 
-// A kvtarn pool.
-StoreOpener PoolOpener(ClientOptions options);
+// A kvtarn pool. `local_nodes` is empty, or names the storage node of each server.
+StoreOpener PoolOpener(ClientOptions options, std::vector<std::string> local_nodes);
 
 }  // namespace kvtarn::bench

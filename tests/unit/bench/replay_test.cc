@@ -64,9 +64,9 @@ Report ReplayAgainst(Vice vice) {
   options.setup.set_capacity_bytes(1 << 20);
   options.setup.set_seconds(1.54);
   options.setup.set_timeout_s(60);
-  const Plan plan = MakePlan(trace, 1, 1, 1 << 20);
+  const Plan plan = MakePlan(trace, 1, options.setup);
   const Subject subject{
-      [vice](const Tape&, std::span<std::byte>) { return std::make_unique<MapStore>(vice); }};
+      [vice](const Tape&, std::span<std::byte>, uint32_t) { return std::make_unique<MapStore>(vice); }};
   return Summarize(Replay(plan, Tape(1 << 20, 10'000), subject, options).value());
 }
 
