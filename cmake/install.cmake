@@ -1,4 +1,4 @@
-# What `cmake --install` and the Debian package hold: the program, the client as a shared library with a CMake
+# What `cmake --install` and the Debian package hold: the programs, the client as a shared library with a CMake
 # package, and the systemd units.
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
@@ -14,7 +14,7 @@ set_target_properties(client PROPERTIES OUTPUT_NAME kvtarn LINK_DEPENDS ${export
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/kvtarn)
 write_basic_package_version_file(kvtarn-config-version.cmake COMPATIBILITY SameMinorVersion)
-install(TARGETS kvtarn)
+install(TARGETS kvtarn kvtarn-bench)
 install(TARGETS client EXPORT kvtarn INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/kvtarn TYPE INCLUDE)
 install(EXPORT kvtarn NAMESPACE kvtarn:: FILE kvtarn-config.cmake DESTINATION ${package_folder})

@@ -1,27 +1,33 @@
 find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
-execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir
-                OUTPUT_VARIABLE nanobind_DIR OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
-find_package(nanobind CONFIG REQUIRED)
 
+# It keeps to the limited C API, so one build serves Python 3.11 and all that follow.
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
-nanobind_add_module(_native NOMINSIZE NOSTRIP NB_SUPPRESS_WARNINGS ${sources})
-target_compile_options(nanobind-static PRIVATE -w)
+Python_add_library(_native MODULE ${sources})
+target_compile_definitions(_native PRIVATE Py_LIMITED_API=0x030B0000)
 target_link_libraries(_native PRIVATE kvtarn_client)
 # An engine's process holds many libraries; keep our symbols out of their way.
-target_link_options(_native PRIVATE LINKER:--exclude-libs,ALL)
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/native/module.exports)
+target_link_options(_native PRIVATE LINKER:--version-script=${exports})
+set_target_properties(_native PROPERTIES SUFFIX .abi3.so LINK_DEPENDS ${exports})
 
 add_custom_target(python_package)
 add_dependencies(python_package _native kvtarn)
 
 if(SKBUILD)
   install(TARGETS _native LIBRARY DESTINATION kvtarn)
-  install(TARGETS kvtarn RUNTIME DESTINATION kvtarn/bin)
+  install(TARGETS kvtarn kvtarn-bench RUNTIME DESTINATION kvtarn/bin)
+  # For `kvtarn up` and local_pool(), which look for it beside the program.
+  find_program(ETCD etcd REQUIRED)
+  file(REAL_PATH ${ETCD} etcd)
+  install(PROGRAMS ${etcd} DESTINATION kvtarn/bin RENAME etcd)
   return()
 endif()
 
 # For the test suites: the same package in the build folder, made of links, so that edits need no install.
 set(package ${CMAKE_CURRENT_BINARY_DIR}/kvtarn)
 set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package})
+file(GLOB stale ${package}/_native.cpython-*)  # From an older checkout, and Python would prefer it.
+file(REMOVE ${stale} ${package}/none)
 file(MAKE_DIRECTORY ${package}/bin)
 file(CREATE_LINK ../../../kvtarn ${package}/bin/kvtarn SYMBOLIC)
 file(GLOB entries CONFIGURE_DEPENDS kvtarn/*)

@@ -1,6 +1,27 @@
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+
 #include "cli/commands.h"
+#include "launch/programs.h"
+
+namespace {
+
+// Returns only if the benchmarks' program cannot be run.
+int BecomeBench(char** argv) {
+  const std::string program = kvtarn::launch::BenchProgram();
+  execv(program.c_str(), argv);
+  std::fprintf(stderr, "kvtarn bench: cannot run %s, which belongs beside kvtarn: %s\n", program.c_str(),
+               std::strerror(errno));
+  return 3;
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
+  if (argc > 1 && std::string_view(argv[1]) == "bench") return BecomeBench(argv);
+
   using namespace kvtarn::cli;
   Command kvtarn("kvtarn", "kvtarn: a shared cache for the attention state of language models");
   kvtarn.Footer(
@@ -13,7 +34,7 @@ int main(int argc, char** argv) {
   AddAdminCommands(kvtarn);
   AddMetaCommand(kvtarn);
   AddNodeCommand(kvtarn);
-  AddBenchCommands(kvtarn);
+  kvtarn.Subcommand("bench", "Measure a pool");  // For the help alone.
   AddTokenCommand(kvtarn);
   return kvtarn.Execute(argc, argv);
 }

@@ -95,6 +95,17 @@ run_pool_tests() {
   return $status
 }
 
+# build_wheel FOLDER
+# Leaves there a wheel that carries every library it needs, in place of any earlier one.
+build_wheel() {
+  need_build_packages
+  need_venv
+  say "Building the wheel into $1"
+  rm -rf build/plain-wheel "$1"/kvtarn-*.whl
+  .venv/bin/pip wheel --quiet --no-deps --wheel-dir build/plain-wheel .
+  PATH=$PWD/.venv/bin:$PATH python tools/portable_wheel.py build/plain-wheel/*.whl "$1"
+}
+
 install_python_package() {
   need_build_packages
   need_venv

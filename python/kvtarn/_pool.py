@@ -91,7 +91,7 @@ def local_pool(
     replicas: int | None = None,
     token: str | None = None,
 ) -> LocalPool:
-    """Starts a pool for a notebook or a test, and returns once it is ready. It needs etcd to be installed.
+    """Starts a pool for a notebook or a test, and returns once it is ready.
 
     Args:
         meta: How many metadata servers.

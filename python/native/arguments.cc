@@ -1,37 +1,76 @@
 #include "arguments.h"
 
-#include "absl/strings/str_cat.h"
+#include <dlpack/dlpack.h>
+
+#include <utility>
+
+#include "binding.h"
 
 namespace kvtarn::python {
 namespace {
 
-[[noreturn]] void WrongType(const char* expected, nb::handle got) {
-  throw nb::type_error(absl::StrCat(expected, ", not ", Py_TYPE(got.ptr())->tp_name).c_str());
+// DLPack 1's DLManagedTensorVersioned, which Debian 12's header is too old to have.
+struct VersionedTensor {
+  static constexpr uint64_t kReadOnly = 1, kCopied = 2;
+
+  uint32_t major, minor;
+  void* context;
+  void (*deleter)(VersionedTensor*);
+  uint64_t flags;
+  DLTensor tensor;
+};
+
+bool IsText(PyObject* value) { return PyUnicode_Check(value) || PyBytes_Check(value); }
+
+// Only DLPack 1 can describe memory that is read-only. Older libraries do not know how to be asked for it.
+Object ExportTensor(PyObject* tensor) {
+  const Object method = Own(PyObject_GetAttrString(tensor, "__dlpack__"));
+  const Object version = Own(Py_BuildValue("{s:(ii)}", "max_version", 1, 0));
+  Object capsule(PyObject_Call(method.get(), MakeTuple().get(), version.get()));
+  if (capsule == nullptr && PyErr_ExceptionMatches(PyExc_TypeError)) {
+    PyErr_Clear();
+    capsule.reset(PyObject_CallNoArgs(method.get()));
+  }
+  if (capsule != nullptr) return capsule;
+  PythonError refusal;
+  if (!refusal.Is(PyExc_Exception)) throw refusal;
+  Raise(PyExc_ValueError, "a tensor must be in host memory and need no gradient: " + refusal.Text());
 }
 
-bool IsText(nb::handle value) { return PyUnicode_Check(value.ptr()) || PyBytes_Check(value.ptr()); }
+// Nothing unless the tensor is in host memory and contiguous in C order.
+std::optional<std::span<std::byte>> MemoryOf(const DLTensor& tensor) {
+  const DLDeviceType device = tensor.device.device_type;
+  if (device != kDLCPU && device != kDLCUDAHost && device != kDLROCMHost) return std::nullopt;
+  int64_t elements = 1;
+  bool contiguous = true;
+  for (int axis = tensor.ndim - 1; axis >= 0; --axis) {
+    contiguous &= tensor.strides == nullptr || tensor.shape[axis] == 1 || tensor.strides[axis] == elements;
+    elements *= tensor.shape[axis];
+  }
+  if (elements == 0) return std::span<std::byte>();
+  if (!contiguous || tensor.data == nullptr) return std::nullopt;
+  const size_t bytes = (size_t(elements) * tensor.dtype.bits * tensor.dtype.lanes + 7) / 8;
+  return std::span(static_cast<std::byte*>(tensor.data) + tensor.byte_offset, bytes);
+}
 
 }  // namespace
 
-std::string ToKey(nb::handle key) {
+std::string ToKey(PyObject* key) {
   if (!IsText(key)) WrongType("a key must be str or bytes", key);
-  if (PyBytes_Check(key.ptr())) return {PyBytes_AS_STRING(key.ptr()), size_t(PyBytes_GET_SIZE(key.ptr()))};
-  Py_ssize_t size = 0;
-  const char* text = PyUnicode_AsUTF8AndSize(key.ptr(), &size);
-  if (text == nullptr) throw nb::python_error();
-  return {text, size_t(size)};
+  if (PyBytes_Check(key)) return {PyBytes_AsString(key), size_t(PyBytes_Size(key))};
+  return FromPython<std::string>(key);
 }
 
-std::vector<std::string> ToKeys(nb::handle keys) {
+std::vector<std::string> ToKeys(PyObject* keys) {
   if (IsText(keys)) WrongType("keys must be a list of keys", keys);
   std::vector<std::string> converted;
-  for (nb::handle key : keys) converted.push_back(ToKey(key));
+  ForEach(keys, [&](PyObject* key) { converted.push_back(ToKey(key)); });
   return converted;
 }
 
-std::vector<Buffer> Borrowed::ForWriting(nb::handle buffers) { return BorrowAll<Buffer>(buffers, true); }
+std::vector<Buffer> Borrowed::ForWriting(PyObject* buffers) { return BorrowAll<Buffer>(buffers, true); }
 
-std::vector<ConstBuffer> Borrowed::ForReading(nb::handle buffers) {
+std::vector<ConstBuffer> Borrowed::ForReading(PyObject* buffers) {
   return BorrowAll<ConstBuffer>(buffers, false);
 }
 
@@ -44,46 +83,54 @@ void Borrowed::Clear() {
 }
 
 template <typename Pieces>
-std::vector<Pieces> Borrowed::BorrowAll(nb::handle buffers, bool writable) {
+std::vector<Pieces> Borrowed::BorrowAll(PyObject* buffers, bool writable) {
   std::vector<Pieces> borrowed;
-  for (nb::handle buffer : buffers) {
+  ForEach(buffers, [&](PyObject* buffer) {
     Pieces& pieces = borrowed.emplace_back();
-    if (PyList_Check(buffer.ptr()) || PyTuple_Check(buffer.ptr())) {
-      for (nb::handle piece : buffer) pieces.emplace_back(Borrow(piece, writable));
+    if (PyList_Check(buffer) || PyTuple_Check(buffer)) {
+      ForEach(buffer, [&](PyObject* piece) { pieces.emplace_back(Borrow(piece, writable)); });
     } else {
       pieces.emplace_back(Borrow(buffer, writable));
     }
-  }
+  });
   return borrowed;
 }
 
-std::span<std::byte> Borrowed::Borrow(nb::handle piece, bool writable) {
-  if (!PyObject_CheckBuffer(piece.ptr())) return BorrowTensor(piece, writable);
+std::span<std::byte> Borrowed::Borrow(PyObject* piece, bool writable) {
+  if (!PyObject_CheckBuffer(piece)) return BorrowTensor(piece, writable);
   // Asking for no format admits types that have no format code, such as bfloat16 in NumPy.
   Py_buffer& view = views_.emplace_back();
-  if (PyObject_GetBuffer(piece.ptr(), &view, PyBUF_STRIDES) != 0) {
+  if (PyObject_GetBuffer(piece, &view, PyBUF_STRIDES) != 0) {
     views_.pop_back();
-    throw nb::python_error();
+    throw PythonError();
   }
   if (writable && view.readonly) WrongType("restore needs writable memory, such as a bytearray", piece);
   if (!PyBuffer_IsContiguous(&view, 'C')) {
-    throw nb::value_error("a buffer must be contiguous in C order; give its contiguous parts as a list");
+    Raise(PyExc_ValueError, "a buffer must be contiguous in C order; give its contiguous parts as a list");
   }
   return {static_cast<std::byte*>(view.buf), size_t(view.len)};
 }
 
-std::span<std::byte> Borrowed::BorrowTensor(nb::handle piece, bool writable) {
-  if (!nb::ndarray_check(piece)) WrongType("a buffer must be bytes-like, a tensor or a list of those", piece);
-  // Never convert: a restore into a converted copy would leave the caller's tensor as it was.
-  nb::ndarray<nb::ro, nb::device::cpu, nb::c_contig> readable;
-  if (!nb::try_cast(piece, readable, /*convert=*/false)) {
-    throw nb::value_error("a tensor must be in host memory and contiguous; give contiguous parts as a list");
+std::span<std::byte> Borrowed::BorrowTensor(PyObject* piece, bool writable) {
+  if (!PyObject_HasAttrString(piece, "__dlpack__"))
+    WrongType("a buffer must be bytes-like, a tensor or a list of those", piece);
+  // We never mark the capsule as used, so it is the capsule that lets go of the tensor when it is dropped.
+  PyObject* capsule = tensors_.emplace_back(ExportTensor(piece)).get();
+  const DLTensor* tensor = nullptr;
+  if (PyCapsule_IsValid(capsule, "dltensor_versioned")) {
+    const auto* exported = static_cast<VersionedTensor*>(PyCapsule_GetPointer(capsule, "dltensor_versioned"));
+    if (exported->major != 1) WrongType("a tensor must offer version 1 of DLPack", piece);
+    // A restore into a copy would leave the caller's tensor as it was.
+    if (writable && (exported->flags & (VersionedTensor::kReadOnly | VersionedTensor::kCopied)) != 0)
+      WrongType("restore needs a writable tensor", piece);
+    tensor = &exported->tensor;
+  } else {
+    const auto* exported = static_cast<DLManagedTensor*>(PyCapsule_GetPointer(capsule, "dltensor"));
+    if (exported == nullptr) throw PythonError();
+    tensor = &exported->dl_tensor;
   }
-  if (nb::ndarray<> probe; writable && !nb::try_cast(piece, probe, /*convert=*/false)) {
-    WrongType("restore needs a writable tensor", piece);
-  }
-  tensors_.emplace_back(readable);
-  return {static_cast<std::byte*>(const_cast<void*>(readable.data())), readable.nbytes()};
+  if (const auto memory = MemoryOf(*tensor)) return *memory;
+  Raise(PyExc_ValueError, "a tensor must be in host memory and contiguous; give contiguous parts as a list");
 }
 
 }  // namespace kvtarn::python

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <system_error>
+#include <utility>
 
 #include "gil.h"
 
@@ -64,7 +65,7 @@ const Outcome& Call::Wait() {
       if (outcome_->ended.wait_for(kSignalCheckInterval) == std::future_status::ready) break;
     }
     if (PyErr_CheckSignals() != 0) {
-      nb::python_error raised;
+      PythonError raised;
       Cancel();
       throw raised;
     }

@@ -1,13 +1,7 @@
 // kvtarn._native: the C++ client's asynchronous calls. python/kvtarn builds the public API on them.
-#include <nanobind/nanobind.h>
-#include <nanobind/stl/map.h>
-#include <nanobind/stl/optional.h>
-#include <nanobind/stl/string.h>
-#include <nanobind/stl/string_view.h>
-#include <nanobind/stl/vector.h>
-
 #include <cstring>
 
+#include "binding.h"
 #include "call.h"
 #include "connection.h"
 #include "gil.h"
@@ -15,13 +9,12 @@
 namespace kvtarn::python {
 namespace {
 
-using namespace nb::literals;
 using Seconds = std::optional<double>;
 
 std::chrono::nanoseconds ToDuration(double seconds) {
   constexpr double kDay = 86400;
   if (!(seconds > 0 && seconds <= kDay))
-    throw nb::value_error("timeout must be over 0 and at most 86400 seconds");
+    throw std::invalid_argument("timeout must be over 0 and at most 86400 seconds");
   return std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
 }
 
@@ -36,13 +29,13 @@ auto OnRead(const Call& call) {
   };
 }
 
-void StartLookup(Connection& connection, Call& call, nb::handle keys, Seconds timeout) {
+void StartLookup(Connection& connection, Call& call, PyObject* keys, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto client = connection.client();
   call.Started(client, client->LookupAsync(names, OnRead(call), ToOptions(timeout)));
 }
 
-void StartRestore(Connection& connection, Call& call, nb::handle keys, nb::handle buffers, bool past_gaps,
+void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, bool past_gaps,
                   Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto pieces = call.memory().ForWriting(buffers);
@@ -50,7 +43,7 @@ void StartRestore(Connection& connection, Call& call, nb::handle keys, nb::handl
   call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), ToOptions(timeout, past_gaps)));
 }
 
-void StartPublish(Connection& connection, Call& call, nb::handle keys, nb::handle buffers, nb::handle prefix,
+void StartPublish(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, PyObject* prefix,
                   Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto earlier = ToKeys(prefix);
@@ -65,7 +58,7 @@ void StartPublish(Connection& connection, Call& call, nb::handle keys, nb::handl
   call.Started(client, client->PublishAsync(names, pieces, done, options));
 }
 
-void StartGet(Connection& connection, Call& call, nb::handle key, Seconds timeout) {
+void StartGet(Connection& connection, Call& call, PyObject* key, Seconds timeout) {
   const auto allocate = [outcome = call.outcome()](size_t size) {
     outcome->object = std::make_unique_for_overwrite<std::byte[]>(size);
     outcome->object_bytes = size;
@@ -82,7 +75,7 @@ auto OnConfirmed(const Call& call) {
   };
 }
 
-void StartRemove(Connection& connection, Call& call, nb::handle key, Seconds timeout) {
+void StartRemove(Connection& connection, Call& call, PyObject* key, Seconds timeout) {
   const auto client = connection.client();
   call.Started(client, client->RemoveAsync(ToKey(key), OnConfirmed(call), ToOptions(timeout)));
 }
@@ -92,12 +85,10 @@ void StartClear(Connection& connection, Call& call, Seconds timeout) {
   call.Started(client, client->ClearAsync(OnConfirmed(call), ToOptions(timeout)));
 }
 
-nb::tuple WaitForRead(Call& call) {
+Object WaitForRead(Call& call) {
   const ReadResult& read = call.Wait().read;
-  nb::list found;
-  for (const bool one : read.found) found.append(one);
   const bool stopped = read.stopped_by != StopReason::kNone;
-  return nb::make_tuple(read.count, stopped ? nb::cast(ToString(read.stopped_by)) : nb::none(), found);
+  return MakeTuple(read.count, stopped ? ToPython(ToString(read.stopped_by)) : None(), read.found);
 }
 
 std::vector<std::string_view> WaitForPuts(Call& call) {
@@ -106,31 +97,36 @@ std::vector<std::string_view> WaitForPuts(Call& call) {
   return names;
 }
 
-nb::object WaitForObject(Call& call) {
+Object WaitForObject(Call& call) {
   const Outcome& outcome = call.Wait();
-  if (outcome.read.count == 0) return nb::none();
-  nb::object bytes = nb::steal(PyBytes_FromStringAndSize(nullptr, Py_ssize_t(outcome.object_bytes)));
-  if (!bytes.is_valid()) throw nb::python_error();
-  {
-    const WithoutGil unlocked;
-    std::memcpy(PyBytes_AS_STRING(bytes.ptr()), outcome.object.get(), outcome.object_bytes);
-  }
+  if (outcome.read.count == 0) return None();
+  Object bytes = Own(PyBytes_FromStringAndSize(nullptr, Py_ssize_t(outcome.object_bytes)));
+  char* into = PyBytes_AsString(bytes.get());
+  const WithoutGil unlocked;
+  std::memcpy(into, outcome.object.get(), outcome.object_bytes);
   return bytes;
 }
 
-void Connect(Connection* self, std::string address, std::string name_space, int replicas, double timeout,
-             std::string token, std::string token_file, std::string tls_dir, std::string local_node,
-             int threads, int max_connections) {
-  new (self) Connection({.address = std::move(address),
-                         .name_space = std::move(name_space),
-                         .replicas = replicas,
-                         .timeout = ToDuration(timeout),
-                         .token = std::move(token),
-                         .token_file = std::move(token_file),
-                         .tls_dir = std::move(tls_dir),
-                         .local_node = std::move(local_node),
-                         .threads = threads,
-                         .max_connections = max_connections});
+bool WaitForConfirmation(Call& call) { return call.Wait().confirmed; }
+bool IsDone(Call& call) { return call.done(); }
+void Cancel(Call& call) { call.Cancel(); }
+
+auto Counters(Connection& connection) { return connection.client()->Counters(); }
+void Close(Connection& connection) { connection.Close(); }
+
+auto Connect(std::string address, std::string name_space, int replicas, double timeout, std::string token,
+             std::string token_file, std::string tls_dir, std::string local_node, int threads,
+             int max_connections) {
+  return std::make_unique<Connection>(ClientOptions{.address = std::move(address),
+                                                    .name_space = std::move(name_space),
+                                                    .replicas = replicas,
+                                                    .timeout = ToDuration(timeout),
+                                                    .token = std::move(token),
+                                                    .token_file = std::move(token_file),
+                                                    .tls_dir = std::move(tls_dir),
+                                                    .local_node = std::move(local_node),
+                                                    .threads = threads,
+                                                    .max_connections = max_connections});
 }
 
 // Python's share of an Inbox. Dropping the last share must not need the GIL, since a client's thread may.
@@ -138,50 +134,52 @@ struct InboxHandle {
   std::shared_ptr<Inbox> inbox = std::make_shared<Inbox>();
 };
 
-}  // namespace
+auto MakeInbox() { return std::make_unique<InboxHandle>(); }
+int Descriptor(InboxHandle& handle) { return handle.inbox->descriptor(); }
+auto Drain(InboxHandle& handle) { return handle.inbox->Drain(); }
 
-NB_MODULE(_native, module) {
-  // Daemon threads may still hold objects at exit, which is no fault.
-  nb::set_leak_warnings(false);
-  Py_AtExit(&Connection::CloseAll);
-
-  module.attr("VERSION") = KVTARN_VERSION;
-  module.attr("MAX_KEYS_PER_CALL") = kMaxKeysPerCall;
-  module.attr("MAX_OBJECT_BYTES") = kMaxObjectBytes;
-  nb::exception<Rejected>(module, "Rejected", PyExc_PermissionError).attr("__doc__") =
-      "The pool refused this client's token or protocol version, or could not prove itself.";
-
-  nb::class_<InboxHandle>(module, "Inbox")
-      .def(nb::init<>())
-      .def("fileno", [](InboxHandle& self) { return self.inbox->descriptor(); })
-      .def("drain", [](InboxHandle& self) { return self.inbox->Drain(); });
-
-  nb::class_<Call>(module, "Call")
-      .def(
-          "__init__",
-          [](Call* self, InboxHandle* handle, uint64_t tag) {
-            new (self) Call(handle ? handle->inbox : nullptr, tag);
-          },
-          "inbox"_a.none(), "tag"_a)
-      .def("done", &Call::done)
-      .def("cancel", &Call::Cancel)
-      .def("wait_for_read", &WaitForRead)
-      .def("wait_for_puts", &WaitForPuts)
-      .def("wait_for_object", &WaitForObject)
-      .def("wait_for_confirmation", [](Call& self) { return self.Wait().confirmed; });
-
-  nb::class_<Connection>(module, "Connection")
-      .def("__init__", &Connect)
-      .def("lookup", &StartLookup, "call"_a, "keys"_a.none(), "timeout"_a.none())
-      .def("restore", &StartRestore, "call"_a, "keys"_a.none(), "buffers"_a.none(), "past_gaps"_a,
-           "timeout"_a.none())
-      .def("publish", &StartPublish, "call"_a, "keys"_a.none(), "buffers"_a.none(), "prefix"_a.none(),
-           "timeout"_a.none())
-      .def("get", &StartGet, "call"_a, "key"_a.none(), "timeout"_a.none())
-      .def("remove", &StartRemove, "call"_a, "key"_a.none(), "timeout"_a.none())
-      .def("clear", &StartClear, "call"_a, "timeout"_a.none())
-      .def("counters", [](Connection& self) { return self.client()->Counters(); })
-      .def("close", &Connection::Close);
+auto MakeCall(InboxHandle* handle, uint64_t tag) {
+  return std::make_unique<Call>(handle != nullptr ? handle->inbox : nullptr, tag);
 }
 
+// python/kvtarn/_native.pyi describes the same.
+Object MakeModule() {
+  static PyMethodDef inbox[] = {Method<Descriptor>("fileno"), Method<Drain>("drain"), {}};
+  static PyMethodDef call[] = {
+      Method<IsDone>("done"),
+      Method<Cancel>("cancel"),
+      Method<WaitForRead>("wait_for_read"),
+      Method<WaitForPuts>("wait_for_puts"),
+      Method<WaitForObject>("wait_for_object"),
+      Method<WaitForConfirmation>("wait_for_confirmation"),
+      {},
+  };
+  static PyMethodDef connection[] = {
+      Method<StartLookup>("lookup"), Method<StartRestore>("restore"), Method<StartPublish>("publish"),
+      Method<StartGet>("get"),       Method<StartRemove>("remove"),   Method<StartClear>("clear"),
+      Method<Counters>("counters"),  Method<Close>("close"),          {},
+  };
+  static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvtarn._native", nullptr, /*m_size=*/-1};
+
+  Object module = Own(PyModule_Create(&definition));
+  AddClass<MakeInbox>(module.get(), "kvtarn._native.Inbox", inbox);
+  AddClass<MakeCall>(module.get(), "kvtarn._native.Call", call);
+  AddClass<Connect>(module.get(), "kvtarn._native.Connection", connection);
+
+  const char* meaning =
+      "The pool refused this client's token or protocol version, or could not prove itself.";
+  rejected_error =
+      Own(PyErr_NewExceptionWithDoc("kvtarn._native.Rejected", meaning, PyExc_PermissionError, nullptr))
+          .release();
+  Check(PyModule_AddObjectRef(module.get(), "Rejected", rejected_error));
+  Check(PyModule_AddStringConstant(module.get(), "VERSION", KVTARN_VERSION));
+  Check(PyModule_AddIntConstant(module.get(), "MAX_KEYS_PER_CALL", kMaxKeysPerCall));
+  Check(PyModule_AddIntConstant(module.get(), "MAX_OBJECT_BYTES", kMaxObjectBytes));
+  Py_AtExit(&Connection::CloseAll);
+  return module;
+}
+
+}  // namespace
 }  // namespace kvtarn::python
+
+PyMODINIT_FUNC PyInit__native() { return kvtarn::python::Guarded(kvtarn::python::MakeModule); }

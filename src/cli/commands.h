@@ -1,4 +1,4 @@
-// The subcommands of the one binary. Each has a file here, and a line in src/main.cc.
+// The subcommands of `kvtarn`. Each has a file here, and a line in src/main.cc.
 #pragma once
 
 #include "cli/command.h"
@@ -18,6 +18,7 @@ void AddMetaCommand(Command& kvtarn);
 void AddNodeCommand(Command& kvtarn);
 void AddTokenCommand(Command& kvtarn);
 
+// Only kvtarn-bench (src/bench_main.cc) links these, and the other files here that are named bench_*.
 void AddBenchCommands(Command& kvtarn);
 
 }  // namespace kvtarn::cli

@@ -2,12 +2,12 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <unistd.h>
 
 #include <filesystem>
 
 #include "base/status.h"
+#include "launch/programs.h"
 
 namespace kvtarn::launch::etcd {
 namespace {
@@ -114,16 +114,6 @@ absl::Status Readmit(Launcher& launcher, Process& member, const Process& sponsor
 
 }  // namespace
 
-absl::StatusOr<std::string> FindProgram() {
-  const char* path = std::getenv("PATH");
-  for (const auto& folder : absl::StrSplit(path != nullptr ? path : "/usr/bin", ':', absl::SkipEmpty())) {
-    const std::string program = absl::StrCat(folder, "/etcd");
-    if (access(program.c_str(), X_OK) == 0 && !fs::is_directory(program)) return program;
-  }
-  return absl::UnavailableError(
-      "there is no etcd on PATH; install it (on Debian: apt-get install etcd-server)");
-}
-
 meta::EtcdAccess Access(const PoolFile& pool) {
   meta::EtcdAccess access;
   for (const Process& process : pool.processes) {
@@ -137,7 +127,7 @@ meta::EtcdAccess Access(const PoolFile& pool) {
 std::string DataOf(const Process& member) { return member.dir + "/data"; }
 
 absl::Status Start(Launcher& launcher, Process& member, const Flags& more) {
-  const absl::StatusOr<std::string> program = FindProgram();
+  const absl::StatusOr<std::string> program = EtcdProgram();
   KVTARN_TRY(program.status());
   Flags argv = {*program, "--name=" + member.name, "--data-dir=" + DataOf(member),
                 "--listen-client-urls=" + ClientUrl(member), "--advertise-client-urls=" + ClientUrl(member),

@@ -17,7 +17,6 @@ using Json = nlohmann::json;
 inline constexpr Duration kQuorumPatience = 10s;
 inline constexpr Duration kStepPatience = 60s;
 
-absl::StatusOr<std::string> FindProgram();
 meta::EtcdAccess Access(const PoolFile& pool);
 std::string DataOf(const Process& member);
 void Wipe(const Process& member);

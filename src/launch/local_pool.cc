@@ -14,6 +14,7 @@
 #include "launch/etcd_recovery.h"
 #include "launch/launcher.h"
 #include "launch/ports.h"
+#include "launch/programs.h"
 #include "launch/survey.h"
 #include "net/clock.h"
 
@@ -91,7 +92,7 @@ absl::StatusOr<PoolFile> OldOrNewPool(const std::string& dir, const PoolSpec& sp
 }
 
 std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& server) {
-  std::vector<std::string> argv = {fs::read_symlink("/proc/self/exe")};
+  std::vector<std::string> argv = {MainProgram()};
   const auto add = [&](const std::vector<std::string>& more) {
     argv.insert(argv.end(), more.begin(), more.end());
   };
@@ -211,7 +212,7 @@ absl::StatusOr<PoolFile> TryUp(const std::string& dir, const PoolSpec& spec, con
 }  // namespace
 
 absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options) {
-  KVTARN_TRY(etcd::FindProgram().status());
+  KVTARN_TRY(EtcdProgram().status());
   std::error_code error;
   if (fs::create_directories(dir, error); error) {
     return absl::InvalidArgumentError(absl::StrCat("cannot make the folder ", dir, ": ", error.message()));
