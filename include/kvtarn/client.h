@@ -98,6 +98,10 @@ struct CallOptions {
   // the pool knows how deep each chunk lies, and keeps a prompt on few nodes. They are read before the call
   // returns.
   std::span<const std::string> prefix = {};
+  // Restore only: told how many leading buffers are filled and verified, each time that number grows, so that
+  // they can be used while the rest arrive. The client does not touch those buffers again. It is called on
+  // the client's own thread, which it must not block.
+  std::function<void(size_t count)> on_ready;
 };
 
 // Names an asynchronous call, to cancel it.

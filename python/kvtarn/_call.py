@@ -1,6 +1,8 @@
 """Calls in flight, for callers that cannot wait."""
 
 import itertools
+import math
+import time
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
@@ -23,6 +25,20 @@ class Call(Generic[T]):
     def result(self) -> T:
         """Waits for the call to end, which it does by its deadline."""
         return self._finish(self._native)
+
+    def ready(self) -> int:
+        """How many leading buffers of a restore are filled and verified so far. Never waits.
+
+        The client does not touch those again, so they can be used while the rest arrive.
+        """
+        return self._native.wait_ready(0, 0.0)
+
+    def wait_ready(self, count: int, timeout: float | None = None) -> int:
+        """Waits until ready() is at least `count`, the call has ended or `timeout` has passed. Returns ready()."""
+        until = time.monotonic() + (math.inf if timeout is None else timeout)
+        while self.ready() < count and not self.done() and (left := until - time.monotonic()) > 0:
+            self._native.wait_ready(count, min(left, 1.0))
+        return self.ready()
 
     def cancel(self) -> None:
         """Ends the call now, as if its deadline had passed. On return the buffers are the caller's again."""

@@ -36,7 +36,14 @@ std::vector<uint64_t> Inbox::Drain() {
 
 void Outcome::End() {
   end.set_value();
+  SetReady(ready);
   if (inbox != nullptr) inbox->Post(tag);
+}
+
+void Outcome::SetReady(size_t count) {
+  const std::lock_guard lock(ready_mutex);
+  ready = count;
+  ready_changed.notify_all();
 }
 
 Call::Call(std::shared_ptr<Inbox> inbox, uint64_t tag)
@@ -73,6 +80,19 @@ const Outcome& Call::Wait() {
   memory_.Clear();
   if (const auto client = client_.lock()) client->ThrowIfRejected();
   return *outcome_;
+}
+
+size_t Call::WaitReady(size_t count, std::chrono::nanoseconds longest) {
+  if (inherited())
+    throw std::invalid_argument("this call was started before fork, and belongs to the parent");
+  const auto reached = [&] { return outcome_->ready >= count || done(); };
+  if (!reached()) {
+    const WithoutGil unlocked;
+    std::unique_lock lock(outcome_->ready_mutex);
+    outcome_->ready_changed.wait_for(lock, std::min<std::chrono::nanoseconds>(longest, kSignalCheckInterval),
+                                     reached);
+  }
+  return outcome_->ready;
 }
 
 void Call::Cancel() {

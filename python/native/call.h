@@ -3,6 +3,8 @@
 
 #include <sys/types.h>
 
+#include <atomic>
+#include <condition_variable>
 #include <future>
 #include <memory>
 #include <mutex>
@@ -34,6 +36,12 @@ class Inbox {
 // What the client's thread leaves for Python. That thread writes it, and Python reads it after `ended`.
 struct Outcome {
   void End();
+  void SetReady(size_t count);
+
+  // A restore's leading buffers that are verified. Unlike the rest, Python reads this at any time.
+  std::mutex ready_mutex;
+  std::condition_variable ready_changed;  // Also told of the end.
+  std::atomic<size_t> ready = 0;
 
   ReadResult read;
   std::vector<PutResult> puts;
@@ -66,6 +74,10 @@ class Call {
   // Returns once the call has ended. If a signal handler raises, cancels the call and passes that on.
   // Throws Rejected if the pool turned the client away.
   const Outcome& Wait();
+
+  // Returns how many leading buffers of a restore are verified: once there are `count`, the call has ended,
+  // or `longest` has passed. It is short enough for the caller to look for signals between waits.
+  size_t WaitReady(size_t count, std::chrono::nanoseconds longest);
 
   // Ends the call now. On return its buffers are the caller's again.
   void Cancel();

@@ -40,7 +40,9 @@ void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* 
   const auto names = ToKeys(keys);
   const auto pieces = call.memory().ForWriting(buffers);
   const auto client = connection.client();
-  call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), ToOptions(timeout, past_gaps)));
+  CallOptions options = ToOptions(timeout, past_gaps);
+  options.on_ready = [outcome = call.outcome()](size_t count) { outcome->SetReady(count); };
+  call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), options));
 }
 
 void StartPublish(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, PyObject* prefix,
@@ -129,6 +131,10 @@ auto Connect(std::string address, std::string name_space, int replicas, double t
                                                     .max_connections = max_connections});
 }
 
+size_t WaitReady(Call& call, uint64_t count, double seconds) {
+  return call.WaitReady(count, seconds > 0 ? ToDuration(seconds) : std::chrono::nanoseconds::zero());
+}
+
 // Python's share of an Inbox. Dropping the last share must not need the GIL, since a client's thread may.
 struct InboxHandle {
   std::shared_ptr<Inbox> inbox = std::make_shared<Inbox>();
@@ -148,6 +154,7 @@ Object MakeModule() {
   static PyMethodDef call[] = {
       Method<IsDone>("done"),
       Method<Cancel>("cancel"),
+      Method<WaitReady>("wait_ready"),
       Method<WaitForRead>("wait_for_read"),
       Method<WaitForPuts>("wait_for_puts"),
       Method<WaitForObject>("wait_for_object"),

@@ -151,8 +151,10 @@ CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void
 
 CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
                             std::function<void(ReadResult)> done, const CallOptions& options) {
-  client::RestoreRequest request{
-      .keys = impl_->Hash(keys, buffers.size()), .past_gaps = options.past_gaps, .optional = true};
+  client::RestoreRequest request{.keys = impl_->Hash(keys, buffers.size()),
+                                 .past_gaps = options.past_gaps,
+                                 .optional = true,
+                                 .on_ready = options.on_ready};
   for (const Buffer& buffer : buffers) request.buffers.emplace_back([buffer](size_t) { return buffer; });
   return impl_->Restore(std::move(request), std::move(done), options);
 }

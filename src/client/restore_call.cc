@@ -23,7 +23,8 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       started_at_(now),
       past_gaps_(request.past_gaps),
       optional_(request.optional),
-      done_(std::move(done)) {
+      done_(std::move(done)),
+      on_ready_(std::move(request.on_ready)) {
   chunks_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
     chunks_.push_back({ChunkRead(context, request.keys[i], i, std::move(request.buffers[i]))});
@@ -65,6 +66,9 @@ void RestoreCall::Settle() {
     context_.questions.Withdraw(chunks_[i].lookup);
     if (i == settled_) ++settled_;
   }
+  const size_t announced = ready_;
+  while (ready_ < settled_ && chunks_[ready_].read.outcome() == StopReason::kNone) ++ready_;
+  if (ready_ > announced && on_ready_) on_ready_(ready_);
 }
 
 Instant RestoreCall::KeepLeased(Instant now) {

@@ -13,6 +13,7 @@ struct RestoreRequest {
   std::vector<ChunkRead::BufferFor> buffers;
   bool past_gaps = false;
   bool optional = false;  // The caller can compute the chunks, so a saturated SSD may turn it away.
+  std::function<void(size_t count)> on_ready;  // May be null.
 };
 
 class RestoreCall final : public Call {
@@ -56,7 +57,9 @@ class RestoreCall final : public Call {
   const bool past_gaps_;
   const bool optional_;
   std::function<void(ReadResult)> done_;
+  std::function<void(size_t count)> on_ready_;
   std::vector<Chunk> chunks_;
+  size_t ready_ = 0;    // The chunks before this one are verified.
   size_t settled_ = 0;  // The chunks before this one have their outcome.
   std::list<Stream> streams_;
   enum class Admission { kUnasked, kHeldBack, kAdmitted } admission_ = Admission::kUnasked;

@@ -40,6 +40,26 @@ def test_a_restore_fills_the_longest_cached_prefix(pool):
     assert [b"".join(pieces) for pieces in buffers] == chunks
 
 
+def test_a_restore_says_which_leading_chunks_are_ready_while_it_runs(make_pool):
+    pool = make_pool(nodes=1, replicas=1, memory="64MiB")
+    client = pool.client(timeout=300)
+    head = save(client, "head", 3, MIB)
+    valve = pool.add_valved_node("late")
+    pool.wait_healthy()
+    candidates = save(client, "tail", 16, MIB)
+    tail = next(key for key in candidates if pool.holders_of(key) == {"late"})
+    valve.hold(received=0)
+
+    buffers = [bytearray(MIB) for _ in range(4)]
+    call = client.start_restore([*head, tail], buffers)
+    assert call.wait_ready(3) == 3
+    assert buffers[:3] == list(head.values())
+    assert call.wait_ready(4, timeout=0.1) == call.ready() == 3 and not call.done()
+    valve.release()
+    assert call.wait_ready(5) == 4
+    assert call.result().count == 4 and buffers[3] == candidates[tail]
+
+
 def test_readers_racing_eviction_get_no_wrong_byte_and_need_no_guard(make_pool):
     pool = make_pool(nodes=2, memory="16MiB", replicas=1)
     size, batch, capacity = 16 * KIB, 32, 2048
