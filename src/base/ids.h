@@ -12,7 +12,7 @@ enum class ShardId : uint32_t {};
 enum class Epoch : uint64_t {};
 // One for each Put attempt. Each leader counts up from a random start, so no rollback can make one repeat.
 enum class ObjectId : uint64_t {};
-// Random, and drawn for each stored copy.
+// Random, and drawn for each stored copy or piece.
 enum class ReplicaId : uint64_t {};
 // Random, and drawn by a process when it starts.
 enum class Incarnation : uint64_t {};

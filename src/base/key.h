@@ -28,7 +28,7 @@ struct Key {
 
 struct HashedKey {
   Key key;
-  // The second half of the SHA-256. Only clients know it: an object's checksum is its payload sum plus this,
+  // The second half of the SHA-256. Only clients know it: it goes into an object's checksum (base/parity.h),
   // so even two keys with one digest cannot pass for each other.
   Checksum binding;
 };

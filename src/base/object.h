@@ -10,7 +10,17 @@ namespace kvtarn {
 // What a server accepts. The client itself asks for kMaxReplicas at most.
 inline constexpr uint32_t kMaxWantedReplicas = 16;
 
+// The most pieces that an object is cut into, not counting its parity (base/parity.h).
+inline constexpr uint32_t kMaxDataPieces = 4;
+
+// Names the few nodes on which the chunks of one prompt are placed (meta/leader/placement.h). Zero is none.
+enum class GroupId : uint32_t {};
+
 constexpr bool IsObjectSize(uint64_t size_bytes) { return size_bytes >= 1 && size_bytes <= kMaxObjectBytes; }
+
+constexpr uint32_t PieceBytes(uint32_t size_bytes, uint32_t data_pieces) {
+  return static_cast<uint32_t>((uint64_t{size_bytes} + data_pieces - 1) / data_pieces);
+}
 
 // A moment in one shard's life. It tells exactly which of two objects of a key was claimed first.
 struct Birth {
@@ -20,6 +30,10 @@ struct Birth {
   auto operator<=>(const Birth&) const = default;
 };
 
+// An object is stored as `wanted_replicas` replicas, on as many nodes, and any `data_pieces` different ones
+// of them give its bytes. If that is one, each replica is a whole copy. Otherwise each is one piece of the
+// object, and the one piece more is their parity. To a node these are all the same thing: piece_bytes() bytes
+// with a sum.
 struct Object {
   Key key;
   Generation generation{};
@@ -27,12 +41,34 @@ struct Object {
   ObjectId id{};
   uint32_t size_bytes = 0;
   uint32_t wanted_replicas = 0;
-  Checksum checksum;  // Zero in a ticket.
+  uint32_t data_pieces = 1;
+  GroupId group{};
+  Checksum checksum;  // Zero in a ticket, and on a node until it hears that the object is published.
 
   bool operator==(const Object&) const = default;
   Birth birth() const { return {epoch, id}; }
+
+  bool has_parity() const { return data_pieces > 1; }
+  // How many different pieces there are. Whole copies are all piece 0.
+  uint32_t piece_count() const { return data_pieces + has_parity(); }
+  // The length of each of its replicas.
+  uint32_t piece_bytes() const { return PieceBytes(size_bytes, data_pieces); }
+  // The space that it takes with all the replicas that it wants.
+  uint64_t stored_bytes() const { return uint64_t{piece_bytes()} * wanted_replicas; }
+
+  // A replica's id says which piece it holds. So no message, log entry or catalogue can mislabel one.
+  uint32_t PieceOf(ReplicaId replica) const { return static_cast<uint32_t>(Raw(replica) % piece_count()); }
+  bool IsParity(ReplicaId replica) const { return PieceOf(replica) == data_pieces; }
+  ReplicaId NewReplicaId(uint32_t piece, uint64_t random) const {
+    return ReplicaId{(random / 8 + 1) * piece_count() + piece};
+  }
+
+  bool HasValidSize() const {
+    return IsObjectSize(size_bytes) && data_pieces >= 1 && data_pieces <= kMaxDataPieces;
+  }
   bool IsValid() const {
-    return IsObjectSize(size_bytes) && wanted_replicas >= 1 && wanted_replicas <= kMaxWantedReplicas;
+    return HasValidSize() && wanted_replicas >= 1 && wanted_replicas <= kMaxWantedReplicas &&
+           (!has_parity() || wanted_replicas == piece_count());
   }
 };
 

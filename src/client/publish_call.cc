@@ -88,10 +88,10 @@ bool PublishCall::StartStream(Instant now) {
       for (size_t later = i; later < puts_.size(); ++later) puts_[later].GiveUpIfUnsent();
       continue;
     }
-    if (!copies.empty() && bytes + put.size_bytes() > kStreamBytes) continue;
+    if (!copies.empty() && bytes + put.copy_bytes() > kStreamBytes) continue;
     for (const auto& [node, copy] : put.UnsentCopies()) {
       if (!copies.empty() && node != transfer.node) continue;
-      if (copies.empty() && !context_.writing.Admits(now, put.size_bytes(), deadline(), kLongestBacklog)) {
+      if (copies.empty() && !context_.writing.Admits(now, put.copy_bytes(), deadline(), kLongestBacklog)) {
         held_back_ = true;
         if (streams_.empty()) context_.publish_queued_at = now;
         return false;
@@ -101,7 +101,7 @@ bool PublishCall::StartStream(Instant now) {
       transfer.writes.back().request.set_patience_us(ToMicros(std::max(now, patient_until_) - now));
       transfer.writes.back().request.set_queued(now < context_.publish_queued_at + timing().resend);
       copies.emplace_back(&put, copy);
-      bytes += put.size_bytes();
+      bytes += put.copy_bytes();
     }
   }
   if (copies.empty()) return false;

@@ -1,5 +1,6 @@
 #include "client/put.h"
 
+#include "base/parity.h"
 #include "base/probe.h"
 #include "client/crowding.h"
 #include "wire/convert.h"
@@ -8,6 +9,18 @@ namespace kvtarn::client {
 namespace {
 
 constexpr int kMaxAttempts = 6;
+constexpr Padding kZeros{};
+
+// Whether a ticket is one for so many bytes, with a target for each replica, in the order of their pieces.
+bool IsTicketFor(uint64_t size_bytes, const wire::ClaimAnswer& answer) {
+  const Object object = FromWire(answer.object());
+  bool sound = object.IsValid() && object.size_bytes == size_bytes &&
+               std::cmp_equal(answer.targets_size(), object.wanted_replicas);
+  for (int i = 0; sound && i < answer.targets_size(); ++i) {
+    sound = object.PieceOf(ReplicaId{answer.targets(i).replica()}) == i % object.piece_count();
+  }
+  return sound;
+}
 
 }  // namespace
 
@@ -69,8 +82,7 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
     if (avoid_.empty()) return GiveUp();
     avoid_.clear();  // The pool may be too small to do without them.
     StartOver(now);
-  } else if (answer.outcome() != wire::ClaimAnswer::GRANTED || answer.targets().empty() ||
-             answer.object().size_bytes() != size_bytes_) {
+  } else if (answer.outcome() != wire::ClaimAnswer::GRANTED || !IsTicketFor(size_bytes_, answer)) {
     KVTARN_REACHED("client_lost_its_claim");
     StartOver(now);
   } else {
@@ -97,13 +109,17 @@ std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
 bool Put::CrowdedOut(Duration time_left) const {
   if (std::ranges::any_of(targets_, &Target::taken)) return false;
   CrowdedWork work(time_left);
-  for (const Target& each : targets_) work.Add(each.target.crowding(), size_bytes_, size_bytes_);
+  for (const Target& each : targets_) work.Add(each.target.crowding(), copy_bytes(), copy_bytes());
   return !work.Fits(std::max<size_t>(targets_.size(), 1));
 }
 
 WritePart Put::Take(const Copy& copy) {
   targets_[copy.target].taken = true;
-  WritePart part{.from = bytes_, .binding = key_.binding};
+  const Object object = FromWire(object_);
+  std::vector<ConstPieces> pieces = CutInto(bytes_, object.data_pieces, kZeros);
+  const size_t piece = copy.target % object.piece_count();
+  WritePart part{.from = pieces[piece % object.data_pieces]};
+  if (piece == object.data_pieces) part.xor_with.assign(pieces.begin() + 1, pieces.end());
   *part.request.mutable_object() = object_;
   *part.request.mutable_target() = targets_[copy.target].target;
   part.request.set_depth(depth_);
@@ -117,11 +133,21 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result) {
     return StartOver(now);
   }
   targets_[copy.target].seal = result;
+  if (!std::ranges::all_of(targets_, [](const Target& target) { return target.seal.has_value(); })) return;
+
+  // Each byte has been read more than once, for another copy or for the parity. If the readings differ, the
+  // caller has changed the buffer under us, and the replicas could not stand in for one another.
+  const size_t data_pieces = FromWire(object_).data_pieces;
+  std::vector<Checksum> sums;
   for (const Target& target : targets_) {
-    if (!target.seal) return;
-    if (target.seal->sum != result.sum) return GiveUp();  // The caller changed the buffer under us.
+    const PartResult& seal = *target.seal;
+    if (sums.size() < data_pieces) {
+      sums.push_back(seal.sum);
+    } else if (sums != (data_pieces > 1 ? seal.input_sums : std::vector{seal.sum})) {
+      return GiveUp();
+    }
   }
-  ToWire(result.sum + key_.binding, object_.mutable_checksum());
+  ToWire(ChecksumOf(sums, key_.binding), object_.mutable_checksum());
   AskToPublish(now);
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/call.h"
+#include "wire/convert.h"
 
 namespace kvtarn::client {
 
@@ -33,7 +34,8 @@ class Put {
   void Finish(Instant now, const Copy& copy, const PartResult& result);
   bool Wants(const Copy& copy) const { return phase_ == Phase::kCopying && copy.attempt == attempt_; }
 
-  uint64_t size_bytes() const { return size_bytes_; }
+  // What each of its targets is sent.
+  uint64_t copy_bytes() const { return PieceBytesOf(object_); }
   std::optional<PutResult> result() const { return result_; }
 
  private:

@@ -168,7 +168,7 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
 
 net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   const Instant began = Now();
-  const uint64_t size_bytes = request.object().size_bytes();
+  const uint64_t size_bytes = PieceBytesOf(request.object());
   if (size_bytes > kMaxObjectBytes) co_return false;
   if (batch_ && size_bytes >= kBatchBytes) {
     const bool sent = co_await Flush();
@@ -261,10 +261,10 @@ net::Task<void> Connection::GiveWay(RightOfWay::Put& put) {
 
 net::Task<bool> Connection::RefuseWrite(const wire::Write& request) {
   wire::NodeMessage message;
-  bool whole = co_await stream_->Skip(request.object().size_bytes());
+  bool whole = co_await stream_->Skip(PieceBytesOf(request.object()));
   if (whole) whole = co_await stream_->ReadFrame(message, kMaxNodeFrameBytes);
   if (!whole || !message.has_write_end()) co_return false;
-  turn_bytes_ += request.object().size_bytes();
+  turn_bytes_ += PieceBytesOf(request.object());
   message.mutable_write_answer()->set_status(wire::BUSY);
   Queue(message);
   co_return true;

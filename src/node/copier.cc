@@ -26,8 +26,8 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
   if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
     if (order.tier() != wire::MEMORY) return nullptr;
     const bool fan_out = IsFanOut(order);
-    if (fan_out && !relays_.HasRoomFor(order.object().size_bytes())) return nullptr;
-    if (!fan_out && !ssd_.TakesRepair(order.object().size_bytes())) return nullptr;
+    if (fan_out && !relays_.HasRoomFor(PieceBytesOf(order.object()))) return nullptr;
+    if (!fan_out && !ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
     auto reservation = intake_.Begin(now, id, FromWire(order.object()),
                                      fan_out ? Urgency::kFanOut : Urgency::kBackground, {});
     if (reservation) reservation->replica().cold = !fan_out && order.source().tier() == wire::SSD;
@@ -137,7 +137,7 @@ void Copier::Fetch(Copy& copy) {
   ReadPart part{.into = copy.reservation->bytes()};
   *part.request.mutable_key() = order.object().key();
   part.request.set_replica(order.source().replica());
-  part.request.set_length(order.object().size_bytes());
+  part.request.set_length(PieceBytesOf(order.object()));
   part.request.set_relay(order.source().relay());
   part.request.set_background(!IsFanOut(order));
   if (IsFanOut(order)) {
@@ -162,7 +162,7 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   bytes_received_ += result.bytes;
   relays_.Changed(id);
 
-  const bool whole = result.status == wire::OK && result.bytes == copy.order.object().size_bytes();
+  const bool whole = result.status == wire::OK && result.bytes == PieceBytesOf(copy.order.object());
   if (whole && result.sum == result.stored_sum && reservation->state() == Reservation::State::kOpen) {
     table_.Seal(reservation->replica(), result.sum);
     copy.next_report = now;

@@ -29,7 +29,7 @@ void Drainer::Poll(Instant now) {
     if (replica == nullptr || now - it->second.since > timing_.grace) {
       it = window_.erase(it);
     } else {
-      window_bytes += replica->object.size_bytes;
+      window_bytes += replica->object.piece_bytes();
       ++it;
     }
   }
@@ -53,7 +53,7 @@ void Drainer::Refill(Instant now, uint64_t window_bytes) {
     if (replica == nullptr) return;
     if (replica->state == ReplicaState::kPublished &&
         window_.emplace(replica->id, Leaving{now, now}).second) {
-      window_bytes += replica->object.size_bytes;
+      window_bytes += replica->object.piece_bytes();
     }
   }
 }

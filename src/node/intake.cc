@@ -25,8 +25,8 @@ Reservation::State Reservation::state() const {
 
 std::unique_ptr<Reservation> Intake::Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
                                            ReservationEvents events) {
-  const uint64_t footprint = table_.space(tier_).Footprint(object.size_bytes);
-  if (id == ReplicaId{} || !IsObjectSize(object.size_bytes)) return nullptr;
+  const uint64_t footprint = table_.space(tier_).Footprint(object.piece_bytes());
+  if (id == ReplicaId{} || !object.HasValidSize()) return nullptr;
   if (line_.size() >= kLongestLine || footprint > table_.space(tier_).capacity_bytes()) return nullptr;
   Replica* replica = table_.Add(id, object, tier_);
   if (replica == nullptr) return nullptr;
@@ -61,7 +61,7 @@ void Intake::Tick(Instant now) {
       if (Replica* source = table_.Find(reservation->replica().twin))
         source->found_no_ssd_space = source->tier == wire::MEMORY;
       KVTARN_LOG(kWarn, "refused a write: nothing could be evicted in time",
-                 {"size_bytes", reservation->replica().object.size_bytes});
+                 {"size_bytes", reservation->replica().object.piece_bytes()});
       Cancel(reservation->replica());
     } else if (reservation->state() == Reservation::State::kOpen && idle >= timing_.write_stall) {
       KVTARN_REACHED("write_stalled");
@@ -94,7 +94,7 @@ void Intake::End(Reservation& reservation) {
 
 void Intake::LeaveLine(Reservation& reservation) {
   line_.erase(reservation.place_in_line_);
-  waiting_bytes_ -= table_.space(tier_).Footprint(reservation.replica().object.size_bytes);
+  waiting_bytes_ -= table_.space(tier_).Footprint(reservation.replica().object.piece_bytes());
 }
 
 }  // namespace kvtarn::node

@@ -35,7 +35,7 @@ class Reservation {
   State state() const;
   Replica& replica() const { return pin_.replica(); }
   // Once it has been open: where the bytes go.
-  Pieces bytes() const { return pin_.bytes(0, replica().object.size_bytes); }
+  Pieces bytes() const { return pin_.bytes(0, replica().object.piece_bytes()); }
   // Call well within each Timing::write_stall while bytes arrive.
   void Advanced(Instant now) { advanced_ = now; }
   // Its writer has other calls waiting behind this one.

@@ -19,7 +19,7 @@ bool Rechecker::Step(Instant now) {
   if (replica != nullptr && replica->tier == wire::MEMORY && replica->state >= ReplicaState::kSealed) {
     if (!check_) check_.emplace(table_, *replica);
     PayloadSummer& summer = check_->summer;
-    const uint64_t left = replica->object.size_bytes - summer.summed_bytes();
+    const uint64_t left = replica->object.piece_bytes() - summer.summed_bytes();
     for (const auto piece : check_->pin.bytes(summer.summed_bytes(), std::min(left, kBlockBytes))) {
       summer.Add(piece);
     }

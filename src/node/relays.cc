@@ -26,7 +26,7 @@ class Relays::Relay final : public Reading {
     if (!pin_) return {relays_.copies_.contains(name_.first) ? wire::NO_REPLICA : KeepWaiting(now)};
 
     const Replica& replica = pin_->replica();
-    if (end_ > replica.object.size_bytes || replica.tier != wire::MEMORY) return {wire::NO_REPLICA};
+    if (end_ > replica.object.piece_bytes() || replica.tier != wire::MEMORY) return {wire::NO_REPLICA};
     if (replica.readable_bytes > std::exchange(seen_bytes_, replica.readable_bytes)) advanced_ = now;
     if (const uint64_t ready = std::min(end_, seen_bytes_); ready > next_) {
       const uint64_t begin = std::exchange(next_, ready);
@@ -54,7 +54,7 @@ class Relays::Relay final : public Reading {
 
 void Relays::Ordered(Instant now, ReplicaId id) {
   copies_[id] = now;
-  if (const Replica* replica = table_.Find(id)) bytes_ += replica->object.size_bytes;
+  if (const Replica* replica = table_.Find(id)) bytes_ += replica->object.piece_bytes();
   Changed(id);
 }
 
@@ -79,7 +79,7 @@ void Relays::Tick(Instant now) {
         KVTARN_REACHED("fan_out_copy_dropped");
         table_.Drop(*replica);
       } else {
-        bytes_ += replica->object.size_bytes;
+        bytes_ += replica->object.piece_bytes();
       }
     } else if (now - used >= timing_.max_lease) {
       it = copies_.erase(it);

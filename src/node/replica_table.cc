@@ -14,7 +14,7 @@ constexpr uint64_t kTableBytesPerGranule = 320;
 // The deliberate bugs that reuse space from under a reader or a writer.
 bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
   return KVTARN_MUTANT("pins_ignored") ||
-         (KVTARN_MUTANT("late_write_accepted") && replica.readable_bytes < replica.object.size_bytes);
+         (KVTARN_MUTANT("late_write_accepted") && replica.readable_bytes < replica.object.piece_bytes());
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ Pin::~Pin() {
 }
 
 Pieces Pin::bytes(uint64_t offset, uint64_t length) const& {
-  KVTARN_CHECK(replica_->tier == wire::MEMORY && offset + length <= replica_->object.size_bytes);
+  KVTARN_CHECK(replica_->tier == wire::MEMORY && offset + length <= replica_->object.piece_bytes());
   Pieces whole;
   whole.reserve(replica_->extents.size());
   for (const Extent& extent : replica_->extents) {
@@ -61,12 +61,12 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier) 
 bool ReplicaTable::Reserve(Replica& replica) {
   KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
   if (replica.tier == wire::SSD && ssd_replicas_ >= most_ssd_replicas_) return false;
-  auto extents = SpaceOf(replica).Allocate(replica.object.size_bytes);
+  auto extents = SpaceOf(replica).Allocate(replica.object.piece_bytes());
   if (!extents) return false;
   CountOnSsd(replica, 1);
   replica.extents = *std::move(extents);
   replica.state = ReplicaState::kReserved;
-  reserved_bytes_ += replica.object.size_bytes;
+  reserved_bytes_ += replica.object.piece_bytes();
   return true;
 }
 
@@ -74,19 +74,19 @@ void ReplicaTable::Seal(Replica& replica, const Checksum& payload_sum) {
   KVTARN_CHECK(replica.state == ReplicaState::kReserved);
   replica.state = ReplicaState::kSealed;
   replica.payload_sum = payload_sum;
-  replica.readable_bytes = replica.object.size_bytes;
+  replica.readable_bytes = replica.object.piece_bytes();
 }
 
 void ReplicaTable::Publish(Replica& replica) {
   KVTARN_CHECK(replica.state == ReplicaState::kSealed);
   replica.state = ReplicaState::kPublished;
-  reserved_bytes_ -= replica.object.size_bytes;
+  reserved_bytes_ -= replica.object.piece_bytes();
 }
 
 void ReplicaTable::Drop(Replica& replica) {
   KVTARN_CHECK(replica.state != ReplicaState::kFreeing);
   if (replica.state == ReplicaState::kReserved || replica.state == ReplicaState::kSealed) {
-    reserved_bytes_ -= replica.object.size_bytes;
+    reserved_bytes_ -= replica.object.piece_bytes();
   }
   if (replica.state != ReplicaState::kWaiting) CountOnSsd(replica, -1);
   replica.state = ReplicaState::kFreeing;
@@ -108,7 +108,7 @@ Replica* ReplicaTable::Restore(ReplicaId id, const Object& object, const Checksu
                                const Extents& extents) {
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
-  if (id == ReplicaId{} || !IsObjectSize(object.size_bytes) || bytes != ssd_.Footprint(object.size_bytes) ||
+  if (id == ReplicaId{} || !object.HasValidSize() || bytes != ssd_.Footprint(object.piece_bytes()) ||
       ssd_replicas_ >= most_ssd_replicas_ || replicas_.contains(id) || !ssd_.Claim(extents)) {
     return nullptr;
   }
@@ -117,7 +117,7 @@ Replica* ReplicaTable::Restore(ReplicaId id, const Object& object, const Checksu
   replica.extents = extents;
   replica.state = ReplicaState::kPublished;
   replica.catalogued = true;
-  replica.readable_bytes = object.size_bytes;
+  replica.readable_bytes = object.piece_bytes();
   CountOnSsd(replica, 1);
   return &replica;
 }
@@ -149,7 +149,7 @@ bool ReplicaTable::Lingers(ReplicaId id) const {
 void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
   if (replica.tier != wire::SSD) return;
   ssd_replicas_ += count;
-  ssd_bytes_ += count * ssd_.Footprint(replica.object.size_bytes);
+  ssd_bytes_ += count * ssd_.Footprint(replica.object.piece_bytes());
 }
 
 uint64_t ReplicaTable::SsdCapacity() const {

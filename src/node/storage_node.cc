@@ -92,6 +92,7 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   const bool published =
       verdict.outcome() == wire::Verdict::PUBLISHED || verdict.outcome() == wire::Verdict::RECHECK;
   if (published && replica != nullptr && replica->state == ReplicaState::kSealed) {
+    if (verdict.has_checksum()) replica->object.checksum = FromWire(verdict.checksum());
     table_.Publish(*replica);
     ssd_.Published(*replica, now);
   }
@@ -198,7 +199,7 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
   if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
   if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
-  if (!sealed || uint64_t{request.offset()} + request.length() > replica->object.size_bytes) {
+  if (!sealed || uint64_t{request.offset()} + request.length() > replica->object.piece_bytes()) {
     KVTARN_REACHED("stale_read_refused");
     counters_.set_stale_reads(counters_.stale_reads() + 1);
     return RefuseRead(wire::NO_REPLICA);
@@ -245,7 +246,6 @@ wire::WriteAnswer StorageNode::FinishWrite(std::unique_ptr<Reservation> reservat
     answer.set_status(wire::DAMAGED);
   } else {
     Replica& replica = reservation->replica();
-    replica.object.checksum = FromWire(end.checksum());
     table_.Seal(replica, received_sum);
     answer.set_status(wire::OK);
     // The one that the write began under, since a new one would have cancelled it.

@@ -20,12 +20,17 @@ struct ReadPart {
   // Optional, for relays: told how many leading bytes have arrived, and what the node says that the whole
   // object sums to. It is called on the thread that moves them.
   std::function<void(uint64_t bytes, const Checksum& stored_sum)> on_bytes;
+  // Optional, to rebuild a piece (base/parity.h): what lands in `into` is the XOR of what arrives and all of
+  // these. Each is as long as `into`, and is either that very memory or must not change until the transfer
+  // has ended.
+  std::vector<ConstPieces> xor_with = {};
 };
 
 struct WritePart {
   wire::Write request;
-  ConstPieces from;  // Exactly as long as the object.
-  Checksum binding;  // Added to the payload sum to make the checksum.
+  ConstPieces from;  // Exactly as long as a replica of the object.
+  // Optional, to write parity: what is sent is the XOR of `from` and all of these.
+  std::vector<ConstPieces> xor_with = {};
 };
 
 // Reads or writes, never both, done in order over one connection to one node.
@@ -40,8 +45,11 @@ struct PartResult {
   // The payload sum of the first `bytes` of the part. A read that broke off keeps its finished blocks.
   uint64_t bytes = 0;
   Checksum sum;
-  Checksum stored_sum;      // Read: what the node says that the whole object sums to.
+  Checksum stored_sum;      // Read: what the node says that the whole replica sums to.
   uint64_t attachment = 0;  // Write: under which the replica was sealed.
+  // With `xor_with`, `sum` is of the bytes that crossed the network, and these are of the bytes in memory.
+  Checksum xored_sum = {};                // Read: of what landed.
+  std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
 };
 
 class Mover {

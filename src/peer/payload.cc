@@ -54,10 +54,22 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
   co_return true;
 }
 
+net::Task<bool> SendXored(net::Stream& stream, ConstPieces from, XorFilter& filter, Progress progress,
+                          Pace pace) {
+  for (auto rest = Advance(std::span(from), 0); !rest.empty();) {
+    const std::span<const std::byte> block = filter.Apply(Front(rest, kBlockBytes));
+    rest = Advance(rest, block.size());
+    const bool sent = co_await SendPayload(stream, ConstPieces(1, block), nullptr, progress, pace);
+    if (!sent) co_return false;
+    if (!rest.empty()) co_await net::Yield();
+  }
+  co_return true;
+}
+
 // The bytes pass through a small buffer, where they are summed, and go on from there past the cache. That is
 // cheaper than having the kernel copy them straight into cold memory.
 net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
-                               Pace pace) {
+                               Pace pace, XorFilter* filter) {
   std::span rest(into);
   uint64_t turn_bytes = 0;
   for (uint64_t left = SizeOf(into); left > 0;) {
@@ -66,6 +78,7 @@ net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& 
     if (bytes == 0) co_return false;
     if ((left -= bytes) > kSliceBytes) stream.Unwatch();
     summer.Add(arrived);
+    if (filter != nullptr) arrived = filter->Apply({arrived});
     for (const auto piece : Front(rest, bytes)) {
       StreamCopy(arrived.first(piece.size()), piece.data());
       arrived = arrived.subspan(piece.size());

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/checksum.h"
+#include "base/parity.h"
 #include "net/stream.h"
 #include "peer/pace.h"
 
@@ -20,6 +20,9 @@ using Progress = std::function<void(uint64_t bytes)>;
 net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
                             Pace pace = {}, net::Lender* lender = nullptr);
 net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
-                               Pace pace = {});
+                               Pace pace = {}, XorFilter* filter = nullptr);
+// Sends what the filter makes of the bytes. A `filter` likewise comes between the summer and `into`, above.
+net::Task<bool> SendXored(net::Stream& stream, ConstPieces from, XorFilter& filter, Progress progress,
+                          Pace pace);
 
 }  // namespace kvtarn

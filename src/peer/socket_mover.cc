@@ -56,7 +56,11 @@ net::Task<bool> DoReads(Job& job, Throttle* inbound) {
       if (part.on_bytes) part.on_bytes(arrived += bytes, result.stored_sum);
     };
     const Pace pace{part.request.background() ? Priority::kBackground : Priority::kRestore, inbound};
-    const bool received = co_await ReceivePayload(stream, part.into, summer, progress, pace);
+    std::optional<XorFilter> filter;
+    if (!part.xor_with.empty()) filter.emplace(part.xor_with, part.request.offset());
+    const bool received =
+        co_await ReceivePayload(stream, part.into, summer, progress, pace, filter ? &*filter : nullptr);
+    if (filter) result.xored_sum = filter->sum();
     result.bytes = summer.summed_bytes();
     result.sum = summer.sum();
     if (!received) co_return false;
@@ -67,26 +71,38 @@ net::Task<bool> DoReads(Job& job, Throttle* inbound) {
   co_return co_await stream.Flush();
 }
 
+// Sends a write's bytes, and notes their sums.
+net::Task<bool> SendPart(net::Stream& stream, const WritePart& part, Progress progress, PartResult& result) {
+  const Pace pace{Priority::kPut};
+  if (!part.xor_with.empty()) {
+    XorFilter filter(part.xor_with, 0, /*sum_inputs=*/true);
+    const bool sent = co_await SendXored(stream, part.from, filter, progress, pace);
+    result.sum = filter.sum();
+    result.input_sums = filter.input_sums();
+    co_return sent;
+  }
+  PayloadSummer summer(0, SizeOf(part.from));
+  // The node's answer is the receipt. Without one, no seal comes of these bytes: see docs/client.md.
+  std::optional<net::Lender> lender;
+  if (SizeOf(part.from) >= net::kLeastLoanBytes && stream.tls() == nullptr) lender.emplace();
+  const bool sent =
+      co_await SendPayload(stream, part.from, &summer, progress, pace, lender ? &*lender : nullptr);
+  result.sum = summer.sum();
+  co_return sent;
+}
+
 net::Task<bool> DoWrites(Job& job) {
   net::Stream& stream = *job.stream;
   wire::NodeMessage frame;
   const Progress progress = [&](uint64_t bytes) { job.moved.fetch_add(bytes, std::memory_order_relaxed); };
-  const Pace pace{Priority::kPut};
   for (size_t i = 0; i < job.results.size(); ++i) {
     const WritePart& part = job.transfer.writes[i];
     *frame.mutable_write() = part.request;
     stream.QueueFrame(frame);
-    PayloadSummer summer(0, SizeOf(part.from));
-    // The node's answer is the receipt. Without one, no seal comes of these bytes: see docs/client.md.
-    std::optional<net::Lender> lender;
-    if (SizeOf(part.from) >= net::kLeastLoanBytes && stream.tls() == nullptr) lender.emplace();
-    const bool sent =
-        co_await SendPayload(stream, part.from, &summer, progress, pace, lender ? &*lender : nullptr);
+    const bool sent = co_await SendPart(stream, part, progress, job.results[i]);
     if (!sent) co_return false;
-    job.results[i].bytes = summer.summed_bytes();
-    job.results[i].sum = summer.sum();
-    ToWire(summer.sum(), frame.mutable_write_end()->mutable_payload_sum());
-    ToWire(summer.sum() + part.binding, frame.mutable_write_end()->mutable_checksum());
+    job.results[i].bytes = SizeOf(part.from);
+    ToWire(job.results[i].sum, frame.mutable_write_end()->mutable_payload_sum());
     stream.QueueFrame(frame);
   }
   const bool flushed = co_await stream.Flush();

@@ -30,6 +30,11 @@ inline void ToWire(const Birth& birth, wire::Birth* out) {
   out->set_id(Raw(birth.id));
 }
 
+// The length of each of its replicas.
+inline uint32_t PieceBytesOf(const wire::Object& object) {
+  return PieceBytes(object.size_bytes(), std::max(object.data_pieces(), 1u));
+}
+
 inline Object FromWire(const wire::Object& object) {
   return {.key = FromWire(object.key()),
           .generation = Generation{object.generation()},
@@ -37,6 +42,8 @@ inline Object FromWire(const wire::Object& object) {
           .id = ObjectId{object.id()},
           .size_bytes = object.size_bytes(),
           .wanted_replicas = object.wanted_replicas(),
+          .data_pieces = std::max(object.data_pieces(), 1u),
+          .group = GroupId{object.group()},
           .checksum = FromWire(object.checksum())};
 }
 
@@ -47,6 +54,8 @@ inline void ToWire(const Object& object, wire::Object* out) {
   out->set_id(Raw(object.id));
   out->set_size_bytes(object.size_bytes);
   out->set_wanted_replicas(object.wanted_replicas);
+  out->set_data_pieces(object.has_parity() ? object.data_pieces : 0);
+  out->set_group(Raw(object.group));
   if (object.checksum != Checksum{}) ToWire(object.checksum, out->mutable_checksum());
 }
 

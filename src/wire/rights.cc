@@ -11,9 +11,10 @@ using Level = Scope::Level;
 
 std::string ProofOf(const std::string& pool_token, const wire::Object& object, const wire::Target& target) {
   const wire::Key& key = object.key();
-  const std::string numbers = absl::StrCat(
-      key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ", object.epoch(), " ",
-      object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(), " ", target.replica());
+  const std::string numbers =
+      absl::StrCat(key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ",
+                   object.epoch(), " ", object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(),
+                   " ", object.data_pieces(), " ", object.group(), " ", target.replica());
   return Mac(pool_token, {"ticket", numbers, target.node()});
 }
 

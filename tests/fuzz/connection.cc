@@ -63,7 +63,7 @@ void Judge(std::string_view requests, std::string_view answers) {
     while (request.has_receipt());
     if (request.has_write()) {
       const wire::Write& write = request.write();
-      const std::string_view payload = Take(requests, write.object().size_bytes());
+      const std::string_view payload = Take(requests, PieceBytesOf(write.object()));
       wire::NodeMessage end;
       KVTARN_CHECK(Take(requests, end) && end.has_write_end() && answer.has_write_answer());
       if (answer.write_answer().status() != wire::OK) continue;

@@ -95,7 +95,7 @@ class Intruder {
   void Write(Connection& connection) {
     using State = node::Reservation::State;
     if (!connection.reservation || connection.reservation->state() == State::kWaiting) return;
-    const uint64_t size_bytes = connection.reservation->replica().object.size_bytes;
+    const uint64_t size_bytes = connection.reservation->replica().object.piece_bytes();
     PayloadSummer summer(0, size_bytes);
     if (connection.reservation->state() == State::kOpen) {
       const std::vector<std::byte> payload(size_bytes, std::byte{0x66});

@@ -73,7 +73,7 @@ void SimDisk::Open(PoolId, Opened opened) {
 void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) {
   stage_.ledger.replica(Raw(entry.replica)).lost |= sick();
   Step([=, this](Instant now, bool write_fails) {
-    CopyInto(At(entry.extents, entry.object.size_bytes), 0, Gather(payload));
+    CopyInto(At(entry.extents, entry.object.piece_bytes()), 0, Gather(payload));
     if (write_fails) return done(now, DiskError());
     if (PayloadSum(payload) != entry.payload_sum) return done(now, absl::DataLossError("wrong sum"));
     Step([=, this](Instant then, bool fails) {
@@ -86,7 +86,7 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
 void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Done done) {
   Step([=, this](Instant now, bool fails) {
     if (fails) return done(now, DiskError());
-    const ConstPieces payload = AsConst(At(entry.extents, entry.object.size_bytes));
+    const ConstPieces payload = AsConst(At(entry.extents, entry.object.piece_bytes()));
     CopyInto(into, 0, Gather(payload));
     done(now, PayloadSum(payload) == entry.payload_sum ? absl::OkStatus() : absl::DataLossError("wrong sum"));
   });
@@ -132,8 +132,8 @@ void SimDisk::Wipe() {
 void SimDisk::Damage(ReplicaId replica) {
   const auto entry = std::ranges::find(now_.catalogue, replica, &node::CatalogueEntry::replica);
   if (entry == now_.catalogue.end()) return;
-  const uint64_t offset = stage_.scheduler.random().Below(entry->object.size_bytes);
-  Slice(At(entry->extents, entry->object.size_bytes), offset, 1).front()[0] ^= std::byte{0x10};
+  const uint64_t offset = stage_.scheduler.random().Below(entry->object.piece_bytes());
+  Slice(At(entry->extents, entry->object.piece_bytes()), offset, 1).front()[0] ^= std::byte{0x10};
 }
 
 void SimDisk::Sicken(double share, bool hangs) {

@@ -109,6 +109,7 @@ void Flow::Break(Instant now) {
   if (asker_summer_ && part_ < transfer_.reads.size()) {
     results_[part_].bytes = asker_summer_->summed_bytes();
     results_[part_].sum = asker_summer_->sum();
+    if (filter_) results_[part_].xored_sum = filter_->sum();
   }
   if (served_) ToNode(&Flow::Close);
   Finish(now);
@@ -119,6 +120,7 @@ void Flow::Finish(Instant now) { std::exchange(done_, nullptr)(now, results_); }
 void Flow::NextPart(Instant now) {
   part_bytes_ = 0;
   asker_summer_.reset();
+  filter_.reset();
   if (part_ < transfer_.reads.size()) return ToNode(&Flow::ServeRead);
   if (part_ < transfer_.writes.size()) return SendWrite(now);
   for (size_t i = 0; i < answers_.size(); ++i) {
@@ -185,7 +187,8 @@ void Flow::ReceiveRead(Instant now) {
   PartResult& result = results_[part_];
   if (status_in_transit_ == wire::OK) {
     if (!asker_summer_) asker_summer_.emplace(part.request.offset(), part.request.length());
-    CopyInto(part.into, part_bytes_, in_transit_);
+    if (!filter_ && !part.xor_with.empty()) filter_.emplace(part.xor_with, part.request.offset());
+    CopyInto(part.into, part_bytes_, filter_ ? filter_->Apply({in_transit_}) : in_transit_);
     asker_summer_->Add(in_transit_);
     part_bytes_ += in_transit_.size();
     moved_bytes_ += in_transit_.size();
@@ -194,6 +197,7 @@ void Flow::ReceiveRead(Instant now) {
     if (part_bytes_ < part.request.length()) return ToNode(&Flow::ServeRead);
     result.bytes = asker_summer_->summed_bytes();
     result.sum = asker_summer_->sum();
+    if (filter_) result.xored_sum = filter_->sum();
   }
   result.status = status_in_transit_;
   ++part_;
@@ -206,12 +210,15 @@ void Flow::SendWrite(Instant) {
   const WritePart& part = transfer_.writes[part_];
   const uint64_t size_bytes = SizeOf(part.from);
   if (!asker_summer_) asker_summer_.emplace(0, size_bytes);
+  if (!filter_ && !part.xor_with.empty()) filter_.emplace(part.xor_with, 0, /*sum_inputs=*/true);
   in_transit_ = TakeStep(Slice(part.from, part_bytes_, size_bytes));
+  if (filter_) in_transit_ = Gather({filter_->Apply({in_transit_})});
   asker_summer_->Add(in_transit_);
   moved_bytes_ += in_transit_.size();
   sum_in_transit_ = asker_summer_->sum();
   if (asker_summer_->summed_bytes() == size_bytes)
     results_[part_] = {.bytes = size_bytes, .sum = sum_in_transit_};
+  if (filter_) results_[part_].input_sums = filter_->input_sums();
   Garble(part.request.target().replica());
   ToNode(&Flow::ServeWrite);
 }
@@ -219,7 +226,7 @@ void Flow::SendWrite(Instant) {
 void Flow::ServeWrite(Instant now) {
   using State = node::Reservation::State;
   const WritePart& part = transfer_.writes[part_];
-  const uint64_t size_bytes = part.request.object().size_bytes();
+  const uint64_t size_bytes = PieceBytesOf(part.request.object());
   if (!node_summer_) {
     stage_.scheduler.Trace(asker_.name(), " writes replica ", part.request.target().replica(), " at ",
                            node_->name());
@@ -249,7 +256,6 @@ void Flow::ServeWrite(Instant now) {
 
   wire::WriteEnd end;
   ToWire(sum_in_transit_, end.mutable_payload_sum());
-  ToWire(sum_in_transit_ + part.binding, end.mutable_checksum());
   answers_.emplace_back().set_status(wire::BUSY);
   if (reservation_)
     answers_.back() = node_->node().FinishWrite(std::move(reservation_), node_summer_->sum(), end);

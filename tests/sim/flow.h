@@ -4,6 +4,7 @@
 // too.
 #pragma once
 
+#include "base/parity.h"
 #include "node/storage_node.h"
 #include "sim/mover.h"
 
@@ -62,6 +63,7 @@ class Flow : public std::enable_shared_from_this<Flow> {
   Mover::Done done_;  // Null once the asker has finished.
   std::vector<PartResult> results_;
   std::optional<PayloadSummer> asker_summer_;
+  std::optional<XorFilter> filter_;
   uint64_t moved_bytes_ = 0;
 
   NodeHost* node_;

@@ -35,12 +35,15 @@ bool SimMover::Uses(std::span<const std::byte> memory) const {
     return std::less<const std::byte*>()(piece.data(), memory.data() + memory.size()) &&
            std::less<const std::byte*>()(memory.data(), piece.data() + piece.size());
   };
+  const auto uses = [&](const auto& pieces) { return std::ranges::any_of(pieces, overlaps); };
   return std::ranges::any_of(flows_, [&](const auto& entry) {
     const Transfer& transfer = entry.second->transfer();
-    return std::ranges::any_of(transfer.reads,
-                               [&](auto& part) { return std::ranges::any_of(part.into, overlaps); }) ||
-           std::ranges::any_of(transfer.writes,
-                               [&](auto& part) { return std::ranges::any_of(part.from, overlaps); });
+    return std::ranges::any_of(
+               transfer.reads,
+               [&](auto& part) { return uses(part.into) || std::ranges::any_of(part.xor_with, uses); }) ||
+           std::ranges::any_of(transfer.writes, [&](auto& part) {
+             return uses(part.from) || std::ranges::any_of(part.xor_with, uses);
+           });
   });
 }
 

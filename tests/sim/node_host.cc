@@ -74,7 +74,7 @@ bool NodeHost::Tidy() {
     const node::Replica* replica = table.Find(facts->id);
     if (replica == nullptr || replica->state != node::ReplicaState::kPublished || replica->pins > 0)
       return false;
-    if (replica->tier == wire::MEMORY) used_bytes += table.memory().Footprint(replica->object.size_bytes);
+    if (replica->tier == wire::MEMORY) used_bytes += table.memory().Footprint(replica->object.piece_bytes());
   }
   const wire::NodeStats stats = Stats();
   return table.size() == held_.size() && stats.reserved_bytes() == 0 &&
@@ -88,7 +88,7 @@ void NodeHost::Scrub() {
         facts->object->garbled)
       continue;
     const node::Pin pin(node_->table(), *replica);
-    if (Gather(AsConst(pin.bytes(0, replica->object.size_bytes))) != facts->object->put->bytes) {
+    if (Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != facts->object->put->bytes) {
       scheduler_.Fail("overwritten", name(), " holds other bytes for replica ", Raw(facts->id));
     }
   }
@@ -106,7 +106,7 @@ void NodeHost::Damage(ReplicaFacts& facts) {
   facts.lost = facts.object->garbled = true;
   if (facts.on_ssd) return disk_.Damage(facts.id);
   const node::Pin pin(node_->table(), *replica);
-  pin.bytes(scheduler_.random().Below(replica->object.size_bytes), 1).front()[0] ^= std::byte{0x10};
+  pin.bytes(scheduler_.random().Below(replica->object.piece_bytes()), 1).front()[0] ^= std::byte{0x10};
 }
 
 }  // namespace kvtarn::sim

@@ -1,5 +1,6 @@
 #include "meta/leader/attachments.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "wire/convert.h"
 
@@ -53,11 +54,19 @@ void Attachments::Drop(NodeId node) {
 
 wire::Verdict& Attachments::TellVerdict(Slot slot, const Key& key, ReplicaId replica,
                                         wire::Verdict::Outcome outcome) {
+  KVTARN_CHECK(outcome != wire::Verdict::PUBLISHED && outcome != wire::Verdict::RECHECK);
   wire::Verdict& verdict = Tell<wire::Verdict>(slot);
   ToWire(key, verdict.mutable_key());
   verdict.set_replica(Raw(replica));
   verdict.set_outcome(outcome);
   return verdict;
+}
+
+void Attachments::TellVerdict(Slot slot, const Object& object, ReplicaId replica,
+                              wire::Verdict::Outcome outcome) {
+  wire::Verdict& verdict = TellVerdict(slot, object.key, replica, wire::Verdict::PENDING);
+  verdict.set_outcome(outcome);
+  ToWire(object.checksum, verdict.mutable_checksum());
 }
 
 void Attachments::Set(Slot slot, NodeId node, const Attachment& attachment) {

@@ -38,7 +38,7 @@ void Complain(Leader& leader, const wire::Complaint& complaint) {
   if (leader.attachments.IsOpen(replica->slot) && !leader.confirmations.IsAwaiting(key) &&
       MayRecheck(leader, replica->id)) {
     KVTARN_REACHED("replica_rechecked");
-    leader.attachments.TellVerdict(replica->slot, key, replica->id, wire::Verdict::RECHECK);
+    leader.attachments.TellVerdict(replica->slot, record->object, replica->id, wire::Verdict::RECHECK);
   }
 }
 

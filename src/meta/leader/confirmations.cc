@@ -8,7 +8,7 @@ void Confirmations::Await(const Object& object, const Replicas& replicas, std::o
   const Key& key = object.key;
   if (const auto earlier = awaited_.find(key); earlier != awaited_.end()) {
     Awaited& awaited = earlier->second;
-    if (awaited.object != object.id) {
+    if (awaited.object.id != object.id) {
       GiveUp(key);
     } else if (writer && awaited.writer) {
       KVTARN_REACHED("publish_repeated_while_confirming");
@@ -18,7 +18,7 @@ void Confirmations::Await(const Object& object, const Replicas& replicas, std::o
   }
   const auto [found, added] = awaited_.try_emplace(key);
   Awaited& awaited = found->second;
-  awaited.object = object.id;
+  awaited.object = object;
   awaited.give_up_at = tenure_.now() + tenure_.timing().claim_term;
   if (writer) awaited.writer = std::move(writer);
   for (const Replica& replica : replicas) {
@@ -70,7 +70,7 @@ Instant Confirmations::Poll() {
 void Confirmations::Tell(const Key& key, Awaited& awaited) {
   for (const auto& [replica, slot, attachment] : awaited.replicas) {
     if (!attachments_.IsOpen(slot) || attachments_.IdOf(slot) != attachment) return GiveUp(key);
-    attachments_.TellVerdict(slot, key, replica, wire::Verdict::PUBLISHED);
+    attachments_.TellVerdict(slot, awaited.object, replica, wire::Verdict::PUBLISHED);
   }
   awaited.repeat_at =
       std::min(tenure_.now() + tenure_.timing().ResendAfter(++awaited.tells), awaited.give_up_at);

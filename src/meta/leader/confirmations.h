@@ -31,7 +31,7 @@ class Confirmations {
   };
 
   struct Awaited {
-    ObjectId object;
+    Object object;
     absl::InlinedVector<Unconfirmed, 2> replicas;
     std::optional<Caller> writer;
     int tells = 0;

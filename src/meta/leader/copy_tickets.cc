@@ -40,7 +40,7 @@ void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
     if (replica.slot != from || replica.tier != Tier::kMemory) continue;
     // Either the request is old, or the node has missed this replica's verdict or lost it. Its answer tells.
     KVTARN_REACHED("copy_requested_of_tier_already_held");
-    attachments_.TellVerdict(from, key, replica.id, wire::Verdict::PUBLISHED);
+    attachments_.TellVerdict(from, record->object, replica.id, wire::Verdict::PUBLISHED);
     return;
   }
   ChangeTier(record->object, *source);
@@ -156,7 +156,7 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
     confirmations_.Await(record->object, {replica}, std::nullopt);
   } else {
     ++tenure_.counters().tier_changes;
-    attachments_.TellVerdict(target, name.first, replica.id, wire::Verdict::PUBLISHED);
+    attachments_.TellVerdict(target, record->object, replica.id, wire::Verdict::PUBLISHED);
   }
   return true;
 }
@@ -169,7 +169,7 @@ void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
   const std::optional<Record> record = removals_.Find(name.first);
   const Replica* source = record ? record->Find(ticket.source.id) : nullptr;
   if (source != nullptr && attachments_.IsReachable(source->slot) && !confirmations_.IsAwaiting(name.first)) {
-    attachments_.TellVerdict(source->slot, name.first, source->id, wire::Verdict::RECHECK);
+    attachments_.TellVerdict(source->slot, record->object, source->id, wire::Verdict::RECHECK);
   }
 }
 

@@ -12,7 +12,8 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
     leader.attachments.TellVerdict(from, key, replica, outcome);
   };
   const std::optional<Record> record = leader.removals.Find(key);
-  if (record && record->Find(replica) != nullptr) return tell(wire::Verdict::PUBLISHED);
+  if (record && record->Find(replica) != nullptr)
+    return leader.attachments.TellVerdict(from, record->object, replica, wire::Verdict::PUBLISHED);
 
   const Ticket* ticket = leader.claims.Live(key);
   const bool claimed =

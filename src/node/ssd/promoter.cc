@@ -24,7 +24,7 @@ void Promoter::Poll(Instant now) {
         !attachments_.IsOpen(source->object.key) || !asked_.emplace(source->id, now).second) {
       continue;
     }
-    window_bytes += source->object.size_bytes;
+    window_bytes += source->object.piece_bytes();
     attachments_.Tell(source->object.key, &wire::Message::add_copy_requests).set_source(Raw(source->id));
   }
 }
@@ -36,7 +36,7 @@ uint64_t Promoter::Prune(Instant now) {
     const Replica* twin = source != nullptr ? table_.Find(source->twin) : nullptr;
     const bool going = twin != nullptr ? twin->state < ReplicaState::kPublished
                                        : source != nullptr && now - it->second < patience_;
-    if (going) bytes += source->object.size_bytes;
+    if (going) bytes += source->object.piece_bytes();
     it = going ? std::next(it) : asked_.erase(it);
   }
   return bytes;

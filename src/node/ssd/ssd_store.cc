@@ -93,7 +93,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
 }
 
 void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
-  const uint64_t size = from.object.size_bytes;
+  const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
   Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {

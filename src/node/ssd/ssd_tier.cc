@@ -58,7 +58,7 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
   if (store_.ailing() || replica.damaged) return wire::Eviction::UNABLE;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
   if (replica.found_no_ssd_space) return wire::Eviction::NONE;
-  if (!Takes(replica.object.size_bytes)) return wire::Eviction::NONE;
+  if (!Takes(replica.object.piece_bytes())) return wire::Eviction::NONE;
   const WriteBudget budget = Budget(now);
   if (budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
   KVTARN_REACHED("demotion_not_admitted");
@@ -67,10 +67,10 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
 
 std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Replica& source) {
   const Object& object = source.object;
-  if (!Takes(object.size_bytes) || !Budget(now).CanFollow(now)) return nullptr;
+  if (!Takes(object.piece_bytes()) || !Budget(now).CanFollow(now)) return nullptr;
   auto reservation = intake_.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
-  const uint64_t bytes = table_.space(wire::SSD).Footprint(object.size_bytes);
+  const uint64_t bytes = table_.space(wire::SSD).Footprint(object.piece_bytes());
   budget_ = Budget(now);
   budget_->Spend(bytes, now);
   bytes_written_ += bytes;
@@ -99,7 +99,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
   }
 
   memory_evictor_.Published(replica, now);
-  if (replica.cold && Takes(replica.object.size_bytes)) memory_evictor_.Shun(replica);
+  if (replica.cold && Takes(replica.object.piece_bytes())) memory_evictor_.Shun(replica);
   // Keeping the spare saves writing it again, and costs its space. Only scarce writes make that worth it.
   if (source != nullptr && Budget(now).IsAmple(now) && !behind()) evictor_.Shun(*source);
 }
@@ -129,8 +129,8 @@ void SsdTier::ReadBegins(Replica& replica, Instant now) {
 bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
   if (replica.tier != wire::SSD || !read.optional()) return false;
   // A restore may read a chunk in several ranges at once, which are worth nothing without one another.
-  const bool sibling =
-      read.length() < replica.object.size_bytes && replica.pins > 0 && replica.pins < ReadQueue::kLoneReads;
+  const bool sibling = read.length() < replica.object.piece_bytes() && replica.pins > 0 &&
+                       replica.pins < ReadQueue::kLoneReads;
   return !sibling && store_.read_queue().Sheds(FromMicros(read.waited_us()));
 }
 

@@ -146,7 +146,7 @@ void ReadAhead::Launch(Staging::Buffer buffer) {
 
 absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
                           const ConstPieces& payload) {
-  const uint64_t size = entry.object.size_bytes;
+  const uint64_t size = entry.object.piece_bytes();
   PayloadSummer summer(0, size);
   std::deque<std::pair<Staging::Buffer, std::future<absl::Status>>> flights;
   absl::Status status;
@@ -176,7 +176,7 @@ absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueE
 
 absl::Status ReadPayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
                          const Pieces& into) {
-  const uint64_t size = entry.object.size_bytes;
+  const uint64_t size = entry.object.piece_bytes();
   Bell bell;
   ReadAhead read(segments, buffers, entry.extents, 0, size, [&bell] { bell.Ring(); });
   PayloadSummer summer(0, size);

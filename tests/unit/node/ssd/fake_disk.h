@@ -26,7 +26,7 @@ class FakeDisk final : public Disk {
     KVTARN_CHECK(std::ranges::none_of(catalogue, [&](const auto& other) { return Overlap(entry, other); }));
     Enqueue(done, [this, entry, payload] {
       if (PayloadSum(payload) != entry.payload_sum) return absl::DataLossError("bad source");
-      Copy(payload, PiecesOf(entry.extents, entry.object.size_bytes));
+      Copy(payload, PiecesOf(entry.extents, entry.object.piece_bytes()));
       catalogue.push_back(entry);
       return absl::OkStatus();
     });
@@ -34,7 +34,7 @@ class FakeDisk final : public Disk {
 
   void Load(CatalogueEntry entry, Pieces into, Done done) override {
     Enqueue(done, [this, entry, into] {
-      const ConstPieces stored = AsConst(PiecesOf(entry.extents, entry.object.size_bytes));
+      const ConstPieces stored = AsConst(PiecesOf(entry.extents, entry.object.piece_bytes()));
       Copy(stored, into);
       return PayloadSum(stored) == entry.payload_sum ? absl::OkStatus() : absl::DataLossError("bad bytes");
     });

@@ -1,0 +1,65 @@
+#include "base/parity.h"
+
+#include "base/check.h"
+
+namespace kvtarn {
+namespace {
+
+// Not the plain total of the sums, which would pass pieces in each other's places.
+Checksum SumOfSums(std::span<const Checksum> piece_sums) { return PayloadSum({std::as_bytes(piece_sums)}); }
+
+void XorInto(std::byte* __restrict into, std::span<const std::byte> bytes) {
+  const std::byte* __restrict from = bytes.data();
+  for (size_t i = 0; i < bytes.size(); ++i) into[i] ^= from[i];
+}
+
+}  // namespace
+
+Checksum ChecksumOf(std::span<const Checksum> piece_sums, const Checksum& binding) {
+  KVTARN_CHECK(!piece_sums.empty());
+  if (piece_sums.size() == 1) return piece_sums.front() + binding;
+  return SumOfSums(piece_sums) + Checksum{.low = binding.high ^ binding.low};
+}
+
+bool MatchesPieces(const Checksum& checksum, std::span<const Checksum> piece_sums) {
+  KVTARN_CHECK(piece_sums.size() > 1);
+  return checksum.high == SumOfSums(piece_sums).high;
+}
+
+XorFilter::XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs)
+    : others_(std::move(others)),
+      rest_(others_.begin(), others_.end()),
+      summer_(offset, SizeOf(others_.at(0))) {
+  for (size_t i = 0; sum_inputs && i <= others_.size(); ++i)
+    input_summers_.emplace_back(offset, SizeOf(others_[0]));
+}
+
+std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
+  const uint64_t size = SizeOf(bytes);
+  if (result_.size() < size) result_.resize(size);
+  const auto result = std::span(result_).first(size);
+
+  std::byte* next = result.data();
+  for (const auto part : bytes) next = std::ranges::copy(part, next).out;
+  if (!input_summers_.empty()) input_summers_[0].Add(result);
+  for (size_t i = 0; i < rest_.size(); ++i) {
+    for (uint64_t done = 0; done < size;) {
+      KVTARN_CHECK(!rest_[i].empty());
+      const auto part = rest_[i].front().first(std::min<uint64_t>(rest_[i].front().size(), size - done));
+      XorInto(result.data() + done, part);
+      if (!input_summers_.empty()) input_summers_[i + 1].Add(part);
+      rest_[i] = Advance(rest_[i], part.size());
+      done += part.size();
+    }
+  }
+  summer_.Add(result);
+  return result;
+}
+
+std::vector<Checksum> XorFilter::input_sums() const {
+  std::vector<Checksum> sums;
+  for (const PayloadSummer& summer : input_summers_) sums.push_back(summer.sum());
+  return sums;
+}
+
+}  // namespace kvtarn
