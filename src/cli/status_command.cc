@@ -29,13 +29,10 @@ struct StatusFlags {
 };
 
 Json NodeJson(const wire::NodeStatus& node) {
-  Json json = {{"name", node.name()},
-               {"up", node.up()},
-               {"address", node.address()},
-               {"rack", node.rack()},
-               {"draining", node.draining()},
-               {"slow", node.slow()},
-               {"unattached_shards", node.unattached_shards()}};
+  Json json = {{"name", node.name()},       {"up", node.up()},
+               {"address", node.address()}, {"rack", node.rack()},
+               {"release", node.release()}, {"draining", node.draining()},
+               {"slow", node.slow()},       {"unattached_shards", node.unattached_shards()}};
   const wire::NodeStats& stats = node.stats();
   for (int i = 0; i < stats.GetDescriptor()->field_count(); ++i) {
     const google::protobuf::FieldDescriptor* field = stats.GetDescriptor()->field(i);
@@ -61,6 +58,7 @@ std::string ToJson(const Survey& survey) {
     json["meta"].push_back({{"name", server.name},
                             {"up", server.up},
                             {"address", server.address},
+                            {"release", server.status.release()},
                             {"leads", server.status.leads_size()},
                             {"in_sync", server.status.in_sync()},
                             {"etcd_reachable", server.status.etcd_reachable()},
@@ -91,6 +89,19 @@ std::string Headline(const Survey& survey) {
   return absl::StrCat("The pool is ", state, ": ", Count(survey.objects, "object"),
                       memory > 0 ? ", memory " + Fill(memory_used, memory) : "",
                       ssd > 0 ? ", SSD " + Fill(ssd_used, ssd) : "", ".\n");
+}
+
+// Nothing unless an upgrade is under way.
+std::string Releases(const Survey& survey) {
+  std::map<std::string, size_t> servers;
+  for (const Survey::Meta& server : survey.meta) ++servers[server.status.release()];
+  for (const wire::NodeStatus& node : survey.nodes) ++servers[node.release()];
+  servers.erase("");  // Those that did not answer.
+  if (servers.size() < 2) return "";
+  std::string text;
+  for (const auto& [release, count] : servers)
+    absl::StrAppend(&text, text.empty() ? "Releases: " : ", ", release, " on ", Count(count, "server"));
+  return text + ".\n";
 }
 
 std::string MetaTable(const Survey& survey) {
@@ -135,7 +146,7 @@ absl::Status ShowStatus(StatusFlags& flags) {
     absl::PrintF("%s", ToJson(*survey));
     return absl::OkStatus();
   }
-  absl::PrintF("%s", Headline(*survey));
+  absl::PrintF("%s%s", Headline(*survey), Releases(*survey));
   for (const std::string& problem : Problems(*survey)) absl::PrintF("  ! %s\n", problem);
   absl::PrintF("\n%s", MetaTable(*survey));
   if (!survey->nodes.empty()) absl::PrintF("\n%s", NodeTable(*survey, flags.all));

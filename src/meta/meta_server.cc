@@ -75,6 +75,7 @@ void MetaServer::Redirect() {
 
 wire::MetaStatus MetaServer::Status(Instant now) const {
   wire::MetaStatus status;
+  status.set_release(KVTARN_VERSION);
   replicator_.FillStatus(status);
   if (shards_) shards_->FillStatus(now, status);
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.

@@ -178,6 +178,7 @@ class ActorLoop::Impl {
     } else if (!line.rights.Screen(batch)) {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
     } else {
+      batch.set_agreed_version(line.agreed_version);
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;

@@ -10,10 +10,15 @@ namespace {
 
 template <typename Message>
 Task<void> Exchange(Stream& stream, const Address& server, const Identity& identity, const Message& question,
-                    absl::StatusOr<Message>& outcome) {
+                    uint32_t since_version, absl::StatusOr<Message>& outcome) {
   const absl::Status dialled = co_await Dial(stream, server, identity);
   if (!dialled.ok()) {
     outcome = dialled;
+    co_return;
+  }
+  if (stream.agreed_version() < since_version) {
+    outcome = absl::FailedPreconditionError(
+        absl::StrCat(server, " runs a release of kvtarn that is too old for this; upgrade it first"));
     co_return;
   }
   stream.QueueFrame(question);
@@ -29,11 +34,11 @@ Task<void> Exchange(Stream& stream, const Address& server, const Identity& ident
 
 template <typename Message>
 absl::StatusOr<Message> Ask(const Address& server, const Identity& identity, const Message& question,
-                            Duration timeout) {
+                            Duration timeout, uint32_t since_version) {
   absl::StatusOr<Message> outcome = absl::UnavailableError(absl::StrCat(server, " did not answer in time"));
   asio::io_context io(1);
   Stream stream(io);
-  Spawn(io, Exchange(stream, server, identity, question, outcome));
+  Spawn(io, Exchange(stream, server, identity, question, since_version, outcome));
   io.run_for(timeout);
   return outcome;
 }
@@ -41,13 +46,15 @@ absl::StatusOr<Message> Ask(const Address& server, const Identity& identity, con
 }  // namespace
 
 absl::StatusOr<wire::Message> AskMeta(const Address& server, const Identity& identity,
-                                      const wire::Message& question, Duration timeout) {
-  return Ask(server, identity, question, timeout);
+                                      const wire::Message& question, Duration timeout,
+                                      uint32_t since_version) {
+  return Ask(server, identity, question, timeout, since_version);
 }
 
 absl::StatusOr<wire::NodeMessage> AskNode(const Address& node, const Identity& identity,
-                                          const wire::NodeMessage& question, Duration timeout) {
-  return Ask(node, identity, question, timeout);
+                                          const wire::NodeMessage& question, Duration timeout,
+                                          uint32_t since_version) {
+  return Ask(node, identity, question, timeout, since_version);
 }
 
 }  // namespace kvtarn::net

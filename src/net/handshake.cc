@@ -4,6 +4,7 @@
 
 #include "base/key.h"
 #include "base/log.h"
+#include "wire/version.h"
 
 namespace kvtarn::net {
 namespace {
@@ -35,7 +36,7 @@ Task<absl::Status> Open(Stream& stream, const std::string& address, const Identi
 // For a peer that speaks something else, and may or may not understand.
 Task<void> Protest(Stream& stream, const char* why) {
   wire::Welcome welcome;
-  welcome.set_version(kProtocolVersion);
+  welcome.set_version(wire::kProtocolVersion);
   welcome.set_rejection(why);
   stream.QueueFrame(welcome);
   co_await stream.Flush();
@@ -50,9 +51,11 @@ Task<bool> Exchange(Stream& stream, const google::protobuf::MessageLite& ours,
 }
 
 std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {
-  if (hello.version() != kProtocolVersion) {
-    return absl::StrCat("this server speaks protocol version ", kProtocolVersion, ", not ", hello.version(),
-                        "; use the same release of kvtarn on both sides");
+  if (!wire::Agree(hello)) {
+    const bool caller_is_older = hello.version() < wire::kOldestProtocolVersion;
+    return absl::StrCat("this server is kvtarn " KVTARN_VERSION ", and does not speak protocol version ",
+                        hello.version(), "; upgrade the ", caller_is_older ? "caller" : "server",
+                        ", one release at a time");
   }
   if (pool_has_token && hello.nonce().empty())
     return "this pool needs a token; give --token-file or KVTARN_TOKEN (in code, token_file)";
@@ -104,7 +107,8 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   const std::vector<std::string> tokens = identity.Tokens();
   const Credential credential = Credential::Parse(tokens.empty() ? "" : tokens.front());
   wire::Hello hello;
-  hello.set_version(kProtocolVersion);
+  hello.set_version(wire::kProtocolVersion);
+  hello.set_oldest_version(wire::kOldestProtocolVersion);
   hello.set_name_space(identity.name_space);
   hello.set_scope(credential.scope);
   if (!tokens.empty()) hello.set_nonce(RandomSecret());
@@ -112,6 +116,10 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   const bool welcomed = co_await Exchange(stream, hello, welcome);
   if (!welcomed) co_return silence();
   if (!welcome.rejection().empty()) co_return refusal(welcome.rejection());
+  if (welcome.version() < hello.oldest_version() || welcome.version() > hello.version())
+    co_return refusal(
+        absl::StrCat("it chose protocol version ", welcome.version(), ", which was not offered"));
+  stream.set_agreed_version(welcome.version());
   if (tokens.empty()) co_return absl::OkStatus();
 
   wire::Proof proof;
@@ -144,7 +152,8 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity) {
 
   const std::vector<std::string> tokens = identity.Tokens();
   wire::Welcome welcome;
-  welcome.set_version(kProtocolVersion);
+  welcome.set_version(wire::Agree(hello).value_or(wire::kProtocolVersion));
+  stream.set_agreed_version(welcome.version());
   welcome.set_rejection(ObjectionTo(hello, !tokens.empty()));
   if (!tokens.empty()) welcome.set_nonce(RandomSecret());
   const bool welcomed = co_await SendVerdict(stream, welcome, welcome.rejection());

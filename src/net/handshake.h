@@ -1,4 +1,5 @@
 // The first exchange on every connection: TLS if the pool uses it, the protocol's version, and a credential.
+// Afterwards the stream knows which version the two sides agreed on.
 #pragma once
 
 #include <absl/status/status.h>
@@ -11,7 +12,6 @@
 
 namespace kvtarn::net {
 
-inline constexpr uint32_t kProtocolVersion = 3;
 // Servers hang up on a peer that takes longer over it.
 inline constexpr Duration kHandshakeTimeout = 5s;
 

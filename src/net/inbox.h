@@ -32,7 +32,8 @@ struct Line {
   size_t porter = 0;
   bool known = false;  // To the actor's thread, which alone uses these two.
   bool hung_up = false;
-  Rights rights;  // Fixed before its first frame.
+  Rights rights;  // These two are fixed before its first frame.
+  uint32_t agreed_version = 0;
 };
 
 using LinePtr = std::shared_ptr<Line>;

@@ -68,6 +68,7 @@ Task<void> Porter::RunOutbound(LinkPtr link, std::function<void(const absl::Stat
 }
 
 Task<void> Porter::ReceiveAll(LinkPtr link) {
+  link->line->agreed_version = link->stream->agreed_version();
   link->open = true;
   link->abort_at = kNever;
   StartSending(link);

@@ -305,6 +305,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
 
 wire::NodeStatus StorageNode::Status(Instant now) const {
   wire::NodeStatus status;
+  status.set_release(KVTARN_VERSION);
   status.set_name(config_.name);
   status.set_address(config_.address);
   status.set_rack(config_.rack);

@@ -6,6 +6,7 @@
 #include "net/handshake.h"
 #include "peer/payload.h"
 #include "wire/frame.h"
+#include "wire/version.h"
 
 namespace kvtarn::fuzz {
 
@@ -49,7 +50,7 @@ inline void MaybeCutShort(FuzzedDataProvider& input, std::string& talk) {
 template <typename Greeting>
 std::string Greet() {
   Greeting greeting;
-  greeting.set_version(net::kProtocolVersion);
+  greeting.set_version(wire::kProtocolVersion);
   std::string frame;
   wire::AppendFrame(greeting, frame);
   return frame;

@@ -6,16 +6,26 @@ import functools
 import hashlib
 import hmac
 import os
+import re
 import socket
 import ssl
 import struct
 import subprocess
+from pathlib import Path
 from typing import Self
 
 from harness.program import TREE
 
-# The first field of a Hello or a Welcome: kProtocolVersion.
-VERSION = b"\x08\x03"
+
+def protocol_versions(tree: Path = TREE) -> range:
+    """Those that the code in `tree` speaks."""
+    header = (tree / "src/wire/version.h").read_text()
+    oldest, newest = (int(re.search(rf"k{end}ProtocolVersion = (\d+)", header)[1]) for end in ("Oldest", ""))
+    return range(oldest, newest + 1)
+
+
+# The first field of a Hello or a Welcome.
+VERSION = bytes([0x08, protocol_versions()[-1]])
 
 
 @functools.cache

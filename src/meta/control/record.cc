@@ -1,5 +1,7 @@
 #include "meta/control/record.h"
 
+#include <google/protobuf/unknown_field_set.h>
+
 #include "meta/control/stored.pb.h"
 
 namespace kvtarn::meta {
@@ -41,7 +43,7 @@ std::string Serialize(const PoolRecord& record) {
     out.set_cleared_before(Raw(name_space.cleared_before));
   }
   pool.set_clear_nonce(record.clear_nonce);
-  return pool.SerializeAsString();
+  return pool.SerializeAsString() + record.unknown_fields;
 }
 
 std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
@@ -71,6 +73,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
     record.namespaces[NamespaceId{in.id()}] = {Generation{in.generation()}, Generation{in.cleared_before()}};
   }
   record.clear_nonce = pool.clear_nonce();
+  pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;
 }
 

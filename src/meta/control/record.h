@@ -65,6 +65,9 @@ struct PoolRecord {
   absl::btree_map<NamespaceId, NamespaceRecord> namespaces;  // Those that have been cleared.
   // Drawn for each swap that begins generations, so that its proposer can tell that swap from any other.
   uint64_t clear_nonce = 0;
+  // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
+  // written back with every swap, or a server that is yet to be upgraded would erase them.
+  std::string unknown_fields;
 
   // Null for one that is gone.
   const ServerRecord* Server(Incarnation server) const;
