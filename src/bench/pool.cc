@@ -1,7 +1,6 @@
 #include "bench/pool.h"
 
 #include <absl/strings/str_cat.h>
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -10,30 +9,14 @@
 #include "base/files.h"
 #include "base/status.h"
 #include "base/token.h"
+#include "bench/disk_cap.h"
+#include "bench/sweeper.h"
 #include "launch/local_pool.h"
+#include "launch/programs.h"
 #include "net/clock.h"
 
 namespace kvtarn::bench {
 namespace {
-
-// Leaves a process behind that removes the folder once the result is closed, which outlasts even SIGKILL.
-net::Fd SweepLater(const std::string& dir) {
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC) != 0) return net::Fd();
-  if (fork() == 0) {
-    setsid();
-    dup2(ends[0], STDIN_FILENO);
-    close_range(STDOUT_FILENO, ~0u, 0);
-    for (char nothing; read(STDIN_FILENO, &nothing, 1) > 0;) {
-    }
-    std::this_thread::sleep_for(200ms);  // For the servers to die.
-    std::error_code ignored;
-    std::filesystem::remove_all(dir, ignored);
-    _exit(0);
-  }
-  close(ends[0]);
-  return net::Fd(ends[1]);
-}
 
 std::string RoleName(launch::Role role) {
   return role == launch::Role::kEtcd ? "etcd" : role == launch::Role::kMeta ? "meta" : "node";
@@ -57,7 +40,11 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(const launch::PoolSpec& spec) 
   if (mkdtemp(pool->dir_.data()) == nullptr) {
     return absl::FailedPreconditionError(absl::StrCat("cannot make ", pool->dir_, "; set TMPDIR"));
   }
-  pool->sweeper_ = SweepLater(pool->dir_);
+  pool->sweeper_ = SweepLater([&] {
+    std::error_code error;
+    std::filesystem::remove_all(pool->dir_, error);
+    return !error;
+  });
   const auto file = launch::Up(pool->dir_, spec, {.bound = true});
   KVTARN_TRY(file.status());
   pool->address_ = file->address();
@@ -87,7 +74,7 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(launch::PoolSpec spec, const F
 
 absl::Status Pool::StartNode(const launch::PoolSpec& spec, const FleetNodes& nodes, int server) {
   const std::string name = Fleet::NodeName(server);
-  std::vector<std::string> argv = {std::filesystem::read_symlink("/proc/self/exe"), "node"};
+  std::vector<std::string> argv = {launch::MainProgram(), "node"};
   const auto set = [&](const std::string& flag, const auto& value) {
     const auto is_given = [&](const std::string& given) { return given.starts_with(flag + "="); };
     if (std::ranges::none_of(spec.node_flags, is_given)) argv.push_back(absl::StrCat(flag, "=", value));
@@ -98,7 +85,7 @@ absl::Status Pool::StartNode(const launch::PoolSpec& spec, const FleetNodes& nod
   set("--memory", spec.memory_bytes);
   if (spec.ssd_bytes > 0) {
     set("--ssd", spec.ssd_bytes);
-    set("--dir", absl::StrCat(nodes.real_disk ? dir_ : "/dev/shm", "/", name));
+    set("--dir", absl::StrCat(nodes.real_disk || nodes.disk_bytes_per_s > 0 ? dir_ : "/dev/shm", "/", name));
     set("--ssd-writes-per-day", 0);  // A day's budget means nothing in a run of a minute.
   }
   if (nodes.racks > 0) set("--rack", absl::StrCat("rack-", server % nodes.racks));
@@ -110,6 +97,10 @@ absl::Status Pool::StartNode(const launch::PoolSpec& spec, const FleetNodes& nod
   KVTARN_TRY(process.status());
   fleet_nodes_.push_back(*process);
   servers_.push_back({name, "node", process->pid, server});
+  if (nodes.disk_bytes_per_s == 0) return absl::OkStatus();
+  auto cap = CapDisk(process->pid, dir_, nodes.disk_bytes_per_s);
+  KVTARN_TRY(cap.status());
+  disk_caps_.push_back(*std::move(cap));
   return absl::OkStatus();
 }
 

@@ -21,6 +21,7 @@ struct FleetNodes {
   int racks = 0;  // Server s is in rack s % racks. Zero gives no labels.
   // Keep each SSD in the pool's temporary folder. Otherwise it is in memory, so that disks are not the limit.
   bool real_disk = false;
+  uint64_t disk_bytes_per_s = 0;  // A cap on each node's reads, and on its writes. It implies a real disk.
 };
 
 class Pool {
@@ -59,6 +60,7 @@ class Pool {
   std::string dir_;
   std::vector<Server> servers_;
   std::vector<launch::ProcessId> fleet_nodes_;
+  std::vector<net::Fd> disk_caps_;
   uint64_t capacity_bytes_ = 0;
   net::Fd sweeper_;  // When this closes, the temporary folder goes.
 };

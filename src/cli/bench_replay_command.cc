@@ -14,6 +14,7 @@
 #include "bench/replay/workload.h"
 #include "bench/stats.h"
 #include "bench/stores/plugin.h"
+#include "bench/stores/plugin_servers.h"
 #include "bench/stores/reference.h"
 #include "cli/bench_flags.h"
 #include "net/thread.h"
@@ -48,6 +49,7 @@ struct ReplayFlags {
 
   BenchPoolFlags pool{.spec = {.nodes = 0, .memory_bytes = 0, .replicas = 0}};
   std::string store = "kvtarn";
+  std::vector<std::string> start;
   std::string local_node;
   std::vector<std::string> pids;
   std::string fault;
@@ -61,7 +63,7 @@ struct ReplayFlags {
 
   // A run has one of three shapes: a fleet of servers that it makes on this machine; real servers, each of
   // which plays a part and says how fast its --link is; or no links at all.
-  bool makes_fleet() const { return !loopback && !pool.named.names_a_pool(); }
+  bool makes_fleet() const { return !loopback && (!pool.named.names_a_pool() || !start.empty()); }
   uint32_t servers() const { return makes_fleet() ? pool.spec.nodes : link.gbit_per_s > 0 ? parts.parts : 0; }
 };
 
@@ -176,6 +178,7 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_servers(flags.servers());
   setup.set_link_gbit_per_s(flags.link.gbit_per_s);
   setup.set_racks(flags.nodes.racks);
+  setup.set_disk_bytes_per_s(flags.nodes.disk_bytes_per_s);
   setup.set_ssd_bytes(flags.pool.spec.ssd_bytes * flags.pool.spec.nodes);
   return setup;
 }
@@ -255,6 +258,7 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
 
   bench::Subject subject;
   absl::StatusOr<bench::Reference> reference;
+  absl::StatusOr<std::unique_ptr<bench::PluginServers>> started;
   if (pool != nullptr) {
     subject = PoolSubject(*pool, flags);
   } else if (flags.store == "sockets") {
@@ -262,7 +266,10 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
     KVTARN_TRY(reference.status());
     subject = {reference->Opener(spec.replicas), reference->servers()};
   } else {
-    subject = {bench::PluginOpener(flags.store, flags.pool.named.address)};
+    started = bench::PluginServers::Start(flags.start, spec.nodes, spec.memory_bytes + spec.ssd_bytes,
+                                          flags.replay.fleet);
+    KVTARN_TRY(started.status());
+    subject = {bench::PluginOpener(flags.store, flags.pool.named.address), (*started)->servers()};
   }
   KVTARN_TRY(NameServers(flags, subject));
 
@@ -279,6 +286,14 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
 absl::Status CheckFlags(const ReplayFlags& flags) {
   if (flags.store != "kvtarn" && flags.store != "sockets" && !flags.store.ends_with(".so")) {
     return absl::InvalidArgumentError("--store must be kvtarn, sockets, or the path of a plug-in (.so)");
+  }
+  if (!flags.start.empty() && !flags.store.ends_with(".so")) {
+    return absl::InvalidArgumentError("--start is for the servers of a plug-in");
+  }
+  const bench::FleetNodes& nodes = flags.nodes;
+  if (!flags.makes_fleet() && (nodes.racks > 0 || nodes.real_disk || nodes.disk_bytes_per_s > 0)) {
+    return absl::InvalidArgumentError(
+        "--racks, --real-disk and --disk-rate are not for --loopback or a named pool");
   }
   if (flags.makes_fleet() && (flags.servers() < 2 || flags.servers() > bench::Fleet::kMostServers)) {
     return absl::InvalidArgumentError(
@@ -347,6 +362,8 @@ void AddShapeFlags(Command& replay, ReplayFlags& flags) {
   replay.Add("--racks", flags.nodes.racks, "Label the nodes with this many racks", 0,
              bench::Fleet::kMostServers);
   replay.Add("--real-disk", flags.nodes.real_disk, "Keep the servers' SSDs under $TMPDIR, and not in memory");
+  replay.AddSize("--disk-rate", flags.nodes.disk_bytes_per_s,
+                 "Likewise, and let each read and write only this much a second; needs root");
 }
 
 }  // namespace
@@ -364,6 +381,8 @@ void AddBenchReplayCommand(Command& bench) {
   AddBenchPoolFlags(replay, flags.pool);
   replay.Add("--store", flags.store,
              "kvtarn; sockets, for the best that plain sockets do; or a plug-in's path");
+  replay.Add("--start", flags.start, "Start a plug-in's server, as in tools/peers/compare.py")
+      .Shown("ROLE=COMMAND");
   replay.Add("--clients", flags.clients, "Client processes on each server; 0 is one, or without links 24", 0,
              1000);
   replay.Add("--client-threads", flags.client_threads, "Threads of each; 0 is the client's default", 0, 256);

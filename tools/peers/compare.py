@@ -5,17 +5,12 @@ Run it through tools/compare. Flags that it does not know go to `kvtarn bench re
 """
 
 import argparse
-import contextlib
 import json
 import os
 import random
-import signal
-import socket
 import subprocess
 import sys
 import sysconfig
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -44,107 +39,79 @@ REDIS_SETTINGS = {
     "appendonly": "no",
     "maxmemory-policy": "allkeys-lru",
     "maxmemory-samples": "10",
+    "protected-mode": "no",
     "disable-thp": "no",
     # After a large SET, a connection keeps a buffer of that size, which counts as cache until it is swept.
     "hz": "500",
 }
 
-
-class Servers(contextlib.ExitStack):
-    """The processes of one store, which end with the `with` block."""
-
-    def __init__(self, log):
-        super().__init__()
-        self.log = log
-        self.pid_flags = []
-
-    def start(self, role, command, variables, **options):
-        # The scheduler may share the cores out by session, and each of kvtarn's servers has its own.
-        options = {"stdout": self.log, "stderr": self.log, "start_new_session": True, **options}
-        process = self.enter_context(subprocess.Popen(command, env=os.environ | variables, **options))
-        self.callback(process.kill)
-        self.pid_flags += ["--pid", f"{role}={process.pid}"]
-        return process
+MOONCAKE_PORT, REDIS_PORT = 20051, 16379
 
 
-def await_port(port):
-    for _ in range(600):
-        with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) == 0:
-                return
-        time.sleep(0.05)
-    sys.exit(f"compare: nothing listens on port {port}; see {BUILD}/compare-*.log")
+def then_ready(port: str, preparation: str = "true") -> str:
+    """A script that says "ready" in the background, once the port is listened on and prepared."""
+    listens = f"ss -Hltn sport = :{port} | grep -q ."
+    return f"(until {listens}; do sleep 0.05; done; {preparation}; echo ready) &"
 
 
-def start_mooncake(servers, args):
-    port = 20051
-    master = [PACKAGES / "mooncake/mooncake_master", f"--rpc_port={port}", *MOONCAKE_MASTER_FLAGS]
-    servers.start("meta", master, MOONCAKE_VARIABLES)
-    await_port(port)
-    node = [sys.executable, HERE / "mooncake_peer.py", f"127.0.0.1:{port}", str(args.memory)]
-    nodes = [
-        servers.start("node", node, MOONCAKE_VARIABLES, stdout=subprocess.PIPE) for _ in range(args.nodes)
-    ]
-    if not all(b"ready\n" in process.stdout for process in nodes):
-        sys.exit(f"compare: a Mooncake storage process did not start; see {servers.log.name}")
-    return [
-        "--store",
-        BUILD / "tools/peers/mooncake.so",
-        "--address",
-        f"127.0.0.1:{port}",
-    ], MOONCAKE_VARIABLES
+def congestion_control(args) -> str:
+    """A script that sets it on a route, since the system may keep it from being a namespace's default."""
+    route = "local 127.0.0.1 dev lo table local" if args.loopback else "$(ip route show default)"
+    return f"ip route replace {route} congctl {args.congestion_control};"
 
 
-def prefault_redis(port, memory):
-    """Has a server touch all the memory that it will need, buffers included, as the other stores do."""
-    value_bytes = 200 * 10**6
-    commands = [f"SETRANGE {i} {value_bytes} x" for i in range(memory * 7 // 4 // value_bytes + 1)]
-    commands += [f"DEL {i}" for i in range(len(commands))] + [f"CONFIG SET maxmemory {memory}"]
-    await_port(port)
-    client = ["redis-cli", "-p", str(port)]
-    subprocess.run(client, input="\n".join(commands), text=True, stdout=subprocess.DEVNULL, check=True)
+def mooncake(args, placement: str) -> tuple[list, dict]:
+    master = f"{'127.0.0.1' if args.loopback else '10.0.0.1'}:{MOONCAKE_PORT}"
+    meta = f"{PACKAGES}/mooncake/mooncake_master --rpc_port={MOONCAKE_PORT} {' '.join(MOONCAKE_MASTER_FLAGS)}"
+    node = f"{sys.executable} {HERE}/mooncake_peer.py {master} $CAPACITY $INDEX"
+    flags = ["--store", BUILD / "tools/peers/mooncake.so", "--address", master]
+    flags += ["--start", f"meta={then_ready(MOONCAKE_PORT)} exec {meta}"]
+    flags += ["--start", f"node={congestion_control(args)} exec {node}"]
+    return flags, MOONCAKE_VARIABLES | {"PLACEMENT": placement}
 
 
-def start_redis(servers, args):
-    ports = range(16379, 16379 + args.nodes)
-    for port in ports:
-        settings = REDIS_SETTINGS | {"port": str(port)}
-        flags = [word for name, value in settings.items() for word in (f"--{name}", value)]
-        servers.start("node", ["redis-server", *flags], REDIS_VARIABLES)
-    with ThreadPoolExecutor(args.nodes) as threads:
-        list(threads.map(prefault_redis, ports, [args.memory] * args.nodes))
-    addresses = ",".join(f"127.0.0.1:{port}" for port in ports)
-    return ["--store", BUILD / "tools/peers/redis.so", "--address", addresses], {}
+def redis(args) -> tuple[list, dict]:
+    port = f"$(({REDIS_PORT} + INDEX))"
+    # It touches all the memory that it will need, buffers included, as the other stores do.
+    values = "$(seq $((CAPACITY * 5 / 4 / 100000000 + 2)))"
+    fill = (
+        f"for i in {values}; do echo SETRANGE $i 100000000 x; done; for i in {values}; do echo DEL $i; done"
+    )
+    prefault = f"({fill}; echo CONFIG SET maxmemory $CAPACITY) | redis-cli -p {port} >/dev/null"
+    settings = " ".join(f"--{name} '{value}'" for name, value in REDIS_SETTINGS.items())
+    node = (
+        f"{congestion_control(args)} {then_ready(port, prefault)} exec redis-server --port {port} {settings}"
+    )
+    hosts = ["127.0.0.1" if args.loopback else f"10.1.{i}.2" for i in range(args.nodes)]
+    addresses = ",".join(f"{host}:{REDIS_PORT + i}" for i, host in enumerate(hosts))
+    flags = ["--store", BUILD / "tools/peers/redis.so", "--address", addresses, "--start", f"node={node}"]
+    return flags, REDIS_VARIABLES
 
 
-PEERS = {"mooncake": start_mooncake, "redis": start_redis}
+STORES = {
+    "kvtarn": lambda args: ([], {}),
+    "kvtarn-1": lambda args: (["--replicas", "1"], {}),
+    "kvtarn-2": lambda args: (["--replicas", "2"], {}),
+    "mooncake": lambda args: mooncake(args, "anywhere"),
+    "mooncake-local": lambda args: mooncake(args, "local"),
+    "redis": redis,
+    "sockets": lambda args: (["--store", "sockets"], {}),
+}
 
 
 def replay(store, traffic, seed, args):
     """One run on fresh servers. Returns its report, or None if there is none."""
     name, _, other_build = store.partition("=")
-    command = [
-        other_build or BUILD / "kvtarn",
-        "bench",
-        "replay",
-        "--loopback",
-        "--json",
-        "--seed",
-        str(seed),
-    ]
-    command += ["--nodes", str(args.nodes), "--memory", str(args.memory), *args.replay_flags]
+    command = [other_build or BUILD / "kvtarn", "bench", "replay", "--json", "--seed", str(seed)]
+    command += ["--nodes", str(args.nodes), *args.replay_flags]
     command += [traffic] if Path(traffic).is_file() else ["--workload", traffic]
-    with open(BUILD / f"compare-{name}.log", "w") as log, Servers(log) as servers:
-        flags, variables = PEERS[name](servers, args) if name in PEERS else ([], {})
-        if name == "sockets":
-            flags = ["--store", "sockets"]
-        run = subprocess.run(
-            command + flags + servers.pid_flags,
-            env=os.environ | variables,
-            stdout=subprocess.PIPE,
-            stderr=log if name in PEERS else None,
-            text=True,
-        )
+    # A build from before there were links has only the one shape.
+    if args.loopback and b"--loopback" in subprocess.check_output([*command[:3], "--help"]):
+        command += ["--loopback"]
+    flags, variables = ([], {}) if other_build else STORES[name](args)
+    with open(BUILD / f"compare-{name}.log", "w") as log:
+        env = os.environ | variables
+        run = subprocess.run(command + flags, env=env, stdout=subprocess.PIPE, stderr=log, text=True)
     reports = [json.loads(line) for line in run.stdout.splitlines() if line.startswith("{")]
     if not reports:
         print(f"compare: no result for {name} on {traffic}; see {log.name}", file=sys.stderr)
@@ -155,12 +122,14 @@ def replay(store, traffic, seed, args):
 
 COLUMNS = {
     "traffic": lambda r: r["setup"]["traffic"][:9],
-    "store": lambda r: r["setup"]["store"],
+    "store": lambda r: r["setup"]["store"].replace("mooncake-", "mc-"),
     "Gbit/s": lambda r: r["gbit_per_s"]["offered"],
     "p50 ms": lambda r: r["wait_ms"]["p50"],
     "p99 ms": lambda r: r["wait_ms"]["p99"],
-    "floor ms": lambda r: r["floor"]["ms"],
-    "p99/floor": lambda r: r["wait_floors"]["p99"],
+    # The link limit's p99, or on loopback the floor.
+    "limit ms": lambda r: r["floor"]["ms"] if "floor" in r else r["link_limit_ms"]["p99"],
+    "p99/limit": lambda r: r["wait_floors"]["p99"] if "floor" in r else r["p99_over_link_limit"],
+    "failed": lambda r: r["restores"]["errors"],
     "hits": lambda r: r["hit_rate"]["bytes"],
     "ideal": lambda r: r["hit_rate"]["ideal_lru"],
     "refused": lambda r: r["puts"]["refused_share"],
@@ -176,25 +145,25 @@ def print_row(cells):
 
 def parse_args():
     parser = argparse.ArgumentParser(prog="tools/compare", description=__doc__, allow_abbrev=False)
-    stores = "kvtarn,mooncake,redis,sockets"
-    parser.add_argument("--stores", default=stores, help=f"of {stores}; or NAME=PATH, another kvtarn binary")
+    known = f"of {', '.join(STORES)}; or NAME=PATH, another kvtarn binary"
+    parser.add_argument("--stores", default="kvtarn,mooncake,redis,sockets", help=known)
     parser.add_argument("--traffic", default="mix", help="workloads and trace files, separated by commas")
     parser.add_argument("--rounds", type=int, default=1, help="each has a seed of its own")
     parser.add_argument("--seed", type=int, default=random.randrange(1, 10**9), help="of the first round")
-    parser.add_argument("--nodes", type=int, default=8, help="storage processes")
-    parser.add_argument("--memory", type=int, default=2 * 10**9, help="of each, in bytes")
+    parser.add_argument("--nodes", type=int, default=8, help="servers")
+    parser.add_argument("--loopback", action="store_true", help="give them no links")
+    parser.add_argument("--congestion-control", default="cubic", help="of Mooncake's and Redis's servers")
     parser.add_argument("--out", type=Path, help="append each run's report to this file, one a line")
     args, replay_flags = parser.parse_known_args()
     args.replay_flags = replay_flags
     args.stores = args.stores.split(",")
     for store in args.stores:
-        if store not in stores.split(",") and "=" not in store:
+        if store not in STORES and "=" not in store:
             parser.error(f"there is no store named {store}")
     return args
 
 
 def main():
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the servers are stopped.
     args = parse_args()
     complete = True
     print_row(COLUMNS)

@@ -1,26 +1,41 @@
 """Mooncake Store's side of the comparison: a client for mooncake.cc, and, when run, one storage process."""
 
 import ctypes
+import os
 import signal
+import socket
 import sys
 
-from mooncake.store import MooncakeDistributedStore
+from mooncake.store import MooncakeDistributedStore, ReplicateConfig
 
 # Not ready, not found: the key went between the lookup and the read, which is a miss.
 GONE = (-703, -704)
 MCL_CURRENT = 1
 
 
-def connect(master, segment_bytes):
+# A storage process is named by its host and a port: this one, plus its number.
+FIRST_PORT = 21000
+
+
+def own_host(master):
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.connect((master.split(":")[0], 1))
+        return probe.getsockname()[0]
+
+
+def connect(name, master, segment_bytes):
     store = MooncakeDistributedStore()
-    if store.setup("127.0.0.1", "P2PHANDSHAKE", segment_bytes, 16 << 20, "tcp", "", master) != 0:
+    if store.setup(name, "P2PHANDSHAKE", segment_bytes, 16 << 20, "tcp", "", master) != 0:
         raise RuntimeError(f"cannot join the Mooncake master at {master}")
     return store
 
 
 class Client:
     def __init__(self, master, regions):
-        self.store = connect(master, segment_bytes=0)
+        self.store = connect(host := own_host(master), master, segment_bytes=0)
+        self.placement = ReplicateConfig()
+        if os.environ["PLACEMENT"] == "local":  # On the writer's own server, 10.1.N.2, while that has room.
+            self.placement.preferred_segment = f"{host}:{FIRST_PORT + int(host.split('.')[2])}"
         for address, size in regions:
             if self.store.register_buffer(address, size) != 0:
                 raise RuntimeError("Mooncake would not register a buffer")
@@ -37,11 +52,12 @@ class Client:
         return [count, count < len(keys) and cached[count] < 0]
 
     def publish(self, keys, addresses, chunk_bytes):
-        return self.store.batch_put_from(keys, addresses, [chunk_bytes] * len(keys))
+        return self.store.batch_put_from(keys, addresses, [chunk_bytes] * len(keys), self.placement)
 
 
 if __name__ == "__main__":
-    segment = connect(sys.argv[1], int(sys.argv[2]))
+    master, capacity, index = sys.argv[1:]
+    segment = connect(f"{own_host(master)}:{FIRST_PORT + int(index)}", master, int(capacity))
     # Faults the segment in now, as the other stores do with theirs. Failing to only costs warm-up.
     ctypes.CDLL(None).mlockall(MCL_CURRENT)
     print("ready", flush=True)
