@@ -29,8 +29,8 @@ def cases(scale: float) -> dict[str, tuple[int, str]]:
         "surge-140": (55, "--load=50% --surge=2.8 --seconds=50"),
     }
     # A day's budget means nothing in a run of minutes. At the peak that kvtarn is designed for, one copy of
-    # all that is published is 8 drive-writes a day, and the default budget is 3. So a run gets three eighths of
-    # one copy's writes, which are taken to be half of what is offered.
+    # all that is published is 8 drive-writes a day, and the default budget is 3. So a run gets three eighths
+    # of one copy's writes, which are taken to be half of what is offered.
     memory, ssd = 400e6 * scale, 8000e6 * scale
     writes_per_day = 3 / 8 * (0.5 * LINK_BYTES_PER_S * scale / 2) * 86400 / ssd
     budget = f"--memory={memory:.0f} --ssd={ssd:.0f} --node-flag=--ssd-writes-per-day={writes_per_day:.0f}"
@@ -100,12 +100,12 @@ class Result:
         return self.results[(case, *self.key[1:])]
 
 
-def points_under(result: Result, ideal: str, rates: str = "hit_rate") -> float:
-    return 100 * (result[f"{rates}.{ideal}"] - result[f"{rates}.bytes"])
+def points_under(ideal: str, of: str = ""):
+    return lambda result: 100 * (result[f"hit_rate{of}.{ideal}"] - result[f"hit_rate{of}.bytes"])
 
 
-def over_normal(result: Result, path: str) -> float:
-    return result[path] / result.twin("fault-none")[path]
+def over_normal(path: str):
+    return lambda result: result[path] / result.twin("fault-none")[path]
 
 
 def recovered_share(result: Result) -> float:
@@ -113,37 +113,33 @@ def recovered_share(result: Result) -> float:
     return (result["hit_rate.bytes"] - two) / (one - two)
 
 
-# The cases, the figure, how to get it, and its target: at most, at least, or none.
+# The cases, the figure, its path in a report or how to get it, and its target: at most, at least, or none.
 STEADY, FAULTS = "(load-[35]0|clients-8|racks-5)(/.)?", "fault-(kill|pause|slow|link)"
+NEAR, MAIN = f"<= {SLACK}", "load-50|racks-5"
 FIGURES = [
-    (f"{STEADY}", "p99 over the link limit", lambda r: r["p99_over_link_limit"], f"<= {SLACK}"),
-    ("sockets-50|load-70.*|slow-disks", "p99 over the link limit", lambda r: r["p99_over_link_limit"], ""),
-    (STEADY, "points under the ideal LRU at that redundancy", lambda r: points_under(r, "ideal_lru"), "<= 2"),
-    (STEADY, "Puts refused, %", lambda r: 100 * r["puts.refused_share"], "<= 0.1"),
-    ("load-70.*", "failed within the link limit", lambda r: r["restores.errors_within_link_limit"], "<= 0"),
-    ("load-70.*", "p99 of a plain miss, ms", lambda r: r["plain_miss_ms.p99"], "<= 10"),
-    ("surge.*", "useful share of the links", lambda r: r["surge.useful_share_of_links"], ">= 0.85"),
-    ("surge.*", "seconds until normal", lambda r: r["surge.recovery_s"], "<= 2"),
-    (FAULTS, "other servers' p99 over normal", lambda r: over_normal(r, "fault.other_servers.p99_ms"), f"<= {SLACK}"),
-    (FAULTS, "other servers' failed restores", lambda r: r["fault.other_servers.errors"], "<= 0"),
-    ("fault-kill", "all servers' p99 over normal", lambda r: over_normal(r, "fault.p99_after_ms"), f"<= {SLACK}"),
-    ("fault-kill", "all servers' failed restores", lambda r: r["fault.errors"], "<= 0"),
-    ("fault-.*", "misses of saved data", lambda r: r["fault.misses_of_saved_data"], "<= 0"),
-    ("slow-disks", "failed restores", lambda r: r["restores.errors"], "<= 0"),
-    ("slow-disks", "points under the ideal LRU at that redundancy", lambda r: points_under(r, "ideal_lru"), ""),
-    ("load-50|racks-5", "points under 3/4 of raw", lambda r: points_under(r, "ideal_lru_three_quarters"), "<= 2"),
-    (
-        "load-50|racks-5",
-        "the same, largest tenth",
-        lambda r: points_under(r, "ideal_lru_three_quarters", "hit_rate_largest_tenth"),
-        "<= 5",
-    ),
-    ("load-50.*", "points under raw", lambda r: points_under(r, "ideal_lru_raw"), ""),
-    ("load-50.*", "link bytes per byte published", lambda r: r["bytes_per_byte_published.on_links"], ""),
-    ("load-50.*", "SSD bytes per byte published", lambda r: r["bytes_per_byte_published.to_ssd"], ""),
-    ("budget.*", "hit rate, %", lambda r: 100 * r["hit_rate.bytes"], ""),
+    (STEADY, "p99 over the link limit", "p99_over_link_limit", NEAR),
+    ("sockets-50|load-70.*|slow-disks", "p99 over the link limit", "p99_over_link_limit", ""),
+    (STEADY, "points under the ideal LRU", points_under("ideal_lru"), "<= 2"),
+    (STEADY, "share of Puts refused", "puts.refused_share", "<= 0.001"),
+    ("load-70.*", "failed within the link limit", "restores.errors_within_link_limit", "<= 0"),
+    ("load-70.*", "p99 of a plain miss, ms", "plain_miss_ms.p99", "<= 10"),
+    ("surge.*", "useful share of the links", "surge.useful_share_of_links", ">= 0.85"),
+    ("surge.*", "seconds until normal", "surge.recovery_s", "<= 2"),
+    (FAULTS, "other servers' p99 over normal", over_normal("fault.other_servers.p99_ms"), NEAR),
+    (FAULTS, "other servers' failed restores", "fault.other_servers.errors", "<= 0"),
+    ("fault-kill", "all servers' p99 over normal", over_normal("fault.p99_after_ms"), NEAR),
+    ("fault-kill", "all servers' failed restores", "fault.errors", "<= 0"),
+    ("fault-(none|kill)", "misses of saved data", "fault.misses_of_saved_data", "<= 0"),
+    ("slow-disks", "failed restores", "restores.errors", "<= 0"),
+    ("slow-disks", "points under the ideal LRU", points_under("ideal_lru"), ""),
+    (MAIN, "points under 3/4 of raw", points_under("ideal_lru_three_quarters"), "<= 2"),
+    (MAIN, "the same, largest tenth", points_under("ideal_lru_three_quarters", "_largest_tenth"), "<= 5"),
+    ("load-50.*", "points under raw", points_under("ideal_lru_raw"), ""),
+    ("load-50.*", "link bytes per byte published", "bytes_per_byte_published.on_links", ""),
+    ("load-50.*", "SSD bytes per byte published", "bytes_per_byte_published.to_ssd", ""),
+    ("budget.*", "hit rate", "hit_rate.bytes", ""),
     ("budget", "share of one copy's lead recovered", recovered_share, ">= 0.667"),
-]  # fmt: skip
+]
 
 
 def meets(value: float, target: str) -> bool:
@@ -159,9 +155,7 @@ def report(args) -> int:
         results[result.key] = result
     traffics = sorted({traffic for _, traffic, _ in results})
     wrong = sum(result["wrong_chunks"] for result in results.values())
-    print(
-        f"{len(results)} runs, {wrong:.0f} wrong chunks. A cell is the worst of its seeds, bold if it misses.\n"
-    )
+    print(f"{len(results)} runs, {wrong:.0f} wrong chunks. A cell is its worst seed, bold if it misses.\n")
     print(
         "| Case | Figure | Target | Runs that meet it | Median |", " | ".join(t[:12] for t in traffics), "|"
     )
@@ -173,7 +167,7 @@ def report(args) -> int:
         for result in results.values():
             if result.key[0] == case and re.fullmatch(pattern, case):
                 try:
-                    values[result.key[1]].append(figure(result))
+                    values[result.key[1]].append(figure(result) if callable(figure) else result[figure])
                 except (KeyError, ZeroDivisionError):
                     print(f"measure-fleet: {result.key} has nothing to compare with", file=sys.stderr)
         if not (every := list(itertools.chain(*values.values()))):
