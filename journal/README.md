@@ -28,6 +28,7 @@ If you read only three, read the first of each of the first three tables.
 | [eviction-policy](eviction-policy.md) | What is evicted, and where is a new object placed, to come near an ideal LRU? |
 | [memory-extents](memory-extents.md) | How does a node stay 95% full of objects of all sizes? |
 | [ssd-tier](ssd-tier.md) | How are objects kept on SSD through power cuts and bad disks? |
+| [scrubbing](scrubbing.md) | How is damage found that nobody reads, and when may the pool be called healthy? |
 | [ssd-admission](ssd-admission.md) | Which objects deserve a drive's limited writes? |
 | [ssd-saturation](ssd-saturation.md) | What should a node do when its disk cannot keep up? |
 | [metadata-speed](metadata-speed.md) | What limits a metadata server? |

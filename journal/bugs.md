@@ -31,6 +31,11 @@ No test has ever seen a client return a wrong byte.
 
 ## Saved objects
 
+- **A torn disk was counted as healthy.** A node restarted on a copy of its disk that had been taken while it ran. It read the
+  catalogue and no payload, so the leaders counted its damaged replicas as good, `status` said `under_replicated: 0`, and one more
+  node's death lost saved objects. The node now [scrubs](scrubbing.md) its SSD, and the pool is not called healthy meanwhile.
+  *Found by* a trial by hand. *Missed by* the simulator and the fault suite, which both let a bad disk excuse every later loss
+  of its replicas, and whose readers soon found the damage. Both now have torn disks, which excuse nothing once `status` is content.
 - **In a rebuild, an outdated object displaced a saved one.** A node is cut off for longer than its grace period, and one of its
   keys is put again elsewhere. The node returns just as every metadata server dies. The rebuilt shard kept whichever object it
   heard of first, and freed the other. So a saved object with two sound replicas could give way to an old one with a single

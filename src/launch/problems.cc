@@ -58,6 +58,10 @@ std::vector<std::string> Problems(const Survey& survey) {
        "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
+  name(Naming(survey.nodes, [&](const auto& n) { return survey.unchecked.contains(n.name()); }),
+       absl::StrCat(Count(survey.unchecked_replicas(), "replica"),
+                    " still unchecked after a crash or a bad read. Any that is damaged will be repaired.")
+           .c_str());
   return problems;
 }
 
@@ -66,7 +70,8 @@ std::string StateOf(const wire::NodeStatus& node) {
   if (node.stats().ssd_failed()) return "SSD failed";
   if (node.draining()) return "draining";
   if (node.slow()) return "slow";
-  return IsAttaching(node) ? "attaching" : "up";
+  if (IsAttaching(node)) return "attaching";
+  return node.stats().unchecked_replicas() > 0 ? "checking" : "up";
 }
 
 std::string Count(uint64_t count, const std::string& noun) {

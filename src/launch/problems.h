@@ -11,7 +11,7 @@ namespace kvtarn::launch {
 // What is wrong, the worst first, each with its consequence.
 std::vector<std::string> Problems(const Survey& survey);
 
-// "up", or the worst of "absent", "SSD failed", "draining", "slow" and "attaching".
+// "up", or the worst of "absent", "SSD failed", "draining", "slow", "attaching" and "checking".
 std::string StateOf(const wire::NodeStatus& node);
 
 // "1 shard", "2 shards".

@@ -118,11 +118,20 @@ void CountShards(const Reports& reports, Survey& survey) {
   }
 }
 
+// The greatest of all accounts. A node's own is the latest, so it may leave out a bad replica whose loss the
+// metadata servers had not yet counted when they answered.
+void NoteUnchecked(const wire::NodeStatus& node, Survey& survey) {
+  if (!node.up() || node.stats().unchecked_replicas() == 0) return;
+  uint64_t& most = survey.unchecked[node.name()];
+  most = std::max(most, node.stats().unchecked_replicas());
+}
+
 void ListNodes(Survey& survey) {
   std::map<std::string, wire::NodeStatus> by_name;
   for (const Survey::Meta& server : survey.meta) {
     for (const wire::NodeStatus& node : server.status.nodes()) {
       if (!by_name[node.name()].up()) by_name[node.name()] = node;
+      NoteUnchecked(node, survey);
     }
   }
   for (auto& [name, node] : by_name) survey.nodes.push_back(std::move(node));
@@ -143,11 +152,18 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     node.set_slow(slow);
     node.set_up(answered);
     const std::lock_guard lock(mutex);
+    NoteUnchecked(node, survey);
     if (!answered) survey.unanswering.insert(node.name());
   });
 }
 
 }  // namespace
+
+uint64_t Survey::unchecked_replicas() const {
+  uint64_t total = 0;
+  for (const auto& [node, replicas] : unchecked) total += replicas;
+  return total;
+}
 
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience) {

@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -33,7 +34,10 @@ struct Survey {
   uint32_t short_shards = 0;       // Led, with a copy missing or out of sync.
   uint64_t objects = 0;
   uint64_t under_replicated = 0;
+  // For each node that has any: the replicas that it doubts, which `under_replicated` counts as sound.
+  std::map<std::string, uint64_t> unchecked;
 
+  uint64_t unchecked_replicas() const;
   // Every shard has a leader that takes Puts, and all its copies in sync.
   bool ready() const { return shards > 0 && leaderless_shards + rebuilding_shards + short_shards == 0; }
 };

@@ -42,6 +42,10 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
   out.Counter("stale_reads", "Reads refused because the replica is not here, as after a lease has run out.",
               stats.stale_reads());
   out.Counter("damaged_replicas", "Replicas found not to match their checksums.", stats.damaged_replicas());
+  out.Gauge("unchecked_bytes", "Replicas that are in doubt, as after a crash, and have yet to be read back.",
+            stats.unchecked_bytes());
+  out.Counter("ssd_scrubbed_bytes", "Payload read back from the SSD to be verified.",
+              stats.ssd_bytes_scrubbed());
   out.Counter("ssd_written_bytes", "Payload written to the SSD.", stats.ssd_bytes_written());
   out.Gauge("ssd_behind", "1 while its SSD is sound but cannot keep up.", stats.ssd_behind());
   out.Counter("ssd_demotions_skipped", "Replicas evicted from memory because the SSD was behind.",

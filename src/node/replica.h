@@ -28,6 +28,8 @@ struct Replica {
 
   ReplicaState state = ReplicaState::kWaiting;
   bool damaged = false;
+  // There is a reason to doubt its bytes, and they have not been found sound since. Set through the table.
+  bool unchecked = false;
   bool withdrawn = false;   // Its key has been removed, and it is kept only for the leases on it.
   bool catalogued = false;  // The SSD's catalogue may list it.
   bool was_read = false;

@@ -89,9 +89,17 @@ void ReplicaTable::Drop(Replica& replica) {
     reserved_bytes_ -= replica.object.piece_bytes();
   }
   if (replica.state != ReplicaState::kWaiting) CountOnSsd(replica, -1);
+  SetUnchecked(replica, false);
   replica.state = ReplicaState::kFreeing;
   if (FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   if (replica.pins == 0) Erase(replica);
+}
+
+void ReplicaTable::SetUnchecked(Replica& replica, bool unchecked) {
+  KVTARN_CHECK(!unchecked || replica.state != ReplicaState::kFreeing);
+  const int64_t change = unchecked - std::exchange(replica.unchecked, unchecked);
+  unchecked_replicas_ += change;
+  unchecked_bytes_ += change * replica.object.piece_bytes();
 }
 
 void ReplicaTable::Erase(Replica& replica) {

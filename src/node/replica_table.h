@@ -57,6 +57,7 @@ class ReplicaTable {
   void Publish(Replica& replica);
   // The record is gone at once, unless it is pinned or catalogued.
   void Drop(Replica& replica);
+  void SetUnchecked(Replica& replica, bool unchecked);
 
   // The SSD. A catalogued replica keeps its space until its entry has been erased too, or a crash could leave
   // an entry that points at another object's bytes.
@@ -91,6 +92,8 @@ class ReplicaTable {
   uint64_t SsdCapacity() const;
   uint64_t ssd_bytes() const { return ssd_bytes_; }  // Without the replicas that have been dropped.
   uint64_t reserved_bytes() const { return reserved_bytes_; }
+  uint64_t unchecked_replicas() const { return unchecked_replicas_; }
+  uint64_t unchecked_bytes() const { return unchecked_bytes_; }
   uint64_t size() const { return replicas_.size(); }
 
  private:
@@ -112,6 +115,8 @@ class ReplicaTable {
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
   std::vector<ShardIndex> by_shard_{1};
   uint64_t reserved_bytes_ = 0;
+  uint64_t unchecked_replicas_ = 0;
+  uint64_t unchecked_bytes_ = 0;
 
   ExtentAllocator ssd_{0, 1};
   uint64_t most_ssd_replicas_;

@@ -102,6 +102,9 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   loop.Stop();
   actor.join();
   workers.Stop();
+  const wire::NodeStats last =
+      node.With([](StorageNode& logic, Instant now) { return logic.Status(now).stats(); });
+  if (last.ssd_bytes() > 0 && !last.ssd_ailing() && last.unchecked_replicas() == 0) disk->VouchForContents();
   return refusal;
 }
 

@@ -295,6 +295,8 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_reserved_bytes(table_.reserved_bytes());
   stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received());
   stats.set_replicas(table_.size());
+  stats.set_unchecked_replicas(table_.unchecked_replicas());
+  stats.set_unchecked_bytes(table_.unchecked_bytes());
   stats.set_eviction_age_us(evictor_.ReportedAge(now, stats.memory_used_bytes(), stats.memory_bytes()));
   stats.set_ssd_failed(config_.ssd_failed_at_start);
   ssd_.FillStats(now, stats);

@@ -120,6 +120,37 @@ def test_a_disk_rolled_back_in_whole_or_in_part(lone, rolled_back, tmp_path):
     shutil.rmtree(snapshot)
 
 
+@pytest.mark.parametrize("stop", [signal.SIGKILL, signal.SIGTERM])
+def test_a_pool_that_is_called_healthy_after_a_torn_disk_outlives_another_node(make_pool, stop):
+    """Nobody reads until the second node is dead, so the first must find its damage by itself."""
+    pool = make_pool(nodes=3, memory="8MiB", ssd="128MiB")
+    client, segment = pool.client(), pool[NODE].dir / "segment-0000"
+    objects = save(client, "old", 100, SIZE)
+    early_copy = segment.read_bytes()
+    objects |= save(client, "new", 150, SIZE)
+
+    pool.kill(NODE, number=stop)
+    overwrite(segment, 0, early_copy)
+    pool.restart(NODE)
+    pool.wait_healthy()
+    damaged = pool.node_status(NODE)["damaged_replicas"]
+
+    pool.kill("store-b")
+    assert not missing(client, objects)
+    assert damaged > 0
+    assert pool.node_status(NODE)["damaged_replicas"] == damaged
+
+
+def test_only_an_unclean_start_has_the_whole_disk_read_back(lone):
+    objects = save_on_ssd(lone.client(), "old", 60)
+    for stop, checks in [(signal.SIGTERM, False), (signal.SIGKILL, True), (signal.SIGTERM, False)]:
+        lone.kill(NODE, number=stop)
+        lone.restart(NODE)
+        lone.wait_healthy()
+        assert (lone.total("ssd_bytes_scrubbed") >= len(objects) * SIZE) == checks
+    assert not missing(lone.client(), objects)
+
+
 def test_a_node_whose_reads_fail_goes_on_from_memory_and_the_pool_repairs(make_pool):
     pool = make_pool(nodes=3, memory="8MiB", ssd="128MiB")
     client, folder = pool.client(), pool[NODE].dir

@@ -96,6 +96,8 @@ def _replicas(history: History, outages: Outages, tally: Counter, skew: float) -
         time = drop.time + skew
         if drop.reason not in ("lost", "damaged") or drop.node in outages.nodes_hit({"rot"}, 0, time):
             continue
+        if drop.reason == "damaged" and drop.node in outages.nodes_hit({"torn"}, drop.time - skew, time):
+            continue
         if drop.reason == "damaged" or not outages.may_have_lost(drop.node, time):
             yield "replicas", f"{drop.digest}: {drop.reason} on {drop.node} at {time:.3f}, for no reason"
 

@@ -76,6 +76,16 @@ class Cluster:
 
         wait_until(ready, "a ready pool", 120)
 
+    def wait_trusted(self, node: str) -> None:
+        """Until the node answers for itself, and `kvtarn status` names it in no problem."""
+
+        def trusted() -> bool:
+            pool = audit.status(BINARY, self._address) or {"nodes": []}
+            is_up = any(one["name"] == node and one["up"] for one in pool["nodes"])
+            return is_up and not any(node in problem for problem in pool["problems"])
+
+        wait_until(trusted, f"{node} to have checked its disk", 120)
+
     def replace_etcd(self, name: str) -> None:
         """Brings back a stopped member whose disk cannot be trusted, as a learner first."""
         others = ",".join(self._url(other, 2379) for other in ETCDS if other != name)

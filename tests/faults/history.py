@@ -65,6 +65,7 @@ class Drop:
 @dataclass(frozen=True, slots=True)
 class Fault:
     """`kind` is kill, stop, pause, cut, link, slow, rot, or for a restart on another disk, wipe or rewind.
+    A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
 
     A target's name starts with its role: etcd, meta, store or client.
     """

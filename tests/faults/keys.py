@@ -179,6 +179,7 @@ class KeyCheck:
             return "machine stalled"
         born = self._born(call.begin)
         rotten = self._outages.nodes_hit({"rot"}, born, call.end)
+        rotten |= self._outages.nodes_hit({"torn"}, call.begin - self._skew, call.end + self._skew)
         out = self._outages.nodes_out(call.begin - self._skew, call.end + self._skew) | rotten
         if reason == "corrupt" and not rotten:
             return None

@@ -48,7 +48,7 @@ class _Lane:
         if role == "etcd":
             self._kinds.append(self._replace)
         if role == "store" and cluster.shape.ssd:
-            self._kinds += [self._wipe, self._rewind, self._rot]
+            self._kinds += [self._wipe, self._rewind, self._tear, self._rot]
         if cluster.network.can_cut:
             self._kinds += [self._cut, self._cut, self._link]
         if role == "links":
@@ -149,6 +149,30 @@ class _Lane:
         with self._down("rewind", names[:1]):
             shutil.rmtree(disk)
             image.rename(disk)
+
+    def _tear(self, names: list[str]) -> None:
+        """The node restarts on a copy whose catalogue and payload were taken seconds apart, while it ran.
+
+        The damage counts as a fault only until `kvtarn status` has nothing more to say against the node.
+        """
+        disk = self._cluster.disk(names[0])
+        image = disk.with_suffix(".image")
+        old = self._dice.choice(["segment*", "segment*", "catalogue*"])
+        image.mkdir()
+        with self._fault("pause", names[:1]):
+            self._cluster.send_signal(SIGSTOP, names[0])
+            for path in disk.glob(old):
+                shutil.copy(path, image)
+            self._cluster.send_signal(SIGCONT, names[0])
+        time.sleep(3)
+        with self._fault("torn", names[:1]):
+            with self._down("rewind" if old == "catalogue*" else "kill", names[:1]):
+                for path in disk.glob(old):
+                    path.unlink()
+                for path in image.iterdir():
+                    path.rename(disk / path.name)
+                image.rmdir()
+            self._cluster.wait_trusted(names[0])
 
     def _rot(self, names: list[str]) -> None:
         """Changes a byte in every few hundred kilobytes of the largest file."""

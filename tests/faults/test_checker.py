@@ -68,7 +68,13 @@ def missed(since: float = 1, kind: str = "cut") -> Story:
     return Story().fault(kind, since, 20, "store-a").call("remove", 15, True)
 
 
+def torn() -> Story:
+    """A node restarts on a torn disk, and the pool's status finds nothing wrong with it from 4 on."""
+    return Story().fault("kill", 1, 2, "store-a").fault("torn", 1, 4, "store-a")
+
+
 ALLOWED = {
+    "damage that a node finds before the pool trusts it again": torn().drop(3, "damaged", "store-a"),
     "an older object, until the younger is reported": outdated()
     .hit(32, 1)
     .drop(33, "superseded", None)
@@ -107,6 +113,14 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "damage that is found after the pool was said to be sound": (
+        "replicas",
+        torn().drop(5, "damaged", "store-a"),
+    ),
+    "a miss behind one dead node, after the other was said to be sound": (
+        "saved",
+        torn().fault("kill", 20, 30, "store-b").miss(21, "corrupt"),
+    ),
     "an older object that stays": ("winners", outdated().hit(32, 1).hit(50, 1)),
     "an older object after the younger was reported": (
         "winners",

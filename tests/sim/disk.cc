@@ -66,7 +66,8 @@ Pieces SimDisk::At(const node::Extents& extents, uint64_t size_bytes) {
 
 void SimDisk::Open(PoolId, Opened opened) {
   Step([this, opened](Instant now, bool fails) {
-    fails ? opened(now, DiskError()) : opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue});
+    if (fails) return opened(now, DiskError());
+    opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false)});
   });
 }
 
@@ -116,11 +117,32 @@ void SimDisk::MarkStale() {
 void SimDisk::RollBack(bool bytes_too) {
   stage_.scheduler.Trace(owner_.name(), bytes_too ? " gets an old disk" : " gets an old catalogue");
   LoseAll();
+  clean_ = false;
   now_.catalogue = old_.catalogue;
   MarkStale();
   if (bytes_too) return void(now_.bytes = old_.bytes);
   LoseAll();
   for (const auto& entry : now_.catalogue) stage_.ledger.object(Raw(entry.object.id)).garbled = true;
+}
+
+void SimDisk::Tear() {
+  stage_.scheduler.Trace(owner_.name(), " gets a torn disk");
+  clean_ = false;
+  if (stage_.scheduler.Chance(0.3)) RollBack(/*bytes_too=*/false);
+  for (uint64_t at = 0; at < now_.bytes.size(); at += node::kSectorBytes) {
+    if (stage_.scheduler.Chance(0.5)) std::copy_n(&old_.bytes[at], node::kSectorBytes, &now_.bytes[at]);
+  }
+  for (const auto& entry : now_.catalogue) {
+    if (!Corrupts(entry.replica)) continue;
+    ReplicaFacts& facts = stage_.ledger.replica(Raw(entry.replica));
+    facts.lost = facts.torn = stage_.ledger.object(Raw(entry.object.id)).garbled = true;
+  }
+}
+
+bool SimDisk::Corrupts(ReplicaId replica) {
+  const auto entry = std::ranges::find(now_.catalogue, replica, &node::CatalogueEntry::replica);
+  return entry != now_.catalogue.end() &&
+         PayloadSum(AsConst(At(entry->extents, entry->object.piece_bytes()))) != entry->payload_sum;
 }
 
 void SimDisk::Wipe() {

@@ -22,7 +22,13 @@ class SimDisk final : public node::Disk {
   // These are for a node that is down. RollBack returns to the last image, whole or only its catalogue.
   void TakeImage() { old_ = now_; }
   void RollBack(bool bytes_too);
+  // A copy taken while the node ran: the catalogue and each sector are as they are now, or as in the image.
+  void Tear();
   void Wipe();
+  // The node has stopped in good order with nothing unchecked. Any of the harms above undoes this.
+  void MarkClean() { clean_ = true; }
+  // Whether the catalogue lists the replica, and its bytes are wrong.
+  bool Corrupts(ReplicaId replica);
   // The catalogue may list what the node had erased, or has been told to.
   void MarkStale();
 
@@ -51,6 +57,7 @@ class SimDisk final : public node::Disk {
   Contents old_;
   double sickness_ = 0;
   bool hangs_ = false;
+  bool clean_ = false;
 };
 
 }  // namespace kvtarn::sim

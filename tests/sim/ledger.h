@@ -40,6 +40,7 @@ struct ReplicaFacts {
   Time listed_at = kNotYet;    // The last time that a metadata server received it in an inventory.
   bool on_stale_disk = false;  // In the catalogue of a disk that was rolled back, or that its node gave up.
   bool lost = false;           // To a crash or to damage.
+  bool torn = false;           // Its bytes were wrong when its node last started on a torn disk.
   bool moving = false;         // Its node wants to be rid of it, but not of the object.
 };
 

@@ -175,7 +175,8 @@ void Nemesis::Stop(Process& victim, Duration length) {
 void Nemesis::Crash(Process& victim) {
   Stop(victim, Length());
   auto* node = dynamic_cast<NodeHost*>(&victim);
-  if (node == nullptr || world_.settings.ssd_bytes == 0 || dice_.Chance(0.6)) return;
+  if (node == nullptr || world_.settings.ssd_bytes == 0 || dice_.Chance(0.4)) return;
+  if (dice_.Chance(1.0 / 3)) return node->disk().Tear();
   dice_.Chance(0.3) ? node->disk().Wipe() : node->disk().RollBack(/*bytes_too=*/dice_.Chance(0.6));
 }
 

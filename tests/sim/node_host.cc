@@ -27,6 +27,7 @@ Actor& NodeHost::Boot() {
                           .timing = stage_.settings.timing,
                           .seed = scheduler_.random().Next()};
   config.ssd.drive_writes_per_day = stage_.settings.drive_writes_per_day;
+  config.ssd.scrub_period = stage_.settings.scrub_period;
   config.ssd.lone_puts = stage_.settings.lone_puts;
   return node_.emplace(config, memory_, mover_, stage_.settings.ssd_bytes > 0 ? &disk_ : nullptr);
 }
@@ -52,8 +53,17 @@ void NodeHost::AfterTurn() {
     if (facts->held) NoteState(*replica, *facts, scheduler_.now());
     return !facts->held;
   });
-  if (held_.size() == table.size()) return;
+  if (held_.size() != table.size()) NoteNewReplicas();
 
+  const auto torn =
+      std::ranges::find_if(held_, [&](auto* facts) { return facts->torn && disk_.Corrupts(facts->id); });
+  if (torn != held_.end() && Stats().unchecked_replicas() == 0) {
+    scheduler_.Fail("unchecked", name(), " doubts nothing, and holds torn replica ", Raw((*torn)->id));
+  }
+}
+
+void NodeHost::NoteNewReplicas() {
+  node::ReplicaTable& table = node_->table();
   for (auto* replica = table.FirstAfter({}); replica != nullptr; replica = table.FirstAfter(replica->id)) {
     ReplicaFacts& facts = stage_.ledger.replica(Raw(replica->id));
     if (facts.held || replica->state < node::ReplicaState::kSealed) continue;
@@ -79,6 +89,12 @@ bool NodeHost::Tidy() {
   const wire::NodeStats stats = Stats();
   return table.size() == held_.size() && stats.reserved_bytes() == 0 &&
          stats.memory_used_bytes() == used_bytes;
+}
+
+bool NodeHost::Scrubbed() {
+  const auto corrupt = [&](const ReplicaFacts* facts) { return facts->on_ssd && disk_.Corrupts(facts->id); };
+  return Stats().unchecked_replicas() == 0 &&
+         (stage_.settings.scrub_period > 1h || std::ranges::none_of(held_, corrupt));
 }
 
 void NodeHost::Scrub() {

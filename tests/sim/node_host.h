@@ -18,6 +18,9 @@ class NodeHost final : public Process {
   // Whether all of its used space belongs to published replicas that nobody is using.
   bool Tidy();
 
+  // Whether it has nothing unchecked and, if it scrubs often enough to tell, no bad bytes on its SSD.
+  bool Scrubbed();
+
   // Compares each replica in memory with what its writer sent.
   void Scrub();
 
@@ -35,6 +38,7 @@ class NodeHost final : public Process {
   Actor& Boot() override;
   void Destroy() override;
   void AfterTurn() override;
+  void NoteNewReplicas();
   // Its replicas there are then lost, not freed: their space is never used again.
   bool HasGivenUpItsDisk() const { return disk_.sick() && Stats().ssd_failed(); }
 

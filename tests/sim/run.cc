@@ -28,6 +28,9 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   world.Heal();
   ClientHost& client = world.clients.front();
   Require(world, "the pool does not become ready", [&] { return world.Ready(); });
+  // Before anybody reads, since a reader would find the damage for the node.
+  Require(world, "damage on an SSD stays unnoticed",
+          [&] { return std::ranges::all_of(world.nodes, &NodeHost::Scrubbed); });
   const auto replicated = [&] { return world.Ready() && world.UnderReplicated() == 0; };
   Require(world, "objects stay short of replicas", replicated);
   // Lookups wait for repairs, because their leases could leave no room for those.

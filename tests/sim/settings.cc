@@ -49,6 +49,7 @@ Settings Settings::Draw(uint64_t seed) {
   if (dice.Chance(0.3)) settings.link_bytes_per_s = settings.object_bytes * dice.Between(2, 50);
   settings.timing = DrawTiming(dice);
   if (dice.Chance(0.5)) settings.lone_puts = 0;  // So few clients would hardly ever leave a disk behind.
+  if (dice.Chance(0.3)) settings.scrub_period = dice.Between(500ms, 2s);
   return settings;
 }
 

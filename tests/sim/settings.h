@@ -18,6 +18,7 @@ struct Settings {
   uint32_t object_bytes = 1000;  // The largest.
   uint64_t memory_bytes = 8000;  // Of each node.
   uint64_t ssd_bytes = 0;
+  Duration scrub_period = 7 * 24h;
   Duration disk_latency = 2ms;  // At most.
   double drive_writes_per_day = 0;
   size_t lone_puts = 4;

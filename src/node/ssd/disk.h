@@ -27,6 +27,8 @@ struct CatalogueEntry {
 struct DiskContents {
   uint64_t capacity_bytes = 0;
   std::vector<CatalogueEntry> entries;  // In the order in which they were stored.
+  // Its last user stopped in good order with nothing unchecked, and nobody has touched it since.
+  bool closed_cleanly = false;
 };
 
 // A range of a replica as it streams off the disk. It may be dropped at any time.

@@ -36,6 +36,19 @@ FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refu
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
 }
 
+FileDisk::~FileDisk() {
+  threads_.clear();
+  if (!vouched_for_ || !committer_) return;
+  committer_.reset();
+  absl::Status status = segments_->Sync();
+  segments_.reset();
+  if (status.ok()) status = folder_.MarkClean();
+  if (!status.ok()) {
+    KVTARN_LOG(kWarn, "SSD could not be closed cleanly, and will be checked after the next start",
+               {"error", std::string(status.message())});
+  }
+}
+
 void FileDisk::Open(PoolId pool, Opened opened) {
   Enqueue([this, pool, opened = std::move(opened)](Staging&) {
     if (absl::Status admitted = folder_.Admit(pool); !admitted.ok()) return refused_(std::move(admitted));
@@ -52,7 +65,9 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
     if (absl::Status labelled = folder_.Label(pool); !labelled.ok()) return labelled;
   }
 
-  DiskContents contents;
+  const absl::StatusOr<bool> clean = folder_.TakeCleanMark();
+  if (!clean.ok()) return clean.status();
+  DiskContents contents{.closed_cleanly = *clean};
   absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder_.path(), contents.entries);
   if (!catalogue.ok()) return catalogue.status();
   std::unique_ptr<IoQueue> ring = MakeRingQueue();

@@ -21,6 +21,10 @@ class FileDisk final : public Disk {
   using Refused = std::function<void(absl::Status why)>;
 
   FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused);
+  ~FileDisk() override;
+
+  // The logic has stopped, and had nothing unchecked. The next Open will then say that it was closed cleanly.
+  void VouchForContents() { vouched_for_ = true; }
 
   void Open(PoolId pool, Opened opened) override;
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
@@ -44,6 +48,7 @@ class FileDisk final : public Disk {
   const std::shared_ptr<Staging> serving_buffers_;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;
+  bool vouched_for_ = false;
 
   std::mutex mutex_;
   std::condition_variable_any enqueued_;

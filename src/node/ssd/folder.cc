@@ -1,19 +1,25 @@
 #include "node/ssd/folder.h"
 
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
+#include <fstream>
+#include <set>
 #include <thread>
 
+#include "base/status.h"
 #include "base/time.h"
 
 namespace kvtarn::node {
 namespace {
 
 constexpr char kLabelFile[] = "pool";
+constexpr char kCleanFile[] = "clean";
 constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
 
 // The id is followed by its complement, so that a damaged label does not pass for another pool's.
@@ -31,6 +37,30 @@ absl::StatusOr<PoolId> ReadLabel(const std::filesystem::path& file) {
   uint64_t id = 0;
   std::from_chars(text.data() + kLabelPrefix.size(), text.data() + text.size(), id, 16);
   return text == LabelText(PoolId{id}) ? PoolId{id} : PoolId{};
+}
+
+// A line for each file that holds data. The kernel sets a file's change time at every write, and no tool can
+// set it back, so this differs for a copy of the folder, and for one in which a file has been swapped.
+std::string Fingerprint(const std::filesystem::path& folder) {
+  std::set<std::string> lines;
+  std::error_code error;
+  for (std::filesystem::directory_iterator it(folder, error), end; !error && it != end; it.increment(error)) {
+    const std::string name = it->path().filename();
+    struct stat file;
+    if (!(name.starts_with("segment") || name.starts_with("catalogue")) ||
+        stat(it->path().c_str(), &file) != 0)
+      continue;
+    lines.insert(absl::StrFormat("%s inode=%d bytes=%d changed=%d.%09d\n", name, file.st_ino, file.st_size,
+                                 file.st_ctim.tv_sec, file.st_ctim.tv_nsec));
+  }
+  return absl::StrJoin(lines, "");
+}
+
+absl::Status WriteDurably(const std::filesystem::path& file, const std::string& text) {
+  const net::Fd fd(open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const bool written =
+      fd.get() >= 0 && write(fd.get(), text.data(), text.size()) == std::ssize(text) && fsync(fd.get()) == 0;
+  return written ? absl::OkStatus() : FileError("write", file);
 }
 
 // A node that has just been killed holds its lock until the kernel has finished its I/O.
@@ -80,15 +110,25 @@ absl::Status Folder::Admit(PoolId pool) const {
 
 absl::Status Folder::Label(PoolId pool) {
   // A crash in here leaves no valid label, and nothing has been stored yet.
-  const std::filesystem::path file = path_ / kLabelFile;
-  const std::string text = LabelText(pool);
-  const net::Fd label(open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (label.get() < 0 || write(label.get(), text.data(), text.size()) != std::ssize(text) ||
-      fsync(label.get()) != 0) {
-    return FileError("write", file);
-  }
+  KVTARN_TRY(WriteDurably(path_ / kLabelFile, LabelText(pool)));
   pool_ = pool;
   return Sync();
+}
+
+absl::Status Folder::MarkClean() const {
+  KVTARN_TRY(WriteDurably(path_ / kCleanFile, Fingerprint(path_)));
+  return Sync();
+}
+
+absl::StatusOr<bool> Folder::TakeCleanMark() const {
+  const std::filesystem::path file = path_ / kCleanFile;
+  const std::string expected = Fingerprint(path_);
+  std::string mark(expected.size() + 1, '\0');
+  mark.resize(std::ifstream(file).read(mark.data(), std::ssize(mark)).gcount());
+  if (unlink(file.c_str()) != 0)
+    return errno == ENOENT ? absl::StatusOr<bool>(false) : FileError("remove", file);
+  KVTARN_TRY(Sync());
+  return mark == expected;
 }
 
 absl::Status Folder::Sync() const {

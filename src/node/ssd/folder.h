@@ -26,6 +26,11 @@ class Folder {
   absl::Status Admit(PoolId pool) const;
   // Durably makes the folder this pool's.
   absl::Status Label(PoolId pool);
+  // Leaves a note that the files are sound as they now stand. Call once they have been flushed and closed.
+  absl::Status MarkClean() const;
+  // Whether there is such a note, and no file has been changed, replaced or copied since. Removes the note,
+  // durably, so call it before anything is written.
+  absl::StatusOr<bool> TakeCleanMark() const;
   // Makes the creation and removal of files durable.
   absl::Status Sync() const;
 

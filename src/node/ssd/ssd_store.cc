@@ -52,14 +52,16 @@ class SsdStore::SsdReading final : public Reading {
   Instant waiting_since_ = kNever;
 };
 
-SsdStore::SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Events events)
+SsdStore::SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Duration scrub_period,
+                   Events events)
     : table_(table),
       disk_(disk),
       timing_(timing),
       events_(std::move(events)),
       state_(disk != nullptr ? State::kOpening : State::kAbsent),
       health_(timing),
-      read_queue_(timing) {}
+      read_queue_(timing),
+      scrubber_(table, scrub_period) {}
 
 void SsdStore::Open(PoolId pool) {
   if (!opening()) return;
@@ -80,6 +82,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
     if (Replica* replica =
             table_.Restore(entry->replica, entry->object, entry->payload_sum, entry->extents)) {
       replica->last_used = replica->rank = used -= 1us;
+      scrubber_.Restored(*replica, contents->closed_cleanly);
       events_.restored(*replica);
     } else {
       ++rejected;
@@ -89,6 +92,10 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
   if (rejected > 0) {
     KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap, make no sense or are too many",
                {"entries", rejected});
+  }
+  if (table_.unchecked_replicas() > 0) {
+    KVTARN_LOG(kInfo, "SSD was not closed cleanly; checking its replicas in the background",
+               {"replicas", table_.unchecked_replicas()}, {"bytes", table_.unchecked_bytes()});
   }
 }
 
@@ -128,13 +135,32 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
   health_.End(operation, wrote ? DiskHealth::Kind::kWrite : DiskHealth::Kind::kRead, status);
 
   const bool sound = wrote ? !absl::IsDataLoss(status) : status.ok();
-  if ((!sound || !work.to) && from.state != ReplicaState::kFreeing) events_.checked(now, from, sound);
+  if (from.state != ReplicaState::kFreeing) {
+    if (!wrote) Verified(from, sound);
+    const bool asked = !work.to && !work.scrubs;
+    if (!sound || asked) events_.checked(now, from, sound);
+  }
   if (work.to) {
     work.copied(now, status.ok());
+  } else if (work.scrubs) {
+    scrubber_.Finished(now);
   } else {
     --checks_;
     to_check_.erase(from.id);
   }
+}
+
+// A bad replica stays unchecked until it is freed. By then its leader counts the object as short of a
+// replica, so there is no moment at which neither of them knows of anything wrong.
+void SsdStore::Verified(Replica& replica, bool sound) {
+  if (replica.damaged) return;
+  if (sound) return table_.SetUnchecked(replica, false);
+  if (!replica.unchecked) scrubber_.DoubtAll();
+}
+
+void SsdStore::Check(Replica& replica, bool scrubs) {
+  disk_->Load({replica.id, replica.object, replica.payload_sum, replica.extents}, {},
+              Begin({.from = Pin(table_, replica), .scrubs = scrubs}));
 }
 
 void SsdStore::Erase(ReplicaId id) {
@@ -156,16 +182,19 @@ void SsdStore::Withdraw(ReplicaId id) {
   });
 }
 
-void SsdStore::Poll() {
+Instant SsdStore::Poll(Instant now) {
   for (const ReplicaId id : table_.TakeErasable()) Erase(id);
 
   while (usable() && checks_ < kMostChecks && !to_check_.empty()) {
     Replica* replica = table_.Find(to_check_.extract(to_check_.begin()).value());
     if (replica == nullptr || replica->damaged) continue;
     ++checks_;
-    disk_->Load({replica->id, replica->object, replica->payload_sum, replica->extents}, {},
-                Begin({Pin(table_, *replica)}));
+    Check(*replica, /*scrubs=*/false);
   }
+
+  if (!usable()) return kNever;
+  for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
+  return scrubber_.due();
 }
 
 void SsdStore::Tick(Instant now) {

@@ -1,5 +1,5 @@
-// The replicas on a node's SSD: brings them back after a restart, moves their bytes, and retires their
-// catalogue entries. It decides nothing about what belongs there; ssd_tier.h does.
+// The replicas on a node's SSD: brings them back after a restart, moves and verifies their bytes, and
+// retires their catalogue entries. It decides nothing about what belongs there; ssd_tier.h does.
 //
 // An entry is durable before its replica is sealed, so whatever a leader has published survives a crash.
 #pragma once
@@ -12,6 +12,7 @@
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
 #include "node/ssd/read_queue.h"
+#include "node/ssd/scrubber.h"
 
 namespace kvtarn::node {
 
@@ -29,7 +30,7 @@ class SsdStore {
   using Copied = std::function<void(Instant now, bool copied)>;
 
   // `disk` is null for a node without one.
-  SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Events events);
+  SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Duration scrub_period, Events events);
 
   void Open(PoolId pool);
   // Until this is false, no inventory would be complete.
@@ -42,6 +43,7 @@ class SsdStore {
   // The dropped replicas that a failed disk has not let go of, and may never.
   size_t CountStranded() const;
   Duration longest_wait() const { return health_.longest_wait(); }
+  uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
   ReadQueue& read_queue() { return read_queue_; }
   const ReadQueue& read_queue() const { return read_queue_; }
 
@@ -55,7 +57,8 @@ class SsdStore {
   // Erases the entry of a withdrawn replica, which stays readable. If that fails, it stays `catalogued`.
   void Withdraw(ReplicaId id);
 
-  void Poll();
+  // Returns when to call again.
+  Instant Poll(Instant now);
   void Tick(Instant now);
 
  private:
@@ -66,11 +69,14 @@ class SsdStore {
     Pin from;
     std::optional<Pin> to;
     Copied copied;
+    bool scrubs = false;
   };
 
   void Opened(Instant now, absl::StatusOr<DiskContents> contents);
   Disk::Done Begin(Work work);
   void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
+  void Check(Replica& replica, bool scrubs);
+  void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
   void Fail(const absl::Status& why);
 
@@ -81,6 +87,7 @@ class SsdStore {
   State state_;
   DiskHealth health_;
   ReadQueue read_queue_;
+  Scrubber scrubber_;
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
   absl::btree_set<ReplicaId> withdrawing_;

@@ -22,7 +22,7 @@ SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_
       memory_evictor_(memory_evictor),
       policy_(policy),
       timing_(timing),
-      store_(table, disk, timing, RestoringInto(evictor_, std::move(events))),
+      store_(table, disk, timing, policy.scrub_period, RestoringInto(evictor_, std::move(events))),
       intake_(table, wire::SSD, timing),
       evictor_(table, attachments, timing),
       promoter_(table, attachments, timing),
@@ -135,14 +135,15 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
 }
 
 Instant SsdTier::Poll(Instant now, bool draining) {
-  store_.Poll();
+  const Instant store_due = store_.Poll(now);
   if (!store_.usable()) return kNever;
   intake_.Grant(now);
   if (!draining) promoter_.Poll(now);
   // Replicas that have been dropped count as room, which they will be once their entries are erased.
   const uint64_t capacity = table_.SsdCapacity();
-  return evictor_.Poll(
-      now, ShortfallOf(capacity - table_.ssd_bytes(), intake_.waiting_bytes(), draining ? 0 : capacity / 64));
+  const Shortfall shortfall =
+      ShortfallOf(capacity - table_.ssd_bytes(), intake_.waiting_bytes(), draining ? 0 : capacity / 64);
+  return std::min(store_due, evictor_.Poll(now, shortfall));
 }
 
 void SsdTier::Tick(Instant now, const Intake& writers) {
@@ -159,6 +160,7 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   stats.set_ssd_ailing(store_.ailing());
   stats.set_ssd_demotions_skipped(demotions_skipped_);
   stats.set_ssd_reads_shed(store_.read_queue().reads_shed());
+  stats.set_ssd_bytes_scrubbed(store_.bytes_scrubbed());
   if (!store_.usable()) return;
   stats.set_ssd_behind(behind() || store_.read_queue().behind());
   stats.set_ssd_bytes(table_.space(wire::SSD).capacity_bytes());

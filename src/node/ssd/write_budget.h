@@ -20,6 +20,8 @@ struct SsdPolicy {
   Admission admission = Admission::kLikeliest;
   // So many Puts may wait for space and yet be one caller's: a publish keeps four streams going.
   size_t lone_puts = 4;
+  // How often a full disk is read back when there is no reason to doubt it (scrubber.h).
+  Duration scrub_period = 7 * 24h;
 };
 
 // Whether a replica is among the likeliest to be read again, when the means to write are at this level: one

@@ -19,7 +19,9 @@ class FakeDisk final : public Disk {
   }
 
   void Open(PoolId, Opened opened) override {
-    pending.push_back([this, opened](Instant now) { opened(now, DiskContents{bytes.size(), catalogue}); });
+    pending.push_back([this, opened](Instant now) {
+      opened(now, DiskContents{bytes.size(), catalogue, closed_cleanly});
+    });
   }
 
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override {
@@ -68,6 +70,7 @@ class FakeDisk final : public Disk {
   std::vector<std::byte> bytes;
   std::vector<CatalogueEntry> catalogue;
   std::vector<std::function<void(Instant)>> pending;
+  bool closed_cleanly = true;
   absl::Status error;  // If set, how everything but Open ends.
 
  private:

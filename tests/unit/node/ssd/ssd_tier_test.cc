@@ -237,6 +237,80 @@ TEST_F(SsdTest, BadBytesAreNotPromotedAndAreReported) {
   EXPECT_EQ(OpenReplica(101)->Next(now_).status, wire::DAMAGED);
 }
 
+// Five replicas from before the start, 102 to 110, of which 106 is torn.
+class ScrubTest : public SsdStartTest {
+ protected:
+  ScrubTest() : SsdStartTest(8 * kSlotBytes) {
+    for (uint64_t slot = 0; slot < 5; ++slot) {
+      const uint64_t n = 2 + 2 * slot;
+      const Checksum sum = Fill({std::span(disk_.bytes).subspan(slot * kSlotBytes, kQuarter)}, n);
+      disk_.catalogue.push_back(
+          {ReplicaId{100 + n}, FromWire(ObjectOf(n, kQuarter)), sum, {{slot * kSlotBytes, kSlotBytes}}});
+    }
+    disk_.bytes[2 * kSlotBytes] ^= std::byte{1};
+  }
+
+  void Start(bool closed_cleanly) {
+    disk_.closed_cleanly = closed_cleanly;
+    OpenDisk();
+    AttachAll();
+  }
+
+  void CrankFor(Duration duration, Duration step) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += step) Crank();
+  }
+};
+
+TEST_F(ScrubTest, AfterAnUncleanStartABadReplicaStaysUncheckedUntilItsLeaderHasDroppedIt) {
+  Start(/*closed_cleanly=*/false);
+  EXPECT_EQ(Stats().unchecked_bytes(), 5 * kQuarter);
+  CrankFor(1s, 1ms);
+  EXPECT_EQ(Stats().unchecked_replicas(), 1);
+  const wire::Message sent = TakeSent();
+  ASSERT_THAT(sent.replica_reports(), testing::Not(IsEmpty()));
+  for (const auto& report : sent.replica_reports()) {
+    EXPECT_EQ(report.replica(), 106);
+    EXPECT_EQ(report.state(), wire::ReplicaReport::DAMAGED);
+  }
+  RuleOn(106, wire::Verdict::FREE);
+  EXPECT_EQ(Stats().unchecked_bytes(), 0);
+  EXPECT_EQ(Stats().ssd_bytes_scrubbed(), 5 * kQuarter);
+}
+
+TEST_F(ScrubTest, RestsFourTimesAsLongAsACheckTook) {
+  Start(/*closed_cleanly=*/false);
+  Pass(100ms);
+  Crank();
+  disk_.bytes[0] ^= std::byte{1};
+  RuleOn(102, wire::Verdict::RECHECK);
+  Crank();
+  ASSERT_EQ(Stats().unchecked_replicas(), 5);
+  Pass(399ms);
+  EXPECT_THAT(disk_.pending, IsEmpty());
+  Pass(1ms);
+  EXPECT_EQ(disk_.pending.size(), 3);
+}
+
+TEST_F(ScrubTest, AfterACleanStartNothingIsDoubtedUntilOneReplicaProvesBad) {
+  Start(/*closed_cleanly=*/true);
+  CrankFor(1s, 1ms);
+  EXPECT_EQ(Stats().unchecked_replicas(), 0);
+  EXPECT_EQ(Stats().ssd_bytes_scrubbed(), 0);
+  RuleOn(106, wire::Verdict::RECHECK);
+  Crank();
+  EXPECT_EQ(Stats().unchecked_replicas(), 5);
+  CrankFor(1s, 1ms);
+  EXPECT_EQ(Stats().unchecked_replicas(), 1);
+}
+
+TEST_F(ScrubTest, RotThatNobodyReadsIsFoundWithinAWeek) {
+  Start(/*closed_cleanly=*/true);
+  CrankFor(12h, 10s);
+  EXPECT_EQ(Stats().ssd_bytes_scrubbed(), kQuarter);
+  CrankFor(6 * 24h, 10s);
+  EXPECT_EQ(Stats().damaged_replicas(), 1);
+}
+
 TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
   PutOnSsd(9);
   FillNode();
