@@ -21,7 +21,7 @@ kvtarn_part(client kvtarn_peer)
 kvtarn_part(node kvtarn_peer PkgConfig::uring SQLite::SQLite3)
 kvtarn_part(meta kvtarn_net CURL::libcurl nlohmann_json::nlohmann_json)
 kvtarn_part(launch kvtarn_meta nlohmann_json::nlohmann_json)
-kvtarn_part(monitor kvtarn_launch PkgConfig::httplib PkgConfig::prometheus)
+kvtarn_part(monitor kvtarn_launch Boost::headers PkgConfig::prometheus)
 kvtarn_part(bench kvtarn_client kvtarn_launch nlohmann_json::nlohmann_json)
 kvtarn_part(cli kvtarn_client kvtarn_meta kvtarn_monitor kvtarn_node CLI11::CLI11 PkgConfig::toml WITHOUT /cli/bench_)
 

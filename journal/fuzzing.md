@@ -57,7 +57,7 @@ They can fail. A node that served any replica was caught by input 25, one that s
 mover that counted an unfinished block by input 54.
 
 Not fuzzed: those two under TLS or with a token, and what the etcd members that `kvtarn up` starts say of their membership. SQLite,
-toml++, cpp-httplib, libcurl and protobuf's runtime are not instrumented, so `http` is nearly blind.
+toml++, libcurl and protobuf's runtime are not instrumented.
 
 ## Real pools under the sanitizers
 

@@ -19,6 +19,9 @@ More threads only raise the number that it takes. So one coroutine loop reads ea
 time and number, and the library only parses and formats text. At the limit the oldest connection goes, not the newest:
 refusing new ones would let idle connections shut out probes again. `tests/cluster/test_http.py` repeats this with garbage.
 
+That library was cpp-httplib at first. Its parser can be reached only through a protected method, whose signature had changed by
+Debian 13, where kvtarn then did not compile. Boost.Beast's parser is a public interface, and needs no shared library.
+
 ## How numbers leave the logic
 
 prometheus-cpp's registry would put atomics and locks into code that the simulator replays, and would keep a second set of

@@ -15,7 +15,7 @@ as_root() {
 # Installs those of the named Debian packages that are missing.
 need_packages() {
   local package missing=()
-  command -v dpkg-query >/dev/null || fail "this script needs Debian 12; elsewhere, install the equivalents of: $*"
+  command -v dpkg-query >/dev/null || fail "this script needs Debian 12 or 13; elsewhere, install the equivalents of: $*"
   for package in "$@"; do
     [[ $(dpkg-query -W -f='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
   done

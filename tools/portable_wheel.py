@@ -16,7 +16,14 @@ from pathlib import Path
 
 SYMBOL_PREFIX = "kvtarn_"
 # Debian packages whose code is in the wheel though no library of theirs is.
-OTHER_PACKAGES = ["etcd-server", "libasio-dev", "libcli11-dev", "libdlpack-dev", "nlohmann-json3-dev"]
+OTHER_PACKAGES = [
+    "etcd-server",
+    "libasio-dev",
+    "libboost1.[0-9][0-9]-dev",
+    "libcli11-dev",
+    "libdlpack-dev",
+    "nlohmann-json3-dev",
+]
 
 
 def run(*command: object) -> str:
@@ -68,7 +75,8 @@ def add_licences(root: Path, originals: set[Path]) -> None:
         f"*/{path.parent.name}/{path.name}" for path in originals if path.name.split(".")[0] in copied
     ]
     owners = {line.split(":")[0] for line in run("dpkg-query", "--search", *patterns).splitlines()}
-    packages = sorted({*owners, *OTHER_PACKAGES})
+    states = run("dpkg-query", "--show", "--showformat=${Package} ${Version}\n", *owners, *OTHER_PACKAGES)
+    packages = sorted({row[0] for row in map(str.split, states.splitlines()) if len(row) == 2})
 
     folder = next(root.glob("*.dist-info")) / "licenses" / "debian"
     shutil.copytree("/usr/share/common-licenses", folder / "common-licenses")

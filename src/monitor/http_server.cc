@@ -13,7 +13,6 @@ namespace kvtarn::monitor {
 namespace {
 
 constexpr size_t kMostConnections = 512;
-constexpr size_t kMostHeadBytes = 16 << 10;
 // From accepting a connection to the last byte of its reply.
 constexpr Duration kConnectionLife = 10s;
 constexpr Duration kSweepInterval = 1s;
@@ -90,8 +89,9 @@ class HttpServer::Impl {
     std::string head;
     if (secured.ok()) head = co_await ReadHead(*stream);
     if (!head.empty()) {
-      const Reply reply = co_await Answer(id, head);
-      const std::string text = FormatReply(head, reply);
+      const std::optional<Request> request = ParseRequest(head);
+      const Reply reply = co_await Answer(id, request);
+      const std::string text = FormatReply(request, reply);
       ConstPieces pieces(1, std::as_bytes(std::span(text)));
       co_await stream->Write(std::move(pieces));
     }
@@ -112,8 +112,7 @@ class HttpServer::Impl {
     co_return std::string();
   }
 
-  net::Task<Reply> Answer(uint64_t id, const std::string& head) {
-    const std::optional<Request> request = ParseRequest(head);
+  net::Task<Reply> Answer(uint64_t id, const std::optional<Request>& request) {
     if (std::optional<Reply> refusal = Screen(request)) co_return *std::move(refusal);
     SharedReplies& replies = replies_.at(request->path);
     const Instant asked = Now();

@@ -1,4 +1,4 @@
-// HTTP as text: cpp-httplib's parser and writer, without its sockets.
+// HTTP as text: Boost.Beast's parser and writer, without its sockets.
 #pragma once
 
 #include <optional>
@@ -6,6 +6,8 @@
 #include <string_view>
 
 namespace kvtarn::monitor {
+
+inline constexpr size_t kMostHeadBytes = 16 << 10;
 
 struct Request {
   std::string method;
@@ -21,8 +23,8 @@ struct Reply {
 
 // `head` is a request up to its first empty line.
 std::optional<Request> ParseRequest(std::string_view head);
-// All that is sent in answer to `head`, after which the connection closes. A malformed one gets an error
-// instead.
-std::string FormatReply(std::string_view head, const Reply& reply);
+// All that is sent in answer, after which the connection closes. There are no ranges and no compression,
+// which would let a short request buy much memory or time.
+std::string FormatReply(const std::optional<Request>& request, const Reply& reply);
 
 }  // namespace kvtarn::monitor

@@ -11,7 +11,7 @@ void Fuzz(std::string_view input) {
   static const std::string kUnguessable = RandomSecret();
   KVTARN_CHECK(!request || !MayMonitor({kUnguessable}, request->bearer_token));
   // No request buys a long reply.
-  KVTARN_CHECK(monitor::FormatReply(head, {200, "ok\n"}).size() < 1024);
+  KVTARN_CHECK(monitor::FormatReply(request, {200, "ok\n"}).size() < 1024);
 }
 
 }  // namespace kvtarn::fuzz
