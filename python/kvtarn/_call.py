@@ -34,7 +34,7 @@ class Call(Generic[T]):
         return self._native.wait_ready(0, 0.0)
 
     def wait_ready(self, count: int, timeout: float | None = None) -> int:
-        """Waits until ready() is at least `count`, the call has ended or `timeout` has passed. Returns ready()."""
+        """Returns ready() once it is at least `count`, the call has ended or `timeout` has passed."""
         until = time.monotonic() + (math.inf if timeout is None else timeout)
         while self.ready() < count and not self.done() and (left := until - time.monotonic()) > 0:
             self._native.wait_ready(count, min(left, 1.0))
