@@ -17,6 +17,7 @@ If you read only three, read the first of each of the first three tables.
 | [index-layout](index-layout.md) | How do 30 million objects fit in 100 bytes each, with no operation that walks them all? |
 | [launching-a-pool](launching-a-pool.md) | How is etcd brought back when none of its disks can be trusted? |
 | [credentials](credentials.md) | How does each node judge a caller without asking anyone, and what does that cost? |
+| [tenants](tenants.md) | How do many tenants share a pool, each seen and each bounded, when servers know only digests? |
 
 ## Speed and space
 

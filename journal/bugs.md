@@ -265,6 +265,13 @@ no cluster test used a token.
 - **Ending the nodes' connections refused Puts** until their next heartbeats, so 5 of 12 token rotations under load failed a call.
 - **A monitoring token could make every node absent:** ten thousand requests for the status queued ahead of the heartbeats. It
   showed only under AddressSanitizer, which is slow enough. Such requests now have a queue of their own.
+- **One tenant could stop everybody's Clears, and fill etcd.** Each cleared namespace takes room in the pool's record for good, and a
+  `--write 'chat/*'` token took all 8,192 places in 11 s. Every further Clear then wrote the whole record again, until etcd held
+  2 GB. A tenant now gets a share of the room that is left, and tenants' swaps are paced ([tenants.md](tenants.md)). *Found by*
+  attacking a real pool. *Missed by* the tests of credentials, which asked what a token may do and never how often.
+- **A read-only token could evict half of the pool.** Its lookups named each node in turn as `local_node`, so every node made
+  fan-out copies for it, up to half its memory: 119 of another tenant's 215 objects went. One tenant's copies now get a thirty-second
+  of a node. *Found* and *missed* in the same way; `test_noisy_tenants.py` has both attacks.
 
 ## The command line
 

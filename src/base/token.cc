@@ -11,6 +11,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/namespaces.h"
 
 namespace kvtarn {
 namespace {
@@ -23,11 +24,18 @@ unsigned char* Unsigned(std::string& text) { return reinterpret_cast<unsigned ch
 
 }  // namespace
 
-bool Scope::Covers(std::string_view name_space) const {
+bool Scope::Covers(std::string_view name_or_pattern) const {
   return level == Level::kPool || std::ranges::any_of(name_spaces, [&](std::string_view pattern) {
-           return pattern.ends_with('*') ? name_space.starts_with(pattern.substr(0, pattern.size() - 1))
-                                         : name_space == pattern;
+           return kvtarn::Covers(pattern, name_or_pattern);
          });
+}
+
+std::string Scope::TenantFor(std::string_view name_space) const {
+  std::string widest = TenantPattern(name_space);
+  for (const std::string& pattern : name_spaces) {
+    if (kvtarn::Covers(pattern, widest)) widest = pattern;
+  }
+  return widest;
 }
 
 std::string Scope::ToText() const {

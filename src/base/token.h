@@ -15,9 +15,12 @@ struct Scope {
   enum class Level { kMonitor, kRead, kWrite, kPool };
 
   Level level = Level::kPool;
-  std::vector<std::string> name_spaces;  // For kRead and kWrite. A final '*' matches any ending.
+  std::vector<std::string> name_spaces;  // For kRead and kWrite: patterns (base/namespaces.h).
 
-  bool Covers(std::string_view name_space) const;
+  bool Covers(std::string_view name_or_pattern) const;
+  // Who is charged for what a holder of this scope does in the namespace, as a pattern. That is its tenant,
+  // unless the scope lets the holder make up tenants, as "team-*" does: then they are all charged as one.
+  std::string TenantFor(std::string_view name_space) const;
 
   // The pool's own scope is the empty text.
   std::string ToText() const;

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/log.h"
 #include "client/call.h"
 
 namespace kvtarn::client {
@@ -29,8 +30,12 @@ class CommandCall final : public Call {
       if (horizon_) return;
       horizon_ = **horizon;
       context_.questions.RepeatAt(tag_, now);
+    } else if (const auto* done = std::get_if<const wire::Done*>(&answer)) {
+      const std::string& refusal = (*done)->refusal();
+      if (!refusal.empty()) KVTARN_LOG(kError, "the pool refused a request", {"reason", refusal});
+      Settle(refusal.empty());
     } else if (answer != Answer(NoAnswer::kOverloaded)) {
-      Settle(std::holds_alternative<const wire::Done*>(answer));
+      Settle(false);
     }
   }
 

@@ -36,9 +36,9 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), message.heartbeat().map_version(), record())) {
     *outbox().To(from).mutable_map() = map();
   }
-  for (const wire::ClearNamespace& clear : message.clears()) replicator_.petitions().Clear(from, clear);
+  for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
   if (message.has_retire()) {
-    const std::string refusal = replicator_.petitions().Retire(from, message.retire());
+    const std::string refusal = replicator_.Retire(from, message.retire());
     if (!refusal.empty()) outbox().To(from).mutable_meta_status()->set_refusal(refusal);
   }
 }

@@ -30,7 +30,8 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
                      if (copies_) copies_->EtcdAnswered();
                    }}),
       roster_(config_, peers_, random),
-      petitions_(keeper_.record(), peers_, random, outbox) {}
+      clears_(keeper_.record(), peers_, random, outbox),
+      retirements_(keeper_.record(), peers_) {}
 
 void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   peers_.AdvanceClock(now);
@@ -87,7 +88,8 @@ void Replicator::Disconnected(Instant now, const Address& peer) {
 void Replicator::Advance(Instant now) {
   peers_.AdvanceClock(now);
   if (copies_) review_due_ |= copies_->Advance(now);
-  for (Address& asker : petitions_.Answer()) retire_askers_.push_back(std::move(asker));
+  clears_.Answer();
+  for (Address& asker : retirements_.Answer()) retire_askers_.push_back(std::move(asker));
 }
 
 Instant Replicator::Flush(Instant now) {
@@ -109,7 +111,8 @@ bool Replicator::TalkToEtcd(Instant now) {
     review_due_ = false;
     PoolRecord next = record();
     if (copies_) Steward(next, *copies_, peers_, roster_, stop_by_ != kNever).Plan();
-    petitions_.Plan(next);
+    clears_.Plan(next);
+    retirements_.Plan(next);
     roster_.Plan(next);
     keeper_.Propose(std::move(next));
   }

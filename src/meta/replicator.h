@@ -3,8 +3,9 @@
 
 #include <optional>
 
+#include "meta/control/clears.h"
 #include "meta/control/keeper.h"
-#include "meta/control/petitions.h"
+#include "meta/control/retirements.h"
 #include "meta/control/roster.h"
 #include "meta/replication/copies.h"
 
@@ -19,9 +20,14 @@ class Replicator {
 
   void Receive(Instant now, const wire::Replication& frame);
   void Disconnected(Instant now, const Address& peer);
-  Petitions& petitions() {
+  // Requests that are met by changing the record.
+  void Clear(const Address& from, const wire::ClearNamespace& request) {
+    review_due_ |= clears_.Receive(from, request);
+  }
+  // Returns why not, or nothing if the request is taken.
+  std::string Retire(const Address& from, const wire::Retire& request) {
     review_due_ = true;
-    return petitions_;
+    return retirements_.Receive(from, request);
   }
 
   void set_nodes_heard(uint32_t count) { peers_.set_nodes_heard(count); }
@@ -56,7 +62,8 @@ class Replicator {
   Peers peers_;
   Keeper keeper_;
   Roster roster_;
-  Petitions petitions_;
+  Clears clears_;
+  Retirements retirements_;
   std::optional<Copies> copies_;  // From enrolment on.
   std::vector<Address> retire_askers_;
   bool review_due_ = true;

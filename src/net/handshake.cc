@@ -2,8 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "base/key.h"
 #include "base/log.h"
+#include "kvtarn/limits.h"
 #include "wire/version.h"
 
 namespace kvtarn::net {
@@ -57,6 +57,8 @@ std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {
                         hello.version(), "; upgrade the ", caller_is_older ? "caller" : "server",
                         ", one release at a time");
   }
+  if (hello.name_space().size() > kMaxKeyBytes)
+    return absl::StrCat("a namespace is at most ", kMaxKeyBytes, " bytes");
   if (pool_has_token && hello.nonce().empty())
     return "this pool needs a token; give --token-file or KVTARN_TOKEN (in code, token_file)";
   if (!pool_has_token && !hello.nonce().empty())
@@ -78,7 +80,7 @@ std::optional<Rights> Judge(const Stream& stream, const std::vector<std::string>
       return std::nullopt;
     }
     reply.set_mac(Prove(stream, "server", secret, hello, welcome));
-    return Rights(scope->level, HashNamespace(hello.name_space()), token);
+    return Rights(*scope, hello.name_space(), token);
   }
   reply.set_rejection("the token is wrong, or has been replaced");
   return std::nullopt;
@@ -158,7 +160,7 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity) {
   if (!tokens.empty()) welcome.set_nonce(RandomSecret());
   const bool welcomed = co_await SendVerdict(stream, welcome, welcome.rejection());
   if (!welcomed) co_return std::nullopt;
-  if (tokens.empty()) co_return Rights();
+  if (tokens.empty()) co_return Rights(Scope(), hello.name_space(), "");
 
   wire::Proof proof;
   const bool proved = co_await stream.ReadFrame(proof, kMaxHandshakeBytes);

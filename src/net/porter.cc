@@ -57,7 +57,7 @@ Task<void> Porter::RunOutbound(LinkPtr link, std::function<void(const absl::Stat
   const Address server = peer.substr(0, peer.find('/'));
   // A server that has proved only a revoked token is cut off, like a caller.
   if (const auto tokens = identity_.Tokens(); !tokens.empty()) {
-    link->line->rights = Rights(Scope::Level::kPool, {}, tokens.front());
+    link->line->rights = Rights(Scope(), "", tokens.front());
   }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
   if (!absl::IsUnavailable(dialled)) answered(dialled);

@@ -16,7 +16,7 @@ void Copier::Begin(Instant now, const wire::CopyOrder& order) {
   if (copies_.contains(id) || table_.Find(id) != nullptr) return;  // A repeat.
   std::unique_ptr<Reservation> reservation = copies_.size() < kMostCopies ? Reserve(now, order) : nullptr;
   if (!reservation) return Decline(now, order);
-  if (IsFanOut(order)) relays_.Ordered(now, id);
+  if (IsFanOut(order)) relays_.Ordered(now, order);
   copies_[id] = {
       .order = order, .reservation = std::move(reservation), .next_report = now + timing_.claim_term / 4};
 }
@@ -26,7 +26,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
   if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
     if (order.tier() != wire::MEMORY) return nullptr;
     const bool fan_out = IsFanOut(order);
-    if (fan_out && !relays_.HasRoomFor(PieceBytesOf(order.object()))) return nullptr;
+    if (fan_out && !relays_.HasRoomFor(order)) return nullptr;
     if (!fan_out && !ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
     auto reservation = intake_.Begin(now, id, FromWire(order.object()),
                                      fan_out ? Urgency::kFanOut : Urgency::kBackground, {});
@@ -56,7 +56,7 @@ Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
 
 void Copier::Decline(Instant now, const wire::CopyOrder& order) {
   if (table_.Find(ReplicaId{order.replica()}) != nullptr) return;
-  if (IsFanOut(order)) relays_.Ordered(now, ReplicaId{order.replica()});
+  if (IsFanOut(order)) relays_.Ordered(now, order);
   Report(order, wire::CopyProgress::FAILED);
 }
 

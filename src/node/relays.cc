@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/fan_out_room.h"
 #include "base/probe.h"
 
 namespace kvtarn::node {
@@ -52,10 +53,25 @@ class Relays::Relay final : public Reading {
   std::optional<Pin> pin_;
 };
 
-void Relays::Ordered(Instant now, ReplicaId id) {
-  copies_[id] = now;
-  if (const Replica* replica = table_.Find(id)) bytes_ += replica->object.piece_bytes();
+bool Relays::HasRoomFor(const wire::CopyOrder& order) const {
+  const uint64_t size_bytes = PieceBytesOf(order.object());
+  const uint64_t capacity = table_.memory().capacity_bytes();
+  const auto tenant = bytes_by_tenant_.find(order.tenant());
+  const uint64_t tenant_bytes = tenant == bytes_by_tenant_.end() ? 0 : tenant->second;
+  return bytes_ + size_bytes <= FanOutRoom(capacity) &&
+         tenant_bytes + size_bytes <= FanOutRoom(capacity, order.tenant());
+}
+
+void Relays::Ordered(Instant now, const wire::CopyOrder& order) {
+  const ReplicaId id{order.replica()};
+  const Copy& copy = copies_[id] = {now, order.tenant()};
+  if (const Replica* replica = table_.Find(id)) Count(copy, *replica);
   Changed(id);
+}
+
+void Relays::Count(const Copy& copy, const Replica& replica) {
+  bytes_ += replica.object.piece_bytes();
+  bytes_by_tenant_[copy.tenant] += replica.object.piece_bytes();
 }
 
 void Relays::Changed(ReplicaId id) {
@@ -70,8 +86,10 @@ std::unique_ptr<Reading> Relays::Open(Instant now, const wire::Read& request, Wa
 
 void Relays::Tick(Instant now) {
   bytes_ = 0;
+  bytes_by_tenant_.clear();
   for (auto it = copies_.begin(); it != copies_.end();) {
-    auto& [id, used] = *it;
+    auto& [id, copy] = *it;
+    Instant& used = copy.used;
     if (Replica* replica = table_.Find(id)) {
       used = replica->pins > 0 ? now : std::max(used, replica->last_used);
       // Half as long again as the leader hands it out.
@@ -79,7 +97,7 @@ void Relays::Tick(Instant now) {
         KVTARN_REACHED("fan_out_copy_dropped");
         table_.Drop(*replica);
       } else {
-        bytes_ += replica->object.piece_bytes();
+        Count(copy, *replica);
       }
     } else if (now - used >= timing_.max_lease) {
       it = copies_.erase(it);

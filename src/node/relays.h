@@ -8,6 +8,7 @@
 
 #include "base/timing.h"
 #include "node/reading.h"
+#include "wire/node.pb.h"
 
 namespace kvtarn::node {
 
@@ -15,12 +16,9 @@ class Relays {
  public:
   Relays(ReplicaTable& table, const Timing& timing) : table_(table), timing_(timing) {}
 
-  // They displace cached objects, so together they get half the memory at most.
-  bool HasRoomFor(uint64_t size_bytes) const {
-    return bytes_ + size_bytes <= table_.memory().capacity_bytes() / 2;
-  }
+  bool HasRoomFor(const wire::CopyOrder& order) const;
   // An order has been acted on: its replica is in the table now, or never will be.
-  void Ordered(Instant now, ReplicaId id);
+  void Ordered(Instant now, const wire::CopyOrder& order);
   // More of the copy is readable, or it has been dropped.
   void Changed(ReplicaId id);
 
@@ -32,11 +30,19 @@ class Relays {
  private:
   class Relay;
 
+  struct Copy {
+    Instant used;
+    uint64_t tenant = 0;
+  };
+
+  void Count(const Copy& copy, const Replica& replica);
+
   ReplicaTable& table_;
   Timing timing_;
-  // When each was last in use. One that has gone is remembered a while, so that nobody waits for it.
-  absl::btree_map<ReplicaId, Instant> copies_;
+  // One that has gone is remembered a while, so that nobody waits for it.
+  absl::btree_map<ReplicaId, Copy> copies_;
   uint64_t bytes_ = 0;
+  absl::btree_map<uint64_t, uint64_t> bytes_by_tenant_;
   absl::btree_map<std::pair<ReplicaId, uint64_t>, Wake> readers_;
   uint64_t opened_ = 0;
 };

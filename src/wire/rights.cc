@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/key.h"
+
 namespace kvtarn {
 namespace {
 
@@ -20,16 +22,33 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
 
 }  // namespace
 
+Rights::Rights(Scope scope, std::string name_space, std::string pool_token)
+    : scope_(std::move(scope)),
+      name_space_(HashNamespace(name_space)),
+      tenant_(scope_.TenantFor(name_space)),
+      tenant_digest_(Raw(HashNamespace(tenant_))),
+      pool_token_(std::move(pool_token)) {}
+
 bool Rights::RevokedBy(const std::vector<std::string>& pool_tokens) const {
   return !pool_token_.empty() && std::ranges::find(pool_tokens, pool_token_) == pool_tokens.end();
 }
 
 bool Rights::MayUse(const wire::Key& key, Level needed) const {
-  return level_ >= needed && NamespaceId{key.name_space()} == name_space_;
+  return scope_.level >= needed && NamespaceId{key.name_space()} == name_space_;
+}
+
+void Rights::MarkTenant(wire::Message& batch) const {
+  for (wire::ClearNamespace& clear : *batch.mutable_clears()) {
+    clear.set_tenant(tenant_);
+    clear.set_narrow(!unlimited());
+  }
+  if (unlimited()) return;
+  for (wire::Lookup& lookup : *batch.mutable_lookups()) lookup.set_tenant(tenant_digest_);
 }
 
 // Kinds of item that are not named here, today's or tomorrow's, need the pool's token.
 bool Rights::Screen(wire::Message& batch) const {
+  MarkTenant(batch);
   if (unlimited()) return true;
   const auto all = [&](const auto& items, Level needed) {
     return std::ranges::all_of(items, [&](const auto& item) { return MayUse(item.key(), needed); });
@@ -39,13 +58,13 @@ bool Rights::Screen(wire::Message& batch) const {
       case wire::Message::kMapRequestFieldNumber:
         return true;
       case wire::Message::kStatusRequestFieldNumber:
-        return level_ == Level::kMonitor;
+        return scope_.level == Level::kMonitor;
       case wire::Message::kLookupsFieldNumber:
         return all(batch.lookups(), Level::kRead);
       case wire::Message::kComplaintsFieldNumber:
         return all(batch.complaints(), Level::kRead);
       case wire::Message::kSlowNodesFieldNumber:
-        return level_ >= Level::kRead;
+        return scope_.level >= Level::kRead;
       case wire::Message::kExplainFieldNumber:
         return MayUse(batch.explain().key(), Level::kRead);
       case wire::Message::kClaimsFieldNumber:
@@ -58,14 +77,14 @@ bool Rights::Screen(wire::Message& batch) const {
         return std::ranges::all_of(batch.publishes(),
                                    [&](auto& each) { return MayUse(each.object().key(), Level::kWrite); });
       case wire::Message::kClearsFieldNumber:
-        return level_ == Level::kWrite && std::ranges::all_of(batch.clears(), [&](auto& each) {
+        return scope_.level == Level::kWrite && std::ranges::all_of(batch.clears(), [&](auto& each) {
                  return NamespaceId{each.name_space()} == name_space_;
                });
       default:
         return false;
     }
   };
-  if (level_ < Level::kWrite) {
+  if (scope_.level < Level::kWrite) {
     for (wire::Complaint& complaint : *batch.mutable_complaints()) complaint.set_wrong_object(false);
   }
   std::vector<const google::protobuf::FieldDescriptor*> fields;
@@ -77,7 +96,7 @@ bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
   if (unlimited()) return true;
   if (request.has_read()) return MayUse(request.read().key(), Level::kRead);
-  if (!request.has_write()) return request.has_status_request() && level_ == Level::kMonitor;
+  if (!request.has_write()) return request.has_status_request() && scope_.level == Level::kMonitor;
   const wire::Write& write = request.write();
   const auto signed_with = [&](const std::string& token) {
     return SameSecret(write.target().proof(), ProofOf(token, write.object(), write.target()));

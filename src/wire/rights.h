@@ -12,18 +12,18 @@ namespace kvtarn {
 
 class Rights {
  public:
-  // Everything: for a pool without a token.
   Rights() = default;
-  // `pool_token` is the one that the peer's credential was derived from.
-  Rights(Scope::Level level, NamespaceId name_space, std::string pool_token)
-      : level_(level), name_space_(name_space), pool_token_(std::move(pool_token)) {}
+  // `name_space` is the one in the peer's Hello, and `pool_token` the one that its credential was derived
+  // from. In a pool without a token, every peer has the pool's own scope.
+  Rights(Scope scope, std::string name_space, std::string pool_token);
 
-  bool unlimited() const { return level_ == Scope::Level::kPool; }
-  bool monitors() const { return level_ == Scope::Level::kMonitor; }
+  bool unlimited() const { return scope_.level == Scope::Level::kPool; }
+  bool monitors() const { return scope_.level == Scope::Level::kMonitor; }
   // Whether the token behind these rights is no longer among the pool's.
   bool RevokedBy(const std::vector<std::string>& pool_tokens) const;
 
-  // A reader's complaints are softened to requests for a recheck, so that it cannot evict anything.
+  // A reader's complaints are softened to requests for a recheck, so that it cannot evict anything. Requests
+  // of which a tenant gets only a share are marked with the peer's tenant, whatever it wrote there itself.
   bool Screen(wire::Message& batch) const;
   // A write needs a ticket for this very `node`. During a rotation its proof may be under any of the tokens.
   bool Allows(const wire::NodeMessage& request, std::string_view node,
@@ -33,10 +33,13 @@ class Rights {
   void SignTickets(wire::Message& batch) const;
 
  private:
+  void MarkTenant(wire::Message& batch) const;
   bool MayUse(const wire::Key& key, Scope::Level needed) const;
 
-  Scope::Level level_ = Scope::Level::kPool;
+  Scope scope_;
   NamespaceId name_space_{};
+  std::string tenant_;
+  uint64_t tenant_digest_ = 0;
   std::string pool_token_;
 };
 

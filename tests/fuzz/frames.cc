@@ -17,8 +17,8 @@ void ForEachFrame(std::string_view input, Use use) {
 }  // namespace
 
 void Fuzz(std::string_view input) {
-  const Rights reader(Scope::Level::kRead, NamespaceId{}, "secret");
-  const Rights writer(Scope::Level::kWrite, NamespaceId{}, "secret");
+  const Rights reader({Scope::Level::kRead, {"chat/*"}}, "chat/model", "secret");
+  const Rights writer({Scope::Level::kWrite, {"chat/*"}}, "chat/model", "secret");
   ForEachFrame<wire::Message>(input, [&](wire::Message& batch) {
     if (reader.Screen(batch)) {
       KVTARN_CHECK(batch.claims().empty() && batch.publishes().empty() && batch.removes().empty() &&

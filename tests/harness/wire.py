@@ -115,13 +115,13 @@ class Line:
         scope, secret = split_token(token)
         nonce = os.urandom(32) if token else b""
         self._send_frame(VERSION + field(2, namespace.encode()) + field(3, scope) + field(4, nonce))
-        verdict = self._receive_frame()
+        verdict = self.receive_frame()
         self.admitted = not verdict.startswith(VERSION + b"\x12")  # No rejection follows the version.
         if token and self.admitted:
             proved = [b"caller", namespace.encode(), scope, nonce, verdict[-32:]]
             mac = hmac.digest(secret, b"".join(b"%d:%s" % (len(each), each) for each in proved), "sha256")
             self._send_frame(field(1, mac))
-            self.admitted = self._receive_frame().startswith(b"\x0a")
+            self.admitted = self.receive_frame().startswith(b"\x0a")
 
     def send(self, message: str) -> None:
         self._send_frame(_protoc("encode", self._kind, message.encode()))
@@ -133,7 +133,7 @@ class Line:
         """The next message, which is empty if none comes in time."""
         self._socket.settimeout(timeout)
         try:
-            return _parse(iter(_protoc("decode", self._kind, self._receive_frame()).decode().splitlines()))
+            return _parse(iter(_protoc("decode", self._kind, self.receive_frame()).decode().splitlines()))
         except TimeoutError:
             return {}
 
@@ -151,7 +151,7 @@ class Line:
     def _send_frame(self, body: bytes) -> None:
         self._socket.sendall(frame(body))
 
-    def _receive_frame(self) -> bytes:
+    def receive_frame(self) -> bytes:
         return self._receive_exactly(*struct.unpack("<I", self._receive_exactly(4)))
 
     def _receive_exactly(self, size: int) -> bytes:

@@ -41,6 +41,7 @@ std::string Serialize(const PoolRecord& record) {
     out.set_id(Raw(id));
     out.set_generation(Raw(name_space.generation));
     out.set_cleared_before(Raw(name_space.cleared_before));
+    out.set_tenant(name_space.tenant);
   }
   pool.set_clear_nonce(record.clear_nonce);
   return pool.SerializeAsString() + record.unknown_fields;
@@ -70,7 +71,8 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
     record.shards.push_back(std::move(shard));
   }
   for (const auto& in : pool.namespaces()) {
-    record.namespaces[NamespaceId{in.id()}] = {Generation{in.generation()}, Generation{in.cleared_before()}};
+    record.namespaces[NamespaceId{in.id()}] = {Generation{in.generation()}, Generation{in.cleared_before()},
+                                               in.tenant()};
   }
   record.clear_nonce = pool.clear_nonce();
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);

@@ -17,8 +17,9 @@ namespace kvtarn::meta {
 inline constexpr uint32_t kMaxShards = 1024;
 // The in-sync copies that a shard wants, the leader's included.
 inline constexpr size_t kCopies = 3;
-// Keeps a swap under etcd's limit on the size of a request.
-inline constexpr size_t kMaxClearedNamespaces = 8192;
+// The room for what has been cleared: about 8,000 namespaces. It keeps a swap, which carries the record
+// twice, under etcd's limit on the size of a request.
+inline constexpr size_t kMaxClearedBytes = 256 << 10;
 
 // One process. An id that has left the record is "gone": it will never acknowledge anything again, because
 // its server has restarted or been retired.
@@ -52,6 +53,7 @@ struct ShardRecord {
 struct NamespaceRecord {
   Generation generation{};      // Of new tickets.
   Generation cleared_before{};  // Objects of earlier generations are void. Never beyond `generation`.
+  std::string tenant;           // Whose share of the record it takes, as a pattern that covers the namespace.
 
   bool operator==(const NamespaceRecord&) const = default;
 };

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
 
@@ -68,6 +69,7 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, wire::Loo
   }
 
   Tree& tree = found->second;
+  tree.tenant = request.tenant();
   if (request.failed_relay() != 0) Prune(tree, ReplicaId{request.failed_relay()});
   Refresh(tree, record);
   // The readers of a branch that has broken come back together, however long after the storm began.
@@ -165,7 +167,7 @@ std::optional<size_t> FanOut::SourceAt(Tree& tree, const Object& object, NodeId 
   for (size_t i = 0; i < tree.sources.size(); ++i) {
     if (attachments_.NodeIdOf(tree.sources[i].replica.slot) == local) return i;
   }
-  return CanCopyTo(local, object) ? std::optional(Grow(tree, object, local)) : std::nullopt;
+  return CanCopyTo(local, object, tree.tenant) ? std::optional(Grow(tree, object, local)) : std::nullopt;
 }
 
 // A further copy helps only on a node that is far less busy than those that have one. So a long prompt, whose
@@ -177,7 +179,7 @@ size_t FanOut::SourceAnywhere(Tree& tree, const Object& object) {
   if (excess <= 0s) return best;
   // No holder passes this test, being at least as busy as the best.
   const auto target = tenure_.commons().placement.Choose(object.size_bytes, {}, [&](NodeId id) {
-    return 2 * LoadOf(tenure_.fleet()[id], tenure_.now()) < excess && CanCopyTo(id, object);
+    return 2 * LoadOf(tenure_.fleet()[id], tenure_.now()) < excess && CanCopyTo(id, object, tree.tenant);
   });
   return target ? Grow(tree, object, *target) : best;
 }
@@ -197,6 +199,7 @@ size_t FanOut::Grow(Tree& tree, const Object& object, NodeId target) {
   Describe(parent, order.mutable_source());
   order.set_replica(Raw(copy.id));
   order.set_purpose(wire::CopyOrder::FAN_OUT);
+  order.set_tenant(tree.tenant);
   ++tenure_.counters().fan_out_copies;
 
   tree.sources.push_back({copy, attachments_.IdOf(slot), parent.replica.id});
@@ -208,10 +211,10 @@ size_t FanOut::LeastBusy(const Tree& tree) const {
   return std::ranges::min_element(tree.sources, {}, load) - tree.sources.begin();
 }
 
-bool FanOut::CanCopyTo(NodeId id, const Object& object) const {
+bool FanOut::CanCopyTo(NodeId id, const Object& object, uint64_t tenant) const {
   const Node& node = tenure_.fleet()[id];
   return node.takes_replicas() && attachments_.OpenOf(id) &&
-         object.size_bytes <= node.stats.memory_bytes() / 2;
+         object.size_bytes <= FanOutRoom(node.stats.memory_bytes(), tenant);
 }
 
 void FanOut::Describe(const Source& source, wire::Location* out) const {

@@ -48,6 +48,7 @@ class FanOut {
   struct Tree {
     Demand demand;
     std::vector<Source> sources;  // Each comes after its parent.
+    uint64_t tenant = 0;          // Of its latest reader, who is charged for any copy that it causes.
   };
 
   // Returns whether the replicas are swamped.
@@ -62,7 +63,7 @@ class FanOut {
   size_t Grow(Tree& tree, const Object& object, NodeId target);
   size_t LeastBusy(const Tree& tree) const;
 
-  bool CanCopyTo(NodeId node, const Object& object) const;
+  bool CanCopyTo(NodeId node, const Object& object, uint64_t tenant) const;
   Node& NodeOf(const Source& source) const { return attachments_.NodeOf(source.replica.slot); }
   void Describe(const Source& source, wire::Location* out) const;
 

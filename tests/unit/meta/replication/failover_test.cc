@@ -289,7 +289,7 @@ TEST(Rebuild, WaitsForAFenceWhileTheOldSetServesWithoutEtcd) {
   wire::Retire retire;
   retire.set_server("meta-" + std::to_string(members[0]));
   retire.set_dead(true);
-  EXPECT_EQ(pool[outsiders[0]].replicator->petitions().Retire("operator", retire), "");
+  EXPECT_EQ(pool[outsiders[0]].replicator->Retire("operator", retire), "");
   pool.Run(100ms);
   EXPECT_LT(pool.RunUntilServing(), 5s);
   EXPECT_EQ(pool.ledger.rebuilds, 1);

@@ -12,7 +12,7 @@ std::string Retire(TestPool& pool, int asked, int server, bool dead = false) {
   wire::Retire request;
   request.set_server("meta-" + std::to_string(server));
   request.set_dead(dead);
-  return pool[asked].replicator->petitions().Retire("operator", request);
+  return pool[asked].replicator->Retire("operator", request);
 }
 
 // Sends one of a Clear's two requests, and returns the answer.
@@ -21,7 +21,7 @@ wire::Message Clear(TestPool& pool, NamespaceId name_space, uint64_t horizon = 0
   request.set_name_space(Raw(name_space));
   request.set_horizon(horizon);
   pool[0].told.clear();
-  pool[0].replicator->petitions().Clear("client", request);
+  pool[0].replicator->Clear("client", request);
   pool.RunUntil([&] { return !pool[0].told.empty(); }, 1s);
   return pool[0].told.empty() ? wire::Message() : pool[0].told[0];
 }

@@ -1,0 +1,18 @@
+// How much of a node's memory fan-out copies may take. The node enforces it, and leaders do not ask for more.
+#pragma once
+
+#include <cstdint>
+
+namespace kvtarn {
+
+// Copies displace cached objects, so together they get half the memory at most.
+constexpr uint64_t FanOutRoom(uint64_t memory_bytes) { return memory_bytes / 2; }
+
+// A lookup is enough to cause a copy, and a reader can name any node as its own. So the copies that one
+// tenant's narrow tokens cause get much less: 3 GB of a node of 96 GB, which is still several whole prompts.
+// `tenant` is that of wire::Lookup, and zero for the pool's own token.
+constexpr uint64_t FanOutRoom(uint64_t memory_bytes, uint64_t tenant) {
+  return tenant == 0 ? FanOutRoom(memory_bytes) : memory_bytes / 32;
+}
+
+}  // namespace kvtarn

@@ -1,0 +1,143 @@
+#include "meta/control/clears.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxWaiting = 256;
+constexpr Duration kHeldFor = 5s;
+
+// After a burst, a server makes at most ten swaps a second for tenants, and writes at most 64 KiB a second.
+// etcd compacts every five minutes, by when that comes to 19 MiB.
+constexpr Duration kBurst = 5s;
+Duration PauseAfter(const PoolRecord& record) {
+  return 100ms + Duration(1s) * static_cast<int64_t>(Serialize(record).size()) / (64 << 10);
+}
+
+bool IsFairShare(size_t taken, size_t free) { return taken < free / 16; }
+
+// About what an entry adds to the record.
+size_t SizeOf(const NamespaceRecord& entry) { return 24 + entry.tenant.size(); }
+
+bool HasRoomFor(const PoolRecord& record, const std::string& tenant, bool narrow) {
+  size_t all = 0, own = 0;
+  for (const auto& [id, entry] : record.namespaces) {
+    all += SizeOf(entry);
+    own += entry.tenant == tenant ? SizeOf(entry) : 0;
+  }
+  return all < kMaxClearedBytes && (!narrow || IsFairShare(own, kMaxClearedBytes - all));
+}
+
+}  // namespace
+
+bool Clears::Receive(const Address& from, const wire::ClearNamespace& clear) {
+  const bool first = clear.horizon() == 0;
+  const Generation horizon{KVTARN_MUTANT("clear_acts_twice") && !first ? record_.version : clear.horizon()};
+  Request request{.from = from,
+                  .tag = clear.tag(),
+                  .name_space = NamespaceId{clear.name_space()},
+                  .tenant = clear.tenant(),
+                  .narrow = clear.narrow(),
+                  .expiry = peers_.awake() + kHeldFor,
+                  .first = first,
+                  .horizon = horizon};
+  const auto repeated = [&](const Request& held) {
+    return held.from == from && held.tag == request.tag && held.first == first;
+  };
+  if (std::ranges::any_of(waiting_, repeated)) return false;
+  if (HasPlaceFor(request)) return !IsPaused(waiting_.emplace_back(std::move(request)));
+  wire::Deferral& deferral = *outbox_.To(from).add_deferrals();
+  deferral.set_tag(request.tag);
+  deferral.set_reason(wire::Deferral::OVERLOADED);
+  return false;
+}
+
+bool Clears::IsPaused(const Request& request) const {
+  return request.narrow && paced_until_ > peers_.awake() + kBurst;
+}
+
+bool Clears::HasPlaceFor(const Request& request) const {
+  const size_t free = kMaxWaiting - waiting_.size();
+  const auto own = static_cast<size_t>(std::ranges::count(waiting_, request.tenant, &Request::tenant));
+  return request.narrow ? IsFairShare(own, free) : free > 0;
+}
+
+void Clears::Plan(PoolRecord& next) {
+  bool for_a_tenant = false;
+  for (Request& request : waiting_) {
+    if (request.recorded_by != 0 || request.refused || IsPaused(request)) continue;
+    // Either this server is behind, or the client has made its horizon up.
+    if (Raw(request.horizon) > next.version) continue;
+    request.refused = !Apply(request, next);
+    for_a_tenant |= request.narrow && !request.refused;
+  }
+  if (for_a_tenant) paced_until_ = std::max(paced_until_, peers_.awake()) + PauseAfter(next);
+}
+
+bool Clears::Apply(Request& request, PoolRecord& next) {
+  if (!next.namespaces.contains(request.name_space) && !HasRoomFor(next, request.tenant, request.narrow))
+    return false;
+  NamespaceRecord& entry =
+      next.namespaces.try_emplace(request.name_space, NamespaceRecord{.tenant = request.tenant})
+          .first->second;
+  if (request.first) {
+    if (next.clear_nonce == record_.clear_nonce) next.clear_nonce = random_.NewId<uint64_t>();
+    request.nonce = next.clear_nonce;
+    entry.generation = Generation{next.version + 1};
+  } else {
+    entry.cleared_before = std::max(entry.cleared_before, request.horizon);
+    // This changes it only if etcd has been recovered, since the first request, from a disk that lacks it.
+    entry.generation = std::max(entry.generation, request.horizon);
+  }
+  return true;
+}
+
+void Clears::Answer() {
+  for (auto it = waiting_.begin(); it != waiting_.end();) {
+    it = Answer(*it) || peers_.awake() > it->expiry ? waiting_.erase(it) : it + 1;
+  }
+}
+
+bool Clears::Answer(Request& request) {
+  if (request.refused) {
+    wire::Done& answer = *outbox_.To(request.from).add_dones();
+    answer.set_tag(request.tag);
+    answer.set_refusal(absl::StrCat(request.narrow ? "this tenant has" : "the pool has",
+                                    " cleared too many different namespaces"));
+    return true;
+  }
+  if (request.recorded_by == 0) {
+    const auto found = record_.namespaces.find(request.name_space);
+    if (found == record_.namespaces.end()) return false;
+    if (request.first) {
+      if (request.nonce == 0 || request.nonce != record_.clear_nonce) return false;
+      request.horizon = found->second.generation;
+    } else if (found->second.cleared_before < request.horizon) {
+      return false;
+    }
+    request.recorded_by = record_.version;
+  }
+  if (request.first) {
+    if (!LeadersHave(request.recorded_by) && !KVTARN_MUTANT("clear_horizon_given_early")) return false;
+    wire::Horizon& answer = *outbox_.To(request.from).add_horizons();
+    answer.set_tag(request.tag);
+    answer.set_generation(Raw(request.horizon));
+  } else {
+    if (!LeadersHave(request.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early")) return false;
+    outbox_.To(request.from).add_dones()->set_tag(request.tag);
+  }
+  return true;
+}
+
+// Earlier leaders are fenced, and later ones will learn that they lead from a later record.
+bool Clears::LeadersHave(uint64_t version) const {
+  return std::ranges::all_of(record_.shards, [&](const ShardRecord& shard) {
+    return shard.leader == peers_.self() || peers_.Gone(shard.leader) ||
+           peers_.RecordVersion(shard.leader) >= version;
+  });
+}
+
+}  // namespace kvtarn::meta

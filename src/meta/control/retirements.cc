@@ -1,0 +1,45 @@
+#include "meta/control/retirements.h"
+
+#include <absl/strings/str_cat.h>
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxHeld = 256;
+constexpr Duration kHeldFor = 5s;
+
+}  // namespace
+
+std::string Retirements::Receive(const Address& from, const wire::Retire& request) {
+  const auto server = std::ranges::find(record_.servers, request.server(), &ServerRecord::name);
+  if (server == record_.servers.end()) return absl::StrCat("no metadata server is called ", request.server());
+  if (request.dead() && peers_.Responsive(server->id)) return absl::StrCat(server->name, " is still running");
+  const auto remains = [&](const ServerRecord& other) {
+    return other.id != server->id && !other.retiring && peers_.Responsive(other.id);
+  };
+  if (std::ranges::none_of(record_.servers, remains)) return "no other metadata server could take its shards";
+  if (retirings_.size() == kMaxHeld) return "too many requests are waiting for etcd";
+  retirings_.push_back({from, server->id, request.dead(), peers_.awake() + kHeldFor});
+  return "";
+}
+
+void Retirements::Plan(PoolRecord& next) {
+  for (const Retiring& retiring : retirings_) {
+    if (ServerRecord* server = next.Server(retiring.server)) server->retiring = true;
+    if (retiring.dead)
+      std::erase_if(next.servers, [&](const auto& server) { return server.id == retiring.server; });
+  }
+}
+
+std::vector<Address> Retirements::Answer() {
+  std::vector<Address> recorded;
+  std::erase_if(retirings_, [&](const Retiring& retiring) {
+    const ServerRecord* server = record_.Server(retiring.server);
+    const bool done = server == nullptr || (server->retiring && !retiring.dead);
+    if (done) recorded.push_back(retiring.from);
+    return done || peers_.awake() > retiring.expiry;
+  });
+  return recorded;
+}
+
+}  // namespace kvtarn::meta
