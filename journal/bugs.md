@@ -272,6 +272,12 @@ no cluster test used a token.
 - **A read-only token could evict half of the pool.** Its lookups named each node in turn as `local_node`, so every node made
   fan-out copies for it, up to half its memory: 119 of another tenant's 215 objects went. One tenant's copies now get a thirty-second
   of a node. *Found* and *missed* in the same way; `test_noisy_tenants.py` has both attacks.
+- **A stranger could freeze a metadata server for 8.8 s with TLS KeyUpdate messages.** OpenSSL takes any number of them within one
+  read, and handshakes ran on the thread that answers lookups. They now have threads of their own, and KeyUpdates are rationed
+  ([strangers.md](strangers.md)). *Found by* an attack from outside. *Missed by* the tests of hostile peers, which sent garbage but
+  never spoke TLS well enough to get that far. `tests/cluster/test_strangers.py` does.
+- **A stranger could take all of a node's file descriptors** with connections that said nothing, so that Puts were refused.
+  Unfinished handshakes now get a quarter of them. *Found by* looking for others like the last.
 
 ## The command line
 

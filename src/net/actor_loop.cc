@@ -11,7 +11,7 @@
 
 #include "base/log.h"
 #include "base/timing.h"
-#include "net/accept.h"
+#include "net/admission.h"
 #include "net/clock.h"
 #include "net/thread.h"
 #include "wire/frame.h"
@@ -64,17 +64,7 @@ class ActorLoop::Impl {
         RunEagerly(station.io, crowded_);
       });
     }
-    Spawn(io_, AcceptLoop(io_, std::move(listener), [this, threads](Fd socket) {
-            auto line = std::make_shared<Line>();
-            line->id = ++last_line_;
-            line->peer = kInboundMark + std::to_string(last_line_);
-            const bool own = threads == 0 || stations_.front()->porter.size() < kOwnLines;
-            line->porter = own ? 0 : 1 + last_line_ % threads;
-            Station& station = *stations_[line->porter];
-            asio::dispatch(station.io, [&station, line, socket = std::move(socket)]() mutable {
-              station.porter.Accept(line, std::move(socket));
-            });
-          }));
+    admission_.emplace(std::move(listener), identity_, io_, std::bind_front(&Impl::Accept, this));
   }
 
   void ExpectLosses() { stations_.front()->porter.ExpectLosses(); }
@@ -84,6 +74,7 @@ class ActorLoop::Impl {
     PreferShortWaits();
     ScheduleTurn();
     stations_.size() > 1 ? RunEagerly(io_, crowded_) : void(io_.run());
+    admission_.reset();
     for (const auto& station : stations_) {
       station->Stop();
       station->porter.HangUpAll();  // Peers should not wait for our exit.
@@ -126,6 +117,18 @@ class ActorLoop::Impl {
 
   Station& AddStation(asio::io_context& io) {
     return *stations_.emplace_back(new Station{nullptr, io, Porter(io, identity_, inbox_)});
+  }
+
+  void Accept(std::shared_ptr<Stream> stream, Rights rights) {
+    auto line = std::make_shared<Line>();
+    line->id = ++last_line_;
+    line->peer = kInboundMark + std::to_string(last_line_);
+    line->rights = std::move(rights);
+    const size_t threads = stations_.size() - 1;
+    const bool own = threads == 0 || stations_.front()->porter.size() < kOwnLines;
+    line->porter = own ? 0 : 1 + last_line_ % threads;
+    Station& station = *stations_[line->porter];
+    asio::dispatch(station.io, [&station, line, stream] { station.porter.Accept(line, stream); });
   }
 
   // From any thread. The turn is queued behind the events that are already due, so that it takes them all.
@@ -268,6 +271,7 @@ class ActorLoop::Impl {
   absl::flat_hash_map<Address, std::string> last_reasons_;
   mutable std::mutex rejection_mutex_;
   std::optional<std::string> rejection_;
+  std::optional<Admission> admission_;
 };
 
 ActorLoop::ActorLoop(Identity identity) : impl_(std::make_unique<Impl>(std::move(identity))) {}

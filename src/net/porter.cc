@@ -27,9 +27,9 @@ Porter::Porter(asio::io_context& io, const Identity& identity, Inbox& inbox)
   Spawn(io_, KeepSweeping());
 }
 
-void Porter::Accept(LinePtr line, Fd socket) {
-  const auto stream = std::make_shared<Stream>(io_, std::move(socket));
-  Spawn(io_, RunInbound(AddLink({std::move(line), stream, Now() + kHandshakeTimeout, /*inbound=*/true})));
+void Porter::Accept(LinePtr line, std::shared_ptr<Stream> stream) {
+  stream->MoveTo(io_);
+  Spawn(io_, RunInbound(AddLink({.line = std::move(line), .stream = std::move(stream), .inbound = true})));
 }
 
 void Porter::Dial(LinePtr line, std::function<void(const absl::Status&)> answered) {
@@ -43,11 +43,7 @@ Porter::LinkPtr Porter::AddLink(Link link) {
 }
 
 Task<void> Porter::RunInbound(LinkPtr link) {
-  const std::optional<Rights> rights = co_await Admit(*link->stream, identity_);
-  if (rights) {
-    link->line->rights = *rights;
-    co_await ReceiveAll(link);
-  }
+  co_await ReceiveAll(link);
   Drop(*link);
 }
 
@@ -145,7 +141,7 @@ Task<void> Porter::SendUnsent(LinkPtr link) {
 void Porter::Drop(Link& link) {
   link.stream->Abort();
   links_.erase(link.line->id);
-  if (link.open || !link.inbound) inbox_.AddEnd(link.line);
+  inbox_.AddEnd(link.line);
 }
 
 void Porter::HangUpAll() {

@@ -32,9 +32,9 @@ class Porter {
  public:
   Porter(asio::io_context& io, const Identity& identity, Inbox& inbox);
 
-  // The line's end reaches the inbox, unless the peer is not admitted.
-  void Accept(LinePtr line, Fd socket);
-  // The same, whatever happens. `answered` hears how the server took the handshake, if it did answer.
+  // Takes over a connection that has been admitted. The line's end reaches the inbox.
+  void Accept(LinePtr line, std::shared_ptr<Stream> stream);
+  // So it does here, whatever happens. `answered` hears how the server took the handshake, if it did answer.
   void Dial(LinePtr line, std::function<void(const absl::Status&)> answered);
   // Lines that are dialled from now on RetransmitPromptly.
   void ExpectLosses() { expects_losses_ = true; }

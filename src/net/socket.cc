@@ -79,6 +79,16 @@ uint16_t LocalPort(const Fd& socket) {
   return ntohs(address.sin6_port);
 }
 
+std::string PeerHost(const Fd& socket) {
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t length = sizeof storage;
+  char host[NI_MAXHOST] = {};
+  if (getpeername(socket.get(), address, &length) == 0)
+    getnameinfo(address, length, host, sizeof host, nullptr, 0, NI_NUMERICHOST);
+  return host;
+}
+
 void PreferCubic(const Fd& socket) {
   char current[16] = {};
   socklen_t length = sizeof current - 1;

@@ -41,9 +41,14 @@ void Tune(int fd) {
 
 }  // namespace
 
-Stream::Stream(asio::io_context& io) : io_(io), watch_(io) {}
+Stream::Stream(asio::io_context& io) : watch_(io) {}
 
 Stream::Stream(asio::io_context& io, Fd accepted) : Stream(io) { Adopt(std::move(accepted)); }
+
+void Stream::MoveTo(asio::io_context& io) {
+  Unwatch();
+  watch_ = decltype(watch_)(io);
+}
 
 bool Stream::Adopt(Fd socket) {
   const std::lock_guard lock(adoption_mutex_);
@@ -57,7 +62,7 @@ bool Stream::Adopt(Fd socket) {
 Task<bool> Stream::Connect(std::string address) {
   const auto parsed = ParseAddress(address);
   if (!parsed.ok()) co_return false;
-  const auto endpoints = co_await Resolve(io_, *parsed, aborted_);
+  const auto endpoints = co_await Resolve(watch_.get_executor().context(), *parsed, aborted_);
   for (const auto& endpoint : endpoints) {
     Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
     PreferCubic(socket);

@@ -28,6 +28,9 @@ class Stream {
   Stream(asio::io_context& io, Fd accepted);
   ~Stream() { Unwatch(); }
 
+  // Hands it to another loop. No operation may be in progress.
+  void MoveTo(asio::io_context& io);
+
   Task<bool> Connect(std::string address);
   // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
   // may still be told, in the clear, what is wrong.
@@ -83,7 +86,6 @@ class Stream {
   ssize_t ReadAheadNow(size_t max_bytes);
   ssize_t DiscardNow(uint64_t max_bytes);
 
-  asio::io_context& io_;
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
   Fd socket_;
   std::unique_ptr<TlsSession> tls_;

@@ -8,8 +8,10 @@
 
 namespace kvtarn::net {
 
-void Spawn(asio::io_context& io, Task<void> task) {
-  asio::co_spawn(io, std::move(task), [](const std::exception_ptr& error) {
+void Spawn(asio::io_context& io, Task<void> task) { Spawn(io.get_executor(), std::move(task)); }
+
+void Spawn(const asio::any_io_executor& executor, Task<void> task) {
+  asio::co_spawn(executor, std::move(task), [](const std::exception_ptr& error) {
     if (error) std::rethrow_exception(error);
   });
 }

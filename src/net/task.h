@@ -15,6 +15,7 @@ using Task = asio::awaitable<T>;
 
 // Runs a coroutine to its end on the loop.
 void Spawn(asio::io_context& io, Task<void> task);
+void Spawn(const asio::any_io_executor& executor, Task<void> task);
 // Lets the loop's other work run.
 Task<void> Yield();
 Task<void> Sleep(Duration duration);

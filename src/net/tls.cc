@@ -17,6 +17,11 @@ namespace {
 constexpr size_t kSendBytes = 256 << 10;
 constexpr size_t kReceiveBytes = 64 << 10;
 
+// A KeyUpdate is 27 bytes that cost the receiver tens of microseconds, and OpenSSL takes any number of them
+// within one read. An honest peer needs one for every hundred gigabytes, so it may send one for each of
+// these.
+constexpr uint64_t kBytesPerKeyUpdate = 1 << 20;
+
 absl::Status Unusable(const std::string& path) {
   const unsigned long error = ERR_peek_error();
   const char* reason =
@@ -41,6 +46,8 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // The caller picks among these, and others that OpenSSL knows cost the server far more.
+  KVTARN_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
@@ -84,6 +91,16 @@ BIO_METHOD* TlsSession::SocketMethod() {
   return method;
 }
 
+void TlsSession::LimitKeyUpdates(int sent, int, int type, const void* bytes, size_t size, SSL* ssl,
+                                 void* self) {
+  if (sent || type != SSL3_RT_HANDSHAKE || size == 0) return;
+  if (*static_cast<const uint8_t*>(bytes) != SSL3_MT_KEY_UPDATE) return;
+  TlsSession& session = *static_cast<TlsSession*>(self);
+  if (session.key_updates_++ <= session.received_bytes_ / kBytesPerKeyUpdate) return;
+  session.failed_ = true;
+  SSL_set_shutdown(ssl, SSL_RECEIVED_SHUTDOWN);  // Ends the read, whatever OpenSSL still has buffered.
+}
+
 TlsSession::TlsSession(const TlsContext& context, int socket, const std::string& host)
     : ssl_(SSL_new(context.get())), socket_(socket) {
   static const BIO_METHOD* const kMethod = SocketMethod();
@@ -92,6 +109,8 @@ TlsSession::TlsSession(const TlsContext& context, int socket, const std::string&
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_, bio, bio);
+  SSL_set_msg_callback(ssl_, LimitKeyUpdates);
+  SSL_set_msg_callback_arg(ssl_, this);
   if (host.empty()) {
     SSL_set_accept_state(ssl_);
     return;
@@ -164,6 +183,7 @@ ssize_t TlsSession::Receive(std::span<std::byte> into) {
     size_t got = 0;
     if (SSL_read_ex(ssl_, into.data() + filled, into.size() - filled, &got) == 1) {
       filled += got;
+      received_bytes_ += got;
     } else if (!would_block_) {
       ERR_clear_error();
       failed_ = true;

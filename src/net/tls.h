@@ -48,6 +48,8 @@ class TlsSession {
 
  private:
   static BIO_METHOD* SocketMethod();
+  static void LimitKeyUpdates(int sent, int version, int type, const void* bytes, size_t size, SSL* ssl,
+                              void* self);
   absl::Status HandshakeFailure();
   int Flush();
 
@@ -55,6 +57,8 @@ class TlsSession {
   const int socket_;
   bool would_block_ = false;
   bool failed_ = false;
+  uint64_t received_bytes_ = 0;
+  uint64_t key_updates_ = 0;
   std::string records_;  // Encrypted, to leave in one system call.
   size_t sent_bytes_ = 0;
   size_t plain_bytes_ = 0;  // That they hold, and that Send reports once they have all left.

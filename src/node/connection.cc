@@ -42,16 +42,9 @@ wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice) {
 
 }  // namespace
 
-bool Connection::Stalled(Instant now) const {
-  const bool trickling = !admitted_ && accepted_ < now - 2 * kPatience;
-  return trickling || (!idle_ && stream_->waiting_since() < now - kPatience);
-}
+bool Connection::Stalled(Instant now) const { return !idle_ && stream_->waiting_since() < now - kPatience; }
 
 net::Task<void> Connection::Serve() {
-  const std::optional<Rights> rights = co_await net::Admit(*stream_, identity_);
-  if (!rights) co_return;
-  rights_ = *rights;
-  admitted_ = true;
   bool healthy = true;
   while (healthy) {
     wire::NodeMessage request;

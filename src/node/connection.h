@@ -30,19 +30,22 @@ struct Link {
 
 class Connection {
  public:
-  Connection(SharedNode& node, Link& link, const net::Identity& identity, std::shared_ptr<net::Stream> stream)
-      : node_(node), link_(link), identity_(identity), stream_(std::move(stream)) {}
+  Connection(SharedNode& node, Link& link, const net::Identity& identity, std::shared_ptr<net::Stream> stream,
+             Rights rights)
+      : node_(node),
+        link_(link),
+        identity_(identity),
+        stream_(std::move(stream)),
+        rights_(std::move(rights)) {}
 
   // Until the peer hangs up, breaks the protocol or is cut off.
   net::Task<void> Serve();
 
   // These may be called from any thread.
   bool idle() const { return idle_; }
-  // Whether the peer has kept a handshake or a request waiting for too long.
+  // Whether the peer has kept a request waiting for too long.
   bool Stalled(Instant now) const;
-  bool RevokedBy(const std::vector<std::string>& tokens) const {
-    return admitted_ && rights_.RevokedBy(tokens);
-  }
+  bool RevokedBy(const std::vector<std::string>& tokens) const { return rights_.RevokedBy(tokens); }
   void Abort() { stream_->Abort(); }
 
  private:
@@ -88,12 +91,10 @@ class Connection {
   SharedNode& node_;
   Link& link_;
   const net::Identity& identity_;
-  const Instant accepted_ = Now();
   std::shared_ptr<net::Stream> stream_;
   LinkMeter::Gauge receiving_{link_.receiving, [this] { return net::TrafficIn(stream_->socket()); }};
   LinkMeter::Gauge sending_{link_.sending, [this] { return net::TrafficOut(stream_->socket()); }};
-  Rights rights_;  // Fixed once admitted.
-  std::atomic<bool> admitted_ = false;
+  const Rights rights_;
   net::Signal signal_;
   std::atomic<bool> idle_ = false;
   SharedNode::Held<Batch> batch_;                   // Null while empty: idle connections are many.

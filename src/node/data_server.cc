@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "base/log.h"
-#include "net/accept.h"
 
 namespace kvtarn::node {
 namespace {
@@ -15,18 +14,19 @@ constexpr size_t kMostConnections = 20'000;
 
 DataServer::DataServer(SharedNode& node, Link& link, net::Workers& workers, net::Identity identity,
                        net::Fd listener)
-    : node_(node), link_(link), identity_(std::move(identity)) {
+    : node_(node),
+      link_(link),
+      identity_(std::move(identity)),
+      admission_(std::move(listener), identity_, workers.io(), [this, &workers](auto stream, Rights rights) {
+        net::Spawn(workers.io(), Serve(std::move(stream), std::move(rights)));
+      }) {
   asio::io_context& io = workers.io();
-  net::Spawn(io, net::AcceptLoop(io, std::move(listener), [this, &io](net::Fd socket) {
-               auto stream = std::make_shared<net::Stream>(io, std::move(socket));
-               net::Spawn(io, Serve(std::move(stream)));
-             }));
   net::Spawn(io, Watch());
   net::Spawn(io, MeasureLink());
 }
 
-net::Task<void> DataServer::Serve(std::shared_ptr<net::Stream> stream) {
-  Connection connection(node_, link_, identity_, std::move(stream));
+net::Task<void> DataServer::Serve(std::shared_ptr<net::Stream> stream, Rights rights) {
+  Connection connection(node_, link_, identity_, std::move(stream), std::move(rights));
   {
     const std::lock_guard lock(mutex_);
     if (finishing_) co_return;

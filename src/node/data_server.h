@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "net/admission.h"
 #include "net/workers.h"
 #include "node/connection.h"
 
@@ -20,7 +21,7 @@ class DataServer {
   void Finish(Duration grace);
 
  private:
-  net::Task<void> Serve(std::shared_ptr<net::Stream> stream);
+  net::Task<void> Serve(std::shared_ptr<net::Stream> stream, Rights rights);
   net::Task<void> Watch();
   net::Task<void> MeasureLink();
   // Returns how many connections it spared.
@@ -32,6 +33,7 @@ class DataServer {
   std::mutex mutex_;
   bool finishing_ = false;
   absl::flat_hash_set<Connection*> connections_;
+  net::Admission admission_;
 };
 
 }  // namespace kvtarn::node

@@ -10,6 +10,7 @@
 
 #include "fuzz/talk.h"
 #include "fuzz/target.h"
+#include "net/handshake.h"
 #include "unit/node/ssd/fake_disk.h"
 
 namespace kvtarn::fuzz {
@@ -146,8 +147,9 @@ class LoneNode {
   }
 
   net::Task<void> Serve(net::Fd socket) {
-    node::Connection connection(node_, link_, identity_,
-                                std::make_shared<net::Stream>(io_, std::move(socket)));
+    const auto stream = std::make_shared<net::Stream>(io_, std::move(socket));
+    const std::optional<Rights> rights = co_await net::Admit(*stream, identity_);
+    node::Connection connection(node_, link_, identity_, stream, rights.value());
     co_await connection.Serve();
   }
 

@@ -165,7 +165,7 @@ class Pool:
             self.resume(*names)
 
     def add_node(
-        self, name: str, *flags: object, listen: str = "", folder: Path | None = None
+        self, name: str, *flags: object, listen: str = "", folder: Path | None = None, **options
     ) -> subprocess.Popen:
         """Starts a node outside pool.json, and waits until it has joined. `folder` is for its --ssd."""
         (self.dir / name).mkdir(exist_ok=True)
@@ -184,7 +184,7 @@ class Pool:
             where += ["--tls-dir", self.dir / "tls"]
         with open(self.dir / name / "log", "a") as log:
             self._children.append(
-                start("node", "--name", name, *where, *sizes, *flags, stdout=log, stderr=log)
+                start("node", "--name", name, *where, *sizes, *flags, stdout=log, stderr=log, **options)
             )
 
         def joined() -> bool:

@@ -1,0 +1,129 @@
+#include "net/admission.h"
+
+#include <sys/resource.h>
+#include <asio/post.hpp>
+#include <asio/strand.hpp>
+
+#include <array>
+#include <map>
+#include <thread>
+
+#include "base/log.h"
+#include "net/accept.h"
+#include "net/clock.h"
+
+namespace kvtarn::net {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+
+// Strangers get a bounded share of the process's memory and of its descriptors.
+size_t MostHandshakes() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_cur / 4, 1, 4096);
+}
+
+}  // namespace
+
+class Admission::Impl {
+ public:
+  Impl(Fd listener, Identity identity, asio::io_context& destination, Admitted admitted)
+      : identity_(std::move(identity)), destination_(destination), admitted_(std::move(admitted)) {
+    Spawn(io_, AcceptLoop(io_, std::move(listener), std::bind_front(&Impl::Accept, this)));
+    Spawn(io_, KeepSweeping());
+    for (std::jthread& thread : threads_) {
+      thread = std::jthread([this] {
+        pthread_setname_np(pthread_self(), "kvtarn-admit");
+        io_.run();
+      });
+    }
+  }
+  ~Impl() { io_.stop(); }
+
+ private:
+  struct Handshake {
+    std::shared_ptr<Stream> stream;
+    Instant due;
+  };
+  // One IP address, for as long as it has a handshake in progress.
+  struct Source {
+    asio::strand<asio::io_context::executor_type> strand;
+    std::map<uint64_t, Handshake> handshakes;  // The oldest first.
+  };
+
+  void Accept(Fd socket) {
+    const std::string host = PeerHost(socket);
+    const auto stream = std::make_shared<Stream>(io_, std::move(socket));
+    const std::lock_guard lock(mutex_);
+    Source& source = sources_.try_emplace(host, asio::make_strand(io_)).first->second;
+    source.handshakes[++last_id_] = {stream, Now() + kHandshakeTimeout};
+    // Posted, because Spawn might begin it on the spot, under the mutex.
+    asio::post(source.strand, [this, strand = source.strand, host, id = last_id_, stream] {
+      Spawn(strand, Greet(host, id, stream));
+    });
+    if (++in_progress_ > most_in_progress_) DropOne();
+  }
+
+  // The source with the most pays. It loses its newest, on which no work has been spent, so that a whole
+  // fleet which connects at once gets in by turns.
+  void DropOne() {
+    const auto fullest = std::ranges::max_element(
+        sources_, {}, [](const auto& entry) { return entry.second.handshakes.size(); });
+    KVTARN_LOG(kWarn, "too many handshakes at once; hanging up on one", {"from", fullest->first});
+    const auto& [id, handshake] = *fullest->second.handshakes.rbegin();
+    handshake.stream->Abort();
+    Forget(fullest->first, id);
+  }
+
+  // Under the mutex.
+  void Forget(const std::string& host, uint64_t id) {
+    const auto source = sources_.find(host);
+    if (source == sources_.end()) return;
+    in_progress_ -= source->second.handshakes.erase(id);
+    if (source->second.handshakes.empty()) sources_.erase(source);
+  }
+
+  Task<void> Greet(std::string host, uint64_t id, std::shared_ptr<Stream> stream) {
+    const std::optional<Rights> rights = co_await Admit(*stream, identity_);
+    {
+      const std::lock_guard lock(mutex_);
+      Forget(host, id);
+    }
+    if (!rights) co_return;
+    stream->MoveTo(destination_);
+    asio::post(destination_, std::bind_front(admitted_, std::move(stream), *rights));
+  }
+
+  Task<void> KeepSweeping() {
+    while (true) {
+      co_await Sleep(kSweepInterval);
+      const Instant now = Now();
+      const std::lock_guard lock(mutex_);
+      for (const auto& [host, source] : sources_) {
+        for (const auto& [id, handshake] : source.handshakes) {
+          if (now >= handshake.due) handshake.stream->Abort();
+        }
+      }
+    }
+  }
+
+  const Identity identity_;
+  asio::io_context& destination_;
+  const Admitted admitted_;
+  const size_t most_in_progress_ = MostHandshakes();
+  asio::io_context io_;
+  std::mutex mutex_;
+  std::map<std::string, Source> sources_;
+  size_t in_progress_ = 0;
+  uint64_t last_id_ = 0;
+  std::array<std::jthread, 2> threads_;
+};
+
+Admission::Admission(Fd listener, Identity identity, asio::io_context& destination, Admitted admitted)
+    : impl_(std::make_unique<Impl>(std::move(listener), std::move(identity), destination,
+                                   std::move(admitted))) {}
+
+Admission::~Admission() = default;
+
+}  // namespace kvtarn::net

@@ -1,0 +1,30 @@
+// Takes the connections that come to a listening socket, and lets through those that pass the handshake.
+//
+// Until then the peer is a stranger, and may be hostile. So all that it can make a server do, TLS included,
+// happens on this class's own two threads, and never holds up a connection that has been admitted. The
+// connections from one IP address take turns on one thread at a time, which leaves the other for the rest of
+// the world: one machine's flood does not keep others from connecting either.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "net/handshake.h"
+
+namespace kvtarn::net {
+
+class Admission {
+ public:
+  // Runs on the destination's loop, to which the stream then belongs.
+  using Admitted = std::function<void(std::shared_ptr<Stream> stream, Rights rights)>;
+
+  // `destination` must outlive this object.
+  Admission(Fd listener, Identity identity, asio::io_context& destination, Admitted admitted);
+  ~Admission();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace kvtarn::net
