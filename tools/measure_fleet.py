@@ -6,6 +6,7 @@ It needs only Python and the binary. To spread the runs over N machines, give ea
 
 import argparse
 import collections
+import contextlib
 import itertools
 import json
 import re
@@ -108,6 +109,16 @@ def over_normal(path: str):
     return lambda result: result[path] / result.twin("fault-none")[path]
 
 
+def plain_miss_p99_ms(result: Result) -> float:
+    if result["plain_miss_ms.count"] == 0:  # Every prompt of some traces begins with the same chunk.
+        raise KeyError
+    return result["plain_miss_ms.p99"]
+
+
+def after_surge(result: Result) -> float:
+    return result["surge.p99_from_2_s_after_ms"] / result["surge.link_limit_from_2_s_after_ms"]
+
+
 def recovered_share(result: Result) -> float:
     one, two = (result.twin(f"budget/{n}")["hit_rate.bytes"] for n in (1, 2))
     return (result["hit_rate.bytes"] - two) / (one - two)
@@ -122,9 +133,10 @@ FIGURES = [
     (STEADY, "points under the ideal LRU", points_under("ideal_lru"), "<= 2"),
     (STEADY, "share of Puts refused", "puts.refused_share", "<= 0.001"),
     ("load-70.*", "failed within the link limit", "restores.errors_within_link_limit", "<= 0"),
-    ("load-70.*", "p99 of a plain miss, ms", "plain_miss_ms.p99", "<= 10"),
+    ("load-70.*", "p99 of a plain miss, ms", plain_miss_p99_ms, "<= 10"),
     ("surge.*", "useful share of the links", "surge.useful_share_of_links", ">= 0.85"),
     ("surge.*", "seconds until normal", "surge.recovery_s", "<= 2"),
+    ("surge.*", "p99 from 2 s after, over the link limit", after_surge, ""),
     (FAULTS, "other servers' p99 over normal", over_normal("fault.other_servers.p99_ms"), NEAR),
     (FAULTS, "other servers' failed restores", "fault.other_servers.errors", "<= 0"),
     ("fault-kill", "all servers' p99 over normal", over_normal("fault.p99_after_ms"), NEAR),
@@ -166,10 +178,8 @@ def report(args) -> int:
         values = collections.defaultdict(list)
         for result in results.values():
             if result.key[0] == case and re.fullmatch(pattern, case):
-                try:
+                with contextlib.suppress(KeyError, ZeroDivisionError):  # It has nothing to compare with.
                     values[result.key[1]].append(figure(result) if callable(figure) else result[figure])
-                except (KeyError, ZeroDivisionError):
-                    print(f"measure-fleet: {result.key} has nothing to compare with", file=sys.stderr)
         if not (every := list(itertools.chain(*values.values()))):
             continue
         met = sum(meets(value, target) for value in every)

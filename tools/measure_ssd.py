@@ -2,10 +2,13 @@
 
 import argparse
 import contextlib
+import csv
 import ctypes
+import itertools
 import json
 import mmap
 import os
+import re
 import statistics
 import tempfile
 import time
@@ -82,6 +85,53 @@ def rate(_) -> None:
             )
 
 
+def capped(_) -> None:
+    """lone restores from SSD in a small fleet, where the link or else the disks are the lower limit"""
+    link_gbit_per_s, prompt_bytes, prompts = 2.5, 256 * MIB, 6
+    for disk_bytes_per_s, chunk in itertools.product((20e6, 1000e6), (MIB, 4 * MIB)):
+        count = prompt_bytes // chunk
+        # Each is published and later restored once. The last only pushes the others out of memory.
+        order = [*range(prompts + 1), *range(prompts)]
+        with tempfile.NamedTemporaryFile("w") as trace, tempfile.NamedTemporaryFile("r") as table:
+            for i, prompt in enumerate(order):
+                ids = list(range(prompt * count, (prompt + 1) * count))
+                request = {"timestamp": i, "hash_ids": ids, "chunk_bytes": chunk, "client": 0}
+                print(json.dumps(request), file=trace, flush=True)
+            fleet = ["--scale=1", f"--link={link_gbit_per_s}", "--memory=24MB", "--ssd=400MB", "--replicas=1"]
+            load = ["--load=0.75", f"--disk-rate={disk_bytes_per_s:.0f}", "--requests", table.name]
+            run("bench", "replay", trace.name, *fleet, *load, timeout=600)
+            rows = [row for row in csv.DictReader(table) if int(row["restored"]) > 0]
+        disks_ms = [1e3 * int(row["restored_bytes"]) / (8 * disk_bytes_per_s) for row in rows]
+        shares = [
+            round(max(disk_ms, float(row["link_limit_ms"])) / float(row["wait_ms"]), 2)
+            for row, disk_ms in zip(rows, disks_ms, strict=True)
+        ]
+        report(what="capped", disk_bytes_per_s=disk_bytes_per_s, chunk_bytes=chunk, shares_of_lower=shares)
+
+
+def share(_) -> None:
+    """how many times a chunk on SSD is read from the disk when many clients ask for it at once"""
+    readers, chunks = 32, 6
+    for size in (4 * MIB, 40 * 10**6):
+        with started(meta=1, nodes=1, replicas=1, memory=8 * size, ssd=24 * size) as pool:
+            clients, data = [pool.client() for _ in range(readers)], payload("shared", size)
+            for i in range(chunks + 10):
+                assert clients[0].put(str(i), data).value == "stored"
+            buffers, times = [bytearray(size) for _ in clients], []
+            for i in range(chunks):
+                before = bytes_read(pool["store-a"].pid)
+                calls = [
+                    each.start_restore([str(i)], [into]) for each, into in zip(clients, buffers, strict=True)
+                ]
+                assert all(call.result().count == 1 for call in calls) and buffers == [data] * readers
+                times.append(round((bytes_read(pool["store-a"].pid) - before) / size, 1))
+            report(what="share", chunk_bytes=size, readers=readers, times_read=times)
+
+
+def bytes_read(pid: int) -> int:
+    return int(re.search(r"^read_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.MULTILINE)[1])
+
+
 def restart(_) -> None:
     """how soon a killed node with 100,000 objects on SSD serves them again"""
     with started(nodes=1, replicas=1, memory="16MiB", ssd="2GiB") as pool:
@@ -148,7 +198,7 @@ def admission(args) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="tools/measure-ssd", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for measure in (rate, restart, hits, admission):
+    for measure in (rate, capped, share, restart, hits, admission):
         command = commands.add_parser(measure.__name__, help=measure.__doc__)
         command.set_defaults(measure=measure)
         if measure in (hits, admission):

@@ -100,8 +100,8 @@ void SimDisk::Erase(ReplicaId replica, Done done) {
   });
 }
 
-std::unique_ptr<node::DiskRead> SimDisk::Read(node::Extents extents, uint64_t offset, uint64_t length,
-                                              std::function<void()> wake) {
+std::unique_ptr<node::DiskRead> SimDisk::Read(ReplicaId, node::Extents extents, uint64_t offset,
+                                              uint64_t length, std::function<void()> wake) {
   return std::make_unique<Stream>(*this, AsConst(Slice(At(extents, offset + length), offset, length)),
                                   std::move(wake));
 }

@@ -16,8 +16,8 @@ class SimDisk final : public node::Disk {
   void Store(node::CatalogueEntry entry, ConstPieces payload, Done done) override;
   void Load(node::CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
-  std::unique_ptr<node::DiskRead> Read(node::Extents extents, uint64_t offset, uint64_t length,
-                                       std::function<void()> wake) override;
+  std::unique_ptr<node::DiskRead> Read(ReplicaId replica, node::Extents extents, uint64_t offset,
+                                       uint64_t length, std::function<void()> wake) override;
 
   // These are for a node that is down. RollBack returns to the last image, whole or only its catalogue.
   void TakeImage() { old_ = now_; }

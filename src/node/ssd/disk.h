@@ -62,8 +62,8 @@ class Disk {
   virtual void Erase(ReplicaId replica, Done done) = 0;
 
   // Unverified. `offset` is a multiple of kSectorBytes. `wake` may be called on any thread, and for nothing,
-  // but not after the read has been dropped.
-  virtual std::unique_ptr<DiskRead> Read(Extents extents, uint64_t offset, uint64_t length,
+  // but not after the read has been dropped. Reads of one replica may share their work at the disk.
+  virtual std::unique_ptr<DiskRead> Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
                                          std::function<void()> wake) = 0;
 };
 

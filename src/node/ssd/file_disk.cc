@@ -5,8 +5,8 @@
 namespace kvtarn::node {
 namespace {
 
-// 40 MiB of buffers in all.
-constexpr size_t kServingBuffers = 64;
+// 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
+constexpr size_t kServingBuffers = 96;
 constexpr size_t kReservedBuffers = 12;
 constexpr size_t kBuffersPerThread = 4;
 constexpr int kThreads = 4;
@@ -102,15 +102,15 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
 
 void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
   Enqueue([this, entry = std::move(entry), into = std::move(into), done = OnActor(std::move(done))](
-              Staging& buffers) { done(ReadPayload(*segments_, buffers, entry, into)); });
+              Staging& buffers) { done(ReadPayload(*segments_, buffers, *serving_buffers_, entry, into)); });
 }
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
 
-std::unique_ptr<DiskRead> FileDisk::Read(Extents extents, uint64_t offset, uint64_t length,
+std::unique_ptr<DiskRead> FileDisk::Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
                                          std::function<void()> wake) {
-  return std::make_unique<ReadAhead>(*segments_, *serving_buffers_, std::move(extents), offset, length,
-                                     std::move(wake));
+  return std::make_unique<ReadAhead>(*segments_, *serving_buffers_, *serving_buffers_, replica,
+                                     std::move(extents), offset, length, std::move(wake));
 }
 
 void FileDisk::Enqueue(Job job) {

@@ -17,7 +17,7 @@ class SsdStore::SsdReading final : public Reading {
       : store_(store),
         name_(store.reads_opened_++),
         pin_(store.table_, replica),
-        read_(store.disk_->Read(replica.extents, offset, length, wake)),
+        read_(store.disk_->Read(replica.id, replica.extents, offset, length, wake)),
         bytes_left_(length) {
     store_.readers_.emplace(name_, wake);
   }

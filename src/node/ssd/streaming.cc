@@ -5,6 +5,8 @@
 #include <future>
 #include <optional>
 
+#include "net/clock.h"
+
 namespace kvtarn::node {
 namespace {
 
@@ -12,7 +14,7 @@ namespace {
 // requests in bursts. With buffers to spare, the next burst is asked for before this one is sent and not
 // after.
 constexpr size_t kMostFlights = 8;
-constexpr size_t kMostInTheAir = 3;
+constexpr ptrdiff_t kMostInTheAir = 3;
 
 uint64_t Padded(uint64_t bytes) { return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes; }
 
@@ -54,29 +56,24 @@ class Bell {
 
 }  // namespace
 
-// The I/O shares these two with the reader, which may therefore leave at any time.
-struct ReadAhead::Flight {
-  Staging::Buffer buffer;
-  uint64_t bytes;                      // Without the padding.
-  std::optional<absl::Status> result;  // Guarded by the mailbox.
-};
-
+// The I/O shares this with the reader, which may therefore leave at any time.
 struct ReadAhead::Mailbox {
   std::mutex mutex;
   std::function<void()> wake;
   bool asleep = false;  // The last call had nothing to hand out.
   Staging::Buffer granted;
-  std::atomic<size_t> in_the_air = 0;
 
   void WakeLocked() {
     if (std::exchange(asleep, false) && wake) wake();
   }
 };
 
-ReadAhead::ReadAhead(Segments& segments, Staging& staging, Extents extents, uint64_t offset, uint64_t length,
-                     std::function<void()> wake)
+ReadAhead::ReadAhead(Segments& segments, Staging& own, Staging& shared, ReplicaId replica, Extents extents,
+                     uint64_t offset, uint64_t length, std::function<void()> wake)
     : segments_(segments),
-      staging_(staging),
+      own_(own),
+      shared_(shared),
+      replica_(replica),
       extents_(std::move(extents)),
       next_(offset),
       end_(offset + length),
@@ -93,55 +90,81 @@ absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
   current_ = nullptr;
   if (flights_.empty() && !LaunchFirst()) return absl::ResourceExhaustedError("too many are reading the SSD");
   if (flights_.empty()) return std::span<const std::byte>();
-  while (next_ < end_ && flights_.size() < kMostFlights && mailbox_->in_the_air < kMostInTheAir) {
-    Staging::Buffer buffer = staging_.TakeSpare();
-    if (!buffer) break;
-    Launch(std::move(buffer));
-  }
+  LaunchAhead();
 
-  const std::shared_ptr<Flight> flight = flights_.front();
+  // Under this lock, a read that ends either shows in its result or finds the reader asleep.
   std::lock_guard lock(mailbox_->mutex);
-  mailbox_->asleep = !flight->result;
-  if (!flight->result) return std::span<const std::byte>();
-  if (!flight->result->ok()) return *flight->result;
+  const std::optional<absl::Status> result = flights_.front().buffer->Result();
+  mailbox_->asleep = !result;
+  if (!result) return std::span<const std::byte>();
+  if (!result->ok()) return *result;
+  current_ = std::move(flights_.front().buffer);
+  const std::span<const std::byte> bytes = flights_.front().bytes;
   flights_.pop_front();
-  current_ = std::move(flight->buffer);
-  return std::span<const std::byte>(current_.get(), flight->bytes);
+  return bytes;
 }
 
 bool ReadAhead::LaunchFirst() {
   if (!place_in_queue_) {
+    if (Join()) return true;
     place_in_queue_ = std::make_shared<Staging::Receiver>([mailbox = mailbox_](Staging::Buffer buffer) {
       std::lock_guard lock(mailbox->mutex);
       mailbox->granted = std::move(buffer);
       mailbox->WakeLocked();
     });
-    if (!staging_.Request(place_in_queue_)) return false;
+    if (!own_.Request(place_in_queue_)) return false;
   }
   std::unique_lock lock(mailbox_->mutex);
   Staging::Buffer granted = std::move(mailbox_->granted);
   mailbox_->asleep = !granted;
   lock.unlock();
-  if (granted) {
-    place_in_queue_ = nullptr;
-    Launch(std::move(granted));
-  }
+  if (!granted) return true;
+  place_in_queue_ = nullptr;
+  if (!Join()) Launch(std::move(granted));  // Another reader in the queue may have wanted the same.
   return true;
 }
 
+void ReadAhead::LaunchAhead() {
+  const auto in_the_air = [](const Flight& flight) { return !flight.buffer->Result(); };
+  while (next_ < end_ && flights_.size() < kMostFlights && own_.HasSpare() &&
+         std::ranges::count_if(flights_, in_the_air) < kMostInTheAir) {
+    if (Join()) continue;
+    Staging::Buffer buffer = own_.TakeSpare();
+    if (!buffer) return;
+    Launch(std::move(buffer));
+  }
+}
+
+Staging::Label ReadAhead::NextLabel() const { return {replica_, next_ - next_ % Staging::kBufferBytes}; }
+
+bool ReadAhead::Join() {
+  Staging::Buffer buffer = shared_.Find(NextLabel(), Now());
+  if (buffer) Follow(buffer);
+  return buffer != nullptr;
+}
+
+// It fills the whole buffer, even for a range that wants only part. The rest is for the next range.
 void ReadAhead::Launch(Staging::Buffer buffer) {
-  const uint64_t bytes = std::min(Staging::kBufferBytes, end_ - next_);
-  const auto flight = std::make_shared<Flight>(Flight{std::move(buffer), bytes});
-  ++mailbox_->in_the_air;
-  segments_.Move(IoDirection::kRead, extents_, next_, {flight->buffer.get(), Padded(bytes)},
-                 [flight, mailbox = mailbox_](absl::Status status) {
-                   std::lock_guard lock(mailbox->mutex);
-                   --mailbox->in_the_air;
-                   flight->result = std::move(status);
-                   mailbox->WakeLocked();
-                 });
-  flights_.push_back(flight);
-  next_ += bytes;
+  const uint64_t offset = NextLabel().second;
+  uint64_t allocated = 0;
+  for (const Extent& extent : extents_) allocated += extent.length;
+  own_.SetLabel(buffer, NextLabel(), Now());
+  segments_.Move(IoDirection::kRead, extents_, offset,
+                 {buffer->data(), std::min(Staging::kBufferBytes, allocated - offset)},
+                 [buffer](absl::Status status) { buffer->Filled(std::move(status)); });
+  Follow(std::move(buffer));
+}
+
+void ReadAhead::Follow(Staging::Buffer buffer) {
+  buffer->Result([mailbox = mailbox_] {
+    std::lock_guard lock(mailbox->mutex);
+    mailbox->WakeLocked();
+  });
+  const uint64_t skipped = next_ % Staging::kBufferBytes;
+  const std::span<const std::byte> bytes(buffer->data() + skipped,
+                                         std::min(Staging::kBufferBytes - skipped, end_ - next_));
+  flights_.push_back({std::move(buffer), bytes});
+  next_ += bytes.size();
 }
 
 absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
@@ -164,7 +187,7 @@ absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueE
     }
     const auto result = std::make_shared<std::promise<absl::Status>>();
     const std::span<std::byte> staged =
-        Stage(Slice(payload, offset, Staging::kBufferBytes), buffer.get(), summer);
+        Stage(Slice(payload, offset, Staging::kBufferBytes), buffer->data(), summer);
     flights.emplace_back(std::move(buffer), result->get_future());
     segments.Move(IoDirection::kWrite, entry.extents, offset, staged,
                   [result](absl::Status written) { result->set_value(std::move(written)); });
@@ -174,11 +197,16 @@ absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueE
   return status.ok() ? Compare(summer, entry) : status;
 }
 
-absl::Status ReadPayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,
                          const Pieces& into) {
   const uint64_t size = entry.object.piece_bytes();
   Bell bell;
-  ReadAhead read(segments, buffers, entry.extents, 0, size, [&bell] { bell.Ring(); });
+  if (into.empty()) {
+    shared.Forget(entry.replica);
+    buffers.Forget(entry.replica);
+  }
+  ReadAhead read(segments, buffers, into.empty() ? buffers : shared, entry.replica, entry.extents, 0, size,
+                 [&bell] { bell.Ring(); });
   PayloadSummer summer(0, size);
   for (uint64_t offset = 0; offset < size;) {
     const absl::StatusOr<std::span<const std::byte>> bytes = read.Next();

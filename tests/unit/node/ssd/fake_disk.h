@@ -50,7 +50,7 @@ class FakeDisk final : public Disk {
   }
 
   // Hands out one extent at a time: at once, unless other work is pending.
-  std::unique_ptr<DiskRead> Read(Extents extents, uint64_t offset, uint64_t length,
+  std::unique_ptr<DiskRead> Read(ReplicaId, Extents extents, uint64_t offset, uint64_t length,
                                  std::function<void()>) override {
     struct Read final : DiskRead {
       Read(FakeDisk& owner, const Pieces& range) : disk(owner), left(range.begin(), range.end()) {}

@@ -57,8 +57,8 @@ class Life {
   // Streams from `offset` to the end, or gives up after the first piece.
   std::vector<std::byte> Stream(const Stored& stored, uint64_t offset, bool give_up) {
     std::atomic<int> wakes = 0;
-    const uint64_t length = stored.payload.size() - offset;
-    const auto read = disk_.Read(stored.entry.extents, offset, length, [&] {
+    const uint64_t length = stored.entry.object.size_bytes - offset;
+    const auto read = disk_.Read(stored.entry.replica, stored.entry.extents, offset, length, [&] {
       ++wakes;
       wakes.notify_one();
     });
@@ -139,16 +139,61 @@ TEST(FileDisk, MoreReadersThanBuffersAllFinishThoughSomeWalkAway) {
   ASSERT_TRUE(life.Open().ok());
   const Stored stored = MakeStored(1, 0, 3 * kMiB + 17);
   ASSERT_TRUE(life.Store(stored).ok());
+  // The first half share one replica's buffers. The rest pass for replicas of their own, and so can share
+  // none.
+  std::vector<Stored> wanted(240, {stored.entry});
+  for (uint64_t i = 120; i < wanted.size(); ++i) wanted[i].entry.replica = ReplicaId{i};
   std::vector<std::future<std::vector<std::byte>>> reads;
-  for (uint64_t i = 0; i < 120; ++i) {
+  for (uint64_t i = 0; i < wanted.size(); ++i) {
     reads.push_back(std::async(std::launch::async,
-                               [&, i] { return life.Stream(stored, i % 13 * kBlockBytes, i % 2 == 1); }));
+                               [&, i] { return life.Stream(wanted[i], i % 13 * kBlockBytes, i % 2 == 1); }));
   }
   for (uint64_t i = 0; i < reads.size(); ++i) {
     const std::vector<std::byte> read = reads[i].get();
     if (i % 2 == 1) continue;
     EXPECT_TRUE(std::ranges::equal(read, std::span(stored.payload).subspan(i % 13 * kBlockBytes))) << i;
   }
+}
+
+TEST(Staging, ABufferIsFoundByItsLabelUntilItIsReusedOldFailedOrForgotten) {
+  const auto staging = std::make_shared<Staging>(2, 0);
+  const Instant now = Now();
+  const auto label = [](uint64_t replica) { return Staging::Label{ReplicaId{replica}, 0}; };
+  const auto read = [&](uint64_t replica, absl::Status result = absl::OkStatus()) {
+    const Staging::Buffer buffer = staging->TakeSpare();
+    staging->SetLabel(buffer, label(replica), now);
+    EXPECT_EQ(staging->Find(label(replica), now), buffer);  // While the disk is still at it.
+    buffer->Filled(result);
+    return buffer->data();
+  };
+  const std::byte* first = read(1);
+  read(2);
+  EXPECT_EQ(staging->Find(label(1), now)->data(), first);
+  read(3);  // Takes the buffer that has been free for longest.
+  EXPECT_FALSE(staging->Find(label(2), now));
+  EXPECT_TRUE(staging->Find(label(1), now + 1s));
+  EXPECT_FALSE(staging->Find(label(1), now + 1s + 1ns));
+  staging->Forget(ReplicaId{1});
+  EXPECT_FALSE(staging->Find(label(1), now));
+  EXPECT_TRUE(staging->Find(label(3), now));
+  read(4, absl::InternalError("an I/O error"));
+  EXPECT_FALSE(staging->Find(label(4), now));
+}
+
+TEST(FileDisk, AReaderSharesAnothersBuffersButACheckSeesTheDiskAndEndsThat) {
+  const Scratch folder;
+  Life life(folder.path());
+  ASSERT_TRUE(life.Open().ok());
+  const Stored stored = MakeStored(1, 0, kMiB);
+  ASSERT_TRUE(life.Store(stored).ok());
+  const Instant began = Now();
+  ASSERT_TRUE(life.Stream(stored, 0, false) == stored.payload);
+
+  FlipBit(folder.path() / "segment-0000", 100);
+  const bool shared = life.Stream(stored, 0, false) == stored.payload;
+  EXPECT_TRUE(shared || Now() - began > 1s);  // A busy machine may outlast the labels.
+  EXPECT_TRUE(absl::IsDataLoss(life.Load(stored.entry, {})));
+  EXPECT_FALSE(life.Stream(stored, 0, false) == stored.payload);
 }
 
 TEST(FileDisk, BadBytesAreNeitherStoredNorLoaded) {
