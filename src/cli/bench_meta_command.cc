@@ -21,11 +21,13 @@ absl::Status Measure(MetaBenchFlags& flags) {
   bench::MetaBenchOptions& options = flags.options;
   if (flags.kill_leader) options.faults.insert(options.faults.begin(), "kill");
   for (const std::string& fault : options.faults) {
-    if (std::ranges::count(bench::kMetaFaults, fault) > 0) continue;
-    return absl::InvalidArgumentError(
-        absl::StrCat("--fault is one of ", absl::StrJoin(bench::kMetaFaults, ", ")));
+    if (bench::StrikesServers(fault) || std::ranges::count(bench::kFleetFaults, fault) > 0) continue;
+    return absl::InvalidArgumentError(absl::StrCat("--fault is one of ",
+                                                   absl::StrJoin(bench::kMetaFaults, ", "), ", ",
+                                                   absl::StrJoin(bench::kFleetFaults, ", ")));
   }
-  if (!options.faults.empty() && options.leases == 0) options.leases = kLeasesAtAFault;
+  if (std::ranges::any_of(options.faults, bench::StrikesServers) && options.leases == 0)
+    options.leases = kLeasesAtAFault;
   const absl::StatusOr<bench::Report> report = bench::RunMetaBench(options);
   KVTARN_TRY(report.status());
   bench::PrintReport(*report, flags.json);
@@ -41,17 +43,25 @@ void AddBenchMetaCommand(Command& bench) {
   Command& command = bench.Subcommand("meta", "Drive real metadata servers with stand-in clients and nodes");
   auto& flags = command.Keep<MetaBenchFlags>();
   bench::MetaBenchOptions& options = flags.options;
-  command.Add("--objects", options.objects, "Objects in the pool, each with two replicas", 1, 1'000'000'000);
-  command.Add("--nodes", options.nodes, "Stand-in nodes, and as many clients", 2, 9'000);
+  command.Add("--objects", options.objects, "Objects in the pool", 1, 1'000'000'000);
+  command.Add("--nodes", options.nodes, "Stand-in nodes, and as many clients", 2, 15'000);
   command.Add("--meta", options.meta, "Metadata servers", 1, 32);
-  command.Add("--lookups", options.lookups_per_s, "Keys looked up a second", 0, 1e8);
+  command.Add("--lookups", options.lookups_per_s, "Chunks restored a second; renewals come on top", 0, 1e8);
   command.Add("--puts", options.puts_per_s, "Puts a second, and hence evictions", 0, 1e7);
+  command.Add("--object-bytes", options.object_bytes, "The size of each object", 1, 256 << 20);
+  command.Add("--chunk-ms", options.chunk_ms, "How long an object's bytes take to move", 0.001, 1000);
+  command.Add("--drive-writes-per-day", options.drive_writes_per_day,
+              "The write budget of each node's 2 TB SSD; 0 for none", 0, 1e6);
   command.Add("--seconds", options.seconds, "How long to measure, before any fault", 0.1, 3600);
-  command.Add("--leases", options.leases, "Objects kept under long leases; with a fault, 200000", 0,
+  command.Add("--leases", options.leases, "Objects kept under long leases; if a server is struck, 200000", 0,
               100'000'000);
   command.Add("--kill-leader", flags.kill_leader, "The same as --fault kill");
-  command.Add("--fault", options.faults, "Then strike the busiest leader: kill, pause, cut; or lose-all")
+  command
+      .Add("--fault", options.faults,
+           "Then: node, rack, drain or removes; or kill, pause or cut the busiest leader; or lose-all")
       .Shown("FAULT");
+  command.Add("--fault-seconds", options.fault_seconds, "The longest that a repair or a drain is watched", 1,
+              3600);
   command.Add("--all-leaders-on-one", options.all_leaders_on_one,
               "Begin with one server leading every shard");
   command.Add("--ramp", options.ramp, "Last, measure at 2, 3... up to this many times the rates", 1, 100);

@@ -12,6 +12,18 @@ using Priority = Tenure::Priority;
 // Work that grows with the index is done in steps of a small part of this, this far apart.
 constexpr Duration kChoreInterval = 1ms;
 
+void Count(const wire::Message& message, Counters& counters) {
+  ++counters.received_frames;
+  counters.received_heartbeats += message.has_heartbeat();
+  counters.received_lookups += message.lookups_size();
+  counters.received_claims += message.claims_size();
+  counters.received_publishes += message.publishes_size();
+  counters.received_reports += message.replica_reports_size() + message.verdict_requests_size();
+  counters.received_evictions += message.evictions_size();
+  counters.received_copy_items += message.copy_requests_size() + message.copy_progress_size();
+  counters.received_withdrawals += message.withdrawn_size();
+}
+
 }  // namespace
 
 Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random,
@@ -30,6 +42,7 @@ void Shards::DisableFanOut() { commons_->fan_out = false; }
 
 void Shards::Receive(Instant now, const Address& from, const wire::Message& message) {
   commons_->now = now;
+  Count(message, commons_->counters);
   Prefetch(message);
   if (message.has_heartbeat()) Hear(from, message.heartbeat());
   if (!message.node().empty()) ReceiveFromNode(message);

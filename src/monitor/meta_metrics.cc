@@ -53,6 +53,8 @@ void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& o
   out.Counter("etcd_failed_calls", "Calls to etcd that failed.", counters.Take("etcd_failed_calls"));
   out.Counter("deferred_requests", "Requests turned away: shed under overload, or sent to the wrong server.",
               "reason", counters.TakeAll("requests_"));
+  out.Counter("received_frames", "Frames from clients and nodes.", counters.Take("received_frames"));
+  out.Counter("received_items", "What those frames held.", "kind", counters.TakeAll("received_"));
 }
 
 void AddLookups(const wire::MetaStatus& status, Counters& counters, Exposition& out) {

@@ -111,27 +111,3 @@ def test_the_parts_of_a_run_merge_into_one_report(pool, tmp_path, benchmark):
         assert report["puts"]["stored"] >= 16
     else:
         assert (report["puts"]["stored"], report["puts"]["exists"]) == (16, 16 * 5)
-
-
-META = [
-    "--objects=50000",
-    "--nodes=10",
-    "--lookups=2000",
-    "--puts=500",
-    "--seconds=1",
-    "--drivers=1",
-    "--json",
-]
-
-
-def test_the_metadata_benchmark_tests_leases_across_a_failover(tmp_path):
-    faulty = ["--kill-leader", "--leases=5000"]
-    report = json.loads(
-        run("bench", "meta", *META, *faulty, env={"TMPDIR": str(tmp_path)}, timeout=300).stdout
-    )
-    assert report["lost_objects"] == report["lease_violations"] == report["wrong_answers"] == 0
-    assert report["live_leases"] > 0
-    assert report["leases_tested"] > 0
-    assert report["objects_audited"] > 50000
-    assert report["evictions_per_s"] > 0
-    wait_until(lambda: not list(tmp_path.iterdir()), "the pool's folder to go")

@@ -21,15 +21,21 @@ enum class Stage {
 inline constexpr size_t kWaitBuckets = 1000;
 inline constexpr double kWaitBucketRatio = 1.02;
 
-enum Wait { kLookupWait, kPutWait, kEvictionWait, kWaitKinds };
+enum Wait { kLookupWait, kPutWait, kEvictionWait, kRemoveWait, kWaitKinds };
 
 enum Count {
-  kLookups,  // Keys answered.
+  kLookups,  // Keys answered, but for renewals.
   kHits,
+  kRenewals,
   kPuts,
   kPutsRefused,
   kEvictions,  // Objects.
   kEvictionsDeclined,
+  kDemotions,  // These four count the copies that nodes make, each by itself.
+  kPromotions,
+  kRepairs,
+  kFanOutCopies,
+  kRemoves,       // Those that have ended, either way.
   kLeasesTested,  // Proposed for eviction under a long lease.
   kLeaseViolations,
   kWrongAnswers,

@@ -1,9 +1,8 @@
 #include "bench/meta/ledger.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <sys/mman.h>
-
-#include <cstdio>
 
 #include "base/check.h"
 #include "bench/tape.h"
@@ -12,6 +11,34 @@
 #include "wire/convert.h"
 
 namespace kvtarn::bench {
+
+using State = Ledger::Replica::State;
+
+Ledger::Replica* Ledger::Row::Find(uint64_t replica) {
+  const auto found = std::ranges::find(replicas, replica, &Replica::id);
+  return found == std::end(replicas) ? nullptr : found;
+}
+
+Ledger::Replica* Ledger::Row::Find(uint32_t node, wire::Tier tier) {
+  const auto found = std::ranges::find_if(
+      replicas, [&](const Replica& each) { return each.exists() && each.node == node && each.tier == tier; });
+  return found == std::end(replicas) ? nullptr : found;
+}
+
+// A freed replica's place is taken last, so that a leader which names it again is caught at that.
+Ledger::Replica* Ledger::Row::Seal(uint64_t replica, uint32_t node, wire::Tier tier) {
+  for (const State wanted : {State::kVacant, State::kFreed}) {
+    for (Replica& place : replicas) {
+      if (State expected = wanted; !place.state.compare_exchange_strong(expected, State::kSealed)) continue;
+      place.node = static_cast<uint16_t>(node);
+      place.tier = tier;
+      place.leased_until = 0;
+      place.id = replica;
+      return &place;
+    }
+  }
+  return nullptr;
+}
 
 // Pages that are never touched cost nothing.
 template <typename Item>
@@ -27,15 +54,17 @@ std::span<Item> Ledger::Map(uint64_t count) {
 Ledger::Ledger(const MetaBenchOptions& options)
     : objects_(options.objects),
       nodes_(options.nodes),
+      object_bytes_(static_cast<uint32_t>(options.object_bytes)),
       origin_(Now()),
       header_(Map<Header>(1).data()),
       rows_(Map<Row>(std::min<uint64_t>(
           objects_ +
               static_cast<uint64_t>(2 * options.ramp * (options.puts_per_s + 1) * (options.seconds + 1000)),
           ~0U))),
-      attachments_(Map<std::atomic<uint64_t>>(uint64_t{nodes_} * meta::kMaxShards)),
-      pins_(Map<std::atomic<Pin>>(uint64_t{options.leases} * 4 + 1024)) {
+      machines_(Map<Machine>(nodes_ + kSpareNodes)),
+      attachments_(Map<std::atomic<uint64_t>>(machines_.size() * meta::kMaxShards)) {
   header_->size = objects_;
+  for (Machine& machine : machines_.first(nodes_)) machine.life = Life::kRunning;
 }
 
 Ledger::~Ledger() {
@@ -49,28 +78,33 @@ ObjectNumber Ledger::Add() const {
   return object;
 }
 
-std::pair<uint16_t, uint16_t> Ledger::FirstNodesOf(ObjectNumber object) const {
-  const uint64_t draw = Mix(~uint64_t{object});
-  const uint32_t first = static_cast<uint32_t>(draw) % nodes_;
-  const uint32_t second = (first + 1 + static_cast<uint32_t>(draw >> 32) % (nodes_ - 1)) % nodes_;
-  return {first, second};
+absl::InlinedVector<uint16_t, Ledger::kHolders> Ledger::FirstNodesOf(ObjectNumber object) const {
+  absl::InlinedVector<uint16_t, kHolders> holders;
+  for (uint64_t draw = Mix(~uint64_t{object}); holders.size() < kHolders; draw = Mix(draw)) {
+    const auto node = static_cast<uint16_t>(draw % nodes_);
+    if (std::ranges::none_of(holders, [&](uint16_t holder) { return holder % kRacks == node % kRacks; }))
+      holders.push_back(node);
+  }
+  return holders;
+}
+
+wire::Tier Ledger::FirstTierOf(ObjectNumber object) const {
+  return std::min(object, objects_ - 1 - object) < objects_in_memory() / 2 ? wire::MEMORY : wire::SSD;
 }
 
 void Ledger::Preload(uint32_t part, uint32_t parts) const {
   const auto end = static_cast<ObjectNumber>(uint64_t{objects_} * (part + 1) / parts);
   for (auto object = static_cast<ObjectNumber>(uint64_t{objects_} * part / parts); object < end; ++object) {
     Row& row = rows_[object];
-    row.id = Mix(uint64_t{1} << 32 | object);
-    row.replicas[0] = Mix(uint64_t{2} << 32 | object);
-    row.replicas[1] = Mix(uint64_t{3} << 32 | object);
-    std::tie(row.nodes[0], row.nodes[1]) = FirstNodesOf(object);
-    row.flags.store(kStored | kHeld | kHeld << 1, std::memory_order_relaxed);
+    uint64_t ids = 0;
+    const auto next_id = [&] { return Mix(++ids << 32 | object); };
+    row.id = next_id();
+    for (const uint16_t node : FirstNodesOf(object)) {
+      row.Seal(next_id(), node, FirstTierOf(object))
+          ->state.store(State::kPublished, std::memory_order_relaxed);
+    }
+    row.flags.store(kStored, std::memory_order_relaxed);
   }
-}
-
-ObjectNumber Ledger::LatestAt(uint64_t place) const {
-  const ObjectNumber newest = size() - 1;
-  return newest - (newest - static_cast<ObjectNumber>(place % objects_)) % objects_;
 }
 
 Key Ledger::KeyOf(ObjectNumber object) {
@@ -82,34 +116,34 @@ void Ledger::Describe(ObjectNumber object, wire::Object* out) const {
   ToWire(KeyOf(object), out->mutable_key());
   out->set_epoch(rows_[object].epoch);
   out->set_id(rows_[object].id);
-  out->set_size_bytes(kObjectBytes);
-  out->set_wanted_replicas(2);
+  out->set_size_bytes(object_bytes_);
+  out->set_wanted_replicas(kHolders);
   ToWire(Checksum{Mix(rows_[object].id), ~rows_[object].id}, out->mutable_checksum());
 }
 
-std::string Ledger::AddressOf(uint32_t node) {
-  return absl::StrCat("127.100.", node / 256, ".", node % 256, ":1");
-}
+std::string Ledger::NameOf(uint32_t node) { return absl::StrCat("stand-in-", node); }
+
+// As long as a real one, and too long for a string to hold without allocating.
+std::string Ledger::AddressOf(uint32_t node) { return absl::StrCat("127.100.100.100:", node + 1); }
 
 uint16_t Ledger::NodeAt(const std::string& address) {
-  unsigned high = 0;
-  unsigned low = 0;
-  KVTARN_CHECK(std::sscanf(address.c_str(), "127.100.%u.%u", &high, &low) == 2);
-  return static_cast<uint16_t>(high * 256 + low);
+  uint32_t port = 0;
+  KVTARN_CHECK(absl::SimpleAtoi(address.substr(address.rfind(':') + 1), &port));
+  return static_cast<uint16_t>(port - 1);
 }
 
 std::atomic<uint64_t>& Ledger::Attachment(uint32_t node, ShardId shard) const {
-  return attachments_[uint64_t{Raw(shard)} * nodes_ + node];
+  return attachments_[Raw(shard) * machines_.size() + node];
 }
 
 Ledger::Audit Ledger::TakeAudit() const {
   Audit audit;
   for (const Row& row : rows_.first(size())) {
     const uint16_t flags = row.flags.load(std::memory_order_relaxed);
-    if (!(flags & kStored)) continue;
-    const bool freed = flags & kEitherFreed;
-    audit.kept += !freed;
-    audit.lost += freed ? !(flags & kProposed) : (flags & kMissed) != 0;
+    if (!(flags & kStored) || flags & kRemoved) continue;
+    const bool evicted = flags & kEvicted;
+    audit.kept += !evicted;
+    audit.lost += evicted ? !(flags & kProposed) : (flags & kMissed) != 0;
   }
   return audit;
 }

@@ -2,8 +2,12 @@
 // takes the place of the data path, and it is the truth against which the metadata servers are judged.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -18,37 +22,76 @@ using ObjectNumber = uint32_t;
 // Milliseconds since the ledger was made.
 using Millis = uint32_t;
 
+// What a stand-in client leaves for the stand-in nodes, each of whose processes reads it all.
+class Mailbox {
+ public:
+  struct Note {
+    ObjectNumber object;
+    Millis at;  // Never zero.
+  };
+
+  void Add(Note note) { notes_[added_++ % notes_.size()] = note; }
+  // Nothing if it has yet to be written. A reader that is four million behind reads later ones instead.
+  std::optional<Note> At(uint64_t index) const {
+    const Note note = index < added_ ? notes_[index % notes_.size()].load() : Note{};
+    return note.at == 0 ? std::nullopt : std::optional(note);
+  }
+
+ private:
+  std::atomic<uint64_t> added_;
+  std::array<std::atomic<Note>, 1 << 22> notes_;
+};
+
 class Ledger {
  public:
-  static constexpr uint32_t kObjectBytes = 22'000'000;
+  // The nodes that hold each object.
+  static constexpr uint32_t kHolders = 2;
+  // A node's rack is its number's remainder by this.
+  static constexpr uint32_t kRacks = 40;
+  // Numbered after the others. They are empty, and one joins for each loss of a node.
+  static constexpr uint32_t kSpareNodes = 8;
+
+  struct Replica {
+    enum class State : uint8_t { kVacant, kSealed, kPublished, kFreed };
+
+    uint64_t id;
+    std::atomic<Millis> leased_until;  // As its holders count: from before they asked.
+    uint16_t node;
+    std::atomic<State> state;
+    uint8_t tier;  // A wire::Tier.
+
+    bool exists() const { return state == State::kSealed || state == State::kPublished; }
+  };
 
   enum Flag : uint16_t {
-    kHeld = 1,       // Two bits, one for each replica: its node knows that it is published.
-    kFreed = 4,      // Two bits.
-    kStored = 16,    // Its Put has succeeded.
-    kProposed = 32,  // A node has offered to evict it.
-    kMissed = 64,    // A lookup that began after it was stored has missed, with no proposal undeclined.
+    kStored = 1,    // Its Put has succeeded.
+    kProposed = 2,  // A node has offered to evict it.
+    kEvicted = 4,   // A node has freed all that it had of it, and not to make way for a copy elsewhere.
+    kMissed = 8,    // A lookup that began after it was stored has missed, with no proposal undeclined.
+    kRemoved = 16,  // A client has asked to remove it.
+    kDrained = 32,  // A draining node has offered to give way to another.
   };
-  static constexpr uint16_t kEitherFreed = kFreed | kFreed << 1;
 
   struct Row {
     uint64_t epoch;
     uint64_t id;
-    uint64_t replicas[2];
-    uint16_t nodes[2];
     std::atomic<uint16_t> flags;
-    // Evictions sent, less those answered KEEP. Any of the rest may have been granted, though nothing is
-    // freed: a FREE can be lost in a failover, and the next inventory then brings the object back.
+    // Evictions sent, less those answered otherwise than by FREE. Any of the rest may have been granted,
+    // though nothing is freed: a FREE can be lost in a failover.
     std::atomic<uint16_t> undeclined;
-    std::atomic<Millis> leased_until;  // As its holders count: from before they asked.
+    std::atomic<Millis> leased_until;  // The latest of any replica's, for counting the objects under lease.
     std::atomic<Millis> asked_until;   // The same for every request sent, answered or not.
+    std::atomic<Millis> read_at;       // Zero if no client has read it in this run.
+    // Each holder's two tiers, and a copy on its way to another node.
+    Replica replicas[2 * kHolders + 1];
+
+    Replica* Find(uint64_t replica);
+    Replica* Find(uint32_t node, wire::Tier tier);  // One that exists.
+    // Null if there is no room.
+    Replica* Seal(uint64_t replica, uint32_t node, wire::Tier tier);
   };
 
-  // An object that was put under a long lease, for its node to test.
-  struct Pin {
-    ObjectNumber object;
-    Millis asked_at;
-  };
+  enum class Life : uint8_t { kUnborn, kRunning, kDraining, kDead };
 
   explicit Ledger(const MetaBenchOptions& options);
   ~Ledger();
@@ -60,29 +103,37 @@ class Ledger {
   Row& operator[](ObjectNumber object) const { return rows_[object]; }
   ObjectNumber size() const { return header_->size; }
   ObjectNumber Add() const;
+
   // Fills in one of `parts` shares of the first objects.
   void Preload(uint32_t part, uint32_t parts) const;
-  std::pair<uint16_t, uint16_t> FirstNodesOf(ObjectNumber object) const;
-  // The pool keeps its size, so each Put takes the place of an old object. This is the place's latest.
-  ObjectNumber LatestAt(uint64_t place) const;
+  absl::InlinedVector<uint16_t, kHolders> FirstNodesOf(ObjectNumber object) const;
+  // The lower its number, the more an object is read. Memory holds the most read sixteenth, and the least
+  // read, which stands for the latest Puts.
+  wire::Tier FirstTierOf(ObjectNumber object) const;
+  uint32_t objects_in_memory() const { return objects_ / 8; }
 
   static Key KeyOf(ObjectNumber object);
   static ObjectNumber NumberOf(const wire::Key& key) { return static_cast<ObjectNumber>(key.low()); }
   void Describe(ObjectNumber object, wire::Object* out) const;
 
+  static std::string NameOf(uint32_t node);
   // Nothing listens at a stand-in's address.
   static std::string AddressOf(uint32_t node);
   static uint16_t NodeAt(const std::string& address);
 
+  std::atomic<Life>& LifeOf(uint32_t node) const { return machines_[node].life; }
+  // The published ones.
+  std::atomic<uint32_t>& ReplicasAt(uint32_t node) const { return machines_[node].replicas; }
   // Zero unless the node has an open attachment.
   std::atomic<uint64_t>& Attachment(uint32_t node, ShardId shard) const;
 
-  void AddPin(Pin pin) const { pins_[header_->pins++ % pins_.size()] = pin; }
-  uint64_t pins() const { return header_->pins; }
-  Pin PinAt(uint64_t index) const { return pins_[index % pins_.size()]; }
+  // Objects that were put under a long lease, for their nodes to test.
+  Mailbox& long_leases() const { return header_->long_leases; }
+  // Objects that were read from SSD so soon after their last read that their nodes would promote them.
+  Mailbox& rereads() const { return header_->rereads; }
 
   struct Audit {
-    uint64_t kept = 0;  // Stored, and never freed.
+    uint64_t kept = 0;  // Stored, and neither evicted nor removed.
     uint64_t lost = 0;  // Stored, then missed or freed without an eviction to explain it.
   };
   Audit TakeAudit() const;
@@ -90,7 +141,13 @@ class Ledger {
  private:
   struct Header {
     std::atomic<ObjectNumber> size;
-    std::atomic<uint64_t> pins;
+    Mailbox long_leases;
+    Mailbox rereads;
+  };
+
+  struct alignas(64) Machine {
+    std::atomic<Life> life;
+    alignas(64) std::atomic<uint32_t> replicas;
   };
 
   template <typename Item>
@@ -98,12 +155,13 @@ class Ledger {
 
   const uint32_t objects_;
   const uint32_t nodes_;
+  const uint32_t object_bytes_;
   const Instant origin_;
   std::vector<std::span<std::byte>> mappings_;
   Header* header_;
   std::span<Row> rows_;
+  std::span<Machine> machines_;
   std::span<std::atomic<uint64_t>> attachments_;
-  std::span<std::atomic<Pin>> pins_;
 };
 
 // Raises the value to `floor`, and returns what it was.

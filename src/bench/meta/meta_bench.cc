@@ -1,7 +1,9 @@
 #include "bench/meta/meta_bench.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
+#include <map>
 #include <thread>
 
 #include "base/status.h"
@@ -22,13 +24,31 @@ constexpr double kWorkPerDriver = 60'000;
 // How long a server stays dead, paused or cut off.
 constexpr Duration kOutage = 3s;
 constexpr Duration kPatience = 900s;
+constexpr uint32_t kRemovesAtOnce = 500;
 
 struct Panel {
-  std::atomic<Stage> stage = Stage::kLoading;
-  std::atomic<int> load = 1;
-  std::atomic<bool> pinning = false;
+  Controls controls;
   Gauges gauges[2 * kMaxDrivers];
 };
+
+// One for each node, if a server may open that many files: each client and each node takes one.
+uint32_t ClientCount(uint32_t nodes) {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  const int64_t left = static_cast<int64_t>(std::min<rlim_t>(files.rlim_max, 1 << 20)) - nodes - 1000;
+  return static_cast<uint32_t>(std::clamp<int64_t>(left, std::min<uint32_t>(nodes, kMaxDrivers), nodes));
+}
+
+// What the servers together have been sent, by kind.
+std::map<std::string, uint64_t> MessagesReceived(const launch::Survey& survey) {
+  std::map<std::string, uint64_t> received;
+  for (const launch::Survey::Meta& server : survey.meta) {
+    for (const auto& [name, count] : server.status.counters()) {
+      if (std::string_view kind = name; kind.starts_with("received_")) received[name.substr(9)] += count;
+    }
+  }
+  return received;
+}
 
 void Drive(const Member& member, const Part& part, bool plays_nodes) {
   net::RaiseFileLimit();
@@ -47,13 +67,13 @@ class MetaBench {
     KVTARN_TRY(servers_.Start());
     KVTARN_TRY(AwaitSettled("starting"));
     KVTARN_TRY(Load());
-    panel_->stage = Stage::kRunning;
-    Pass(1s, "warming up");
+    panel_->controls.stage = Stage::kRunning;
+    Pass(2s, "warming up");
     if (options_.faults.empty()) TakeLongLeases();
     KVTARN_TRY(Measure());
     if (!options_.faults.empty()) TakeLongLeases();
     for (const std::string& fault : options_.faults) {
-      KVTARN_TRY(Suffer(fault));
+      KVTARN_TRY(StrikesServers(fault) ? Suffer(fault) : Burden(fault));
     }
     NoteOverstay();
     Ramp();
@@ -73,10 +93,11 @@ class MetaBench {
     gauges_ = std::span(panel_->gauges).first(2 * drivers);
     crew_.emplace(2 * drivers, [&](const Member& member) {
       const auto index = static_cast<uint32_t>(member.index());
+      const bool plays_nodes = index % 2;
+      const uint32_t machines = plays_nodes ? options_.nodes + Ledger::kSpareNodes : clients_;
       Drive(member,
-            {options_, seeds, ledger_, panel_->stage, panel_->load, panel_->pinning, gauges_[index],
-             index / 2, drivers},
-            index % 2);
+            {options_, seeds, ledger_, panel_->controls, gauges_[index], machines, index / 2, drivers},
+            plays_nodes);
       return std::string();
     });
     KVTARN_TRY(crew_->AwaitReady(kPatience));
@@ -91,11 +112,13 @@ class MetaBench {
   }
 
   void TakeLongLeases() {
-    panel_->pinning = true;
+    panel_->controls.takes_long_leases = true;
     if (options_.leases > 0) Pass(Timing().max_lease, "taking leases");
   }
 
   absl::Status Measure() {
+    const std::map<std::string, uint64_t> received_before = MessagesReceived(servers_.Survey());
+    const Instant surveyed = Now();
     const std::vector<double> cpu_before = servers_.CpuSecondsOfEach();
     const GaugeReading before = Read();
     Pass(FromSeconds(options_.seconds), "measuring");
@@ -107,6 +130,11 @@ class MetaBench {
 
     const launch::Survey survey = servers_.Survey();
     if (!survey.ready()) return absl::AbortedError("the metadata servers cannot carry this load here");
+    Report received;
+    for (const auto& [kind, count] : MessagesReceived(survey)) {
+      const uint64_t before_count = received_before.contains(kind) ? received_before.at(kind) : 0;
+      received[kind] = Figure(static_cast<double>(count - before_count) / ToSeconds(Now() - surveyed));
+    }
     const auto records = [](const auto& server) { return CounterOf(server, "records_held"); };
     const launch::Survey::Meta& fullest = *std::ranges::max_element(survey.meta, {}, records);
     const auto rss_bytes = static_cast<double>(servers_.ResidentBytesOf(fullest.name));
@@ -114,6 +142,10 @@ class MetaBench {
                {"lookups_per_s", Figure(steady.Rate(kLookups))},
                {"puts_per_s", Figure(steady.Rate(kPuts))},
                {"evictions_per_s", Figure(steady.Rate(kEvictions))},
+               {"demotions_per_s", Figure(steady.Rate(kDemotions))},
+               {"promotions_per_s", Figure(steady.Rate(kPromotions))},
+               {"renewals_per_s", Figure(steady.Rate(kRenewals))},
+               {"fan_out_copies_per_s", Figure(steady.Rate(kFanOutCopies))},
                {"lookup_p50_ms", Figure(steady.PercentileMs(kLookupWait, 0.5))},
                {"lookup_p99_ms", Figure(steady.PercentileMs(kLookupWait, 0.99))},
                {"lookup_p999_ms", Figure(steady.PercentileMs(kLookupWait, 0.999))},
@@ -126,13 +158,15 @@ class MetaBench {
                {"failover_ms", 0},
                {"load_s", Figure(load_s_)},
                {"nodes", options_.nodes},
-               {"meta", options_.meta}};
+               {"clients", clients_},
+               {"meta", options_.meta},
+               {"received_per_s", received}};
     return absl::OkStatus();
   }
 
   void Ramp() {
     for (int load = 2; load <= options_.ramp; ++load) {
-      panel_->load = load;
+      panel_->controls.load = load;
       const GaugeReading before = Read();
       Pass(FromSeconds(options_.seconds), absl::StrCat("measuring ", load, " times the load"));
       const GaugeReading step = Read().Since(before);
@@ -194,10 +228,67 @@ class MetaBench {
     return absl::OkStatus();
   }
 
+  // Watches the lookups while the servers deal with one of kFleetFaults.
+  absl::Status Burden(const std::string& fault) {
+    const GaugeReading before = Read();
+    const Instant began = Now();
+    const std::function<bool()> is_over = Inflict(fault);
+    double worst_second_ms = 0;
+    bool over = false;
+    for (GaugeReading last = before; !over && Now() - began < FromSeconds(options_.fault_seconds);) {
+      Pass(1s, fault);
+      const GaugeReading reading = Read();
+      worst_second_ms = std::max(worst_second_ms, reading.Since(last).PercentileMs(kLookupWait, 0.99));
+      last = reading;
+      over = is_over();
+    }
+    const GaugeReading whole = Read().Since(before);
+    for (uint32_t node = 0; node < options_.nodes; ++node) {
+      if (ledger_.LifeOf(node) == Ledger::Life::kDraining) ledger_.LifeOf(node) = Ledger::Life::kRunning;
+    }
+
+    const double p99_ms = whole.PercentileMs(kLookupWait, 0.99);
+    report_["fault_lookup_p99_ms"] = Figure(fault_p99_ms_ = std::max(fault_p99_ms_, p99_ms));
+    Report& entry = report_[absl::StrCat("fault_", ++faults_, "_", fault)];
+    entry = {{"lookup_p99_ms", Figure(p99_ms)},
+             {"worst_second_lookup_p99_ms", Figure(worst_second_ms)},
+             {"put_p99_ms", Figure(whole.PercentileMs(kPutWait, 0.99))},
+             {"puts_refused", whole[kPutsRefused]},
+             {"watched_s", Figure(ToSeconds(Now() - began))},
+             {"finished", over}};
+    if (fault == "removes") entry["longest_remove_ms"] = Figure(whole.PercentileMs(kRemoveWait, 1));
+    if (fault != "removes") entry["copies"] = whole[kRepairs];
+    return absl::OkStatus();
+  }
+
+  // Returns a test of whether the servers have done all that the fault asks of them.
+  std::function<bool()> Inflict(const std::string& fault) {
+    if (fault == "removes") {
+      const uint32_t removes = panel_->controls.removes += kRemovesAtOnce;
+      return [this, removes] { return Read()[kRemoves] == removes; };
+    }
+    // Each fault strikes in a rack of its own.
+    const auto victim = static_cast<uint32_t>(faults_) % options_.nodes;
+    if (fault == "drain") {
+      ledger_.LifeOf(victim) = Ledger::Life::kDraining;
+      return [this, victim] { return ledger_.ReplicasAt(victim) == 0; };
+    }
+    for (uint32_t node = victim; node < options_.nodes;
+         node += fault == "rack" ? Ledger::kRacks : options_.nodes) {
+      ledger_.LifeOf(node) = Ledger::Life::kDead;
+    }
+    if (fault == "node" && spares_ < Ledger::kSpareNodes)
+      ledger_.LifeOf(options_.nodes + spares_++) = Ledger::Life::kRunning;
+    return [this, given_up_at = Now() + Timing().node_absent + Timing().grace] {
+      const launch::Survey survey = servers_.Survey();
+      return Now() > given_up_at && survey.ready() && survey.under_replicated == 0;
+    };
+  }
+
   // An object is lost if a lookup has missed it with no eviction to explain that, or if the servers' count
   // falls short of the ledger's, which covers the objects that nobody looked up.
   absl::Status Audit() {
-    panel_->stage = Stage::kAuditing;
+    panel_->controls.stage = Stage::kAuditing;
     const auto idle = [&] {
       return std::ranges::none_of(gauges_, [](const Gauges& g) { return g.busy.load(); });
     };
@@ -253,6 +344,7 @@ class MetaBench {
   }
 
   const MetaBenchOptions& options_;
+  const uint32_t clients_ = ClientCount(options_.nodes);
   Ledger ledger_;
   Shared<Panel> panel_;
   std::span<Gauges> gauges_;
@@ -262,6 +354,8 @@ class MetaBench {
   Report report_;
   double load_s_ = 0;
   int faults_ = 0;
+  uint32_t spares_ = 0;  // That have joined.
+  double fault_p99_ms_ = 0;
   bool rebuilt_ = false;
   Millis overstay_ = 0;
   double failover_ms_ = 0;

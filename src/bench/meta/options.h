@@ -8,14 +8,18 @@
 namespace kvtarn::bench {
 
 struct MetaBenchOptions {
-  uint32_t objects = 1'000'000;  // Each has two replicas.
-  uint32_t nodes = 100;          // And as many clients.
+  uint32_t objects = 1'000'000;  // At the pool's default redundancy. An eighth of them are in memory.
+  uint32_t nodes = 100;          // Each is a client's machine too.
   int meta = 3;
-  double lookups_per_s = 120'000;  // Keys, in batches the size of a prompt.
+  double lookups_per_s = 120'000;  // Chunks restored, a prompt at a time. Renewals come on top.
   double puts_per_s = 15'000;      // Each causes an eviction, since the nodes are full.
+  uint64_t object_bytes = 22'000'000;
+  double chunk_ms = 500.0 / 32;     // How long one object's bytes take to move, between any two places.
+  double drive_writes_per_day = 3;  // Of a 2 TB SSD in each node. Zero means no limit.
   double seconds = 10;
   uint32_t leases = 0;  // Objects that are kept under the longest lease, besides those of the lookups.
   std::vector<std::string> faults;
+  double fault_seconds = 60;  // A repair, a drain or a burst of Removes is watched for at most this long.
   // Last, the rates are raised to twice, three times... up to this many times themselves, while the servers
   // keep up.
   int ramp = 1;

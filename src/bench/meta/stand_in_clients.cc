@@ -1,5 +1,9 @@
-// Clients with no bytes, in open loop: prompts of skewed popularity are looked up, and new chunks are Put, at
-// random moments that no answer delays. A wait counts from that moment to the batch's last answer.
+// Clients with no bytes, in open loop: prompts of skewed popularity are restored, and new chunks are Put, at
+// random moments that no answer delays. They say to the leaders all that real clients would, and when they
+// would: each chunk takes a fixed time to move, during which its lease or its claim has to be renewed.
+//
+// What is sent at one moment is a batch. Its wait counts from when it was due to its last answer.
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -19,7 +23,7 @@ constexpr uint32_t kMaxPutChunks = 15;
 constexpr double kMeanPromptChunks = (kMaxPromptChunks + 1) / 2.0;
 constexpr double kMeanPutChunks = (kMaxPutChunks + 1) / 2.0;
 // Long leases are taken this much faster than they end, since some of their objects will have been evicted.
-constexpr double kPinMargin = 1.3;
+constexpr double kLongLeaseMargin = 1.3;
 constexpr Duration kTimeout = 5s;
 constexpr uint8_t kMaxAttempts = 16;  // A claim and a publish are one each.
 // The audit looks up every object that the run has Put, and this many of the first ones.
@@ -34,6 +38,7 @@ class StandInClients : public Actor {
     if (message.has_map() && leaders_.Learn(message.map())) {
       for (auto& [id, batch] : batches_) Send(now, id, batch, /*only_if_moved=*/true);
     }
+    // `act` returns false for an answer that decides nothing. The request goes again when its batch does.
     const auto each = [&](const auto& answers, const auto& act) {
       for (const auto& answer : answers) {
         const auto found = batches_.find(answer.tag() >> 8);
@@ -41,8 +46,7 @@ class StandInClients : public Actor {
         Batch& batch = found->second;
         Item& item = batch.items.at(answer.tag() & 63);
         if (item.step == Step::kDone || TagOf(found->first, batch, item) != answer.tag()) continue;
-        if (IsNotYet(batch, answer)) continue;
-        act(batch, item, answer);
+        if (!act(now, batch, item, answer)) continue;
         if (item.step != Step::kDone) SendItem(now, found->first, batch, item);
         if (item.step == Step::kDone && --batch.unfinished == 0) Finish(now, found);
       }
@@ -50,6 +54,8 @@ class StandInClients : public Actor {
     each(message.lookup_answers(), std::bind_front(&StandInClients::LookedUp, this));
     each(message.claim_answers(), std::bind_front(&StandInClients::Claimed, this));
     each(message.publish_answers(), std::bind_front(&StandInClients::Published, this));
+    each(message.horizons(), GotHorizon);
+    each(message.dones(), [](Instant, Batch&, Item& item, const wire::Done&) { return Done(item); });
     for (const wire::Deferral& deferral : message.deferrals()) {
       if (deferral.reason() == wire::Deferral::NOT_LEADER) leaders_.Doubt(ServerOn(from));
     }
@@ -63,11 +69,15 @@ class StandInClients : public Actor {
       leaders_.Doubt({});
     } else if (!std::exchange(connected_, true)) {
       Connect();
-    } else if (part_.stage == Stage::kRunning) {
+    } else if (part_.controls.stage == Stage::kRunning) {
       next = std::min(next, Arrive(now));
-    } else if (part_.stage == Stage::kAuditing) {
+    } else if (part_.controls.stage == Stage::kAuditing) {
       Audit(now);
     }
+    while (!sequels_.empty() && sequels_.begin()->first <= now) {
+      Start(now, std::move(sequels_.extract(sequels_.begin()).mapped()));
+    }
+    if (!sequels_.empty()) next = std::min(next, sequels_.begin()->first);
     while (!resends_.empty() && resends_.begin()->first <= now) {
       Resend(now, resends_.extract(resends_.begin()).value().second);
     }
@@ -75,25 +85,40 @@ class StandInClients : public Actor {
   }
 
  private:
-  enum class Kind { kPrompt, kPins, kPuts, kAudit };
-  enum class Step : uint8_t { kLookup, kClaim, kPublish, kDone };
+  enum class Kind {
+    kRestore,
+    kLongLeases,
+    kClaims,
+    kLeaseRenewals,
+    kClaimRenewals,
+    kPublishes,
+    kRemove,
+    kAudit,
+  };
+  enum class Step : uint8_t { kLookup, kClaim, kRenewClaim, kPublish, kRemove, kDone };
 
   struct Item {
     ObjectNumber object;
     Step step;
     uint8_t attempt = 0;
     bool was_stored = false;
+    bool succeeded = false;  // A lookup has hit, or a claim has been granted.
+    bool on_ssd = false;     // The first replica that a lookup named.
     uint64_t sent_in_epoch = 0;
-    uint64_t seals[2] = {};
+    uint64_t seals[Ledger::kHolders] = {};  // The attachments, in the order of the row's replicas.
+    std::optional<uint16_t> failed_node;
+    std::optional<Birth> horizon;
   };
 
   struct Batch {
     Kind kind;
     uint32_t machine;
     Instant scheduled;
-    Instant asked_at;
     Duration term{};
+    Duration waited_before{};  // By the same Puts, for their claims.
+    Duration unread_for{};     // A restore's prompt, if this is its first read in the run.
     std::vector<Item> items;
+    Instant asked_at;
     size_t unfinished = 0;
     bool failed = false;
   };
@@ -103,14 +128,12 @@ class StandInClients : public Actor {
     return id << 8 | (item.attempt & 3) << 6 | static_cast<uint64_t>(&item - batch.items.data());
   }
 
-  // Answers that decide nothing. The request goes again when its batch is next resent.
-  static bool IsNotYet(const Batch& batch, const wire::LookupAnswer& answer) {
-    return batch.kind == Kind::kAudit && answer.outcome() == wire::LookupAnswer::UNAVAILABLE;
+  static bool Done(Item& item) {
+    item.step = Step::kDone;
+    return true;
   }
-  static bool IsNotYet(const Batch&, const wire::ClaimAnswer& answer) {
-    return answer.outcome() == wire::ClaimAnswer::WAIT;
-  }
-  static bool IsNotYet(const Batch&, const wire::PublishAnswer&) { return false; }
+
+  Duration Gap(double events_per_s) { return FromSeconds(-std::log(1 - random_.Fraction()) / events_per_s); }
 
   void Connect() {
     for (uint32_t place = 0; place < part_.machines(); ++place) {
@@ -120,74 +143,87 @@ class StandInClients : public Actor {
     }
   }
 
-  // Starts the batches that are due, and returns when the next one is.
+  // Starts the calls that are due, and returns when the next one is.
   Instant Arrive(Instant now) {
     const MetaBenchOptions& options = part_.options;
-    const double pins_per_s =
-        (part_.pinning ? options.leases : 0) * kPinMargin / ToSeconds(timing_.max_lease);
+    const Controls& controls = part_.controls;
+    const double long_leases_per_s =
+        (controls.takes_long_leases ? options.leases : 0) * kLongLeaseMargin / ToSeconds(timing_.max_lease);
     const std::pair<Kind, double> streams[] = {
-        {Kind::kPrompt, part_.load * options.lookups_per_s / kMeanPromptChunks},
-        {Kind::kPins, pins_per_s / kMaxPromptChunks},
-        {Kind::kPuts, part_.load * options.puts_per_s / kMeanPutChunks}};
+        {Kind::kRestore, controls.load * options.lookups_per_s / kMeanPromptChunks},
+        {Kind::kLongLeases, long_leases_per_s / kMaxPromptChunks},
+        {Kind::kClaims, controls.load * options.puts_per_s / kMeanPutChunks}};
     Instant next = kNever;
     for (const auto& [kind, batches_per_s] : streams) {
       if (batches_per_s == 0) continue;
-      const auto gap = [&, rate = batches_per_s / part_.count] {
-        return FromSeconds(-std::log(1 - random_.Fraction()) / rate);
-      };
+      const double rate = batches_per_s / part_.count;
       std::optional<Instant>& arrival = arrivals_[Raw(kind)];
-      if (!arrival) arrival = now + gap();
-      for (; *arrival <= now; *arrival += gap()) Start(now, Draw(kind, *arrival));
+      if (!arrival) arrival = now + Gap(rate);
+      for (; *arrival <= now; *arrival += Gap(rate)) Start(now, Draw(kind, *arrival));
       next = std::min(next, *arrival);
     }
+    for (; removes_ < part_.ShareOf(controls.removes); ++removes_) Start(now, Draw(Kind::kRemove, now));
     return next;
   }
 
   Batch Draw(Kind kind, Instant scheduled) {
-    Batch batch{.kind = kind, .scheduled = scheduled};
-    const auto look_up = [&](uint64_t first_place, uint64_t chunks, Duration term) {
+    const MetaBenchOptions& options = part_.options;
+    Batch batch{kind, part_.MachineAt(static_cast<uint32_t>(random_.Below(part_.machines()))), scheduled};
+    const auto look_up = [&](uint64_t first, uint64_t chunks, Duration term) {
       batch.term = term;
       for (uint64_t i = 0; i < chunks; ++i)
-        batch.items.push_back({ledger_.LatestAt(first_place + i), Step::kLookup});
+        batch.items.push_back({static_cast<ObjectNumber>((first + i) % options.objects), Step::kLookup});
     };
-    if (kind == Kind::kPrompt) {
+    if (kind == Kind::kRestore) {
       // Zipf's law: the rank's logarithm is uniform.
-      const double prompts = part_.options.objects / kMeanPromptChunks + 2;
-      const auto rank = static_cast<uint64_t>(std::pow(prompts, random_.Fraction()));
-      look_up(Mix(rank) >> 1, 1 + random_.Below(kMaxPromptChunks), timing_.restore_lease);
-    } else if (kind == Kind::kPins) {
-      // From the objects of middle age onwards, clear of those being evicted. The drivers take turns.
-      const uint64_t stride = uint64_t{part_.count} * kMaxPromptChunks;
-      if (pin_turn_ == 0) pin_turn_ = (ledger_.size() + part_.options.objects / 2) / stride;
-      look_up(pin_turn_++ * stride + part_.index * kMaxPromptChunks, kMaxPromptChunks, timing_.max_lease);
-    } else {
+      const double prompts = options.objects / kMeanPromptChunks + 2;
+      const double rank = std::floor(std::pow(prompts, random_.Fraction()));
+      look_up(static_cast<uint64_t>((rank - 1) * kMeanPromptChunks), 1 + random_.Below(kMaxPromptChunks),
+              timing_.restore_lease);
+      const double restores_per_s = part_.controls.load * options.lookups_per_s / kMeanPromptChunks;
+      batch.unread_for = Gap(restores_per_s / (rank * std::log(prompts)));
+    } else if (kind == Kind::kLongLeases) {
+      // From the middle onwards, clear of those being evicted. The drivers take turns.
+      const uint64_t turn = long_lease_turn_++ * part_.count + part_.index;
+      look_up(options.objects / 2 + turn * kMaxPromptChunks, kMaxPromptChunks, timing_.max_lease);
+    } else if (kind == Kind::kClaims) {
       batch.items.resize(1 + random_.Below(kMaxPutChunks));
       for (Item& item : batch.items) item = {ledger_.Add(), Step::kClaim};
+    } else if (kind == Kind::kRemove) {
+      batch.items.push_back({static_cast<ObjectNumber>(random_.Below(options.objects)), Step::kRemove});
+      ledger_[batch.items[0].object].flags |= Ledger::kRemoved;
     }
     return batch;
   }
 
   void Audit(Instant now) {
     const uint32_t stride = std::max(part_.options.objects / kFirstObjectsAudited, 1U);
-    while (batches_.size() < kAuditBatchesAtOnce && audited_ < ledger_.size()) {
-      Batch batch{.kind = Kind::kAudit, .scheduled = now};
+    while (sequels_.empty() && batches_.size() < kAuditBatchesAtOnce && audited_ < ledger_.size()) {
+      Batch batch = Draw(Kind::kAudit, now);
       while (batch.items.size() < kMaxPromptChunks && audited_ < ledger_.size()) {
         batch.items.push_back({audited_, Step::kLookup});
         audited_ += part_.count * (audited_ + part_.count * stride < part_.options.objects ? stride : 1);
       }
       Start(now, std::move(batch));
     }
-    part_.gauges.busy = !batches_.empty();
+    part_.gauges.busy = !batches_.empty() || !sequels_.empty();
   }
 
   void Start(Instant now, Batch batch) {
-    batch.machine = part_.MachineAt(static_cast<uint32_t>(random_.Below(part_.machines())));
     batch.asked_at = now;
     batch.unfinished = batch.items.size();
     for (Item& item : batch.items) item.was_stored = ledger_[item.object].flags & Ledger::kStored;
     const uint64_t id = ++last_batch_;
     Send(now, id, batches_[id] = std::move(batch), /*only_if_moved=*/false);
     resends_.emplace(now + timing_.resend, id);
+  }
+
+  // A later batch of the same call.
+  Batch& Schedule(const Batch& first, Kind kind, Instant due, std::span<const Item> items, Step step) {
+    Batch& batch = sequels_.emplace(due, Batch{kind, first.machine, due})->second;
+    batch.items.assign(items.begin(), items.end());
+    for (Item& item : batch.items) item.step = step;
+    return batch;
   }
 
   void Resend(Instant now, uint64_t id) {
@@ -206,12 +242,70 @@ class StandInClients : public Actor {
   }
 
   void Finish(Instant now, Batches::iterator finished) {
-    const Batch& batch = finished->second;
-    const Wait wait = batch.kind == Kind::kPuts ? kPutWait : kLookupWait;
-    if (batch.kind != Kind::kAudit) {
-      batch.failed ? part_.gauges.Failed(wait) : part_.gauges.Waited(wait, now - batch.scheduled);
+    Batch& batch = finished->second;
+    const auto note = [&](Wait wait) {
+      const Duration waited = batch.waited_before + (now - batch.scheduled);
+      batch.failed ? part_.gauges.Failed(wait) : part_.gauges.Waited(wait, waited);
+    };
+    switch (batch.kind) {
+      case Kind::kRestore:
+        ReadPrefix(now, batch);
+        [[fallthrough]];
+      case Kind::kLongLeases:
+      case Kind::kLeaseRenewals:
+        note(kLookupWait);
+        break;
+      case Kind::kClaims:
+        if (batch.failed) note(kPutWait);
+        WriteChunks(now, batch);
+        break;
+      case Kind::kPublishes:
+        note(kPutWait);
+        break;
+      case Kind::kRemove:
+        note(kRemoveWait);
+        part_.gauges.Add(kRemoves);
+        break;
+      case Kind::kClaimRenewals:
+      case Kind::kAudit:
+        break;
     }
     batches_.erase(finished);
+  }
+
+  // The chunks before the first miss are read in order, and each stays leased until it has been.
+  void ReadPrefix(Instant now, const Batch& batch) {
+    const std::span<const Item> prefix(batch.items.begin(),
+                                       std::ranges::find(batch.items, false, &Item::succeeded));
+    const Millis at = ledger_.ToMillis(now);
+    for (const Item& item : prefix) {
+      const Millis before = ledger_[item.object].read_at.exchange(at);
+      const Duration unread_for = before == 0 ? batch.unread_for : now - ledger_.FromMillis(before);
+      if (item.on_ssd && unread_for < part_.memory_age()) ledger_.rereads().Add({item.object, at});
+    }
+    for (Duration term = batch.term, elapsed = term / 2;; elapsed += term / 2) {
+      const auto read = static_cast<size_t>(elapsed / part_.chunk_time());
+      if (read >= prefix.size()) return;
+      term = std::clamp(elapsed, timing_.restore_lease, 4 * timing_.restore_lease);
+      Schedule(batch, Kind::kLeaseRenewals, now + elapsed, prefix.subspan(read), Step::kLookup).term = term;
+    }
+  }
+
+  // The chunks are written in order. Each is published when it is sealed, and claimed afresh until then.
+  void WriteChunks(Instant now, Batch& batch) {
+    std::erase_if(batch.items, [](const Item& item) { return !item.succeeded; });
+    const std::span<const Item> granted = batch.items;
+    const Duration each = Ledger::kHolders * part_.chunk_time();
+    for (size_t i = 0; i < granted.size(); ++i) {
+      Schedule(batch, Kind::kPublishes, now + static_cast<int>(i + 1) * each, granted.subspan(i, 1),
+               Step::kPublish)
+          .waited_before = now - batch.scheduled;
+    }
+    for (Duration elapsed = timing_.claim_term / 4;; elapsed += timing_.claim_term / 4) {
+      const auto written = static_cast<size_t>(elapsed / each);
+      if (written >= granted.size()) return;
+      Schedule(batch, Kind::kClaimRenewals, now + elapsed, granted.subspan(written), Step::kRenewClaim);
+    }
   }
 
   const wire::ShardMap::Shard& ShardFor(const Item& item) const {
@@ -240,87 +334,124 @@ class StandInClients : public Actor {
       lookup.set_tag(TagOf(id, batch, item));
       ToWire(key, lookup.mutable_key());
       lookup.set_term_us(ToMicros(batch.term));
-    } else if (item.step == Step::kClaim) {
+      if (batch.kind != Kind::kRestore) return;
+      lookup.set_will_read(true);
+      lookup.set_local_node(Ledger::NameOf(batch.machine));
+    } else if (item.step == Step::kClaim || item.step == Step::kRenewClaim) {
       wire::Claim& claim = *frame.add_claims();
       claim.set_tag(TagOf(id, batch, item));
       ToWire(key, claim.mutable_key());
       claim.set_attempt(key.high);
-      claim.set_size_bytes(Ledger::kObjectBytes);
-    } else {
+      claim.set_size_bytes(static_cast<uint32_t>(part_.options.object_bytes));
+      claim.set_renewal(item.step == Step::kRenewClaim);
+      if (item.failed_node) claim.add_avoid_nodes(Ledger::AddressOf(*item.failed_node));
+    } else if (item.step == Step::kPublish) {
       wire::Publish& publish = *frame.add_publishes();
       publish.set_tag(TagOf(id, batch, item));
       ledger_.Describe(item.object, publish.mutable_object());
-      for (const int side : {0, 1}) {
+      for (uint32_t i = 0; i < Ledger::kHolders; ++i) {
         wire::Publish::Seal& seal = *publish.add_seals();
-        seal.set_replica(row.replicas[side]);
-        seal.set_attachment(item.seals[side]);
+        seal.set_replica(row.replicas[i].id);
+        seal.set_attachment(item.seals[i]);
       }
+    } else {
+      wire::Remove& remove = *frame.add_removes();
+      remove.set_tag(TagOf(id, batch, item));
+      ToWire(key, remove.mutable_key());
+      if (item.horizon) ToWire(*item.horizon, remove.mutable_horizon());
     }
   }
 
-  void LookedUp(Batch& batch, Item& item, const wire::LookupAnswer& answer) {
-    item.step = Step::kDone;
+  bool LookedUp(Instant, Batch& batch, Item& item, const wire::LookupAnswer& answer) {
+    const bool denied = answer.outcome() == wire::LookupAnswer::MISS;
+    item.succeeded = answer.outcome() == wire::LookupAnswer::HIT;
+    if (batch.kind == Kind::kAudit && !denied && !item.succeeded) return false;
     Gauges& gauges = part_.gauges;
     Ledger::Row& row = ledger_[item.object];
-    const bool hit = answer.outcome() == wire::LookupAnswer::HIT;
     if (batch.kind == Kind::kAudit) gauges.Add(kAudited);
-    if (batch.kind == Kind::kPrompt) {
+    if (batch.kind == Kind::kLeaseRenewals) gauges.Add(kRenewals);
+    if (batch.kind == Kind::kRestore) {
       gauges.Add(kLookups);
-      gauges.Add(kHits, hit);
+      gauges.Add(kHits, item.succeeded);
     }
-    if (!hit) {
-      const bool denied = answer.outcome() == wire::LookupAnswer::MISS;
+    if (!item.succeeded) {
       if (denied && item.was_stored && row.undeclined == 0) row.flags |= Ledger::kMissed;
       batch.failed |= !denied;
-      return;
+      return Done(item);
     }
 
     const Millis until = ledger_.ToMillis(batch.asked_at + batch.term);
     if (const Millis before = RaiseTo(row.leased_until, until); before < until)
       gauges.MoveLease(before, until);
-    if (answer.object().id() != row.id || answer.locations().empty()) gauges.Add(kWrongAnswers);
-    for (const wire::Location& location : answer.locations()) {
-      const int side = location.replica() == row.replicas[1];
-      if (location.replica() != row.replicas[side]) gauges.Add(kWrongAnswers);
-      // The clock is read after the flags, or a replica freed just after its lease would count.
-      const bool freed = row.flags & Ledger::kFreed << side;
-      if (freed && ledger_.ToMillis(Now()) < until) gauges.Add(kLeaseViolations);
+    if (answer.object().id() != row.id || answer.locations().empty()) {
+      gauges.Add(kWrongAnswers);
+      return Done(item);
     }
-    if (batch.kind == Kind::kPins) ledger_.AddPin({item.object, ledger_.ToMillis(batch.asked_at)});
+    item.on_ssd = answer.locations(0).tier() == wire::SSD;
+    for (const wire::Location& location : answer.locations()) {
+      if (location.relay()) continue;
+      Ledger::Replica* replica = row.Find(location.replica());
+      if (replica != nullptr) RaiseTo(replica->leased_until, until);
+      // The clock is read after the state, or a replica freed just after its lease would count.
+      if ((replica == nullptr || !replica->exists()) && ledger_.ToMillis(Now()) < until)
+        gauges.Add(replica == nullptr ? kWrongAnswers : kLeaseViolations);
+    }
+    if (batch.kind == Kind::kLongLeases)
+      ledger_.long_leases().Add({item.object, ledger_.ToMillis(batch.asked_at)});
+    return Done(item);
   }
 
   // Sealing a replica is entering it in the ledger.
-  void Claimed(Batch& batch, Item& item, const wire::ClaimAnswer& answer) {
+  bool Claimed(Instant, Batch& batch, Item& item, const wire::ClaimAnswer& answer) {
+    if (item.step == Step::kRenewClaim) return Done(item);  // If it has lapsed, the publish will show that.
+    if (answer.outcome() == wire::ClaimAnswer::WAIT) return false;
     if (answer.outcome() != wire::ClaimAnswer::GRANTED) {
       part_.gauges.Add(answer.outcome() == wire::ClaimAnswer::REFUSED ? kPutsRefused : kWrongAnswers);
       batch.failed = true;
-      item.step = Step::kDone;
-      return;
+      return Done(item);
     }
     Ledger::Row& row = ledger_[item.object];
     const ShardId shard = ShardOf(Ledger::KeyOf(item.object), leaders_.shard_count());
     row.epoch = answer.object().epoch();
     row.id = answer.object().id();
-    for (const int side : {0, 1}) {
-      row.replicas[side] = answer.targets().at(side).replica();
-      row.nodes[side] = Ledger::NodeAt(answer.targets(side).node());
-      item.seals[side] = ledger_.Attachment(row.nodes[side], shard);
+    for (uint32_t i = 0; i < Ledger::kHolders; ++i) {
+      const wire::Target& target = answer.targets().at(static_cast<int>(i));
+      const uint16_t node = Ledger::NodeAt(target.node());
+      if (ledger_.LifeOf(node) == Ledger::Life::kDead) return StartOver(batch, item, node);
+      row.Seal(target.replica(), node, wire::MEMORY);
+      item.seals[i] = ledger_.Attachment(node, shard);
     }
-    item.step = Step::kPublish;
+    item.succeeded = true;
+    // One that has had to start over is published at once, so that its wait is the servers' doing alone.
+    item.step = batch.kind == Kind::kClaims ? Step::kDone : Step::kPublish;
     ++item.attempt;
+    return true;
   }
 
-  // A ticket that a failover has voided is given up, and its chunk is Put again under another key.
-  void Published(Batch& batch, Item& item, const wire::PublishAnswer& answer) {
-    if (answer.outcome() != wire::PublishAnswer::STORED) {
-      batch.failed |= item.attempt >= kMaxAttempts;
-      if (batch.failed) return void(item.step = Step::kDone);
-      item = {ledger_.Add(), Step::kClaim, static_cast<uint8_t>(item.attempt + 1)};
-      return;
-    }
+  bool Published(Instant, Batch& batch, Item& item, const wire::PublishAnswer& answer) {
+    if (answer.outcome() != wire::PublishAnswer::STORED) return StartOver(batch, item, std::nullopt);
     ledger_[item.object].flags |= Ledger::kStored;
     part_.gauges.Add(kPuts);
-    item.step = Step::kDone;
+    return Done(item);
+  }
+
+  // A ticket that a failover or a dead node has voided is given up, and its chunk is Put under another key.
+  bool StartOver(Batch& batch, Item& item, std::optional<uint16_t> failed_node) {
+    if (item.attempt >= kMaxAttempts) {
+      batch.failed = true;
+      return Done(item);
+    }
+    item = {.object = ledger_.Add(),
+            .step = Step::kClaim,
+            .attempt = static_cast<uint8_t>(item.attempt + 1),
+            .failed_node = failed_node};
+    return true;
+  }
+
+  static bool GotHorizon(Instant, Batch&, Item& item, const wire::Horizon& answer) {
+    item.horizon = FromWire(answer.birth());
+    ++item.attempt;
+    return true;
   }
 
   const Part part_;
@@ -331,9 +462,11 @@ class StandInClients : public Actor {
   bool connected_ = false;
   std::optional<Instant> arrivals_[3];
   Batches batches_;
+  absl::btree_multimap<Instant, Batch> sequels_;
   absl::btree_set<std::pair<Instant, uint64_t>> resends_;
   uint64_t last_batch_ = 0;
-  uint64_t pin_turn_ = 0;
+  uint64_t long_lease_turn_ = 0;
+  uint32_t removes_ = 0;
   ObjectNumber audited_ = part_.index;
 };
 

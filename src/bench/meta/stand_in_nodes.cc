@@ -1,39 +1,63 @@
-// Storage nodes with no bytes: they attach, confirm publishes, and stay exactly full by proposing evictions.
+// Storage nodes with no bytes. They say to the leaders all that real ones would: they attach, confirm
+// publishes, and keep both tiers exactly full, by demoting what their write budget admits and evicting the
+// rest. They promote what is read again, make the copies that they are ordered to, drain, and answer Removes.
+//
 // They also test the long leases, by proposing each such object shortly before its lease ends.
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
 #include "bench/meta/stand_ins.h"
+#include "bench/tape.h"
 #include "wire/convert.h"
+#include "wire/histogram.h"
 
 namespace kvtarn::bench {
 namespace {
 
-constexpr size_t kReplicasPerPage = 1024;
+using Life = Ledger::Life;
+using Replica = Ledger::Replica;
+using State = Replica::State;
+
+constexpr size_t kReplicasPerPage = 256;
 constexpr uint64_t kMemoryBytes = uint64_t{96} << 30;
+constexpr uint64_t kSsdBytes = 2'000'000'000'000;
+// The write budget's bucket, in replicas. A real one is far larger, but stays near empty under this load.
+constexpr double kMostWritesSaved = 4;
+// A draining node offers this much at a time.
+constexpr uint64_t kDrainWindowBytes = uint64_t{1} << 30;
 // One tested object in so many is proposed until it goes, to see that its lease ends on time.
 constexpr ObjectNumber kTestsPerTiming = 16;
+
+wire::Tier OtherThan(uint8_t tier) { return tier == wire::SSD ? wire::MEMORY : wire::SSD; }
 
 class StandInNodes : public Actor {
  public:
   explicit StandInNodes(const Part& part) : part_(part), ledger_(part.ledger), nodes_(part.machines()) {
     for (uint32_t place = 0; place < nodes_.size(); ++place) {
       nodes_[place].number = part.MachineAt(place);
-      nodes_[place].name = absl::StrCat("stand-in-", nodes_[place].number);
+      nodes_[place].name = Ledger::NameOf(nodes_[place].number);
+      nodes_[place].writes_saved = random_.Fraction();
     }
+    Fill();
   }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override {
     if (message.has_map() && leaders_.Learn(message.map())) FollowMap(now);
     const std::optional<uint32_t> machine = MachineOn(from);
-    if (!machine) return;
+    if (!machine || !Runs(*machine)) return;
     Node& node = NodeNumbered(*machine);
     if (!message.map().shards().empty()) node.map_version = message.map().version();
     for (const auto& request : message.inventory_requests()) List(node, from, request);
     for (const auto& attached : message.attacheds()) Attach(node, attached.scope());
-    for (const auto& verdict : message.verdicts()) Obey(now, node, from, verdict);
+    for (const auto& order : message.copy_orders()) BeginCopy(now, node, order);
+    for (const auto& verdict : message.verdicts()) Obey(now, node, verdict);
+    for (const auto& withdrawal : message.withdrawals()) {
+      if (Accepts(node, withdrawal.scope())) *FrameTo(node, from).add_withdrawn() = withdrawal;
+    }
+    MakeRoom(now, node);
   }
 
   void Disconnected(Instant, const Address& peer) override { leaders_.Doubt(ServerOn(peer)); }
@@ -46,15 +70,22 @@ class StandInNodes : public Actor {
     // Heartbeats are spread evenly. After a stall, at most one round of them is made up.
     next_beat_ = std::max(next_beat_, now - timing_.node_heartbeat);
     for (; next_beat_ <= now; next_beat_ += timing_.node_heartbeat / nodes_.size()) {
-      Beat(nodes_[beats_++ % nodes_.size()]);
+      Node& node = nodes_[beats_++ % nodes_.size()];
+      if (Runs(node.number)) Beat(now, node);
     }
-    if (part_.stage == Stage::kRunning) TestLeases(now);
+    if (running()) {
+      TestLeases(now);
+      Promote();
+    }
+    while (!copies_.empty() && copies_.begin()->first <= now) {
+      ReportCopy(now, copies_.extract(copies_.begin()).mapped());
+    }
     while (!resends_.empty() && resends_.begin()->first <= now) {
-      const auto [due, object] = resends_.extract(resends_.begin()).value();
-      const auto found = proposals_.find(object);
-      if (found != proposals_.end() && found->second.resend_at == due) Resend(now, object, found->second);
+      const auto [due, id] = resends_.extract(resends_.begin()).value();
+      const auto found = proposals_.find(id);
+      if (found != proposals_.end() && found->second.resend_at == due) Resend(now, id, found->second);
     }
-    part_.gauges.busy = part_.stage < Stage::kAuditing || !proposals_.empty();
+    part_.gauges.busy = part_.controls.stage < Stage::kAuditing || !proposals_.empty();
     return std::min({next_beat_, now + 5ms, leaders_.Poll(now, outbox())});
   }
 
@@ -63,37 +94,66 @@ class StandInNodes : public Actor {
     uint64_t epoch = 0;
     uint64_t attachment = 0;
     bool attached = false;
-    std::deque<ObjectNumber> objects;  // The next to be proposed first. Those that were freed linger.
     std::vector<ObjectNumber> listed;
+  };
+
+  struct Queued {
+    ObjectNumber object;
+    Millis used_at;  // Zero if that was before the run.
+  };
+
+  struct Tier {
+    std::deque<Queued> queue;  // The coldest first. Those that were freed linger.
+    int64_t excess = 0;        // Replicas beyond its capacity, less those proposed to make room.
   };
 
   struct Node {
     uint32_t number;
     std::string name;
     uint64_t map_version = 0;
-    int64_t excess = 0;  // Replicas beyond what it began with, less those proposed to make room.
     std::vector<Shard> shards;
-    std::vector<wire::Verdict> freed;  // To be reported with its next heartbeat.
+    Tier tiers[2];
+    double writes_saved = 0;  // In replicas. It is negative when the node has followed others into debt.
+    uint32_t leaving = 0;     // The proposals of a drain.
+    bool drained = false;     // Now, or earlier in the run.
+    std::vector<std::pair<ObjectNumber, uint64_t>> freed;  // To be reported with its next heartbeat.
   };
 
-  enum class Motive { kMakeRoom, kTestLease, kTimeLease };
+  enum class Motive { kMakeRoom, kTestLease, kTimeLease, kDrain };
 
   struct Proposal {
     Node* node;
+    ObjectNumber object;
+    wire::Tier tier;
     Motive motive;
+    Millis used_at;
+    wire::Eviction::Demotion demotion = wire::Eviction::NONE;
     Instant since = kNever;  // Of the wait for an answer.
     Instant resend_at;
-    Address sent_to;
+    uint64_t sent_in_epoch = 0;
   };
 
+  struct Copy {
+    Node* node;
+    ObjectNumber object;
+    uint64_t replica;
+  };
+
+  bool running() const { return part_.controls.stage == Stage::kRunning; }
   Node& NodeNumbered(uint32_t number) { return nodes_[number / part_.count]; }
   bool Plays(uint32_t number) const { return number % part_.count == part_.index; }
+  bool Runs(uint32_t number) const {
+    return ledger_.LifeOf(number) == Life::kRunning || ledger_.LifeOf(number) == Life::kDraining;
+  }
   ShardId ShardFor(ObjectNumber object) const {
     return ShardOf(Ledger::KeyOf(object), leaders_.shard_count());
   }
-  int SideOf(const Node& node, ObjectNumber object) const { return ledger_[object].nodes[1] == node.number; }
-  bool Has(const Node& node, ObjectNumber object) const {
-    return !(ledger_[object].flags & Ledger::kFreed << SideOf(node, object));
+  uint64_t EpochFor(ObjectNumber object) const {
+    return leaders_.map().shards(static_cast<int>(Raw(ShardFor(object)))).epoch();
+  }
+  Replica* PublishedAt(const Node& node, ObjectNumber object, wire::Tier tier) const {
+    Replica* replica = ledger_[object].Find(node.number, tier);
+    return replica != nullptr && replica->state == State::kPublished ? replica : nullptr;
   }
 
   wire::Message& FrameTo(const Node& node, const Address& line) {
@@ -102,54 +162,101 @@ class StandInNodes : public Actor {
     return frame;
   }
 
+  // An item for the object's leader, with its scope and key filled in. Null if there is no telling it.
+  template <typename Item>
+  Item* Tell(const Node& node, ObjectNumber object, Item* (wire::Message::*add)()) {
+    const ShardId id = ShardFor(object);
+    const Shard& shard = node.shards[Raw(id)];
+    if (!shard.attached || leaders_.LeaderOf(id).empty()) return nullptr;
+    Item* item = (FrameTo(node, Line(leaders_.LeaderOf(id), node.number)).*add)();
+    item->mutable_scope()->set_shard(Raw(id));
+    item->mutable_scope()->set_epoch(shard.epoch);
+    item->mutable_scope()->set_attachment(shard.attachment);
+    ToWire(Ledger::KeyOf(object), item->mutable_key());
+    return item;
+  }
+
   void FollowMap(Instant now) {
-    if (nodes_.front().shards.empty()) Fill();
-    for (auto& [object, proposal] : proposals_) {
-      if (proposal.sent_to != leaders_.LeaderOf(ShardFor(object))) Send(now, object, proposal);
+    for (Node& node : nodes_) node.shards.resize(leaders_.shard_count());
+    for (auto& [id, proposal] : proposals_) {
+      if (proposal.sent_in_epoch != EpochFor(proposal.object)) Send(now, id, proposal);
     }
   }
 
   void Fill() {
-    for (Node& node : nodes_) node.shards.resize(leaders_.shard_count());
-    for (ObjectNumber object = 0; object < part_.options.objects; ++object) {
-      const auto [first, second] = ledger_.FirstNodesOf(object);
-      for (const uint32_t number : {first, second}) {
-        if (Plays(number)) NodeNumbered(number).shards[Raw(ShardFor(object))].objects.push_back(object);
+    const MetaBenchOptions& options = part_.options;
+    for (ObjectNumber object = options.objects; object-- > 0;) {
+      for (const uint32_t number : ledger_.FirstNodesOf(object)) {
+        if (Plays(number))
+          NodeNumbered(number).tiers[ledger_.FirstTierOf(object)].queue.push_back({object, 0});
       }
+    }
+    const int64_t per_node = int64_t{Ledger::kHolders} * options.objects / options.nodes;
+    for (Node& node : nodes_) {
+      ledger_.ReplicasAt(node.number) = node.tiers[0].queue.size() + node.tiers[1].queue.size();
+      if (node.number < options.nodes) continue;
+      node.tiers[wire::MEMORY].excess = -per_node / 8;
+      node.tiers[wire::SSD].excess = per_node / 8 - per_node;
     }
   }
 
-  void Beat(Node& node) {
+  void Beat(Instant now, Node& node) {
     wire::Heartbeat heartbeat;
     heartbeat.set_name(node.name);
     heartbeat.set_incarnation(1);
     heartbeat.set_address(Ledger::AddressOf(node.number));
-    heartbeat.set_rack(absl::StrCat("rack-", node.number % 40));
+    heartbeat.set_rack(absl::StrCat("rack-", node.number % Ledger::kRacks));
     heartbeat.set_pool(leaders_.map().pool());
     heartbeat.set_map_version(node.map_version);
-    heartbeat.mutable_stats()->set_memory_bytes(kMemoryBytes);
-    heartbeat.mutable_stats()->set_memory_used_bytes(kMemoryBytes);
-    heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(1000s));
+    heartbeat.set_draining(ledger_.LifeOf(node.number) == Life::kDraining);
+    *heartbeat.mutable_stats() = StatsOf(node);
     for (uint32_t shard = 0; shard < node.shards.size(); ++shard) {
       if (!node.shards[shard].attached) heartbeat.add_unattached_shards(shard);
     }
     for (const Address& server : leaders_.servers()) {
       *FrameTo(node, Line(server, node.number)).mutable_heartbeat() = heartbeat;
     }
-    for (const wire::Verdict& verdict : node.freed) {
-      const Address& leader = leaders_.LeaderOf(ShardId{verdict.scope().shard()});
-      if (!leader.empty()) Report(node, Line(leader, node.number), verdict, wire::ReplicaReport::MISSING);
-    }
+    for (const auto& [object, replica] : node.freed)
+      Report(node, object, replica, wire::ReplicaReport::MISSING);
     node.freed.clear();
+
+    const double replicas_per_day =
+        part_.options.drive_writes_per_day * kSsdBytes / part_.options.object_bytes;
+    const double earned = replicas_per_day * ToSeconds(timing_.node_heartbeat) / ToSeconds(24h);
+    node.writes_saved = std::min(node.writes_saved, kMostWritesSaved) + earned;
+    if (heartbeat.draining()) Drain(now, node);
   }
 
-  void Report(const Node& node, const Address& line, const wire::Verdict& verdict,
-              wire::ReplicaReport::State state) {
-    wire::ReplicaReport& report = *FrameTo(node, line).add_replica_reports();
-    *report.mutable_scope() = verdict.scope();
-    *report.mutable_key() = verdict.key();
-    report.set_replica(verdict.replica());
-    report.set_state(state);
+  // The counters are made up, but as long as those of a node that has run for a while.
+  static wire::NodeStats StatsOf(const Node& node) {
+    static const wire::NodeStats kFull = [] {
+      wire::NodeStats stats;
+      stats.set_memory_bytes(kMemoryBytes);
+      stats.set_memory_used_bytes(kMemoryBytes);
+      stats.set_ssd_bytes(kSsdBytes);
+      stats.set_ssd_used_bytes(kSsdBytes);
+      stats.set_eviction_age_us(ToMicros(1000s));
+      for (const auto set :
+           {&wire::NodeStats::set_payload_bytes_sent, &wire::NodeStats::set_payload_bytes_received,
+            &wire::NodeStats::set_ssd_bytes_written, &wire::NodeStats::set_reserved_bytes,
+            &wire::NodeStats::set_replicas, &wire::NodeStats::set_evictions,
+            &wire::NodeStats::set_memory_reads, &wire::NodeStats::set_ssd_reads}) {
+        (stats.*set)(100'000'000);
+      }
+      for (Duration wait = 100us; wait < 1s; wait += wait / 100) Observe(*stats.mutable_read_latency(), wait);
+      return stats;
+    }();
+    wire::NodeStats stats = kFull;
+    const Tier& ssd = node.tiers[wire::SSD];
+    if (-ssd.excess > static_cast<int64_t>(ssd.queue.size() / 8 + 64)) stats.clear_eviction_age_us();
+    return stats;
+  }
+
+  void Report(const Node& node, ObjectNumber object, uint64_t replica, wire::ReplicaReport::State state) {
+    if (wire::ReplicaReport* report = Tell(node, object, &wire::Message::add_replica_reports)) {
+      report->set_replica(replica);
+      report->set_state(state);
+    }
   }
 
   // The shard, unless the scope is that of a deposed leader.
@@ -160,28 +267,45 @@ class StandInNodes : public Actor {
     return &node.shards[scope.shard()];
   }
 
+  bool Accepts(Node& node, const wire::Scope& scope) {
+    const Shard* shard = Heed(node, scope);
+    return shard != nullptr && shard->attached && scope.attachment() == shard->attachment;
+  }
+
   void List(Node& node, const Address& line, const wire::InventoryRequest& request) {
     Shard* shard = Heed(node, request.scope());
     if (shard == nullptr || request.scope().attachment() < shard->attachment) return;
     if (request.scope().attachment() > shard->attachment) {
-      ledger_.Attachment(node.number, ShardId{request.scope().shard()}) = 0;
+      const ShardId id{request.scope().shard()};
+      ledger_.Attachment(node.number, id) = 0;
       shard->attachment = request.scope().attachment();
       shard->attached = false;
-      for (const ObjectNumber object : shard->objects) __builtin_prefetch(&ledger_[object].flags);
-      std::erase_if(shard->objects, [&](ObjectNumber object) { return !Has(node, object); });
-      shard->listed.assign(shard->objects.begin(), shard->objects.end());
+      shard->listed.clear();
+      for (const Tier& tier : node.tiers) {
+        for (const Queued& queued : tier.queue) {
+          if (ShardFor(queued.object) == id) shard->listed.push_back(queued.object);
+        }
+      }
+      std::ranges::sort(shard->listed);
+      shard->listed.erase(std::ranges::unique(shard->listed).begin(), shard->listed.end());
     }
     if (shard->attached) return;
     wire::Inventory& page = *FrameTo(node, line).add_inventories();
     *page.mutable_scope() = request.scope();
     page.set_page(request.page());
-    const size_t end = std::min((request.page() + 1) * kReplicasPerPage, shard->listed.size());
-    page.set_last(end == shard->listed.size());
-    for (size_t i = request.page() * kReplicasPerPage; i < end; ++i) {
-      const ObjectNumber object = shard->listed[i];
-      wire::Inventory::Replica& replica = *page.add_replicas();
-      replica.set_id(ledger_[object].replicas[SideOf(node, object)]);
-      ledger_.Describe(object, replica.mutable_object());
+    const size_t begin = std::min(request.page() * kReplicasPerPage, shard->listed.size());
+    const auto objects =
+        std::span(shard->listed).subspan(begin, std::min(kReplicasPerPage, shard->listed.size() - begin));
+    page.set_last(begin + objects.size() == shard->listed.size());
+    for (const ObjectNumber object : objects) __builtin_prefetch(ledger_[object].replicas);
+    for (const ObjectNumber object : objects) {
+      for (const Replica& replica : ledger_[object].replicas) {
+        if (replica.node != node.number || replica.state != State::kPublished) continue;
+        wire::Inventory::Replica& listed = *page.add_replicas();
+        listed.set_id(replica.id);
+        listed.set_tier(static_cast<wire::Tier>(replica.tier));
+        ledger_.Describe(object, listed.mutable_object());
+      }
     }
   }
 
@@ -193,57 +317,81 @@ class StandInNodes : public Actor {
     ledger_.Attachment(node.number, ShardId{scope.shard()}) = scope.attachment();
   }
 
-  void Obey(Instant now, Node& node, const Address& line, const wire::Verdict& verdict) {
+  void Obey(Instant now, Node& node, const wire::Verdict& verdict) {
     const ObjectNumber object = Ledger::NumberOf(verdict.key());
-    Ledger::Row& row = ledger_[object];
-    if (verdict.outcome() == wire::Verdict::KEEP) --row.undeclined;
-    Shard* shard = Heed(node, verdict.scope());
-    if (shard == nullptr || !shard->attached || verdict.scope().attachment() != shard->attachment) return;
-    const int side = SideOf(node, object);
-    const bool has = row.replicas[side] == verdict.replica() && Has(node, object);
-    if (verdict.outcome() == wire::Verdict::FREE && has) Free(now, node, object);
-    if (verdict.outcome() == wire::Verdict::FREE) node.freed.push_back(verdict);
-    if (verdict.outcome() == wire::Verdict::KEEP)
-      Keep(now, node, object, FromMicros(verdict.retry_after_us()));
-    if (verdict.outcome() != wire::Verdict::PUBLISHED && verdict.outcome() != wire::Verdict::RECHECK) return;
-
-    Report(node, line, verdict, has ? wire::ReplicaReport::HELD : wire::ReplicaReport::MISSING);
-    const uint16_t held = Ledger::kHeld << side;
-    if (!has || row.flags.fetch_or(held) & held) return;
-    shard->objects.push_back(object);
-    ++node.excess;
-    MakeRoom(now, node);
+    if (verdict.outcome() == wire::Verdict::KEEP) Declined(object);
+    if (!Accepts(node, verdict.scope())) return;
+    Replica* replica = ledger_[object].Find(verdict.replica());
+    const bool has = replica != nullptr && replica->node == node.number && replica->exists();
+    if (verdict.outcome() == wire::Verdict::FREE) {
+      if (has) Free(now, node, object, *replica);
+      node.freed.emplace_back(object, verdict.replica());
+    } else if (verdict.outcome() == wire::Verdict::KEEP) {
+      Keep(now, verdict.replica(), FromMicros(verdict.retry_after_us()));
+    } else if (verdict.outcome() != wire::Verdict::PENDING) {
+      Report(node, object, verdict.replica(), has ? wire::ReplicaReport::HELD : wire::ReplicaReport::MISSING);
+      if (has && replica->state == State::kSealed) Publish(now, node, object, *replica);
+    }
   }
 
-  // A reader raises the lease and then reads the flags; this does the reverse. So one of them sees a
+  void Publish(Instant now, Node& node, ObjectNumber object, Replica& replica) {
+    replica.state = State::kPublished;
+    Tier& tier = node.tiers[replica.tier];
+    tier.queue.push_back({object, ledger_.ToMillis(now)});
+    ++tier.excess;
+    ++ledger_.ReplicasAt(node.number);
+    // The replica that was demoted has become a spare.
+    const Replica* source = replica.tier == wire::SSD ? PublishedAt(node, object, wire::MEMORY) : nullptr;
+    if (const auto found = source ? proposals_.find(source->id) : proposals_.end(); found != proposals_.end())
+      Send(now, found->first, found->second);
+  }
+
+  // A reader raises the lease and then reads the state; this does the reverse. So one of them sees a
   // violation.
-  void Free(Instant now, Node& node, ObjectNumber object) {
+  void Free(Instant now, Node& node, ObjectNumber object, Replica& replica) {
     Ledger::Row& row = ledger_[object];
-    const uint16_t before = row.flags.fetch_or(Ledger::kFreed << SideOf(node, object));
-    if (ledger_.ToMillis(now) < row.leased_until) part_.gauges.Add(kLeaseViolations);
-    if (!(before & Ledger::kEitherFreed)) part_.gauges.Add(kEvictions);
-    --node.excess;
+    const uint64_t id = replica.id;
+    const uint8_t tier = replica.tier;
+    const bool was_published = replica.state.exchange(State::kFreed) == State::kPublished;
+    if (ledger_.ToMillis(now) < replica.leased_until) part_.gauges.Add(kLeaseViolations);
+    if (!was_published) return;
+    --node.tiers[tier].excess;
+    --ledger_.ReplicasAt(node.number);
 
-    const auto found = proposals_.find(object);
-    if (found == proposals_.end() || found->second.node != &node) return;
+    const auto found = proposals_.find(id);
+    const bool made_way = row.flags & Ledger::kDrained && node.drained;
+    const bool spare = PublishedAt(node, object, OtherThan(tier)) != nullptr;
+    if (!spare && !made_way && !(row.flags.fetch_or(Ledger::kEvicted) & Ledger::kEvicted))
+      part_.gauges.Add(kEvictions);
+    if (found == proposals_.end()) return;
     Answered(now, found->second);
-    Withdraw(object);
+    if (spare || made_way) Declined(object);
+    EndProposal(id);
   }
 
-  void Keep(Instant now, Node& node, ObjectNumber object, Duration retry_after) {
-    const auto found = proposals_.find(object);
-    if (found == proposals_.end() || found->second.node != &node || found->second.since == kNever) return;
+  // An Eviction has been answered, and the object stays.
+  void Declined(ObjectNumber object) {
+    std::atomic<uint16_t>& undeclined = ledger_[object].undeclined;
+    for (uint16_t count = undeclined; count > 0 && !undeclined.compare_exchange_weak(count, count - 1);) {
+    }
+  }
+
+  void Keep(Instant now, uint64_t id, Duration retry_after) {
+    const auto found = proposals_.find(id);
+    if (found == proposals_.end() || found->second.since == kNever) return;
     Proposal& proposal = found->second;
     const Instant sent_at = proposal.since;
     Answered(now, proposal);
     if (proposal.motive == Motive::kMakeRoom) part_.gauges.Add(kEvictionsDeclined);
+    if (proposal.motive == Motive::kDrain)
+      return ResendAt(now + std::max(retry_after, timing_.resend / 2), id, proposal);
     // More than the lease that is being timed: another reader has come, or the shard is being rebuilt.
-    if (proposal.motive != Motive::kTimeLease || retry_after > timing_.max_lease / 4) return Withdraw(object);
+    if (proposal.motive != Motive::kTimeLease || retry_after > timing_.max_lease / 4) return EndProposal(id);
     // The leader measured the time left after the proposal was first sent, so its lease ends no sooner.
     const Millis kept_until = ledger_.ToMillis(sent_at + retry_after);
-    RaiseTo(part_.gauges.overstay, kept_until - std::min<Millis>(kept_until, ledger_[object].asked_until));
-    proposal.resend_at = now + retry_after;
-    resends_.emplace(proposal.resend_at, object);
+    RaiseTo(part_.gauges.overstay,
+            kept_until - std::min<Millis>(kept_until, ledger_[proposal.object].asked_until));
+    ResendAt(now + retry_after, id, proposal);
   }
 
   void Answered(Instant now, Proposal& proposal) {
@@ -251,65 +399,157 @@ class StandInNodes : public Actor {
     if (since != kNever) part_.gauges.Waited(kEvictionWait, now - since);
   }
 
-  void Withdraw(ObjectNumber object) {
-    const Proposal proposal = proposals_.extract(object).mapped();
-    proposal.node->excess += proposal.motive == Motive::kMakeRoom;
+  void EndProposal(uint64_t id) {
+    const Proposal proposal = proposals_.extract(id).mapped();
+    proposal.node->tiers[proposal.tier].excess += proposal.motive == Motive::kMakeRoom;
+    proposal.node->leaving -= proposal.motive == Motive::kDrain;
   }
 
-  // Two proposals for each Put let it catch up after some were declined.
-  void MakeRoom(Instant now, Node& node) {
-    for (int tries = 0, proposed = 0; tries < 64 && proposed < 2 && node.excess > 0; ++tries) {
-      std::deque<ObjectNumber>& objects = node.shards[random_.Below(node.shards.size())].objects;
-      while (!objects.empty() && !Has(node, objects.front())) objects.pop_front();
-      if (objects.empty()) continue;
-      objects.push_back(objects.front());
-      objects.pop_front();
-      proposed += Propose(now, node, objects.back(), Motive::kMakeRoom);
-    }
-  }
-
-  void TestLeases(Instant now) {
-    for (; next_pin_ < ledger_.pins(); ++next_pin_) {
-      const Ledger::Pin pin = ledger_.PinAt(next_pin_);
-      if (pin.asked_at == 0 || ledger_.FromMillis(pin.asked_at) + timing_.max_lease * 9 / 10 > now) return;
-      const uint32_t number = ledger_[pin.object].nodes[0];
-      if (!Plays(number) || !Has(NodeNumbered(number), pin.object)) continue;
-      const Motive motive = pin.object % kTestsPerTiming == 0 ? Motive::kTimeLease : Motive::kTestLease;
-      part_.gauges.Add(kLeasesTested, Propose(now, NodeNumbered(number), pin.object, motive));
-    }
-  }
-
-  bool Propose(Instant now, Node& node, ObjectNumber object, Motive motive) {
-    const auto [proposal, added] = proposals_.try_emplace(object, Proposal{&node, motive});
-    if (!added) return false;
-    node.excess -= motive == Motive::kMakeRoom;
-    ledger_[object].flags |= Ledger::kProposed;
-    Send(now, object, proposal->second);
+  // The tier's coldest replica goes to the back of its queue, and is proposed unless it has been read since
+  // it last did. Returns false if there is none.
+  bool ProposeColdest(Instant now, Node& node, wire::Tier tier, Motive motive) {
+    std::deque<Queued>& queue = node.tiers[tier].queue;
+    while (!queue.empty() && PublishedAt(node, queue.front().object, tier) == nullptr) queue.pop_front();
+    if (queue.empty()) return false;
+    const auto [object, used_at] = queue.front();
+    queue.pop_front();
+    const Millis read_at = ledger_[object].read_at;
+    queue.push_back({object, std::max(used_at, read_at)});
+    if (read_at <= used_at || motive == Motive::kDrain) Propose(now, {&node, object, tier, motive, used_at});
     return true;
   }
 
-  void Resend(Instant now, ObjectNumber object, Proposal& proposal) {
-    if (proposal.since != kNever) leaders_.Doubt(proposal.sent_to);
-    Send(now, object, proposal);
+  void MakeRoom(Instant now, Node& node) {
+    for (const wire::Tier tier : {wire::MEMORY, wire::SSD}) {
+      for (int tries = 0; running() && tries < 64 && node.tiers[tier].excess > 0; ++tries) {
+        if (!ProposeColdest(now, node, tier, Motive::kMakeRoom)) break;
+      }
+    }
   }
 
-  void Send(Instant now, ObjectNumber object, Proposal& proposal) {
-    proposal.since = std::min(proposal.since, now);
-    proposal.resend_at = now + std::clamp(now - proposal.since, timing_.resend, 10 * timing_.resend);
-    resends_.emplace(proposal.resend_at, object);
-    const Node& node = *proposal.node;
-    const ShardId id = ShardFor(object);
-    const Shard& shard = node.shards[Raw(id)];
-    proposal.sent_to = leaders_.LeaderOf(id);
-    if (!shard.attached || proposal.sent_to.empty()) return;
+  void Drain(Instant now, Node& node) {
+    node.drained = true;
+    const uint64_t window = kDrainWindowBytes / part_.options.object_bytes;
+    for (uint64_t tries = 0; tries < window && node.leaving < window; ++tries) {
+      for (const wire::Tier tier : {wire::MEMORY, wire::SSD}) ProposeColdest(now, node, tier, Motive::kDrain);
+    }
+  }
 
-    ++ledger_[object].undeclined;
-    wire::Eviction& eviction = *FrameTo(node, Line(proposal.sent_to, node.number)).add_evictions();
-    eviction.mutable_scope()->set_shard(Raw(id));
-    eviction.mutable_scope()->set_epoch(shard.epoch);
-    eviction.mutable_scope()->set_attachment(shard.attachment);
-    ToWire(Ledger::KeyOf(object), eviction.mutable_key());
-    eviction.set_replica(ledger_[object].replicas[SideOf(node, object)]);
+  // The object's first node that runs, if this process plays it.
+  std::optional<std::pair<Node*, wire::Tier>> FirstHolderOf(ObjectNumber object) {
+    for (const Replica& replica : ledger_[object].replicas) {
+      if (replica.state != State::kPublished || !Runs(replica.node)) continue;
+      if (!Plays(replica.node)) break;
+      return std::pair(&NodeNumbered(replica.node), static_cast<wire::Tier>(replica.tier));
+    }
+    return std::nullopt;
+  }
+
+  void TestLeases(Instant now) {
+    for (; const auto lease = ledger_.long_leases().At(next_long_lease_); ++next_long_lease_) {
+      if (ledger_.FromMillis(lease->at) + timing_.max_lease * 9 / 10 > now) return;
+      const auto holder = FirstHolderOf(lease->object);
+      if (!holder) continue;
+      const Motive motive = lease->object % kTestsPerTiming == 0 ? Motive::kTimeLease : Motive::kTestLease;
+      part_.gauges.Add(kLeasesTested, Propose(now, {holder->first, lease->object, holder->second, motive}));
+    }
+  }
+
+  void Promote() {
+    for (; const auto reread = ledger_.rereads().At(next_reread_); ++next_reread_) {
+      const auto holder = FirstHolderOf(reread->object);
+      if (!holder || ledger_[reread->object].Find(holder->first->number, wire::MEMORY) != nullptr) continue;
+      const Replica* source = PublishedAt(*holder->first, reread->object, wire::SSD);
+      if (source == nullptr) continue;
+      if (auto* request = Tell(*holder->first, reread->object, &wire::Message::add_copy_requests))
+        request->set_source(source->id);
+    }
+  }
+
+  bool Propose(Instant now, Proposal proposal) {
+    Node& node = *proposal.node;
+    const Replica* replica = PublishedAt(node, proposal.object, proposal.tier);
+    if (replica == nullptr || proposals_.contains(replica->id)) return false;
+    if (proposal.motive == Motive::kMakeRoom && proposal.tier == wire::MEMORY) {
+      const bool admitted = node.writes_saved > 0 || part_.options.drive_writes_per_day == 0;
+      proposal.demotion = admitted ? wire::Eviction::WANTED : wire::Eviction::TO_MATCH;
+    }
+    node.tiers[proposal.tier].excess -= proposal.motive == Motive::kMakeRoom;
+    node.leaving += proposal.motive == Motive::kDrain;
+    Send(now, replica->id, proposals_[replica->id] = proposal);
+    return true;
+  }
+
+  void Resend(Instant now, uint64_t id, Proposal& proposal) {
+    const Life life = ledger_.LifeOf(proposal.node->number);
+    const bool called_off = proposal.motive == Motive::kDrain && life != Life::kDraining;
+    if (life == Life::kDead || (called_off && proposal.since == kNever)) return EndProposal(id);
+    if (proposal.since != kNever) leaders_.Doubt(leaders_.LeaderOf(ShardFor(proposal.object)));
+    Send(now, id, proposal);
+  }
+
+  void ResendAt(Instant when, uint64_t id, Proposal& proposal) {
+    resends_.emplace(proposal.resend_at = when, id);
+  }
+
+  void Send(Instant now, uint64_t id, Proposal& proposal) {
+    const Node& node = *proposal.node;
+    if (!Runs(node.number)) return;
+    proposal.since = std::min(proposal.since, now);
+    ResendAt(now + std::clamp(now - proposal.since, timing_.resend, 10 * timing_.resend), id, proposal);
+    proposal.sent_in_epoch = EpochFor(proposal.object);
+    wire::Eviction* eviction = Tell(node, proposal.object, &wire::Message::add_evictions);
+    if (eviction == nullptr) return;
+
+    Ledger::Row& row = ledger_[proposal.object];
+    ++row.undeclined;
+    eviction->set_replica(id);
+    if (proposal.motive == Motive::kMakeRoom)
+      eviction->set_idle_us(ToMicros(now - ledger_.FromMillis(proposal.used_at)));
+    eviction->set_leaving(proposal.motive == Motive::kDrain);
+    eviction->set_spare(PublishedAt(node, proposal.object, OtherThan(proposal.tier)) != nullptr);
+    if (eviction->leaving()) row.flags |= Ledger::kDrained;
+    if (eviction->spare() || eviction->leaving()) return;
+    eviction->set_demotion(proposal.demotion);
+    row.flags |= Ledger::kProposed;
+  }
+
+  void BeginCopy(Instant now, Node& node, const wire::CopyOrder& order) {
+    if (!Accepts(node, order.scope())) return;
+    if (order.purpose() == wire::CopyOrder::FAN_OUT) return part_.gauges.Add(kFanOutCopies);
+    const ObjectNumber object = Ledger::NumberOf(order.object().key());
+    Ledger::Row& row = ledger_[object];
+    if (const auto found = proposals_.find(order.source().replica());
+        found != proposals_.end() && order.tier() == wire::SSD) {
+      Answered(now, found->second);
+      Declined(object);
+      ResendAt(now + timing_.claim_term, found->first, found->second);
+    }
+    if (row.Find(order.replica()) != nullptr) return;  // A repeat.
+    if (row.Find(node.number, order.tier()) != nullptr ||
+        !row.Seal(order.replica(), node.number, order.tier()))
+      return Progress({&node, object, order.replica()}, wire::CopyProgress::FAILED);
+
+    node.writes_saved -= order.tier() == wire::SSD;
+    part_.gauges.Add(order.purpose() == wire::CopyOrder::REPAIR ? kRepairs
+                     : order.tier() == wire::SSD                ? kDemotions
+                                                                : kPromotions);
+    copies_.emplace(now + part_.chunk_time(), Copy{&node, object, order.replica()});
+  }
+
+  // Until the copy has had its verdict.
+  void ReportCopy(Instant now, const Copy& copy) {
+    const Replica* replica = ledger_[copy.object].Find(copy.replica);
+    if (replica == nullptr || replica->state != State::kSealed || !Runs(copy.node->number)) return;
+    Progress(copy, wire::CopyProgress::SEALED);
+    copies_.emplace(now + timing_.resend, copy);
+  }
+
+  void Progress(const Copy& copy, wire::CopyProgress::State state) {
+    if (wire::CopyProgress* progress = Tell(*copy.node, copy.object, &wire::Message::add_copy_progress)) {
+      progress->set_replica(copy.replica);
+      progress->set_state(state);
+    }
   }
 
   const Part part_;
@@ -318,11 +558,13 @@ class StandInNodes : public Actor {
   Random random_{FreshSeed()};
   Leaders leaders_{part_.seeds, timing_, random_};
   std::vector<Node> nodes_;
-  absl::flat_hash_map<ObjectNumber, Proposal> proposals_;
-  absl::btree_set<std::pair<Instant, ObjectNumber>> resends_;
+  absl::flat_hash_map<uint64_t, Proposal> proposals_;  // By replica.
+  absl::btree_set<std::pair<Instant, uint64_t>> resends_;
+  absl::btree_multimap<Instant, Copy> copies_;  // By when each is next reported.
   Instant next_beat_{};
   uint64_t beats_ = 0;
-  uint64_t next_pin_ = 0;
+  uint64_t next_long_lease_ = 0;
+  uint64_t next_reread_ = 0;
 };
 
 }  // namespace

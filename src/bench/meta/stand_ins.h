@@ -13,19 +13,32 @@
 
 namespace kvtarn::bench {
 
+// How the parent steers the driver processes, in shared memory.
+struct Controls {
+  std::atomic<Stage> stage = Stage::kLoading;
+  std::atomic<int> load = 1;  // A multiple of the options' rates.
+  std::atomic<bool> takes_long_leases = false;
+  std::atomic<uint32_t> removes = 0;  // How many the clients are to have begun, together.
+};
+
 struct Part {
   const MetaBenchOptions& options;
   std::vector<Address> seeds;
   Ledger& ledger;
-  const std::atomic<Stage>& stage;
-  const std::atomic<int>& load;      // A multiple of the options' rates.
-  const std::atomic<bool>& pinning;  // Whether the long leases are being taken.
+  const Controls& controls;
   Gauges& gauges;
-  uint32_t index;  // It plays the machines whose number leaves this remainder, divided by `count`.
+  uint32_t all_machines;  // Of its kind.
+  uint32_t index;         // It plays the machines whose number leaves this remainder, divided by `count`.
   uint32_t count;
 
-  uint32_t machines() const { return (options.nodes - index + count - 1) / count; }
+  uint32_t ShareOf(uint32_t total) const { return (total + count - 1 - index) / count; }
+  uint32_t machines() const { return ShareOf(all_machines); }
   uint32_t MachineAt(uint32_t place) const { return place * count + index; }
+  Duration chunk_time() const { return FromSeconds(options.chunk_ms / 1e3); }
+  // How long an object that nobody reads stays in memory.
+  Duration memory_age() const {
+    return FromSeconds(ledger.objects_in_memory() / (controls.load * options.puts_per_s + 1));
+  }
 };
 
 // The machine's own connection to the server.

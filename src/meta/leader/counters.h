@@ -51,7 +51,16 @@ namespace kvtarn::meta {
   X(attachments_opened)                                                                           \
   X(attachments_dropped)                                                                          \
   X(requests_shed)                                                                                \
-  X(requests_misdirected)
+  X(requests_misdirected)                                                                         \
+  X(received_frames) /* From clients and nodes. The rest count the items in them. */              \
+  X(received_heartbeats)                                                                          \
+  X(received_lookups)                                                                             \
+  X(received_claims)                                                                              \
+  X(received_publishes)                                                                           \
+  X(received_reports)                                                                             \
+  X(received_evictions)                                                                           \
+  X(received_copy_items)                                                                          \
+  X(received_withdrawals)
 
 struct Counters {
 #define KVTARN_DECLARE(name) uint64_t name = 0;

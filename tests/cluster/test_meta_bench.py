@@ -1,0 +1,37 @@
+"""`kvtarn bench meta` runs, and carries each of its faults through. What it measures is never asserted."""
+
+import json
+
+from harness import run, wait_until
+
+SMALL = ["--nodes=10", "--lookups=2000", "--seconds=1", "--drivers=1"]
+
+
+def bench_meta(tmp_path, *flags: str) -> dict:
+    (folder := tmp_path / "bench").mkdir()
+    report = json.loads(
+        run("bench", "meta", "--json", *flags, env={"TMPDIR": str(folder)}, timeout=300).stdout
+    )
+    assert report["lost_objects"] == report["lease_violations"] == report["wrong_answers"] == 0
+    wait_until(lambda: not list(folder.iterdir()), "the pool's folder to go")
+    return report
+
+
+def test_leases_are_tested_across_a_failover(tmp_path):
+    report = bench_meta(tmp_path, *SMALL, "--objects=50000", "--puts=500", "--kill-leader", "--leases=5000")
+    assert report["live_leases"] > 0
+    assert report["leases_tested"] > 0
+    assert report["objects_audited"] > 50000
+    assert report["evictions_per_s"] > 0
+
+
+def test_removes_a_drain_and_a_repair_are_carried_through(tmp_path):
+    faults = ["removes", "drain", "node"]
+    flags = [f"--fault={fault}" for fault in faults]
+    report = bench_meta(tmp_path, *SMALL, "--objects=5000", "--puts=50", "--chunk-ms=1", *flags)
+    removes, drain, node = (report[f"fault_{i}_{fault}"] for i, fault in enumerate(faults, 1))
+    assert removes["finished"] and removes["longest_remove_ms"] != "inf"
+    assert drain["finished"] and drain["copies"] > 0
+    assert node["finished"] and node["copies"] > 0
+    assert report["demotions_per_s"] > 0
+    assert report["fault_lookup_p99_ms"] > 0
