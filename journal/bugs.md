@@ -228,6 +228,11 @@ No test has ever seen a client return a wrong byte.
 - **A writer could make a leader keep any amount of memory.** Each claim kept up to 4,096 waiters for as long as it was renewed, and
   each waiter 32 addresses of any length. A shard now keeps 32,768 waiters in all, and only hashes of the addresses. *Found by*
   reading the code. *Missed by* every layer of tests.
+- **500 Removes at once stalled a pool of 1,800 nodes for 10 s.** Each Remove was a message to every node, all made in one turn, and
+  made again every 100 ms for the nodes whose answers were still queued. That is 900,000 messages each way before any repeat, and
+  lookups timed out behind them. Removes now share one batch for each shard, sent a few nodes at a time under the server's budget
+  for background work ([remove.md](remove.md)). *Found by* trying it; `kvtarn bench meta --fault removes` now does, and
+  `RemoveTest.ABurstSharesItsMessagesAndIsSentToAFewNodesAtATime` counts the messages. *Missed by* every test, whose pools are small.
 
 ## Nodes and disks
 

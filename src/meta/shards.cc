@@ -9,8 +9,8 @@ namespace {
 
 using Priority = Tenure::Priority;
 
-// Work that grows with the index is done in steps of a small part of this, this far apart.
-constexpr Duration kChoreInterval = 1ms;
+// What one step of sending withdrawals may do. Passing over a node costs one, and each key sent costs three.
+constexpr size_t kWithdrawalWorkPerStep = 1024;
 
 void Count(const wire::Message& message, Counters& counters) {
   ++counters.received_frames;
@@ -142,7 +142,7 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
   each(message.copy_requests(),
        [](Leader& leader, Slot slot, const wire::CopyRequest& item) { leader.copies.Request(slot, item); });
   each(message.evictions(), Evict);
-  each(message.withdrawn(), [](Leader& leader, Slot slot, const wire::Withdrawal& item) {
+  each_in_scope(message.withdrawn(), [](Leader& leader, Slot slot, const wire::Withdrawal& item) {
     leader.withdrawals.Withdrawn(slot, item);
   });
 }
@@ -192,19 +192,38 @@ Instant Shards::Poll(Instant now) {
   return std::min(next, DoChores(now));
 }
 
+// The leaders that have chores take turns, a step each.
 Instant Shards::DoChores(Instant now) {
-  const Instant due = std::ranges::min(chores_due_);
-  if (std::max(due, next_chores_) > now) return std::max(due, next_chores_);
-  next_chores_ = now + kChoreInterval;
+  const Instant due = std::max(std::ranges::min(chores_due_), chore_budget_.NextStep(now));
+  if (due > now) return due;
+  chore_budget_.Step(now);
+  do {
+    last_chores_ = (last_chores_ + 1) % commons_->shard_count;
+  } while (chores_due_[last_chores_] > now);
 
-  for (uint32_t i = 1; i <= commons_->shard_count; ++i) {
-    const uint32_t shard = (last_chores_ + i) % commons_->shard_count;
-    if (chores_due_[shard] > now) continue;
-    last_chores_ = shard;
-    Wake(ShardId{shard})->DoChores();
-    break;
+  Leader& leader = *Wake(ShardId{last_chores_});
+  if (!leader.tenure.Admits(Priority::kBackground)) return now;
+  // Each kind of chore gets every other step, if the leader has both.
+  leader.sends_withdrawals_next ^= true;
+  const bool sends =
+      leader.withdrawals.due() <= now && (leader.sends_withdrawals_next || leader.WalkDue() > now);
+  sends ? SendWithdrawals() : leader.Walk();
+  return now;
+}
+
+// A frame costs more than the items in it, so all the leaders here go round the nodes together.
+void Shards::SendWithdrawals() {
+  const Instant now = commons_->now;
+  std::vector<Leader*> askers;
+  for (const auto& leader : leaders_) {
+    if (leader && leader->withdrawals.due() <= now && leader->tenure.Admits(Priority::kBackground))
+      askers.push_back(Wake(leader->tenure.shard()));
   }
-  return next_chores_;
+  for (size_t work = 0; work < kWithdrawalWorkPerStep && !askers.empty();) {
+    last_asked_ = (last_asked_ + 1) % std::max(commons_->fleet.size(), 1U);
+    for (Leader* leader : askers) work += 1 + 3 * leader->withdrawals.Ask(NodeId{last_asked_});
+    std::erase_if(askers, [&](const Leader* leader) { return leader->withdrawals.due() > now; });
+  }
 }
 
 uint32_t Shards::nodes_heard() const { return commons_->fleet.heard(); }

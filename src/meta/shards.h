@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "base/timing.h"
+#include "meta/leader/time_budget.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
 
@@ -55,6 +56,7 @@ class Shards : public Replicated {
   // The leader of the shard, about to be used; or null.
   Leader* Wake(ShardId shard);
   Instant DoChores(Instant now);
+  void SendWithdrawals();
 
   std::unique_ptr<Commons> commons_;
   std::vector<std::unique_ptr<Index>> indexes_;
@@ -63,7 +65,8 @@ class Shards : public Replicated {
   std::vector<Instant> chores_due_;               // By shard.
   uint64_t generations_version_ = 0;
   uint32_t last_chores_ = 0;  // The shard whose turn it last was.
-  Instant next_chores_{};
+  uint32_t last_asked_ = 0;   // The node that was last sent withdrawals.
+  TimeBudget chore_budget_;
 };
 
 }  // namespace kvtarn::meta

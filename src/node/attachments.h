@@ -29,15 +29,21 @@ class Attachments {
   bool ServesReads(const Key& key) const;
   std::vector<ShardId> Unattached() const;
 
-  // These two are for a key whose shard is attached.
+  // These are for a key whose shard is attached.
   const Address& LeaderOf(const Key& key) const { return ShardFor(key).leader; }
   // Adds an item about a replica to the leader's batch, with its scope and key filled in:
   //   Tell(key, &wire::Message::add_evictions).set_replica(id);
   template <typename Item>
   Item& Tell(const Key& key, Item* (wire::Message::*add)()) {
+    Item& item = TellLeaderOf(key, add);
+    ToWire(key, item.mutable_key());
+    return item;
+  }
+  // The same for an item that has only a scope.
+  template <typename Item>
+  Item& TellLeaderOf(const Key& key, Item* (wire::Message::*add)()) {
     Item& item = *(outbox_.To(LeaderOf(key)).*add)();
     FillScope(ShardOf(key, shard_count()), item.mutable_scope());
-    ToWire(key, item.mutable_key());
     return item;
   }
   void Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state);

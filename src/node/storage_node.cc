@@ -48,9 +48,7 @@ void StorageNode::Receive(Instant now, const Address& from, const wire::Message&
   for (const auto& verdict : message.verdicts()) {
     if (attachments_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
   }
-  for (const auto& request : message.withdrawals()) {
-    if (attachments_.Accept(from, request.scope(), FromWire(request.key()))) withdrawals_.Begin(now, request);
-  }
+  for (const auto& request : message.withdrawals()) withdrawals_.Begin(now, from, request);
 }
 
 bool StorageNode::JoinOrMatchPool(const Address& from, const wire::ShardMap& map) {

@@ -3,18 +3,18 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
-namespace {
 
-constexpr size_t kMostUnanswered = 4096;  // The leaders repeat the rest.
-
-}  // namespace
-
-void Withdrawals::Begin(Instant now, const wire::Withdrawal& request) {
-  const Name name{FromWire(request.key()), FromWire(request.horizon())};
-  for (const ReplicaId id : table_.BornBefore(name.first, name.second)) {
-    if (Replica* replica = table_.Find(id)) Withdraw(now, *replica);
+void Withdrawals::Begin(Instant now, const Address& from, const wire::Withdrawal& request) {
+  const auto in_scope = [&](const auto& removed) {
+    return attachments_.Accept(from, request.scope(), FromWire(removed.key()));
+  };
+  if (request.removed().empty() || !std::ranges::all_of(request.removed(), in_scope)) return;
+  for (const auto& removed : request.removed()) {
+    for (const ReplicaId id : table_.BornBefore(FromWire(removed.key()), FromWire(removed.horizon()))) {
+      if (Replica* replica = table_.Find(id)) Withdraw(now, *replica);
+    }
   }
-  if (unanswered_.size() < kMostUnanswered) unanswered_.insert(name);
+  unanswered_[request.scope().shard()] = request;
 }
 
 void Withdrawals::Withdraw(Instant now, Replica& replica) {
@@ -27,16 +27,21 @@ void Withdrawals::Withdraw(Instant now, Replica& replica) {
 }
 
 void Withdrawals::Poll() {
-  absl::erase_if(unanswered_, [&](const Name& name) {
-    if (!attachments_.IsOpen(name.first)) return true;
-    if (!IsDurable(name) && !KVTARN_MUTANT("withdrawal_not_durable")) return false;
-    ToWire(name.second, attachments_.Tell(name.first, &wire::Message::add_withdrawn).mutable_horizon());
+  absl::erase_if(unanswered_, [&](const auto& entry) {
+    const wire::Withdrawal& request = entry.second;
+    const Key key = FromWire(request.removed(0).key());
+    if (!attachments_.IsOpen(key)) return true;
+    const auto durable = [&](const auto& removed) { return IsDurable(removed); };
+    if (!std::ranges::all_of(request.removed(), durable) && !KVTARN_MUTANT("withdrawal_not_durable"))
+      return false;
+    attachments_.TellLeaderOf(key, &wire::Message::add_withdrawn).set_id(request.id());
     return true;
   });
 }
 
-bool Withdrawals::IsDurable(const Name& name) const {
-  return std::ranges::none_of(table_.BornBefore(name.first, name.second), [&](ReplicaId id) {
+bool Withdrawals::IsDurable(const wire::Withdrawal::Removed& removed) const {
+  const std::vector<ReplicaId> ids = table_.BornBefore(FromWire(removed.key()), FromWire(removed.horizon()));
+  return std::ranges::none_of(ids, [&](ReplicaId id) {
     const Replica* replica = table_.Find(id);
     return replica != nullptr ? replica->catalogued : table_.Lingers(id);
   });

@@ -2,7 +2,7 @@
 // restart, and then says so. Their replicas may be under a lease, so they stay readable until they are freed.
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include "node/attachments.h"
 #include "node/inquiries.h"
@@ -17,23 +17,21 @@ class Withdrawals {
               Inquiries& inquiries)
       : table_(table), attachments_(attachments), intake_(intake), ssd_(ssd), inquiries_(inquiries) {}
 
-  // For a request whose scope has been accepted.
-  void Begin(Instant now, const wire::Withdrawal& request);
+  void Begin(Instant now, const Address& from, const wire::Withdrawal& request);
   // Answers those that the disk has finished with.
   void Poll();
 
  private:
-  using Name = std::pair<Key, Birth>;
-
   void Withdraw(Instant now, Replica& replica);
-  bool IsDurable(const Name& name) const;
+  bool IsDurable(const wire::Withdrawal::Removed& removed) const;
 
   ReplicaTable& table_;
   Attachments& attachments_;
   Intake& intake_;
   SsdTier& ssd_;
   Inquiries& inquiries_;
-  absl::btree_set<Name> unanswered_;
+  // By shard. A leader has one batch out at a time, so a new one replaces the last.
+  absl::btree_map<uint32_t, wire::Withdrawal> unanswered_;
 };
 
 }  // namespace kvtarn::node

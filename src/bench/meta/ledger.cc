@@ -4,6 +4,8 @@
 #include <absl/strings/str_cat.h>
 #include <sys/mman.h>
 
+#include <iostream>
+
 #include "base/check.h"
 #include "bench/tape.h"
 #include "meta/control/record.h"
@@ -11,6 +13,8 @@
 #include "wire/convert.h"
 
 namespace kvtarn::bench {
+
+constexpr uint64_t kMostLossesShown = 10;
 
 using State = Ledger::Replica::State;
 
@@ -143,7 +147,16 @@ Ledger::Audit Ledger::TakeAudit() const {
     if (!(flags & kStored) || flags & kRemoved) continue;
     const bool evicted = flags & kEvicted;
     audit.kept += !evicted;
-    audit.lost += evicted ? !(flags & kProposed) : (flags & kMissed) != 0;
+    if (evicted ? flags & kProposed : !(flags & kMissed)) continue;
+    if (++audit.lost > kMostLossesShown) continue;
+    const auto object = static_cast<ObjectNumber>(&row - rows_.data());
+    std::cerr << "lost " << ToString(KeyOf(object)) << (evicted ? ": freed unproposed;" : ": missed;");
+    for (const Replica& replica : row.replicas) {
+      if (replica.state == State::kVacant) continue;
+      std::cerr << " " << NameOf(replica.node) << "/" << wire::Tier_Name(replica.tier)
+                << (replica.exists() ? "" : "/freed");
+    }
+    std::cerr << "\n";
   }
   return audit;
 }

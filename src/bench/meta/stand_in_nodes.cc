@@ -55,7 +55,10 @@ class StandInNodes : public Actor {
     for (const auto& order : message.copy_orders()) BeginCopy(now, node, order);
     for (const auto& verdict : message.verdicts()) Obey(now, node, verdict);
     for (const auto& withdrawal : message.withdrawals()) {
-      if (Accepts(node, withdrawal.scope())) *FrameTo(node, from).add_withdrawn() = withdrawal;
+      if (!Accepts(node, withdrawal.scope())) continue;
+      wire::Withdrawal& answer = *FrameTo(node, from).add_withdrawn();
+      *answer.mutable_scope() = withdrawal.scope();
+      answer.set_id(withdrawal.id());
     }
     MakeRoom(now, node);
   }

@@ -23,10 +23,11 @@ struct Leader {
                      withdrawals.Poll(), fan_out.Poll()});
   }
 
-  // Chores walk the index, so the server lets only one leader at a time take a step of them.
-  Instant ChoresDue() { return sweeper.HasWork() ? tenure.now() : repairs.due(); }
-  void DoChores() {
-    if (!tenure.Admits(Tenure::Priority::kBackground)) return;
+  // Chores are the work that grows with the index or the fleet: sending withdrawals, and walking the index to
+  // sweep and repair it. They are done in small steps, which the server paces (time_budget.h).
+  Instant ChoresDue() { return std::min(withdrawals.due(), WalkDue()); }
+  Instant WalkDue() { return sweeper.HasWork() ? tenure.now() : repairs.due(); }
+  void Walk() {
     if (sweeper.HasWork()) sweeper.Step();
     repairs.Step();
   }
@@ -43,6 +44,7 @@ struct Leader {
   Sweeper sweeper{tenure, attachments, removals};
   FanOut fan_out{tenure, attachments};
   absl::btree_map<ReplicaId, Instant> rechecks;  // Until when further complaints are ignored.
+  bool sends_withdrawals_next = false;
 };
 
 // lookups.cc

@@ -1,5 +1,6 @@
 #include "meta/leader/withdrawals.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "wire/convert.h"
 
@@ -15,16 +16,16 @@ constexpr int kResendsOfPatience = 12;
 void Withdrawals::Await(const Key& key, Birth horizon, const Caller& remover) {
   if (awaited_.size() >= kMaxAwaited && !awaited_.contains({key, horizon}))
     return Defer(tenure_.commons().outbox, remover.peer, remover.tag, wire::Deferral::OVERLOADED);
-  Awaited& awaited = awaited_.try_emplace({key, horizon}, Awaited{.repeat_at = tenure_.now()}).first->second;
+  Awaited& awaited = awaited_[{key, horizon}];
   awaited.remover = remover;
   awaited.give_up_at = tenure_.now() + kResendsOfPatience * tenure_.timing().resend;
+  next_give_up_ = std::min(next_give_up_, awaited.give_up_at);
 }
 
 void Withdrawals::Withdrawn(Slot from, const wire::Withdrawal& answer) {
-  const auto found = awaited_.find({FromWire(answer.key()), FromWire(answer.horizon())});
-  if (found == awaited_.end()) return;
-  found->second.answered.resize(tenure_.fleet().size());
-  found->second.answered[Raw(attachments_.NodeIdOf(from))] = true;
+  if (!batch_ || batch_->id != answer.id() || !attachments_.IsOpen(from)) return;
+  batch_->answered.resize(tenure_.fleet().size());
+  batch_->answered[Raw(attachments_.NodeIdOf(from))] = true;
 }
 
 bool Withdrawals::Covers(const Object& object) const {
@@ -32,50 +33,71 @@ bool Withdrawals::Covers(const Object& object) const {
   return later != awaited_.end() && later->first.first == object.key;
 }
 
-Instant Withdrawals::Poll() {
-  const Instant now = tenure_.now();
-  Instant next = kNever;
-  for (auto each = awaited_.begin(); each != awaited_.end();) {
-    auto& [name, awaited] = *each;
-    const bool complete = IsComplete(awaited);
-    if (complete) tenure_.Answer<wire::Done>(awaited.remover);
-    if (complete || now >= awaited.give_up_at) {
-      each = awaited_.erase(each);
-      continue;
-    }
-    if (now >= awaited.repeat_at) Ask(name, awaited);
-    next = std::min({next, awaited.repeat_at, awaited.give_up_at});
-    ++each;
+size_t Withdrawals::Ask(NodeId node) {
+  KVTARN_CHECK(!awaited_.empty());
+  if (!batch_) BeginBatch();
+  if (++batch_->visited >= tenure_.fleet().size()) {
+    batch_->visited = 0;
+    batch_->ask_at = tenure_.now() + tenure_.timing().resend;
   }
-  return next;
+  const std::optional<Slot> slot = attachments_.OpenOf(node);
+  if (!slot || !Owes(node)) return 0;
+  auto& withdrawal = attachments_.Tell<wire::Withdrawal>(*slot);
+  withdrawal.set_id(batch_->id);
+  for (const auto& [key, horizon] : batch_->names) {
+    wire::Withdrawal::Removed& removed = *withdrawal.add_removed();
+    ToWire(key, removed.mutable_key());
+    ToWire(horizon, removed.mutable_horizon());
+  }
+  return batch_->names.size();
+}
+
+void Withdrawals::BeginBatch() {
+  batch_ = Batch{.id = tenure_.commons().random.Next()};
+  for (auto& [name, awaited] : awaited_) {
+    awaited.in_batch = true;
+    batch_->names.push_back(name);
+  }
+  if (batch_->names.size() > 1) KVTARN_REACHED("removes_shared_a_batch");
+}
+
+Instant Withdrawals::Poll() {
+  if (batch_ && IsComplete()) {
+    absl::erase_if(awaited_, [&](const auto& entry) {
+      const bool done = entry.second.in_batch || KVTARN_MUTANT("remove_confirmed_by_earlier_batch");
+      if (done) tenure_.Answer<wire::Done>(entry.second.remover);
+      return done;
+    });
+    batch_.reset();
+  }
+  if (tenure_.now() >= next_give_up_) GiveUpAbandoned();
+  return next_give_up_;
+}
+
+void Withdrawals::GiveUpAbandoned() {
+  absl::erase_if(awaited_, [&](const auto& entry) { return entry.second.give_up_at <= tenure_.now(); });
+  next_give_up_ = kNever;
+  bool batch_wanted = false;
+  for (const auto& [name, awaited] : awaited_) {
+    next_give_up_ = std::min(next_give_up_, awaited.give_up_at);
+    batch_wanted |= awaited.in_batch;
+  }
+  if (!batch_wanted) batch_.reset();
 }
 
 // A node that is present but not yet attached owes its answer too.
-bool Withdrawals::Owes(const Awaited& awaited, NodeId node) const {
-  const bool answered = Raw(node) < awaited.answered.size() && awaited.answered[Raw(node)];
+bool Withdrawals::Owes(NodeId node) const {
+  const bool answered = Raw(node) < batch_->answered.size() && batch_->answered[Raw(node)];
   return !answered && tenure_.fleet()[node].present();
 }
 
-bool Withdrawals::IsComplete(Awaited& awaited) const {
+bool Withdrawals::IsComplete() {
   if (KVTARN_MUTANT("remove_confirmed_early")) return true;
   const Fleet& fleet = tenure_.fleet();
-  for (uint32_t i = 0; i < fleet.size(); ++i, awaited.laggard = (awaited.laggard + 1) % fleet.size()) {
-    if (Owes(awaited, NodeId{awaited.laggard})) return false;
+  for (uint32_t i = 0; i < fleet.size(); ++i, batch_->laggard = (batch_->laggard + 1) % fleet.size()) {
+    if (Owes(NodeId{batch_->laggard})) return false;
   }
   return fleet.KnowsWhoIsAbsent();
-}
-
-// One Remove is as many answers as there are nodes, so it yields to all else.
-void Withdrawals::Ask(const Name& name, Awaited& awaited) {
-  const bool admitted = tenure_.Admits(Tenure::Priority::kBackground);
-  awaited.repeat_at = tenure_.now() + (admitted ? tenure_.timing().resend : tenure_.timing().copy_heartbeat);
-  for (uint32_t node = 0; admitted && node < tenure_.fleet().size(); ++node) {
-    const std::optional<Slot> slot = attachments_.OpenOf(NodeId{node});
-    if (!slot || !Owes(awaited, NodeId{node})) continue;
-    auto& withdrawal = attachments_.Tell<wire::Withdrawal>(*slot);
-    ToWire(name.first, withdrawal.mutable_key());
-    ToWire(name.second, withdrawal.mutable_horizon());
-  }
 }
 
 }  // namespace kvtarn::meta

@@ -17,6 +17,34 @@ TEST_F(RemoveTest, AsksEveryNodeEvenOfAKeyThatTheIndexLacks) {
   for (const auto& [name, node] : nodes_) EXPECT_EQ(node.withdrawals, 1) << name;
 }
 
+TEST_F(RemoveTest, ABurstSharesItsMessagesAndIsSentToAFewNodesAtATime) {
+  constexpr int kRemoves = 200;
+  for (int i = 0; i < 300; ++i) nodes_["node-" + std::to_string(i)];
+  Pass(1s);
+  wire::Message burst;
+  for (int key = 0; key < kRemoves; ++key) burst.MergeFrom(BeginRemove(key));
+
+  EXPECT_TRUE(Send("remover", burst).dones().empty());
+  const auto asked = [](const auto& node) { return node.second.withdrawals > 0; };
+  EXPECT_LT(std::ranges::count_if(nodes_, asked), 10);
+  Pass(timing_.resend);
+  EXPECT_EQ(heard_["remover"].dones_size(), kRemoves);
+  for (const auto& [name, node] : nodes_) ASSERT_EQ(node.withdrawals, 1) << name;
+}
+
+TEST_F(RemoveTest, OneThatComesWhileABatchIsOutIsNotConfirmedWithIt) {
+  nodes_["a"].silent = true;
+  EXPECT_FALSE(Remove(1));
+  EXPECT_FALSE(Remove(2));
+  nodes_["a"].silent = false;
+  nodes_["b"].silent = true;  // It has answered for the first key only.
+  Pass(3 * timing_.resend);
+  EXPECT_EQ(heard_["remover"].dones_size(), 1);
+  nodes_["b"].silent = false;
+  Pass(2 * timing_.resend);
+  EXPECT_EQ(heard_["remover"].dones_size(), 2);
+}
+
 TEST_F(RemoveTest, WaitsForTheInventoryOfANodeThatHasRestarted) {
   nodes_["a"].pages = 0;
   Restart("a", /*keeps_replicas=*/true);

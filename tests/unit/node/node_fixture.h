@@ -147,8 +147,9 @@ class NodeTest : public testing::Test {
     wire::Message message;
     auto& withdrawal = *message.add_withdrawals();
     *withdrawal.mutable_scope() = ScopeOf(n);
-    withdrawal.mutable_key()->set_high(n);
-    withdrawal.mutable_horizon()->set_id(n + 1);
+    auto& removed = *withdrawal.add_removed();
+    removed.mutable_key()->set_high(n);
+    removed.mutable_horizon()->set_id(n + 1);
     Deliver(n, message);
   }
 
