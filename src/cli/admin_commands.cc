@@ -88,14 +88,20 @@ absl::Status Explain(AdminFlags& flags) {
         {"  last lookup", idle > 0s ? FormatDuration(idle) + " ago" : "none that its leader knows of"});
     rows.push_back({"  leased", lease > 0s ? "for another " + FormatDuration(lease) : "no"});
   }
+  const Object object = FromWire(found.object());
+  std::set<uint32_t> pieces_up;
   for (const wire::Explanation::Replica& replica : found.replicas()) {
+    const ReplicaId id{replica.location().replica()};
+    const std::string what = !object.has_parity()  ? ""
+                             : object.IsParity(id) ? " (parity)"
+                                                   : absl::StrCat(" (piece ", object.PieceOf(id) + 1, ")");
     rows.push_back(
         {"  replica", absl::StrCat(replica.location().tier() == wire::SSD ? "SSD" : "memory", " of ",
-                                   replica.node_name(), replica.node_up() ? "" : ", which is absent")});
+                                   replica.node_name(), replica.node_up() ? "" : ", which is absent", what)});
+    if (replica.node_up()) pieces_up.insert(object.PieceOf(id));
   }
   absl::PrintF("%s\n%s", found.summary(), FormatTable(rows));
-  const bool readable = std::ranges::any_of(found.replicas(), &wire::Explanation::Replica::node_up);
-  return readable ? absl::OkStatus() : absl::NotFoundError("");
+  return pieces_up.size() >= object.data_pieces ? absl::OkStatus() : absl::NotFoundError("");
 }
 
 absl::Status Drain(AdminFlags& flags, const Survey& survey) {

@@ -70,7 +70,8 @@ absl::Status Up(UpFlags& flags) {
     if (std::ranges::any_of(flags.shape, &Option::given)) {
       Say("This folder holds a pool already, which keeps the settings that it was made with.");
     }
-  } else if (const Option& replicas = *flags.shape.front(); flags.spec.replicas > flags.spec.nodes) {
+  } else if (const Option& replicas = *flags.shape.front();
+             (flags.spec.replicas == 0 ? 2 : flags.spec.replicas) > flags.spec.nodes) {
     if (replicas.given && flags.spec.nodes > 0) {
       return absl::InvalidArgumentError(
           "--replicas must not exceed --nodes: each replica needs a node of its own");
@@ -106,7 +107,8 @@ void AddUp(Command& kvtarn) {
   launch::PoolSpec& spec = flags.spec;
   AddDir(up, flags.dir);
   flags.shape = {
-      &up.Add("--replicas", spec.replicas, "Nodes that hold each object", 1, kMaxReplicas),
+      &up.Add("--replicas", spec.replicas, "Whole copies of each object; 0 for pieces with parity", 0,
+              kMaxReplicas),
       &up.Add("--meta", spec.meta, "Metadata servers", 1, 64),
       &up.Add("--nodes", spec.nodes, "Storage nodes", 0, 1024),
       &up.AddSize("--memory", spec.memory_bytes, "Memory of each node", 1),

@@ -41,8 +41,8 @@ void AddMetaCommand(Command& kvtarn) {
   meta::MetaConfig& config = flags.options.config;
   command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1,
               meta::kMaxShards);
-  command.Add("--replicas", config.replicas, "For a new pool: how many replicas a Put makes by default", 1,
-              kMaxReplicas);
+  command.Add("--replicas", config.replicas,
+              "For a new pool: whole copies of each object; 0 for pieces with parity", 0, kMaxReplicas);
   command.Add("--no-fan-out", config.no_fan_out, "Make no extra copies of a hot prompt; for comparison");
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
   command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);

@@ -51,8 +51,7 @@ void AddNodeCommand(Command& kvtarn) {
            "The write budget, in multiples of --ssd; 0 is no limit");
   node.AddChoice("--ssd-admission", flags.admission, "Which objects a tight write budget is spent on",
                  {"likeliest", "first-come"});
-  node.Add("--rack", flags.options.rack,
-           "A label: an object's replicas go to different racks where they can");
+  node.Add("--rack", flags.options.rack, "A label: objects outlive the loss of all nodes that share one");
   node.Add("--threads", flags.options.threads,
            "Threads that move bytes; 0 is one a core, up to 4 (8 with TLS)", 0, 256);
   AddServerFlags(node, flags.server);

@@ -100,7 +100,7 @@ void AddObjectCommands(Command& kvtarn) {
   ObjectFlags& put_flags = RunWithClient(put, Put);
   AddKey(put, put_flags.key, put_flags.client.name_space);
   put.Add("FILE", put_flags.file, "1 byte to 256 MiB; - is standard input").Required();
-  put.Add("--replicas", put_flags.client.replicas, "Nodes that hold it; 0 is the pool's default", 0,
+  put.Add("--replicas", put_flags.client.replicas, "Whole copies of it; 0 is the pool's default", 0,
           kMaxReplicas);
 
   Command& get = kvtarn.Subcommand("get", "Write a key's bytes to standard output");

@@ -49,6 +49,7 @@ std::string ToJson(const Survey& survey) {
   Json json = {{"ready", survey.ready()},
                {"objects", survey.objects},
                {"under_replicated", survey.under_replicated},
+               {"rack_exposed", survey.rack_exposed},
                {"unchecked_replicas", survey.unchecked_replicas()},
                {"shards", survey.shards},
                {"problems", Problems(survey)},

@@ -177,7 +177,9 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   }
   client::PublishRequest request{.keys = impl_->Hash(keys, buffers.size()),
                                  .buffers = {buffers.begin(), buffers.end()}};
-  for (const std::string& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);
+  request.position.depth = static_cast<uint32_t>(options.prefix.size());
+  if (!options.prefix.empty()) request.position.parent = impl_->Hash(options.prefix.back()).key;
+  if (!keys.empty()) request.position.proposal = static_cast<GroupId>(HashKey("", keys.back()).key.low | 1);
   return impl_->Start(options, [request = std::move(request), done = std::move(done)](
                                    ClientActor& logic, CallStart start) mutable {
     logic.Publish(start, std::move(request), std::move(done));

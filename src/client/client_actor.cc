@@ -21,18 +21,21 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                          std::function<void(ReadResult)> done) {
-  Add(start.id, std::make_unique<LookupCall>(context_, start.now, start.deadline, keys, std::move(done)));
+  Add(start.id, std::make_unique<LookupCall>(context_, start.now, start.deadline, keys,
+                                             Remembering(keys, std::move(done))));
 }
 
 void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {
+  done = Remembering(request.keys, std::move(done));
   Add(start.id, std::make_unique<RestoreCall>(context_, start.now, start.deadline, std::move(request),
                                               std::move(done)));
 }
 
 void ClientActor::Publish(CallStart start, PublishRequest request,
                           std::function<void(std::vector<PutResult>)> done) {
-  Add(start.id, std::make_unique<PublishCall>(context_, start.now, start.deadline, std::move(request),
-                                              std::move(done)));
+  if (!request.position.parent) prompts_.Recall(request.keys, request.position);
+  Add(start.id, std::make_unique<PublishCall>(context_, prompts_, start.now, start.deadline,
+                                              std::move(request), std::move(done)));
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
@@ -58,6 +61,16 @@ void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<v
   // Any server will do, and a shard's leader is one that is alive.
   Add(start.id,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, Key{}, request, std::move(done)));
+}
+
+std::function<void(ReadResult)> ClientActor::Remembering(const std::vector<HashedKey>& keys,
+                                                         std::function<void(ReadResult)> done) {
+  std::vector<Key> prompt;
+  std::ranges::transform(keys, std::back_inserter(prompt), &HashedKey::key);
+  return [this, prompt = std::move(prompt), done = std::move(done)](ReadResult result) {
+    prompts_.NoteRead(prompt, result.count);
+    done(std::move(result));
+  };
 }
 
 void ClientActor::Add(CallId id, std::unique_ptr<Call> call) {

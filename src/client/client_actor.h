@@ -34,9 +34,12 @@ class ClientActor final : public Actor {
   Instant Poll(Instant now) override;
 
  private:
+  std::function<void(ReadResult)> Remembering(const std::vector<HashedKey>& keys,
+                                              std::function<void(ReadResult)> done);
   void Add(CallId id, std::unique_ptr<Call> call);
 
   Context context_;
+  PromptMemory prompts_;
   absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
 };
 

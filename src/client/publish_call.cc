@@ -15,15 +15,19 @@ constexpr Duration kPatience = 150ms;
 
 }  // namespace
 
-PublishCall::PublishCall(Context& context, Instant now, Instant deadline, PublishRequest request,
-                         std::function<void(std::vector<PutResult>)> done)
+PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, Instant deadline,
+                         PublishRequest request, std::function<void(std::vector<PutResult>)> done)
     : Call(context, deadline),
       done_(std::move(done)),
+      search_(context.questions, prompts, request.position,
+              request.keys.empty() ? Key{} : request.keys.back().key, now,
+              now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
       patient_until_(now + std::min(kPatience, (deadline - now) / 10)),
       moved_at_(now) {
   for (size_t i = 0; i < request.keys.size(); ++i) {
-    const auto depth = static_cast<uint32_t>(request.prefix.size() + i);
-    puts_.emplace_back(context, request.keys[i], depth, std::move(request.buffers[i]), [this] { Wake(); });
+    const auto depth = static_cast<uint32_t>(request.position.depth + i);
+    puts_.emplace_back(context, request.keys[i], depth, search_.group(), std::move(request.buffers[i]),
+                       [this] { Wake(); });
   }
 }
 
@@ -44,6 +48,7 @@ Instant PublishCall::Advance(Instant now) {
   }
   Instant wake = streams_.empty() ? kNever : now + timing().resend / 2;
   if (held_back_) wake = now + timing().resend / 10;
+  wake = std::min(wake, search_.Poll(now));
   for (size_t i = ended_puts_; i < puts_.size(); ++i) {
     wake = std::min(wake, puts_[i].Poll(now, advancing));
     if (i == ended_puts_ && puts_[i].result()) ++ended_puts_;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <list>
 
+#include "client/prompt_group.h"
 #include "client/put.h"
 #include "client/watched_transfer.h"
 
@@ -12,12 +13,12 @@ namespace kvtarn::client {
 struct PublishRequest {
   std::vector<HashedKey> keys;
   std::vector<ConstPieces> buffers;
-  std::vector<Key> prefix;  // The chunks that come before these in their prompt.
+  PromptPosition position = {};
 };
 
 class PublishCall final : public Call {
  public:
-  PublishCall(Context& context, Instant now, Instant deadline, PublishRequest request,
+  PublishCall(Context& context, PromptMemory& prompts, Instant now, Instant deadline, PublishRequest request,
               std::function<void(std::vector<PutResult>)> done);
 
  private:
@@ -37,6 +38,7 @@ class PublishCall final : public Call {
   void Finish(Instant now, std::list<Stream>::iterator stream, const std::vector<PartResult>& results);
 
   std::function<void(std::vector<PutResult>)> done_;
+  GroupSearch search_;
   std::deque<Put> puts_;
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;

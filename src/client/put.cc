@@ -24,17 +24,19 @@ bool IsTicketFor(uint64_t size_bytes, const wire::ClaimAnswer& answer) {
 
 }  // namespace
 
-Put::Put(Context& context, const HashedKey& key, uint32_t depth, ConstPieces bytes,
-         std::function<void()> wake)
+Put::Put(Context& context, const HashedKey& key, uint32_t depth, const std::optional<GroupId>& group,
+         ConstPieces bytes, std::function<void()> wake)
     : context_(context),
       key_(key),
       depth_(depth),
+      group_(group),
       bytes_(std::move(bytes)),
       size_bytes_(SizeOf(bytes_)),
       wake_(std::move(wake)) {}
 
 Instant Put::Poll(Instant now, bool advancing) {
   if (phase_ == Phase::kResting) {
+    if (!group_) return kNever;
     if (now < due_at_) return due_at_;
     phase_ = Phase::kClaiming;
     attempt_ = context_.random.Next() | 1;
@@ -56,6 +58,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_size_bytes(size_bytes_);
     claim.set_replicas(context_.settings.replicas);
     for (const Address& node : avoid_) claim.add_avoid_nodes(node);
+    claim.set_group(Raw(*group_));
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };

@@ -16,8 +16,10 @@ class Put {
     size_t target;
   };
 
-  // `wake` is called when an answer has given it something to do. A Put must not move once polled.
-  Put(Context& context, const HashedKey& key, uint32_t depth, ConstPieces bytes, std::function<void()> wake);
+  // It claims nothing until it has a `group`. `wake` is called when an answer has given it something to do. A
+  // Put must not move once polled.
+  Put(Context& context, const HashedKey& key, uint32_t depth, const std::optional<GroupId>& group,
+      ConstPieces bytes, std::function<void()> wake);
 
   // Asks whatever is due. A claim is renewed only while `advancing`, so a stuck writer yields to a waiter.
   Instant Poll(Instant now, bool advancing);
@@ -57,6 +59,7 @@ class Put {
   Context& context_;
   HashedKey key_;
   uint32_t depth_;
+  const std::optional<GroupId>& group_;
   ConstPieces bytes_;
   uint64_t size_bytes_;
   std::function<void()> wake_;

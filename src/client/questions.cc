@@ -54,6 +54,7 @@ void Questions::Receive(Instant now, const Address& from, const wire::Message& m
   for (const auto& answer : message.publish_answers()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.horizons()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.dones()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.group_answers()) Deliver(now, answer.tag(), &answer);
   for (const auto& deferral : message.deferrals()) {
     const auto it = open_.find(Tag{deferral.tag()});
     if (it == open_.end()) continue;

@@ -19,7 +19,7 @@ enum class Tag : uint64_t {};
 enum class NoAnswer { kOverloaded, kUnreachable };
 
 using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,
-                            const wire::Horizon*, const wire::Done*, NoAnswer>;
+                            const wire::Horizon*, const wire::Done*, const wire::GroupAnswer*, NoAnswer>;
 
 class Questions {
  public:

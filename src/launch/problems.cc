@@ -26,6 +26,31 @@ std::string Naming(const std::vector<Server>& servers, const Test& test) {
 
 bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
 
+// Why Puts cannot have the protection that they ask for, if that is so. They are refused rather than stored
+// with less.
+std::string Shortage(const Survey& survey) {
+  uint32_t wanted = 0;
+  for (const Survey::Meta& server : survey.meta) {
+    const uint32_t usual = server.status.default_replicas();
+    if (server.up) wanted = std::max({wanted, usual == 0 ? 2 : usual, server.status.refused_replicas()});
+  }
+  uint64_t nodes = 0;
+  std::set<std::string> racks;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (node.draining() || !(node.up() || survey.unanswering.contains(node.name()))) continue;
+    ++nodes;
+    racks.insert(node.rack());
+  }
+  if (nodes < wanted && !survey.nodes.empty()) {
+    return absl::StrCat("Only ", Count(nodes, "node"), " can take replicas, so Puts that need ", wanted,
+                        " are refused. Add nodes, or ask for fewer replicas.");
+  }
+  if (wanted < 2 || racks.size() != 1 || racks.contains("")) return "";
+  return absl::StrCat("Every node that can take replicas is in rack '", *racks.begin(),
+                      "', so Puts that must outlive a rack are refused. Add a rack, remove the labels, or "
+                      "ask for one replica.");
+}
+
 }  // namespace
 
 std::vector<std::string> Problems(const Survey& survey) {
@@ -58,6 +83,10 @@ std::vector<std::string> Problems(const Survey& survey) {
        "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
+  note(survey.rack_exposed, "object",
+       "repaired into a rack that already held a replica, for want of another. Losing that rack would lose "
+       "data.");
+  if (const std::string shortage = Shortage(survey); !shortage.empty()) problems.push_back(shortage);
   name(Naming(survey.nodes, [&](const auto& n) { return survey.unchecked.contains(n.name()); }),
        absl::StrCat(Count(survey.unchecked_replicas(), "replica"),
                     " still unchecked after a crash or a bad read. Any that is damaged will be repaired.")

@@ -115,6 +115,7 @@ void CountShards(const Reports& reports, Survey& survey) {
     survey.short_shards += copies < shard.wanted_copies();
     survey.objects += shard.objects();
     survey.under_replicated += shard.under_replicated();
+    survey.rack_exposed += shard.rack_exposed();
   }
 }
 

@@ -1,6 +1,7 @@
 // What a metadata server's logic is told when it starts.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/timing.h"
@@ -13,8 +14,9 @@ struct MetaConfig {
   Address address;  // Where the others reach it.
   // These count only for the server that creates the pool.
   uint32_t shards = 64;
-  uint32_t replicas = 2;
+  uint32_t replicas = 2;  // Whole copies of each object; zero for pieces with parity.
   Timing timing;
+  std::optional<uint32_t> least_piece_bytes = {};  // For the simulator, whose objects are tiny.
   bool no_fan_out = false;
   bool keep_leaders = false;  // Never hand a shard over merely to even the load.
 };

@@ -17,6 +17,7 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd)
                     shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
                                     outbox());
                     if (config.no_fan_out) shards_->DisableFanOut();
+                    if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
                     return *shards_;
                   }) {}
 

@@ -40,6 +40,8 @@ Shards::~Shards() = default;
 
 void Shards::DisableFanOut() { commons_->fan_out = false; }
 
+void Shards::SetLeastPieceBytes(uint32_t bytes) { commons_->placement.set_least_piece_bytes(bytes); }
+
 void Shards::Receive(Instant now, const Address& from, const wire::Message& message) {
   commons_->now = now;
   Count(message, commons_->counters);
@@ -90,6 +92,10 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
   for (const auto& item : message.claims()) {
     const Priority priority = item.renewal() ? Priority::kWorkUnderWay : Priority::kNewPut;
     if (Leader* leader = admit(item.key(), priority, item.tag())) leader->claims.Claim(from, item);
+  }
+  // After the claims, since one of them may be for the chunk that is asked about.
+  for (const auto& item : message.group_requests()) {
+    if (Leader* leader = admit(item.key(), Priority::kNewPut, item.tag())) leader->groups.Answer(from, item);
   }
   for (const auto& item : message.removes()) {
     if (Leader* leader = admit(item.key(), Priority::kNewPut, item.tag())) Remove(*leader, from, item);
@@ -150,6 +156,7 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
 void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {
   const std::optional<Fleet::Heard> heard = commons_->fleet.Hear(from, heartbeat);
   if (!heard) return;
+  commons_->placement.Hear(heard->node);
   for (uint32_t shard = 0; heard->arrived && shard < commons_->shard_count; ++shard) {
     if (Leader* leader = Wake(ShardId{shard})) leader->inventories.Review(heard->node);
   }
@@ -175,6 +182,7 @@ Instant Shards::Poll(Instant now) {
   commons_->now = now;
   const bool tick = now >= commons_->fleet.next_tick();
   const std::vector<NodeId> gone = commons_->fleet.Tick(now);
+  for (const NodeId node : gone) commons_->placement.Forget(node);
   if (tick) commons_->stragglers.Tick(now);
   const uint64_t generations = commons_->log.generations_version();
   const bool wake_all = std::exchange(generations_version_, generations) != generations || tick;
@@ -233,6 +241,10 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   commons_->unapplied.Flush();
   commons_->fleet.Report(status);
   commons_->counters.Report(status);
+  status.set_default_replicas(commons_->default_replicas);
+  for (const auto& [replicas, when] : commons_->unplaced) {
+    if (now - when < 1min) status.set_refused_replicas(replicas);
+  }
   for (wire::MetaStatus::Shard& shard : *status.mutable_leads()) {
     if (shard.id() < leaders_.size() && leaders_[shard.id()]) Describe(*leaders_[shard.id()], shard);
   }

@@ -27,6 +27,8 @@ class Shards : public Replicated {
 
   // For comparison: readers then go to an object's replicas, however many they are.
   void DisableFanOut();
+  // For tests, whose objects are tiny.
+  void SetLeastPieceBytes(uint32_t bytes);
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain. Ignores the rest. A client's
   // request for a shard that this server does not lead is deferred.

@@ -1,5 +1,6 @@
 #include "node/copier.h"
 
+#include "base/parity.h"
 #include "base/probe.h"
 
 namespace kvtarn::node {
@@ -8,6 +9,10 @@ namespace {
 constexpr size_t kMostCopies = 1024;
 
 bool IsFanOut(const wire::CopyOrder& order) { return order.purpose() == wire::CopyOrder::FAN_OUT; }
+
+const wire::Location& SourceOf(const wire::CopyOrder& order, size_t index) {
+  return index == 0 ? order.source() : order.xor_with(static_cast<int>(index - 1));
+}
 
 }  // namespace
 
@@ -26,6 +31,8 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
   if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
     if (order.tier() != wire::MEMORY) return nullptr;
     const bool fan_out = IsFanOut(order);
+    const size_t sources = 1 + order.xor_with().size();
+    if (sources > 1 && (fan_out || sources != order.object().data_pieces())) return nullptr;
     if (fan_out && !relays_.HasRoomFor(order)) return nullptr;
     if (!fan_out && !ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
     auto reservation = intake_.Begin(now, id, FromWire(order.object()),
@@ -134,11 +141,13 @@ void Copier::TierChanged(Instant now, ReplicaId id, bool copied) {
 void Copier::Fetch(Copy& copy) {
   const wire::CopyOrder& order = copy.order;
   const ReplicaId id{order.replica()};
+  const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
   ReadPart part{.into = copy.reservation->bytes()};
+  if (!copy.fetched_sums.empty()) part.xor_with = {AsConst(part.into)};
   *part.request.mutable_key() = order.object().key();
-  part.request.set_replica(order.source().replica());
+  part.request.set_replica(source.replica());
   part.request.set_length(PieceBytesOf(order.object()));
-  part.request.set_relay(order.source().relay());
+  part.request.set_relay(source.relay());
   part.request.set_background(!IsFanOut(order));
   if (IsFanOut(order)) {
     // Relayed bytes are unverified, which is safe since every reader verifies them for itself.
@@ -149,7 +158,7 @@ void Copier::Fetch(Copy& copy) {
     };
   }
 
-  Transfer transfer{.node = order.source().node()};
+  Transfer transfer{.node = source.node()};
   transfer.reads.push_back(std::move(part));
   copy.transfer = mover_.Start(std::move(transfer), [this, id](Instant now, std::vector<PartResult> results) {
     Fetched(now, id, results.front());
@@ -158,26 +167,60 @@ void Copier::Fetch(Copy& copy) {
 
 void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   Copy& copy = copies_.at(id);
-  const std::unique_ptr<Reservation> reservation = std::move(copy.reservation);
+  const wire::CopyOrder& order = copy.order;
+  const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
+  std::unique_ptr<Reservation> reservation = std::move(copy.reservation);
   bytes_received_ += result.bytes;
   relays_.Changed(id);
 
-  const bool whole = result.status == wire::OK && result.bytes == PieceBytesOf(copy.order.object());
+  const bool whole = result.status == wire::OK && result.bytes == PieceBytesOf(order.object());
   if (whole && result.sum == result.stored_sum && reservation->state() == Reservation::State::kOpen) {
-    table_.Seal(reservation->replica(), result.sum);
-    copy.next_report = now;
-    return;
+    copy.fetched_sums.push_back(result.sum);
+    if (std::ssize(copy.fetched_sums) <= order.xor_with_size()) {
+      reservation->Advanced(now);
+      copy.reservation = std::move(reservation);
+      copy.transfer.reset();
+      copy.bytes_moved = 0;
+      return;
+    }
+    if (order.xor_with().empty() || AddsUp(copy, result.xored_sum)) {
+      table_.Seal(reservation->replica(), order.xor_with().empty() ? result.sum : result.xored_sum);
+      copy.next_report = now;
+      return;
+    }
+    // Every source is what its node says it is, so no recheck would find the fault. The sources are in the
+    // order of their pieces, which makes this one the parity if that was among them.
+    KVTARN_REACHED("rebuilt_piece_does_not_add_up");
+    Complain(order, source, /*wrong_object=*/true);
   }
 
   KVTARN_REACHED("copy_failed");
-  Report(copy.order, wire::CopyProgress::FAILED);
+  Report(order, wire::CopyProgress::FAILED);
   const bool bad_source = (whole && result.sum != result.stored_sum) || result.status == wire::NO_REPLICA ||
                           result.status == wire::DAMAGED;
-  if (bad_source && !copy.order.source().relay() && TicketHolds(copy.order)) {
-    auto& complaint = *outbox_.To(attachments_.LeaderOf(reservation->replica().object.key)).add_complaints();
-    *complaint.mutable_key() = copy.order.object().key();
-    complaint.set_replica(copy.order.source().replica());
+  if (bad_source && !source.relay()) Complain(order, source, /*wrong_object=*/false);
+}
+
+// Whether the data pieces, the rebuilt one among them, are those that the writer's checksum was made from
+// (R13).
+bool Copier::AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const {
+  KVTARN_REACHED("piece_rebuilt");
+  const Object object = FromWire(copy.order.object());
+  std::vector<Checksum> sums(object.piece_count());
+  sums[object.PieceOf(ReplicaId{copy.order.replica()})] = rebuilt_sum;
+  for (size_t i = 0; i < copy.fetched_sums.size(); ++i) {
+    sums[object.PieceOf(ReplicaId{SourceOf(copy.order, i).replica()})] = copy.fetched_sums[i];
   }
+  return MatchesPieces(object.checksum, std::span(sums).first(object.data_pieces)) ||
+         KVTARN_MUTANT("rebuilt_piece_unchecked");
+}
+
+void Copier::Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object) {
+  if (!TicketHolds(order)) return;
+  auto& complaint = *outbox_.To(attachments_.LeaderOf(FromWire(order.object().key()))).add_complaints();
+  *complaint.mutable_key() = order.object().key();
+  complaint.set_replica(source.replica());
+  complaint.set_wrong_object(wrong_object);
 }
 
 void Copier::Report(const wire::CopyOrder& order, wire::CopyProgress::State state) {

@@ -1,6 +1,7 @@
 // The one way to make a copy: fetch an object from the replica that the leader names, verify it, and have
 // the leader publish it. Repair and draining fetch from another node, and demotion and promotion from this
-// node's other tier. A fan-out copy is fetched the same way, but is left to Relays and never published.
+// node's other tier. A lost piece is rebuilt: the others are fetched one after another, each XORed into the
+// same space. A fan-out copy is fetched the same way, but is left to Relays and never published.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -44,6 +45,7 @@ class Copier {
     std::optional<TransferId> transfer;
     bool on_disk = false;  // The disk is at work on it, and pins both ends for itself.
     uint64_t bytes_moved = 0;
+    std::vector<Checksum> fetched_sums;  // One for each source that has arrived.
     Instant next_report;
   };
 
@@ -55,6 +57,8 @@ class Copier {
   void TierChanged(Instant now, ReplicaId id, bool copied);
   void Fetch(Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
+  bool AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const;
+  void Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object);
   void Report(const wire::CopyOrder& order, wire::CopyProgress::State state);
   bool TicketHolds(const wire::CopyOrder& order) const;
 

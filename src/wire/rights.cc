@@ -69,6 +69,8 @@ bool Rights::Screen(wire::Message& batch) const {
         return MayUse(batch.explain().key(), Level::kRead);
       case wire::Message::kClaimsFieldNumber:
         return all(batch.claims(), Level::kWrite);
+      case wire::Message::kGroupRequestsFieldNumber:
+        return all(batch.group_requests(), Level::kWrite);
       case wire::Message::kAbandonsFieldNumber:
         return all(batch.abandons(), Level::kWrite);
       case wire::Message::kRemovesFieldNumber:

@@ -151,7 +151,10 @@ CallId ClientHost::Publish(Items items, Duration timeout, std::function<void(std
       puts.push_back(&stage_.ledger.NewPut(item.key, item.size_bytes));
       buffers.push_back(AsConst(Scatter(call.buffers.emplace_back(puts.back()->bytes))));
     }
-    client_->Publish(start, {.keys = KeysOf(items), .buffers = std::move(buffers)},
+    client_->Publish(start,
+                     {KeysOf(items),
+                      std::move(buffers),
+                      {.proposal = static_cast<GroupId>(items.back().key.binding.high | 1)}},
                      [=, this, &call](std::vector<PutResult> results) {
                        for (size_t i = 0; i < puts.size(); ++i) {
                          puts[i]->result = results.at(i);

@@ -7,6 +7,12 @@ namespace {
 
 constexpr size_t kSightingsKept = 4;
 
+size_t CountPieces(const std::vector<ReplicaFacts*>& replicas) {
+  absl::flat_hash_set<uint32_t> pieces;
+  for (const ReplicaFacts* replica : replicas) pieces.insert(replica->piece());
+  return pieces.size();
+}
+
 }  // namespace
 
 History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledger& ledger,
@@ -93,7 +99,13 @@ void History::SawHit(const Request& request, const wire::LookupAnswer& answer, c
     replicas.push_back(&ledger_.replica(location.replica()));
     leases_.Granted(*replicas.back(), reader, request.arrived_at, request.term);
   }
-  Saw(request, &ledger_.object(answer.object().id()), std::move(replicas));
+  ObjectFacts& object = ledger_.object(answer.object().id());
+  const auto foreign = [&](const ReplicaFacts* replica) { return replica->object != &object; };
+  if (std::ranges::any_of(replicas, foreign) || CountPieces(replicas) < object.data_pieces) {
+    scheduler_.Fail("pieces", "a hit on object ", Raw(object.id),
+                    " names too few of its pieces, or another's");
+  }
+  Saw(request, &object, std::move(replicas));
 }
 
 void History::SawRemoved(const Request& request) {
@@ -121,7 +133,8 @@ void History::SawStored(const Request& request) {
     if (replica->confirmed_at != kNotYet && holders.insert(replica->node).second)
       confirmed.push_back(replica);
   }
-  if (confirmed.size() < object.wanted_replicas) {
+  if (confirmed.size() < object.wanted_replicas ||
+      (object.data_pieces > 1 && CountPieces(confirmed) <= object.data_pieces)) {
     scheduler_.Fail("stored", "only ", confirmed.size(), " nodes know of object ", Raw(object.id));
   }
   object.stored = true;
@@ -217,11 +230,23 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
     return true;
 
   const auto lost = [&](const ReplicaFacts* replica) { return MayHaveLost(*replica, since); };
-  const bool some_lost = std::ranges::any_of(object.replicas, lost);
   // A replica that is moving goes once it has a successor, which may be the one that was lost.
-  return some_lost && std::ranges::all_of(sighting.replicas, [&](const ReplicaFacts* replica) {
-           return replica->moving || lost(replica);
-         });
+  const auto may_have_lost_piece = [&](uint32_t piece) {
+    const auto of_piece = [&](const ReplicaFacts* replica) { return replica->piece() == piece; };
+    const auto lost_here = [&](const ReplicaFacts* replica) { return of_piece(replica) && lost(replica); };
+    const auto stays = [&](const ReplicaFacts* replica) {
+      return of_piece(replica) && !replica->moving && !lost(replica);
+    };
+    // One that the answer did not name may have been missing already.
+    return std::ranges::none_of(sighting.replicas, of_piece) ||
+           (std::ranges::any_of(object.replicas, lost_here) &&
+            std::ranges::none_of(sighting.replicas, stays));
+  };
+  const uint32_t spare_pieces = object.data_pieces > 1;
+  uint32_t lost_pieces = 0;
+  for (uint32_t piece = 0; piece < object.data_pieces + spare_pieces; ++piece)
+    lost_pieces += may_have_lost_piece(piece);
+  return std::ranges::any_of(object.replicas, lost) && lost_pieces > spare_pieces;
 }
 
 bool History::MayHaveLost(const ReplicaFacts& replica, Time since) {

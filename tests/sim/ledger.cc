@@ -7,7 +7,26 @@
 
 namespace kvtarn::sim {
 
-Ledger::Ledger(Scheduler& scheduler, Network& network) : scheduler_(scheduler), network_(network) {
+uint32_t ReplicaFacts::piece() const {
+  return object == nullptr || object->data_pieces == 1 ? 0 : Raw(id) % (object->data_pieces + 1);
+}
+
+const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
+  const std::vector<std::byte>& whole = object->put->bytes;
+  const size_t count = object->data_pieces;
+  if (count == 1) return whole;
+  if (object->pieces.empty()) {
+    const size_t length = (whole.size() + count - 1) / count;
+    object->pieces.assign(count + 1, std::vector<std::byte>(length));
+    for (size_t at = 0; at < whole.size(); ++at) {
+      object->pieces[count][at % length] ^= object->pieces[at / length][at % length] = whole[at];
+    }
+  }
+  return object->pieces[piece()];
+}
+
+Ledger::Ledger(Scheduler& scheduler, Network& network, const Settings& settings)
+    : scheduler_(scheduler), network_(network), settings_(settings) {
   network.on_sent.push_back([this](const Packet& packet) { Sent(*packet.message, packet.to); });
   network.on_received.push_back([this](const Packet& packet) { Received(*packet.message); });
 }
@@ -37,11 +56,12 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     const wire::Object& ticket = answer.object();
     ObjectFacts& facts = object(ticket.id());
     if (facts.id != ObjectId{}) continue;  // A renewal.
-    facts = {ObjectId{ticket.id()}, FromWire(ticket.key()), Generation{ticket.generation()},
-             ticket.wanted_replicas(), scheduler_.now()};
+    facts = {ObjectId{ticket.id()},    FromWire(ticket.key()), Generation{ticket.generation()},
+             ticket.wanted_replicas(), scheduler_.now(),       std::max(ticket.data_pieces(), 1u)};
     by_key_[facts.key].push_back(&facts);
     for (const auto& target : answer.targets())
       AddReplica(facts, target.replica(), network_.Find(target.node()));
+    CheckApart(facts);
   }
   // A node's word is taken only if it has freed the replica in this very turn: it may have heard that it is
   // published and that it is free between two inspections.
@@ -53,6 +73,22 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
   }
   for (const auto& order : message.copy_orders())
     AddReplica(object(order.object().id()), order.replica(), &to);
+}
+
+// A ticket's replicas must be on different nodes and, unless there is only one, outlive any one rack.
+void Ledger::CheckApart(const ObjectFacts& object) {
+  for (const ReplicaFacts* lost : object.replicas) {
+    const std::string rack = settings_.RackOf(lost->node->index());
+    const auto survives = [&](const ReplicaFacts* other) {
+      return other->node != lost->node && (rack.empty() || settings_.RackOf(other->node->index()) != rack);
+    };
+    const size_t needed = object.wanted_replicas == 1 ? 0 : object.data_pieces;
+    if (std::ranges::count(object.replicas, lost->node, &ReplicaFacts::node) > 1 ||
+        std::cmp_less(std::ranges::count_if(object.replicas, survives), needed)) {
+      scheduler_.Fail("apart", "object ", Raw(object.id), " would not outlive ", lost->node->name(),
+                      " and its rack");
+    }
+  }
 }
 
 void Ledger::AddReplica(ObjectFacts& object, uint64_t id, Process* node) {
@@ -85,11 +121,12 @@ void Ledger::Received(const wire::Message& message) {
 
 void Ledger::CheckServed(const Process& node, const wire::Read& request, uint64_t offset,
                          std::span<const std::byte> bytes) {
-  const ObjectFacts* facts = replica(request.replica()).object;
+  const ReplicaFacts& served = replica(request.replica());
+  const ObjectFacts* facts = served.object;
   if (facts != nullptr && facts->garbled) return;
   const bool right = facts != nullptr && facts->put != nullptr && facts->key == FromWire(request.key()) &&
-                     offset + bytes.size() <= facts->put->bytes.size() &&
-                     std::memcmp(&facts->put->bytes[offset], bytes.data(), bytes.size()) == 0;
+                     offset + bytes.size() <= served.RightBytes().size() &&
+                     std::memcmp(&served.RightBytes()[offset], bytes.data(), bytes.size()) == 0;
   if (!right) scheduler_.Fail("served", node.name(), " gave other bytes for replica ", request.replica());
 }
 

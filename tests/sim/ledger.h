@@ -10,6 +10,7 @@
 #include "base/key.h"
 #include "kvtarn/client.h"
 #include "sim/process.h"
+#include "sim/settings.h"
 
 namespace kvtarn::sim {
 
@@ -28,6 +29,11 @@ struct PutFacts {
 };
 
 struct ReplicaFacts {
+  // These two are worked out afresh here, so that they do not share a mistake with base/parity.h.
+  uint32_t piece() const;
+  // What it should hold, once its object's Put is known.
+  const std::vector<std::byte>& RightBytes() const;
+
   ReplicaId id{};
   ObjectFacts* object = nullptr;
   Process* node = nullptr;  // Null for one that no leader has ordered.
@@ -50,7 +56,9 @@ struct ObjectFacts {
   Generation generation{};
   uint32_t wanted_replicas = 0;
   Time granted_at{};
-  PutFacts* put = nullptr;  // Once its first byte is sent.
+  uint32_t data_pieces = 1;
+  std::vector<std::vector<std::byte>> pieces;  // Filled in when first needed.
+  PutFacts* put = nullptr;                     // Once its first piece is sent.
   std::vector<ReplicaFacts*> replicas;
   bool stored = false;        // A leader has said so.
   bool garbled = false;       // Somewhere, on purpose.
@@ -66,7 +74,7 @@ struct ObjectFacts {
 
 class Ledger {
  public:
-  Ledger(Scheduler& scheduler, Network& network);
+  Ledger(Scheduler& scheduler, Network& network, const Settings& settings);
 
   PutFacts& NewPut(const HashedKey& key, uint32_t size_bytes);
   // The Put whose bytes begin like these, if any.
@@ -83,10 +91,12 @@ class Ledger {
  private:
   void Sent(const wire::Message& message, Process& to);
   void Received(const wire::Message& message);
+  void CheckApart(const ObjectFacts& object);
   void AddReplica(ObjectFacts& object, uint64_t id, Process* node);
 
   Scheduler& scheduler_;
   Network& network_;
+  const Settings& settings_;
   std::deque<PutFacts> puts_;
   absl::node_hash_map<ObjectId, ObjectFacts> objects_;
   absl::node_hash_map<Key, std::vector<ObjectFacts*>> by_key_;

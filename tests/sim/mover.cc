@@ -8,7 +8,8 @@ TransferId SimMover::Start(Transfer transfer, Done done) {
   const TransferId id{++started_};
   for (const WritePart& part : transfer.writes) {
     ObjectFacts& object = stage_.ledger.object(part.request.object().id());
-    if (object.put == nullptr) (object.put = stage_.ledger.WriterOf(part.from))->attempts.push_back(&object);
+    if (object.put == nullptr && stage_.ledger.replica(part.request.target().replica()).piece() == 0)
+      (object.put = stage_.ledger.WriterOf(part.from))->attempts.push_back(&object);
   }
   auto& flow = flows_[id];
   flow = std::make_shared<Flow>(

@@ -21,7 +21,7 @@ Actor& NodeHost::Boot() {
   std::ranges::fill(memory_, std::byte{0xee});
   node::NodeConfig config{.name = name(),
                           .address = name(),
-                          .rack = absl::StrCat("rack", index() % 2),
+                          .rack = stage_.settings.RackOf(index()),
                           .meta_servers = stage_.MetaAddresses(),
                           .link_bytes_per_s = stage_.settings.link_bytes_per_s,
                           .timing = stage_.settings.timing,
@@ -101,10 +101,10 @@ void NodeHost::Scrub() {
   for (const ReplicaFacts* facts : held_) {
     node::Replica* replica = node_->table().Find(facts->id);
     if (replica == nullptr || replica->state < node::ReplicaState::kSealed || facts->on_ssd ||
-        facts->object->garbled)
+        facts->object->garbled || facts->object->put == nullptr)
       continue;
     const node::Pin pin(node_->table(), *replica);
-    if (Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != facts->object->put->bytes) {
+    if (Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != facts->RightBytes()) {
       scheduler_.Fail("overwritten", name(), " holds other bytes for replica ", Raw(facts->id));
     }
   }

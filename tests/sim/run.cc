@@ -33,6 +33,7 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Scrubbed); });
   const auto replicated = [&] { return world.Ready() && world.UnderReplicated() == 0; };
   Require(world, "objects stay short of replicas", replicated);
+  Require(world, "objects stay in too few racks", [&] { return world.RackExposed() == 0; });
   // Lookups wait for repairs, because their leases could leave no room for those.
   Require(world, "the index and the nodes do not come to agree", [&] {
     const auto sound = [&](const Item& item) { return world.history.LastAnswerWasSound(item.key.key); };
@@ -56,6 +57,11 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
 
   // It fits only on a node from which everything else has been evicted.
+  if (world.settings.replicas == 0) {
+    client.Kill();
+    client.settings.replicas = 2;
+    client.Start();
+  }
   Item giant = world.NewItem();
   giant.size_bytes = world.nodes.front().Stats().memory_bytes();
   Require(world, "a node cannot be emptied", [&] {

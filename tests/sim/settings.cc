@@ -5,6 +5,8 @@
 namespace kvtarn::sim {
 namespace {
 
+constexpr double kChanceOfPieces = 0;  // Until clients can read them.
+
 // Long periods are shorter than in production, so that a few seconds hold many of them. The only relations
 // kept are those without which a healthy pool could not work, or that base/timing.h demands.
 Timing DrawTiming(Scheduler& dice) {
@@ -32,17 +34,22 @@ Settings Settings::Draw(uint64_t seed) {
   Settings settings;
   constexpr std::array<uint32_t, 10> kMetas = {1, 2, 2, 3, 3, 3, 3, 3, 4, 5};
   settings.metas = dice.Pick(kMetas);
-  settings.nodes = dice.Between(2, 5);
+  const bool pieces = dice.Chance(kChanceOfPieces);
+  settings.nodes =
+      pieces && dice.Chance(0.9) ? dice.Between(4, dice.Chance(0.05) ? 12 : 7) : dice.Between(2, 5);
+  settings.racks = dice.Chance(0.4) ? 0 : pieces ? dice.Between(2, 6) : 2;
   settings.clients = dice.Between(2, 4);
   settings.shards = dice.Between(1, dice.Chance(0.05) ? 12 : 3);
-  settings.replicas = dice.Between(1, std::min(settings.nodes, 3u));
+  settings.replicas = pieces ? 0 : dice.Between(1, std::min(settings.nodes, 3u));
   // Only an object of several blocks can be striped, or resumed from another replica. Those runs are slow.
   settings.object_bytes = dice.Chance(0.004) ? 3 * kBlockBytes : dice.Between(16, 3000);
-  settings.memory_bytes = settings.object_bytes * dice.Between(10, 60) / 10;
+  settings.memory_bytes = settings.object_bytes * dice.Between(10, pieces ? 20 : 60) / 10;
+  // A Put is known by the first eight bytes of its first piece.
+  settings.least_piece_bytes = std::max<uint32_t>(8, settings.object_bytes / dice.Between(3, 12));
   if (dice.Chance(0.5)) {
     const uint64_t sectors = (settings.object_bytes + node::kSectorBytes - 1) / node::kSectorBytes;
     settings.ssd_bytes = dice.Between(1, 8) * sectors * node::kSectorBytes;
-    settings.memory_bytes = settings.object_bytes * dice.Between(10, 35) / 10;
+    settings.memory_bytes = settings.object_bytes * dice.Between(10, pieces ? 15 : 35) / 10;
     settings.disk_latency = dice.Spread(200us, 30ms);
     if (dice.Chance(0.3)) settings.drive_writes_per_day = 86400.0 / static_cast<double>(dice.Between(1, 8));
   }
@@ -53,13 +60,17 @@ Settings Settings::Draw(uint64_t seed) {
   return settings;
 }
 
+std::string Settings::RackOf(size_t process_index) const {
+  return racks == 0 ? "" : absl::StrCat("rack", process_index % racks);
+}
+
 std::string Settings::Describe() const {
   const auto ms = [](Duration duration) { return duration / 1ms; };
-  return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", ssd_bytes, " bytes, ",
-                      clients, " clients, ", shards, " shards, ", replicas, " replicas; in ms: max_lease ",
-                      ms(timing.max_lease), ", grace ", ms(timing.grace), ", claim_term ",
-                      ms(timing.claim_term), ", node_absent ", ms(timing.node_absent), ", copy_silence ",
-                      ms(timing.copy_silence), ", resend ", ms(timing.resend));
+  return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", ssd_bytes, " bytes in ",
+                      racks, " racks, ", clients, " clients, ", shards, " shards, ", replicas,
+                      " replicas; in ms: max_lease ", ms(timing.max_lease), ", grace ", ms(timing.grace),
+                      ", claim_term ", ms(timing.claim_term), ", node_absent ", ms(timing.node_absent),
+                      ", copy_silence ", ms(timing.copy_silence), ", resend ", ms(timing.resend));
 }
 
 }  // namespace kvtarn::sim

@@ -9,14 +9,17 @@ namespace kvtarn::sim {
 struct Settings {
   static Settings Draw(uint64_t seed);
   std::string Describe() const;
+  std::string RackOf(size_t process_index) const;
 
   uint32_t metas = 3;
   uint32_t nodes = 3;
+  uint32_t racks = 2;  // Zero for no labels.
   uint32_t clients = 2;
   uint32_t shards = 1;
-  uint32_t replicas = 2;
-  uint32_t object_bytes = 1000;  // The largest.
-  uint64_t memory_bytes = 8000;  // Of each node.
+  uint32_t replicas = 2;             // Zero for pieces with parity,
+  uint32_t least_piece_bytes = 100;  // of at least this length.
+  uint32_t object_bytes = 1000;      // The largest.
+  uint64_t memory_bytes = 8000;      // Of each node.
   uint64_t ssd_bytes = 0;
   Duration scrub_period = 7 * 24h;
   Duration disk_latency = 2ms;  // At most.

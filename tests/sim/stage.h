@@ -25,7 +25,7 @@ struct Stage {
   Network network{scheduler};
   EtcdCluster etcd{scheduler, network};
 
-  Ledger ledger{scheduler, network};
+  Ledger ledger{scheduler, network, settings};
   Absences absences{scheduler, network, etcd, settings};
   Leases leases{scheduler, settings};
   Rounds rounds{scheduler, network, etcd, settings.shards};

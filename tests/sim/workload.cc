@@ -10,7 +10,8 @@ constexpr uint32_t kSmallestBytes = 8;
 
 Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(dice_.Spread(15ms, 150ms)) {
   const Settings& settings = world.settings;
-  const uint64_t room = settings.nodes * settings.memory_bytes / settings.object_bytes / settings.replicas;
+  const uint64_t room =
+      settings.nodes * settings.memory_bytes / settings.object_bytes / std::max(settings.replicas, 1u);
   const bool one_size = dice_.Chance(0.3);
   items_.resize(dice_.Between(2, 3 + 3 * room));
   for (Item& item : items_) {

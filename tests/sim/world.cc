@@ -86,12 +86,12 @@ bool World::Ready() {
   return ready == settings.shards;
 }
 
-uint64_t World::UnderReplicated() {
+uint64_t World::Total(uint64_t (wire::MetaStatus::Shard::*count)() const) {
   uint64_t objects = 0;
   for (const MetaHost& server : metas) {
     if (!server.running()) continue;
     const wire::MetaStatus status = server.Status();
-    for (const auto& shard : status.leads()) objects += shard.under_replicated();
+    for (const auto& shard : status.leads()) objects += (shard.*count)();
   }
   return objects;
 }

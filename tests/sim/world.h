@@ -26,7 +26,8 @@ class World : public Stage {
 
   // Every shard takes Puts and has all its copies, and every node that is up is attached to each.
   bool Ready();
-  uint64_t UnderReplicated();
+  uint64_t UnderReplicated() { return Total(&wire::MetaStatus::Shard::under_replicated); }
+  uint64_t RackExposed() { return Total(&wire::MetaStatus::Shard::rack_exposed); }
   void RunFor(Duration duration);
   // Looks at `condition` now and then. Returns false if `limit` passes first.
   bool Await(Duration limit, const std::function<bool()>& condition);
@@ -43,6 +44,7 @@ class World : public Stage {
   std::deque<ClientHost> clients;
 
  private:
+  uint64_t Total(uint64_t (wire::MetaStatus::Shard::*count)() const);
   template <typename Result>
   Result Wait(const std::function<void(std::function<void(Result)>)>& call, Duration timeout,
               Result otherwise);

@@ -50,8 +50,8 @@ std::string Serialize(const PoolRecord& record) {
 std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   if (bytes.empty()) return PoolRecord{};
   stored::Pool pool;
-  if (!pool.ParseFromString(bytes) || pool.id() == 0 || pool.version() == 0 || pool.default_replicas() == 0 ||
-      pool.shards().empty() || pool.shards_size() > int{kMaxShards}) {
+  if (!pool.ParseFromString(bytes) || pool.id() == 0 || pool.version() == 0 || pool.shards().empty() ||
+      pool.shards_size() > int{kMaxShards}) {
     return std::nullopt;
   }
   PoolRecord record{

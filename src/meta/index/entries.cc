@@ -103,7 +103,7 @@ void Layout(Io& io, Kind& entry) {
     io.Deadline(entry.until);
   } else if constexpr (std::is_same_v<Bare, SetRecord>) {
     static_assert(std::has_unique_object_representations_v<Object>, "padding must not reach the log");
-    io.Fields(entry.record.object);
+    io.Fields(entry.record.object, entry.record.uses);
     io.Past(entry.record.used_at);
     io.Deadline(entry.record.leased_until);
     io.Length(entry.record.replicas);

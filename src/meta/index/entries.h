@@ -1,7 +1,8 @@
 // The entries of a shard's log, and their encoding.
 //
-// An entry says what a thing now is, never how it changed. So applying one twice does no harm, and a snapshot
-// is only more entries, which may be interleaved with the log.
+// An entry says what a thing now is, never how it changed. So applying one twice does no harm (but to the
+// count of uses, which is only advice), and a snapshot is only more entries, which may be interleaved with
+// the log.
 //
 // Instants are encoded as distances from the encoder's clock, and decoded against the decoder's (R5).
 #pragma once

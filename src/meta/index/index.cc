@@ -57,6 +57,7 @@ void Index::Do(Instant now, const Lease& entry) {
   if (!position) return;  // A snapshot has yet to bring it.
   const Instant before = records_.LeasedUntil(*position);
   records_.SetTimes(*position, now, std::max(before, entry.until));
+  records_.CountUse(*position);
   census_.Remove(before);
   census_.Add(records_.LeasedUntil(*position));
 }
@@ -71,7 +72,7 @@ void Index::Do(Instant, const SetRecord& entry) {
   } else {
     position = records_.Insert(record);
   }
-  Count(record.replicas, record.object.wanted_replicas, +1);
+  Count(record, +1);
   census_.Add(records_.LeasedUntil(*position));
 }
 
@@ -107,21 +108,22 @@ void Index::Do(Instant, const SetGrace& entry) { grace_until_ = entry.until; }
 
 void Index::Do(Instant, const SetHorizon& entry) { horizon_ = entry.birth; }
 
-void Index::Count(const Replicas& replicas, uint32_t wanted_replicas, int change) {
-  uint32_t holders = 0;
+void Index::Count(const Record& record, int change) {
+  const Replicas& replicas = record.replicas;
   for (auto replica = replicas.begin(); replica != replicas.end(); ++replica) {
     if (std::ranges::find(replicas.begin(), replica, replica->slot, &Replica::slot) != replica) continue;
     MakeSlot(replica->slot);
     records_at_[Raw(replica->slot)] += change;
-    ++holders;
   }
-  if (holders < wanted_replicas) short_records_ += change;
+  const uint32_t pieces = CountPieces(record);
+  if (pieces < record.object.wanted_replicas)
+    (pieces < record.object.data_pieces ? fragments_ : short_records_) += change;
 }
 
 // Takes a record out of every count, and returns when its lease ends.
 Instant Index::Uncount(RecordTable::Position position) {
   const Record record = records_.At(position);
-  Count(record.replicas, record.object.wanted_replicas, -1);
+  Count(record, -1);
   census_.Remove(record.leased_until);
   return record.leased_until;
 }

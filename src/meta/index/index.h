@@ -30,8 +30,10 @@ class Index {
     return position ? std::optional(records_.At(*position)) : std::nullopt;
   }
   const RecordTable& records() const { return records_; }
-  // Records that list fewer holders than they want, whatever the state of those that they list.
+  // Records that list fewer replicas than they want, whatever the state of those that they list: those that
+  // list enough to be repaired, and those that do not.
   uint64_t short_records() const { return short_records_; }
+  uint64_t fragments() const { return fragments_; }
   uint64_t LiveLeases(Instant now) const { return census_.LiveAt(now); }
 
   uint32_t slot_count() const { return static_cast<uint32_t>(attachments_.size()); }
@@ -55,13 +57,14 @@ class Index {
   void Do(Instant now, const SetGrace& entry);
   void Do(Instant now, const SetHorizon& entry);
 
-  void Count(const Replicas& replicas, uint32_t wanted_replicas, int change);
+  void Count(const Record& record, int change);
   Instant Uncount(RecordTable::Position position);
   void MakeSlot(Slot slot);
   void ExpireGhosts(Instant now);
 
   RecordTable records_;
   uint64_t short_records_ = 0;
+  uint64_t fragments_ = 0;
   LeaseCensus census_;
   std::vector<Attachment> attachments_;
   std::vector<uint32_t> records_at_;

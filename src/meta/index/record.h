@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 #include <string>
 
 #include "base/object.h"
@@ -29,16 +30,19 @@ struct Replica {
   bool operator==(const Replica&) const = default;
 };
 
-using Replicas = absl::InlinedVector<Replica, 4>;
+using Replicas = absl::InlinedVector<Replica, 6>;
 
 // Stands for "never" among a record's times.
 inline constexpr Instant kLongAgo = Instant{} - 24h * 365 * 20;
+
+inline constexpr uint8_t kMostUses = 15;
 
 struct Record {
   Object object;
   Replicas replicas;                // Never empty in the index.
   Instant used_at = kLongAgo;       // The latest lookup.
   Instant leased_until = kLongAgo;  // Covers all the replicas.
+  uint8_t uses = 0;                 // Lookups, up to kMostUses. The most used are repaired first.
 
   bool operator==(const Record&) const = default;
 
@@ -48,15 +52,34 @@ struct Record {
   }
 };
 
-// How many attachments hold those of the replicas that `counts` accepts. A node's two tiers count once.
+// How far the replicas that `counts` accepts go toward the object: it can be read from `data_pieces`, and it
+// has all its redundancy at `wanted_replicas`. Replicas of one piece count once. Whole copies count once for
+// each node.
 template <typename Predicate>
-uint32_t CountHolders(const Replicas& replicas, Predicate counts) {
+uint32_t CountPieces(const Record& record, Predicate counts) {
+  const Replicas& replicas = record.replicas;
+  if (record.object.has_parity()) {
+    uint32_t pieces = 0;
+    for (const Replica& replica : replicas)
+      pieces |= uint32_t{counts(replica)} << record.object.PieceOf(replica.id);
+    return std::popcount(pieces);
+  }
   uint32_t holders = 0;
   for (auto replica = replicas.begin(); replica != replicas.end(); ++replica) {
     const auto counted = [&](const Replica& other) { return other.slot == replica->slot && counts(other); };
     holders += counts(*replica) && std::none_of(replicas.begin(), replica, counted);
   }
   return holders;
+}
+
+inline uint32_t CountPieces(const Record& record) {
+  return CountPieces(record, [](const Replica&) { return true; });
+}
+
+// A fragment is a record that lists too few pieces to be read. Its key is a miss, and may be put again. It is
+// kept meanwhile, until it is evicted, because nodes that return one by one may yet complete it (R13).
+inline bool IsFragment(const Record& record) {
+  return record.object.has_parity() && CountPieces(record) < record.object.data_pieces;
 }
 
 // One node's attachment to the shard (R11). A change of state speaks for all its replicas at once, so a node

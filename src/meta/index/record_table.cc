@@ -73,13 +73,16 @@ Record RecordTable::At(Position position) const {
                            .id = row.id,
                            .size_bytes = row.size_bytes,
                            .wanted_replicas = static_cast<uint32_t>(row.wanted_replicas),
+                           .data_pieces = row.data_pieces,
+                           .group = row.group,
                            .checksum = row.checksum},
                 .used_at = Instant(milliseconds(row.used_ms)),
-                .leased_until = LeasedUntil(position)};
+                .leased_until = LeasedUntil(position),
+                .uses = static_cast<uint8_t>(row.uses)};
   for (size_t i = 0; i < kInlineReplicas && row.places[i] != kNone; ++i) {
     record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i]));
   }
-  for (uint32_t extra = row.first_extra; extra != kNone; extra = extras_[extra].next) {
+  for (uint32_t extra = row.first_extra; extra != kNoExtra; extra = extras_[extra].next) {
     record.replicas.push_back(ReplicaAt(extras_[extra].replica, extras_[extra].place));
   }
   return record;
@@ -133,6 +136,9 @@ void RecordTable::Fill(Position position, const Record& record) {
   row.id = object.id;
   row.checksum = object.checksum;
   row.size_bytes = object.size_bytes;
+  row.data_pieces = object.data_pieces;
+  row.group = object.group;
+  row.uses = std::min(record.uses, kMostUses);
   SetTimes(position, record.used_at, record.leased_until);
 
   const Replicas& replicas = record.replicas;
@@ -140,15 +146,16 @@ void RecordTable::Fill(Position position, const Record& record) {
     row.replicas[i] = i < replicas.size() ? replicas[i].id : ReplicaId{};
     row.places[i] = i < replicas.size() ? PlaceOf(replicas[i]) : kNone;
   }
-  row.first_extra = kNone;
+  row.first_extra = kNoExtra;
   for (size_t i = replicas.size(); i > kInlineReplicas; --i) {
-    const uint32_t extra = Allocate(extras_, vacant_extra_, kNone);
-    extras_[extra] = {replicas[i - 1].id, PlaceOf(replicas[i - 1]), std::exchange(row.first_extra, extra)};
+    const uint32_t extra = Allocate(extras_, vacant_extra_, kNoExtra);
+    extras_[extra] = {replicas[i - 1].id, PlaceOf(replicas[i - 1]), row.first_extra};
+    row.first_extra = extra;
   }
 }
 
 void RecordTable::Vacate(Row& row) {
-  for (uint32_t extra = row.first_extra; extra != kNone;) {
+  for (uint32_t extra = row.first_extra; extra != kNoExtra;) {
     extra = std::exchange(extras_[extra].next, std::exchange(vacant_extra_, extra));
   }
   spaces_.Leave(row.space);
@@ -170,8 +177,7 @@ void Prefetcher::Finish() {
   const auto prefetch = [](const RecordTable::Row* row) {
     if (row == nullptr) return;
     __builtin_prefetch(row);
-    __builtin_prefetch(&row->checksum);
-    __builtin_prefetch(&row->first_extra);
+    __builtin_prefetch(&row->group);
   };
   const auto searches = std::span(searches_).first(std::exchange(count_, 0));
   for (const Search& search : searches) prefetch(row_at(search, *search.bucket));

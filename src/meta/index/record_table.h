@@ -1,4 +1,4 @@
-// The records of one shard, packed: 88 bytes each with two replicas, and 8 bytes of hash buckets.
+// The records of one shard, packed: 128 bytes each with up to five replicas, and 8 bytes of hash buckets.
 //
 // A record never moves, so a position is a cursor that survives any change. The buckets grow by linear
 // hashing, two for each record added, so no insertion is slower than another.
@@ -37,13 +37,15 @@ class RecordTable {
   // The keys must be the same.
   void Replace(Position position, const Record& record);
   void SetTimes(Position position, Instant used_at, Instant leased_until);
+  void CountUse(Position position) { rows_[position].uses += rows_[position].uses < kMostUses; }
   void Erase(Position position);
 
  private:
   friend class Prefetcher;
 
   static constexpr uint32_t kNone = ~uint32_t{0};
-  static constexpr size_t kInlineReplicas = 2;
+  static constexpr size_t kInlineReplicas = kMaxDataPieces + 1;
+  static constexpr uint32_t kNoExtra = (1 << 28) - 1;
 
   // What Locate reads comes first, so that passing over a row seldom costs a second cache line.
   struct Row {
@@ -58,12 +60,15 @@ class RecordTable {
     Checksum checksum;
     ReplicaId replicas[kInlineReplicas];
     uint32_t places[kInlineReplicas];  // Slot and tier, or kNone.
-    uint32_t size_bytes;
-    uint32_t first_extra;
+    GroupId group;
+    uint32_t size_bytes : 29;
+    uint32_t data_pieces : 3;
+    uint32_t first_extra : 28;
+    uint32_t uses : 4;
   };
-  static_assert(sizeof(Row) == 88);
+  static_assert(sizeof(Row) == 128);
 
-  // A replica beyond the second.
+  // A replica beyond the fifth.
   struct Extra {
     ReplicaId replica;
     uint32_t place;
@@ -79,7 +84,7 @@ class RecordTable {
   PagedArray<Extra> extras_;
   PagedArray<Position> buckets_;
   Position vacant_row_ = kNone;
-  uint32_t vacant_extra_ = kNone;
+  uint32_t vacant_extra_ = kNoExtra;
   Spaces spaces_;
   uint64_t size_ = 0;
 };

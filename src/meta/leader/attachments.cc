@@ -26,6 +26,24 @@ std::optional<Slot> Attachments::OpenOf(NodeId node) const {
   return slot && IsOpen(*slot) ? slot : std::nullopt;
 }
 
+bool Attachments::OutliveAnyRack(const Record& record, absl::FunctionRef<bool(const Replica&)> counts) const {
+  const Placement& placement = tenure_.commons().placement;
+  return std::ranges::all_of(record.replicas, [&](const Replica& lost) {
+    const auto survives = [&](const Replica& replica) {
+      return counts(replica) && !placement.ShareRack(NodeIdOf(replica.slot), NodeIdOf(lost.slot));
+    };
+    return CountPieces(record, survives) >= record.object.data_pieces;
+  });
+}
+
+bool Attachments::MayAdd(const Record& record, const Replica& replica) const {
+  const auto clashes = [&](const Replica& other) {
+    return NodeIdOf(other.slot) == NodeIdOf(replica.slot) &&
+           record.object.PieceOf(other.id) != record.object.PieceOf(replica.id);
+  };
+  return record.replicas.size() < kMaxReplicasPerRecord && std::ranges::none_of(record.replicas, clashes);
+}
+
 Slot Attachments::Begin(NodeId node) {
   if (const auto earlier = CurrentOf(node)) {
     KVTARN_REACHED("attachment_superseded");

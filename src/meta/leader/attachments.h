@@ -28,6 +28,12 @@ class Attachments {
   bool IsVisible(Slot slot) const { return IsOpen(slot) && NodeOf(slot).present(); }
   bool IsReachable(Slot slot) const { return IsOpen(slot) && NodeOf(slot).reachable(); }
 
+  // Whether the replicas that `counts` accepts could still be read after the loss of any one rack.
+  bool OutliveAnyRack(const Record& record, absl::FunctionRef<bool(const Replica&)> counts) const;
+  // A node holds at most one piece of an object, perhaps in both its tiers. Otherwise its loss could cost
+  // two.
+  bool MayAdd(const Record& record, const Replica& replica) const;
+
   // Supersedes the node's current attachment, if it has one, with a new one that is opening.
   Slot Begin(NodeId node);
   // The inventory is complete: whatever it did not take over from earlier attachments is lost.

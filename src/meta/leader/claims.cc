@@ -40,6 +40,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
           .attempt = request.attempt(),
           .size_bytes = request.size_bytes(),
           .replicas = request.replicas() == 0 ? tenure_.commons().default_replicas : request.replicas(),
+          .group = GroupId{request.group()},
           .avoid_nodes = AvoidedNodes(request),
           .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
           .heard_at = tenure_.now()});
@@ -51,12 +52,12 @@ void Claims::Decide(const Key& key, Writer writer) {
     ++counter;
     Answer(writer.caller, wire::ClaimAnswer::REFUSED);
   };
-  if (!Object{.size_bytes = writer.size_bytes, .wanted_replicas = writer.replicas}.IsValid()) {
+  if (!IsObjectSize(writer.size_bytes) || writer.replicas > kMaxWantedReplicas) {
     return refuse(counters.claims_refused_invalid);
   }
-  if (const auto record = removals_.Find(key); record && !KVTARN_MUTANT("two_winners")) {
+  std::optional<Record> record = removals_.Find(key);
+  if (record && !IsFragment(*record) && !KVTARN_MUTANT("two_winners"))
     return AnswerFromRecord(*record, writer.caller);
-  }
   if (tenure_.rebuilding()) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
@@ -71,6 +72,10 @@ void Claims::Decide(const Key& key, Writer writer) {
   std::optional<Ticket> ticket = claims_.size() < kMaxClaims ? Issue(key, writer) : std::nullopt;
   if (!ticket && PutOff(writer.caller)) return;
   if (!ticket) return refuse(counters.claims_refused_placement);
+  if (record && IsFragment(*record)) {
+    KVTARN_REACHED("claim_displaces_fragment");
+    removals_.DropAll(*record, Cause::kSuperseded);
+  }
   ++counters.claims_granted;
   Grant(claims_[key] = {.ticket = std::move(*ticket), .attempt = writer.attempt}, writer.caller);
 }
@@ -83,7 +88,7 @@ bool Claims::MayHaveBeenErased(const Object& object) const {
 // R3.
 void Claims::AnswerFromRecord(const Record& record, const Caller& caller) {
   const auto reachable = [&](const Replica& replica) { return attachments_.IsReachable(replica.slot); };
-  if (std::ranges::none_of(record.replicas, reachable)) {
+  if (CountPieces(record, reachable) < record.object.data_pieces) {
     if (PutOff(caller)) return;
     KVTARN_REACHED("claim_refused_while_holders_absent");
     ++tenure_.counters().claims_refused_absent;
@@ -115,24 +120,31 @@ void Claims::Wait(LiveClaim& claim, Writer writer) {
 
 std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
   Commons& commons = tenure_.commons();
+  const auto suits = [&](NodeId node) {
+    return attachments_.OpenOf(node) && std::ranges::none_of(writer.avoid_nodes, [&](size_t avoided) {
+             return avoided == HashOf(commons.fleet[node].address);
+           });
+  };
+  const GroupId group =
+      writer.group != GroupId{} ? writer.group : static_cast<GroupId>(commons.random.Next() | 1);
+  const auto layout = commons.placement.Place(group, writer.size_bytes, writer.replicas, suits);
+  if (!layout) {
+    commons.unplaced[writer.replicas] = tenure_.now();
+    return std::nullopt;
+  }
+
   const Birth birth = NextBirth();
   Ticket ticket{.object = {.key = key,
                            .generation = tenure_.GenerationOf(key.name_space),
                            .epoch = birth.epoch,
                            .id = birth.id,
                            .size_bytes = writer.size_bytes,
-                           .wanted_replicas = writer.replicas}};
-  const auto suits = [&](NodeId node) {
-    return attachments_.OpenOf(node) && std::ranges::none_of(writer.avoid_nodes, [&](size_t avoided) {
-             return avoided == HashOf(commons.fleet[node].address);
-           });
-  };
-  absl::InlinedVector<NodeId, 4> chosen;
-  while (chosen.size() < writer.replicas) {
-    const std::optional<NodeId> node = commons.placement.Choose(writer.size_bytes, chosen, suits);
-    if (!node) return std::nullopt;
-    chosen.push_back(*node);
-    ticket.targets.push_back({*node, commons.random.NewId<ReplicaId>()});
+                           .wanted_replicas = static_cast<uint32_t>(layout->nodes.size()),
+                           .data_pieces = layout->data_pieces,
+                           .group = group}};
+  for (uint32_t i = 0; i < layout->nodes.size(); ++i) {
+    ticket.targets.push_back({layout->nodes[i], ticket.object.NewReplicaId(i % ticket.object.piece_count(),
+                                                                           commons.random.Next())});
   }
   return ticket;
 }

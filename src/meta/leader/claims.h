@@ -23,7 +23,7 @@ struct Ticket {
   };
 
   Object object;
-  absl::InlinedVector<Target, 2> targets;
+  absl::InlinedVector<Target, kMaxDataPieces + 1> targets;
 };
 
 class Claims {
@@ -55,7 +55,8 @@ class Claims {
     Caller caller;
     uint64_t attempt;
     uint32_t size_bytes;
-    uint32_t replicas;
+    uint32_t replicas;  // Whole copies, or zero for pieces.
+    GroupId group;
     std::vector<size_t> avoid_nodes;  // Hashes of addresses, whose length is the writer's to choose.
     std::optional<Object> in_doubt;
     Instant heard_at;

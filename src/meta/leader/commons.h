@@ -1,6 +1,7 @@
 // What all the leaders on one server share.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "base/random.h"
@@ -32,6 +33,8 @@ struct Commons {
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
   bool fan_out = true;
+  // When a Put for so many whole copies last found too few nodes or racks.
+  absl::btree_map<uint32_t, Instant> unplaced{};
   uint32_t repairs = 0;  // In progress.
   Instant now{};         // Of the event being handled.
 };

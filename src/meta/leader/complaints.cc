@@ -32,6 +32,9 @@ void Complain(Leader& leader, const wire::Complaint& complaint) {
     KVTARN_REACHED("replica_of_wrong_object");
     KVTARN_LOG(kWarn, "dropping a replica that does not match its object's checksum", {"key", ToString(key)},
                {"node", leader.attachments.NodeOf(replica->slot).name});
+    // Data pieces that are each sound and do not add up together leave nothing to repair from.
+    if (record->object.has_parity() && !record->object.IsParity(replica->id))
+      return leader.removals.DropAll(*record, Cause::kDamaged);
     return leader.removals.DropOne(*record, Cause::kDamaged, replica->id);
   }
   // While a publish awaits its nodes, they are being asked anyway.

@@ -35,7 +35,11 @@ void Confirmations::Held(const Key& key, ReplicaId replica) {
   auto& replicas = found->second.replicas;
   const auto confirmed = std::ranges::find(replicas, replica, &Unconfirmed::replica);
   if (confirmed != replicas.end()) replicas.erase(confirmed);
-  if (!replicas.empty() && !KVTARN_MUTANT("stored_after_one_node")) return;
+  const bool lacks_only_parity =
+      replicas.size() == 1 && found->second.object.IsParity(replicas.front().replica);
+  if (!replicas.empty() && !KVTARN_MUTANT("stored_after_one_node") &&
+      !(lacks_only_parity && KVTARN_MUTANT("stored_with_a_piece_missing")))
+    return;
 
   // This answer needs no round of its own: a node hears of a publish only after one, so the entry is on every
   // in-sync copy, and that stays true whoever leads.

@@ -32,7 +32,7 @@ class Confirmations {
 
   struct Awaited {
     Object object;
-    absl::InlinedVector<Unconfirmed, 2> replicas;
+    absl::InlinedVector<Unconfirmed, kMaxDataPieces + 1> replicas;
     std::optional<Caller> writer;
     int tells = 0;
     Instant repeat_at;

@@ -1,5 +1,6 @@
 #include "meta/leader/copy_tickets.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
 
@@ -14,17 +15,23 @@ CopyTickets::~CopyTickets() {
   for (const auto& [name, ticket] : tickets_) CountRepair(ticket, -1);
 }
 
-void CopyTickets::Order(const Object& object, const Replica& source, Slot target, Tier tier,
+void CopyTickets::Order(const Object& object, const Replicas& sources, Slot target, Tier tier,
                         Purpose purpose) {
-  const auto replica = tenure_.commons().random.NewId<ReplicaId>();
-  const CopyTicket ticket{.object = object.id,
-                          .source = source,
-                          .source_node = attachments_.NodeIdOf(source.slot),
-                          .target_node = attachments_.NodeIdOf(target),
-                          .target_attachment = attachments_.IdOf(target),
-                          .tier = tier,
-                          .purpose = purpose,
-                          .ordered_at = tenure_.now()};
+  KVTARN_CHECK(sources.size() == 1 || sources.size() == object.data_pieces);
+  uint32_t piece = object.PieceOf(sources.front().id);
+  if (sources.size() > 1) {
+    const auto is_it = [&](const Replica& source) { return object.PieceOf(source.id) == piece; };
+    for (piece = 0; std::ranges::any_of(sources, is_it);) ++piece;
+  }
+  const ReplicaId replica = object.NewReplicaId(piece, tenure_.commons().random.Next());
+  CopyTicket ticket{.object = object.id,
+                    .target_node = attachments_.NodeIdOf(target),
+                    .target_attachment = attachments_.IdOf(target),
+                    .tier = tier,
+                    .purpose = purpose,
+                    .ordered_at = tenure_.now()};
+  for (const Replica& source : sources)
+    ticket.sources.push_back({source, attachments_.NodeIdOf(source.slot)});
   Renew(tickets_.emplace(Name{object.key, replica}, ticket).first);
   CountRepair(ticket, +1);
   Send(object, target, replica, ticket);
@@ -48,14 +55,14 @@ void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
 
 bool CopyTickets::ChangeTier(const Object& object, const Replica& source) {
   const auto earlier = FindTicket(object.key, [&](const CopyTicket& ticket) {
-    return ticket.source.id == source.id && ticket.target_attachment == attachments_.IdOf(source.slot);
+    return ticket.Reads(source.id) && ticket.target_attachment == attachments_.IdOf(source.slot);
   });
   if (earlier != tickets_.end()) {
     Send(object, source.slot, earlier->first.second, earlier->second);
     return true;
   }
   if (tickets_.size() >= kMaxTickets) return false;
-  Order(object, source, source.slot, source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd,
+  Order(object, {source}, source.slot, source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd,
         wire::CopyOrder::CHANGE_TIER);
   return true;
 }
@@ -97,7 +104,7 @@ bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
 bool CopyTickets::IsSource(const Key& key, ReplicaId replica) const {
   const auto needs = [&](const CopyTicket& ticket) {
     const bool fresh = tenure_.now() - ticket.ordered_at < tenure_.timing().claim_term / 2;
-    return ticket.source.id == replica && (fresh || ticket.purpose != wire::CopyOrder::REPAIR);
+    return ticket.Reads(replica) && (fresh || ticket.purpose != wire::CopyOrder::REPAIR);
   };
   return FindTicket(key, needs) != tickets_.end();
 }
@@ -130,7 +137,10 @@ CopyTickets::Tickets::const_iterator CopyTickets::FindTicket(
 void CopyTickets::Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket) {
   auto& order = attachments_.Tell<wire::CopyOrder>(target);
   ToWire(object, order.mutable_object());
-  ToWire(ticket.source, tenure_.fleet()[ticket.source_node].address, order.mutable_source());
+  for (const Source& source : ticket.sources) {
+    ToWire(source.replica, tenure_.fleet()[source.node].address,
+           order.has_source() ? order.add_xor_with() : order.mutable_source());
+  }
   order.set_replica(Raw(replica));
   order.set_tier(ToWire(ticket.tier));
   order.set_purpose(ticket.purpose);
@@ -143,11 +153,11 @@ void CopyTickets::Renew(Tickets::iterator ticket) {
 
 bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
   std::optional<Record> record = removals_.Find(name.first);
-  if (!record || record->object.id != ticket.object || record->replicas.size() >= kMaxReplicasPerRecord) {
+  const Replica replica{name.second, target, ticket.tier};
+  if (!record || record->object.id != ticket.object || !attachments_.MayAdd(*record, replica)) {
     KVTARN_REACHED("copy_of_unpublished_object");
     return false;
   }
-  const Replica replica{name.second, target, ticket.tier};
   record->replicas.push_back(replica);
   tenure_.Commit(SetRecord{*record});
   if (ticket.purpose == wire::CopyOrder::REPAIR) {
@@ -167,9 +177,10 @@ void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
   ++tenure_.counters().copies_failed;
   if (ticket.purpose != wire::CopyOrder::REPAIR) return;
   const std::optional<Record> record = removals_.Find(name.first);
-  const Replica* source = record ? record->Find(ticket.source.id) : nullptr;
-  if (source != nullptr && attachments_.IsReachable(source->slot) && !confirmations_.IsAwaiting(name.first)) {
-    attachments_.TellVerdict(source->slot, record->object, source->id, wire::Verdict::RECHECK);
+  if (!record || confirmations_.IsAwaiting(name.first)) return;
+  for (const Replica& source : record->replicas) {
+    if (ticket.Reads(source.id) && attachments_.IsReachable(source.slot))
+      attachments_.TellVerdict(source.slot, record->object, source.id, wire::Verdict::RECHECK);
   }
 }
 
@@ -183,8 +194,13 @@ CopyTickets::CopyTicket CopyTickets::End(Tickets::iterator ticket) {
 void CopyTickets::CountRepair(const CopyTicket& ticket, int change) {
   if (ticket.purpose != wire::CopyOrder::REPAIR) return;
   tenure_.commons().repairs += change;
-  tenure_.fleet()[ticket.source_node].repairs += change;
-  tenure_.fleet()[ticket.target_node].repairs += change;
+  repairs_under_way_ += change;
+  repairs_ended_ += change < 0;
+  // A node reads its sources one after another, so each of them is busy for only its share of the time.
+  const int whole = change * static_cast<int>(Node::kWholeRepair);
+  for (const Source& source : ticket.sources)
+    tenure_.fleet()[source.node].repairs += whole / static_cast<int>(ticket.sources.size());
+  tenure_.fleet()[ticket.target_node].repairs += whole;
 }
 
 }  // namespace kvtarn::meta

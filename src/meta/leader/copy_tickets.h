@@ -21,8 +21,9 @@ class CopyTickets {
       : tenure_(tenure), attachments_(attachments), removals_(removals), confirmations_(confirmations) {}
   ~CopyTickets();
 
-  // Both attachments must be open.
-  void Order(const Object& object, const Replica& source, Slot target, Tier tier, Purpose purpose);
+  // Of one source, a copy. Of several, which are all of an object's pieces but one, that one, rebuilt. Every
+  // attachment must be open.
+  void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose);
 
   // Has the source's node copy it to its other tier, or repeats that order. False if too much is being
   // copied.
@@ -43,20 +44,29 @@ class CopyTickets {
   bool IsDemoting(const Key& key) const;
   bool IsRepairing(const Key& key) const;
   size_t size() const { return tickets_.size(); }
+  uint64_t repairs_ended() const { return repairs_ended_; }
+  uint64_t repairs_under_way() const { return repairs_under_way_; }
 
   Instant Poll();
 
  private:
+  struct Source {
+    Replica replica;
+    NodeId node;
+  };
   struct CopyTicket {
     ObjectId object;
-    Replica source;
-    NodeId source_node;
+    absl::InlinedVector<Source, 1> sources;
     NodeId target_node;
     AttachmentId target_attachment;
     Tier tier;
     Purpose purpose;
     Instant ordered_at;
     Instant lapses_at;
+
+    bool Reads(ReplicaId replica) const {
+      return std::ranges::any_of(sources, [&](const Source& source) { return source.replica.id == replica; });
+    }
   };
   using Name = std::pair<Key, ReplicaId>;  // The replica is the one to be.
   using Tickets = absl::btree_map<Name, CopyTicket>;
@@ -76,6 +86,8 @@ class CopyTickets {
   Confirmations& confirmations_;
   Tickets tickets_;
   Timers<Name> lapses_;
+  uint64_t repairs_ended_ = 0;
+  uint64_t repairs_under_way_ = 0;
 };
 
 }  // namespace kvtarn::meta

@@ -41,13 +41,21 @@ void Unlist(const Proposal& proposal, Record& record, Cause cause) {
 // The object must outlive the replica, so the replica first gets a successor.
 void Drain(const Proposal& proposal, Record& record) {
   Leader& leader = proposal.leader;
-  if (!leader.repairs.CanSpare(record, proposal.from)) {
-    leader.repairs.MakeWayFor(proposal.key, proposal.replica);
+  if (!leader.repairs.CanSpare(record, *record.Find(proposal.replica))) {
+    leader.repairs.MakeWayFor(record, proposal.replica);
     return proposal.KeepBriefly();
   }
   if (leader.confirmations.IsAwaiting(proposal.key)) return proposal.KeepBriefly();
   KVTARN_REACHED("replica_drained");
   Unlist(proposal, record, Cause::kDrained);
+}
+
+// Whether the object is as well protected without the replica, as after a drain or a node's return.
+bool IsSurplus(const Leader& leader, const Record& record, const Replica& replica) {
+  const auto other = [&](const Replica& each) { return each.id != replica.id; };
+  if (CountPieces(record, other) < record.object.wanted_replicas) return false;
+  return record.object.wanted_replicas == 1 || leader.attachments.OutliveAnyRack(record, other) ||
+         !leader.attachments.OutliveAnyRack(record, [](const Replica&) { return true; });
 }
 
 bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::Demotion demotion) {
@@ -81,12 +89,14 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     return proposal.Keep(record.used_at, now);
   }
 
-  const bool alone = has_twin || CountHolders(record.replicas, other) >= record.object.wanted_replicas;
-  if (!alone && proposed.tier == Tier::kMemory && WantsDemotion(leader, record, request.demotion())) {
+  const bool alone = has_twin || IsSurplus(leader, record, proposed);
+  if (!alone && proposed.tier == Tier::kMemory && !IsFragment(record) &&
+      WantsDemotion(leader, record, request.demotion())) {
     if (!leader.copies.ChangeTier(record.object, proposed)) proposal.KeepBriefly();
     return;
   }
-  const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE && record.replicas.size() > 1;
+  const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE &&
+                    CountPieces(record, other) >= record.object.data_pieces;
   const auto goes = [&](const Replica& replica) { return !(alone || lost) || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
     return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);
@@ -96,7 +106,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     ++counters.evictions_declined_busy;
     return proposal.KeepBriefly();
   }
-  if (!alone && !lost) {
+  if (!alone && !lost && !IsFragment(record)) {
     ++counters.evictions;
     Observe(counters.eviction_age, proposal.idle);
   }

@@ -9,8 +9,20 @@ namespace kvtarn::meta {
 namespace {
 
 std::string SummariseRecord(const Leader& leader, const Record& record) {
-  const uint32_t holders = CountHolders(
-      record.replicas, [&](const Replica& replica) { return leader.attachments.IsVisible(replica.slot); });
+  const Object& object = record.object;
+  const uint32_t holders =
+      CountPieces(record, [&](const Replica& replica) { return leader.attachments.IsVisible(replica.slot); });
+  if (object.has_parity()) {
+    const std::string pieces = absl::StrFormat("It takes any %d of its %d pieces to read it",
+                                               object.data_pieces, object.piece_count());
+    if (IsFragment(record))
+      return absl::StrFormat("It is lost, and may be put again. %s, and only %d %s left.", pieces,
+                             CountPieces(record), CountPieces(record) == 1 ? "is" : "are");
+    return absl::StrFormat(
+        "It is published%s. %s, and %d can be reached.",
+        holders < object.data_pieces ? ", but cannot be read while its nodes are absent" : "", pieces,
+        holders);
+  }
   if (holders == 0) return "It is published, but every node that holds it is absent.";
   return absl::StrFormat("It is published, and readable on %d node%s; it wants %d.", holders,
                          holders == 1 ? "" : "s", record.object.wanted_replicas);
@@ -57,7 +69,9 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
   for (uint32_t i = 0; i < index.slot_count(); ++i) {
     if (!leader.attachments.IsReachable(Slot{i})) short_records += index.RecordsAt(Slot{i});
   }
-  const uint64_t objects = index.records().size() - leader.sweeper.ClearedRecords();
+  const uint64_t records = index.records().size();
+  const uint64_t objects = records - std::min(records, leader.sweeper.ClearedRecords() + index.fragments());
+  status.set_rack_exposed(leader.repairs.rack_exposed());
   status.set_objects(objects);
   status.set_under_replicated(std::min(short_records, objects));
   status.set_takes_puts(!leader.tenure.rebuilding() && leader.inventories.settled());

@@ -19,13 +19,13 @@ constexpr uint64_t kMostBytesPerSecond = 625'000'000;
 // How long past demand goes on counting.
 constexpr Duration kMemory = 1s;
 constexpr int kChildrenPerSource = 2;
-constexpr size_t kMaxTrees = 4096;
+constexpr size_t kMaxHotObjects = 4096;
 
 Duration TimeToSend(const Node& node, const Object& object) {
   const uint64_t measured = node.stats.link().bytes_per_s();
   uint64_t speed = node.stats.link_bytes_per_s();
   if (speed == 0) speed = measured > 0 ? std::min(measured, kMostBytesPerSecond) : kMostBytesPerSecond;
-  return Duration(static_cast<int64_t>(object.size_bytes * 1e9 / static_cast<double>(speed)));
+  return Duration(static_cast<int64_t>(object.piece_bytes() * 1e9 / static_cast<double>(speed)));
 }
 
 // In the terms of TimeToSend. A link that is far faster than one object's share of it clears a short rush
@@ -52,29 +52,42 @@ void Charge(Node& node, const Object& object, Instant now) {
 }  // namespace
 
 void FanOut::Direct(const Record& record, const wire::Lookup& request, wire::LookupAnswer& answer) {
-  if (answer.locations(0).local()) return;
   const Object& object = record.object;
-  auto found = trees_.find(object.id);
-  Demand& demand = found != trees_.end() ? found->second.demand : demands_[object.key.low % demands_.size()];
+  if (answer.locations(0).local() && !object.has_parity()) return;
+  auto found = hot_.find(object.id);
+  Demand& demand = found != hot_.end() ? found->second.demand : demands_[object.key.low % demands_.size()];
   if (demand.object != object.id) {
     if (demand.busy_until > tenure_.now()) return;
     demand = {.object = object.id};
   }
-  Alternate(demand, record, answer);
+  if (!object.has_parity()) Alternate(demand, record, answer);
   const bool swamped = Count(demand, record) && tenure_.commons().fan_out;
-  if (found == trees_.end()) {
-    if (!swamped || trees_.size() >= kMaxTrees) return;
+  if (found == hot_.end()) {
+    if (!swamped || hot_.size() >= kMaxHotObjects) return;
     KVTARN_REACHED("fan_out_began");
-    found = trees_.emplace(object.id, Tree{std::exchange(demand, {})}).first;
+    found = hot_.emplace(object.id, HotObject{std::exchange(demand, {})}).first;
+    for (uint32_t piece = 0; piece < object.piece_count(); ++piece) found->second.trees.push_back({piece});
   }
 
-  Tree& tree = found->second;
-  tree.tenant = request.tenant();
-  if (request.failed_relay() != 0) Prune(tree, ReplicaId{request.failed_relay()});
-  Refresh(tree, record);
+  auto& trees = found->second.trees;
+  const ReplicaId failed{request.failed_relay()};
+  if (failed != ReplicaId{}) Prune(trees[object.PieceOf(failed)], failed);
   // The readers of a branch that has broken come back together, however long after the storm began.
-  if (tree.sources.empty() || (!swamped && request.failed_relay() == 0)) return;
+  if (!swamped && failed == ReplicaId{}) return;
+  absl::InlinedVector<uint32_t, kMaxDataPieces> wanted;
+  for (int i = 0; std::cmp_less(i, object.data_pieces); ++i) {
+    if (!answer.locations(i).local())
+      wanted.push_back(object.PieceOf(ReplicaId{answer.locations(i).replica()}));
+  }
+  for (const uint32_t piece : wanted) {
+    Refresh(trees[piece], record);
+    if (!trees[piece].sources.empty()) Send(trees[piece], object, request, answer);
+  }
+}
 
+// Puts the source that the reader is to use ahead of the other locations of its piece.
+void FanOut::Send(Tree& tree, const Object& object, const wire::Lookup& request, wire::LookupAnswer& answer) {
+  tree.tenant = request.tenant();
   const std::optional<NodeId> local = tenure_.fleet().Find(request.local_node());
   const std::optional<size_t> at_home = local ? SourceAt(tree, object, *local) : std::nullopt;
   const size_t chosen = at_home ? *at_home : SourceAnywhere(tree, object);
@@ -90,7 +103,8 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, wire::Loo
   const auto first = std::find_if(locations.pointer_begin(), locations.pointer_end(),
                                   [&](auto* each) { return each->replica() == Raw(source.replica.id); });
   (*first)->set_local(at_home.has_value());
-  std::rotate(locations.pointer_begin(), first, first + 1);
+  const auto of_piece = [&](auto* each) { return object.PieceOf(ReplicaId{each->replica()}) == tree.piece; };
+  std::rotate(std::find_if(locations.pointer_begin(), first, of_piece), first, first + 1);
 }
 
 bool FanOut::Count(Demand& demand, const Record& record) {
@@ -104,7 +118,7 @@ bool FanOut::Count(Demand& demand, const Record& record) {
     tolerable = std::min(tolerable, TolerableWait(node));
   }
   const auto visible = [&](const Replica& replica) { return attachments_.IsVisible(replica.slot); };
-  const Duration share = transfer / CountHolders(record.replicas, visible);
+  const Duration share = record.object.has_parity() ? transfer : transfer / CountPieces(record, visible);
   // One reader for each replica is never too many, however slow the links.
   tolerable = std::max(tolerable, transfer - share / 2);
   const Duration wait = std::max(demand.busy_until, now) - now;
@@ -130,7 +144,8 @@ void FanOut::Refresh(Tree& tree, const Record& record) const {
     const auto better = [&](const Replica& other) {
       return other.slot == replica.slot && other.tier < replica.tier;
     };
-    return record.Find(replica.id) != nullptr && std::ranges::none_of(record.replicas, better);
+    return record.object.PieceOf(replica.id) == tree.piece && record.Find(replica.id) != nullptr &&
+           std::ranges::none_of(record.replicas, better);
   };
   std::erase_if(tree.sources, [&](const Source& source) {
     const Slot slot = source.replica.slot;
@@ -178,7 +193,8 @@ size_t FanOut::SourceAnywhere(Tree& tree, const Object& object) {
   const Duration excess = LoadOf(node, tenure_.now()) - std::max(kTolerableWait, TimeToSend(node, object));
   if (excess <= 0s) return best;
   // No holder passes this test, being at least as busy as the best.
-  const auto target = tenure_.commons().placement.Choose(object.size_bytes, {}, [&](NodeId id) {
+  const auto anywhere = static_cast<GroupId>(tenure_.commons().random.Next());
+  const auto target = tenure_.commons().placement.Choose(object, anywhere, {}, [&](NodeId id) {
     return 2 * LoadOf(tenure_.fleet()[id], tenure_.now()) < excess && CanCopyTo(id, object, tree.tenant);
   });
   return target ? Grow(tree, object, *target) : best;
@@ -193,7 +209,7 @@ size_t FanOut::Grow(Tree& tree, const Object& object, NodeId target) {
   Charge(NodeOf(parent), object, tenure_.now());
 
   const Slot slot = *attachments_.OpenOf(target);
-  const Replica copy{tenure_.commons().random.NewId<ReplicaId>(), slot};
+  const Replica copy{object.NewReplicaId(tree.piece, tenure_.commons().random.Next()), slot};
   auto& order = attachments_.Tell<wire::CopyOrder>(slot);
   ToWire(object, order.mutable_object());
   Describe(parent, order.mutable_source());
@@ -214,7 +230,7 @@ size_t FanOut::LeastBusy(const Tree& tree) const {
 bool FanOut::CanCopyTo(NodeId id, const Object& object, uint64_t tenant) const {
   const Node& node = tenure_.fleet()[id];
   return node.takes_replicas() && attachments_.OpenOf(id) &&
-         object.size_bytes <= FanOutRoom(node.stats.memory_bytes(), tenant);
+         object.piece_bytes() <= FanOutRoom(node.stats.memory_bytes(), tenant);
 }
 
 void FanOut::Describe(const Source& source, wire::Location* out) const {
@@ -223,16 +239,17 @@ void FanOut::Describe(const Source& source, wire::Location* out) const {
 }
 
 Instant FanOut::Poll() {
-  if (trees_.empty()) return kNever;
+  if (hot_.empty()) return kNever;
   const Instant now = tenure_.now();
   if (now < next_sweep_) return next_sweep_;
   const Duration idle = tenure_.timing().fan_out_idle;
-  for (auto it = trees_.begin(); it != trees_.end();) {
-    Tree& tree = it->second;
-    std::erase_if(tree.sources,
-                  [&](const Source& source) { return source.is_copy() && now - source.used >= idle; });
+  for (auto it = hot_.begin(); it != hot_.end();) {
+    for (Tree& tree : it->second.trees) {
+      std::erase_if(tree.sources,
+                    [&](const Source& source) { return source.is_copy() && now - source.used >= idle; });
+    }
     // It outlasts its copies, since their readers may take long to find that one has failed.
-    it = now - tree.demand.busy_until >= tenure_.timing().max_lease ? trees_.erase(it) : std::next(it);
+    it = now - it->second.demand.busy_until >= tenure_.timing().max_lease ? hot_.erase(it) : std::next(it);
   }
   return next_sweep_ = now + idle / 8;
 }

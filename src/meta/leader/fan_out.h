@@ -2,7 +2,8 @@
 //
 // The leader sees the demand in its lookups. While there is too much, it sends a reader through a node that
 // has no copy, the reader's own if it has one, and orders that node to fetch one and pass it on as it comes.
-// Each copy feeds two more, so they grow as a binary tree, and no link carries the object much over twice.
+// Each copy feeds two more, so they grow as a binary tree, and no link carries the object much over twice. An
+// object in pieces has such a tree for each piece that is read.
 //
 // The copies are not replicas. They are in no log, under no lease, and count for nothing but speed: a new
 // leader knows none of them, and their nodes drop them when the reading stops.
@@ -46,14 +47,19 @@ class FanOut {
     bool is_copy() const { return parent != ReplicaId{}; }
   };
   struct Tree {
-    Demand demand;
+    uint32_t piece = 0;
     std::vector<Source> sources;  // Each comes after its parent.
     uint64_t tenant = 0;          // Of its latest reader, who is charged for any copy that it causes.
+  };
+  struct HotObject {
+    Demand demand;
+    absl::InlinedVector<Tree, 1> trees;  // By piece.
   };
 
   // Returns whether the replicas are swamped.
   bool Count(Demand& demand, const Record& record);
   void Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const;
+  void Send(Tree& tree, const Object& object, const wire::Lookup& request, wire::LookupAnswer& answer);
   void Refresh(Tree& tree, const Record& record) const;
   static void Prune(Tree& tree, ReplicaId failed);
 
@@ -71,7 +77,7 @@ class FanOut {
   Attachments& attachments_;
   // Objects without a tree share these. One keeps its place only while it is busy.
   std::array<Demand, 512> demands_{};
-  absl::btree_map<ObjectId, Tree> trees_;
+  absl::btree_map<ObjectId, HotObject> hot_;
   Instant next_sweep_{};
 };
 

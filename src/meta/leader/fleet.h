@@ -25,6 +25,8 @@ struct alignas(64) Node {
     kGone,    // Silent for a grace period more: its replicas are lost.
   };
 
+  static constexpr uint32_t kWholeRepair = 12;
+
   bool present() const { return presence == Presence::kPresent; }
   bool reachable() const { return present() && connected; }
   bool takes_replicas() const { return reachable() && !draining; }
@@ -36,7 +38,7 @@ struct alignas(64) Node {
   bool connected = false;
   bool draining = false;
   bool slow = false;     // This belongs to Stragglers.
-  uint32_t repairs = 0;  // Those in progress that it sends or receives.
+  uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
   std::string address;   // Where it serves bytes.
   Address connection;    // Where it hears this server.
   std::string name;

@@ -100,11 +100,13 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   // A node that was away may have been first to report, with an object that had been given up and put again.
   const bool younger = record && record->object.id != object.id &&
                        (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
-  if (younger && (tenure_.rebuilding() || KVTARN_MUTANT("superseded_after_grace"))) {
+  if (younger && (tenure_.rebuilding() || IsFragment(*record) || KVTARN_MUTANT("superseded_after_grace"))) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }
-  if (record && (record->object != object || record->replicas.size() >= kMaxReplicasPerRecord)) {
+  const bool foreign =
+      record && record->object != object && !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
+  if (foreign || (record && !attachments_.MayAdd(*record, replica))) {
     KVTARN_REACHED("offered_replica_displaced");
     return refuse(Cause::kSuperseded);
   }

@@ -6,6 +6,7 @@
 #include "meta/leader/confirmations.h"
 #include "meta/leader/copy_tickets.h"
 #include "meta/leader/fan_out.h"
+#include "meta/leader/groups.h"
 #include "meta/leader/inventories.h"
 #include "meta/leader/repairs.h"
 #include "meta/leader/sweeper.h"
@@ -36,6 +37,7 @@ struct Leader {
   Attachments attachments{tenure};
   Removals removals{tenure, attachments};
   Claims claims{tenure, attachments, removals};
+  Groups groups{tenure, claims};
   Confirmations confirmations{tenure, attachments};
   CopyTickets copies{tenure, attachments, removals, confirmations};
   Repairs repairs{tenure, attachments, removals, copies};

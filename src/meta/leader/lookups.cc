@@ -6,7 +6,7 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr size_t kMaxLocations = 3;
+constexpr size_t kMaxCopiesNamed = 3;
 
 struct Candidate {
   uint64_t rank;  // The lowest is the best.
@@ -15,44 +15,60 @@ struct Candidate {
   bool local;
 };
 
-using Candidates = absl::InlinedVector<Candidate, 4>;
+using Candidates = absl::InlinedVector<Candidate, 6>;
 
-// Reachable before doubtful, memory before SSD, the reader's own node before others, a slow one last; then by
-// chance, which spreads the readers.
+// The replicas to name, the best first: one from each node, since a reader that turns away from a node gains
+// nothing from its other tier, and of an object in pieces one of each piece.
+//
+// Reachable comes before doubtful. Of whole copies, memory then comes before SSD, the reader's own node
+// before others, and a slow one last; then chance spreads the readers. Of pieces, a reader does without the
+// last, which is the parity unless a node is slow.
 Candidates Rank(const Leader& leader, const Record& record, const std::string& local_node) {
+  const Object& object = record.object;
   Candidates candidates;
   for (const Replica& replica : record.replicas) {
     if (!leader.attachments.IsVisible(replica.slot)) continue;
     const Node& node = leader.attachments.NodeOf(replica.slot);
     const bool local = !local_node.empty() && node.name == local_node;
-    const uint64_t rank = uint64_t{!node.connected} << 63 | uint64_t{replica.tier == Tier::kSsd} << 62 |
-                          uint64_t{!local} << 61 | uint64_t{node.slow} << 60 |
-                          leader.tenure.commons().random.Next() >> 4;
-    candidates.push_back({rank, &replica, &node, local});
+    const uint64_t on_ssd = replica.tier == Tier::kSsd;
+    const uint64_t rank =
+        object.has_parity()
+            ? uint64_t{node.slow && !local} << 62 | object.PieceOf(replica.id) << 2 | on_ssd << 1 | !local
+            : on_ssd << 62 | uint64_t{!local} << 61 | uint64_t{node.slow} << 60 |
+                  leader.tenure.commons().random.Next() >> 4;
+    candidates.push_back({uint64_t{!node.connected} << 63 | rank, &replica, &node, local});
   }
   std::ranges::sort(candidates, {}, &Candidate::rank);
-  return candidates;
+
+  Candidates named;
+  for (const Candidate& candidate : candidates) {
+    const auto same = [&](const Candidate& other) {
+      return object.has_parity() ? object.PieceOf(other.replica->id) == object.PieceOf(candidate.replica->id)
+                                 : other.node == candidate.node;
+    };
+    if (std::ranges::none_of(named, same) && (object.has_parity() || named.size() < kMaxCopiesNamed))
+      named.push_back(candidate);
+  }
+  return named;
 }
 
-// No holder can be reached, but that may only be because this server is young or was cut off.
-bool MaySoonKnowBetter(const Fleet& fleet, const Record& record, const Candidates& candidates) {
-  if (candidates.empty() && fleet.AwaitsFirstHeartbeats()) return true;
-  return fleet.RecoversHearing() && candidates.size() < record.replicas.size() &&
-         (candidates.empty() || !candidates.front().node->connected);
+// Too few holders can be reached, but that may only be because this server is young or was cut off.
+bool MaySoonKnowBetter(const Leader& leader, const Record& record, const Candidates& candidates) {
+  const Fleet& fleet = leader.tenure.fleet();
+  const size_t needed = record.object.data_pieces;
+  if (candidates.size() < needed) return fleet.AwaitsFirstHeartbeats() || fleet.RecoversHearing();
+  const auto hidden = [&](const Replica& replica) { return !leader.attachments.IsVisible(replica.slot); };
+  return fleet.RecoversHearing() && !candidates[needed - 1].node->connected &&
+         std::ranges::any_of(record.replicas, hidden);
 }
 
-// One replica from each node: a reader that turns away from a node gains nothing from its other tier.
 void AddLocations(const Candidates& candidates, wire::LookupAnswer& answer) {
-  absl::InlinedVector<const Node*, kMaxLocations> named;
   for (const auto& [rank, replica, node, local] : candidates) {
-    if (std::ranges::find(named, node) != named.end()) continue;
     wire::Location* location = answer.add_locations();
     ToWire(*replica, node->address, location);
     location->set_local(local);
     const wire::Crowding& crowding = node->stats.link().sending();
     if (!local && crowding.stream_bytes_per_s() > 0) *location->mutable_crowding() = crowding;
-    named.push_back(node);
-    if (named.size() == kMaxLocations) return;
   }
 }
 
@@ -62,9 +78,10 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   Tenure& tenure = leader.tenure;
   Counters& counters = tenure.counters();
   const Key key = FromWire(request.key());
-  const std::optional<Record> record = leader.removals.Find(key);
+  std::optional<Record> record = leader.removals.Find(key);
+  if (record && IsFragment(*record)) record.reset();
   const Candidates candidates = record ? Rank(leader, *record, request.local_node()) : Candidates();
-  if (record && MaySoonKnowBetter(tenure.fleet(), *record, candidates)) {
+  if (record && MaySoonKnowBetter(leader, *record, candidates)) {
     return Defer(tenure.commons().outbox, from, request.tag(), wire::Deferral::NOT_LEADER);
   }
   auto& answer = tenure.Say<wire::LookupAnswer>(from);
@@ -74,14 +91,16 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
     ++(leader.claims.Live(key) != nullptr ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
     return answer.set_outcome(wire::LookupAnswer::MISS);
   }
-  if (candidates.empty()) {
+  if (!record || candidates.size() < record->object.data_pieces) {
     KVTARN_REACHED("lookup_unavailable");
     ++(tenure.rebuilding() ? counters.lookup_misses_rebuilding : counters.lookup_misses_absent);
     return answer.set_outcome(wire::LookupAnswer::UNAVAILABLE);
   }
 
   ++counters.lookup_hits;
-  counters.lookup_hits_on_ssd += candidates.front().replica->tier == Tier::kSsd;
+  const auto needed = std::span(candidates).first(record->object.data_pieces);
+  counters.lookup_hits_on_ssd +=
+      std::ranges::any_of(needed, [](const Candidate& each) { return each.replica->tier == Tier::kSsd; });
   const Duration term = std::min(FromMicros(request.term_us()), tenure.timing().max_lease);
   tenure.Commit(Lease{key, tenure.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
   answer.set_outcome(wire::LookupAnswer::HIT);
@@ -90,9 +109,9 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   if (!request.will_read()) return;
   leader.fan_out.Direct(*record, request, answer);
   // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
-  if (const Candidate& best = candidates.front(); best.node->slow && !best.local) {
+  if (const Candidate& worst = needed.back(); worst.node->slow && !worst.local) {
     KVTARN_REACHED("object_wanted_from_a_slow_node");
-    leader.repairs.TryToBypass(key, best.replica->id);
+    leader.repairs.TryToBypass(key, worst.replica->id);
   }
 }
 

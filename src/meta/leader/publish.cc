@@ -25,11 +25,10 @@ std::optional<Replicas> SealedReplicas(const Leader& leader, const Ticket& ticke
 // The entry exists, but this leader may not know whether the nodes have heard, so it asks them again.
 void Repeat(Leader& leader, const Record& record, const Caller& caller) {
   KVTARN_REACHED("publish_repeated");
+  const auto open = [&](const Replica& replica) { return leader.attachments.IsOpen(replica.slot); };
   Replicas replicas;
-  for (const Replica& replica : record.replicas) {
-    if (leader.attachments.IsOpen(replica.slot)) replicas.push_back(replica);
-  }
-  if (CountHolders(replicas, [](const Replica&) { return true; }) < record.object.wanted_replicas) {
+  std::ranges::copy_if(record.replicas, std::back_inserter(replicas), open);
+  if (CountPieces(record, open) < record.object.wanted_replicas) {
     ++leader.tenure.counters().publishes_unconfirmed;
     return leader.tenure.Answer<wire::PublishAnswer>(caller).set_outcome(wire::PublishAnswer::UNCONFIRMED);
   }

@@ -7,124 +7,190 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr uint32_t kMaxRepairsPerServer = 256;
-constexpr uint32_t kMaxRepairsPerNode = 2;
-constexpr size_t kMaxQueued = 256;
-constexpr uint32_t kRowsPerStep = 4'096;
-constexpr size_t kJobsPerStep = 32;
+constexpr uint32_t kMaxRepairsPerNode = 2 * Node::kWholeRepair;
+// Several times a shard's share of one node at the target's size, so that one search can put it all in order.
+constexpr size_t kMaxQueued = 4'096;
+constexpr uint32_t kRowsPerStep = 1'024;
+constexpr size_t kJobsPerStep = 16;
 
 }  // namespace
 
-void Repairs::MakeWayFor(const Key& key, ReplicaId leaving) { Enqueue({key, leaving}); }
+void Repairs::MakeWayFor(const Record& record, ReplicaId leaving) { Enqueue(record, leaving); }
 
 void Repairs::TryToBypass(const Key& key, ReplicaId slow) {
   if (tenure_.rebuilding() || !tenure_.Admits(Tenure::Priority::kBackground)) return;
-  if (tenure_.commons().repairs < kMaxRepairsPerServer) Start({key, slow});
+  if (tenure_.commons().repairs < kMaxRepairsPerServer) Start(key, slow);
 }
 
-bool Repairs::CanSpare(const Record& record, Slot slot) const {
-  const auto stays = [&](const Replica& replica) {
-    return replica.slot != slot && attachments_.IsOpen(replica.slot) &&
-           attachments_.NodeOf(replica.slot).takes_replicas();
+bool Repairs::CanSpare(const Record& record, const Replica& replica) const {
+  const Object& object = record.object;
+  const auto stands_in = [&](const Replica& other) {
+    return other.slot != replica.slot && object.PieceOf(other.id) == object.PieceOf(replica.id) &&
+           attachments_.IsOpen(other.slot) && attachments_.NodeOf(other.slot).takes_replicas();
   };
-  return CountHolders(record.replicas, stays) >= record.object.wanted_replicas;
+  return CountPieces(record, stands_in) >= (object.has_parity() ? 1 : object.wanted_replicas);
+}
+
+Instant Repairs::due() const {
+  if (queue_.empty()) return SearchDue();
+  return std::min(SearchDue(),
+                  copies_.repairs_ended() == blocked_at_repair_ ? blocked_until_ : tenure_.now());
 }
 
 // During a rebuild most records are short only because an inventory has yet to come.
-Instant Repairs::due() const {
-  if (!queue_.empty()) return tenure_.now();
-  if (tenure_.index().short_records() == 0) return kNever;
+Instant Repairs::SearchDue() const {
+  const bool racks = racks_in_doubt_ && tenure_.commons().placement.has_racks();
+  if (tenure_.index().short_records() == 0 && !racks && cursor_ == 0) return kNever;
   return std::max(next_search_, *tenure_.index().grace_until());
 }
 
-bool Repairs::Searching() const {
-  return tenure_.index().short_records() > 0 && !tenure_.rebuilding() && tenure_.now() >= next_search_;
-}
-
 void Repairs::Step() {
-  if (Searching()) Search();
-  for (size_t jobs = std::min(queue_.size(), kJobsPerStep); jobs > 0; --jobs) {
-    if (tenure_.commons().repairs >= kMaxRepairsPerServer) return;
-    const Job job = queue_.front();
-    queue_.pop_front();
-    if (Start(job)) {
-      queued_.erase(job.key);
-    } else {
-      queue_.push_back(job);
+  if (SearchDue() <= tenure_.now()) Search();
+  bool moved = false;
+  auto job = queue_.begin();
+  for (size_t i = 0;
+       i < kJobsPerStep && job != queue_.end() && tenure_.commons().repairs < kMaxRepairsPerServer; ++i) {
+    if (!Start(job->key, job->leaving)) {
+      ++job;
+      continue;
     }
+    moved = true;
+    queued_.erase(job->key);
+    job = queue_.erase(job);
   }
+  blocked_until_ = tenure_.now() + (moved ? Duration{} : tenure_.timing().resend / 4);
+  blocked_at_repair_ = copies_.repairs_ended();
 }
 
-// A copy that fails, or finds no node, is simply found again by the next pass.
+// A copy that fails, or finds no node, is simply found again by the next search.
 void Repairs::Search() {
+  const Instant now = tenure_.now();
   const RecordTable& records = tenure_.index().records();
-  for (uint32_t rows = 0; rows < kRowsPerStep && queue_.size() < kMaxQueued; ++rows, ++cursor_) {
-    if (cursor_ >= records.end()) {
-      cursor_ = 0;
-      next_search_ = tenure_.now() + tenure_.timing().claim_term;
-      return;
-    }
+  if (cursor_ == 0) search_began_ = now;
+  for (uint32_t rows = 0; rows < kRowsPerStep && cursor_ < records.end(); ++rows, ++cursor_) {
     if (!records.Holds(cursor_)) continue;
     const Record record = records.At(cursor_);
-    if (NeedsCopy(record, ReplicaId{})) Enqueue({record.object.key});
+    const bool exposed = removals_.IsTidy(record) && Crowded(record) != nullptr;
+    exposed_so_far_ += exposed;
+    if (exposed || IsShort(record)) Enqueue(record, ReplicaId{});
   }
+  if (cursor_ < records.end()) return;
+
+  cursor_ = 0;
+  rack_exposed_ = std::exchange(exposed_so_far_, 0);
+  // A repair that has yet to end may be into a rack that is shared.
+  racks_in_doubt_ = rack_exposed_ > 0 || copies_.repairs_under_way() > 0;
+  // Searching takes a fifth of the time at most, however large the shard.
+  next_search_ = now + std::max<Duration>(tenure_.timing().claim_term, 4 * (now - search_began_));
 }
 
-void Repairs::Enqueue(const Job& job) {
-  if (queue_.size() < kMaxQueued && queued_.insert(job.key).second) queue_.push_back(job);
+void Repairs::Enqueue(const Record& record, ReplicaId leaving) {
+  if (!queued_.insert(record.object.key).second) return;
+  queue_.insert({.short_of_nothing = !IsShort(record),
+                 .unpopularity = -static_cast<int>(std::bit_width(record.uses)),
+                 .staleness = Instant{} - record.used_at,
+                 .key = record.object.key,
+                 .leaving = leaving});
+  if (queue_.size() <= kMaxQueued) return;
+  queued_.erase(queue_.rbegin()->key);
+  queue_.erase(std::prev(queue_.end()));
 }
 
 // A replica on an absent node is not yet lost, so it is not replaced.
-bool Repairs::NeedsCopy(const Record& record, ReplicaId leaving) const {
-  if (const Replica* replica = record.Find(leaving)) return !CanSpare(record, replica->slot);
-  const auto held = [&](const Replica& replica) { return !attachments_.IsEnded(replica.slot); };
-  return CountHolders(record.replicas, held) < record.object.wanted_replicas;
+bool Repairs::IsShort(const Record& record) const {
+  const uint32_t held =
+      CountPieces(record, [&](const Replica& replica) { return !attachments_.IsEnded(replica.slot); });
+  return held >= record.object.data_pieces && held < record.object.wanted_replicas;
 }
 
-bool Repairs::Start(const Job& job) {
-  const std::optional<Record> record = removals_.Find(job.key);
-  if (!record || !NeedsCopy(*record, job.leaving) || copies_.IsRepairing(job.key)) return true;
+const Replica* Repairs::Crowded(const Record& record) const {
+  const Placement& placement = tenure_.commons().placement;
+  const Object& object = record.object;
+  if (!placement.has_racks() || object.wanted_replicas == 1 || CountPieces(record) < object.wanted_replicas)
+    return nullptr;
+  for (const Replica& replica : record.replicas) {
+    const auto elsewhere = [&](const Replica& other) {
+      return !placement.ShareRack(attachments_.NodeIdOf(other.slot), attachments_.NodeIdOf(replica.slot));
+    };
+    const auto stands_in = [&](const Replica& other) {
+      return elsewhere(other) && object.PieceOf(other.id) == object.PieceOf(replica.id);
+    };
+    if (CountPieces(record, elsewhere) < object.data_pieces &&
+        std::ranges::none_of(record.replicas, stands_in))
+      return &replica;
+  }
+  return nullptr;
+}
+
+Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
+  const Object& object = record.object;
+  const auto load = [&](const Replica* replica) {
+    return std::pair(attachments_.NodeOf(replica->slot).repairs, replica->tier);
+  };
+  std::array<const Replica*, kMaxDataPieces + 1> best{};  // Of each piece.
+  for (const Replica& replica : record.replicas) {
+    const Replica*& rival = best[object.PieceOf(replica.id)];
+    if (attachments_.IsReachable(replica.slot) && (rival == nullptr || load(&replica) < load(rival)))
+      rival = &replica;
+  }
+  if (moving != nullptr) {
+    const Replica* same = best[object.PieceOf(moving->id)];
+    return same != nullptr ? Replicas{*same} : Replicas{};
+  }
+  Replicas sources;
+  for (const Replica* replica : best) {
+    if (replica != nullptr) sources.push_back(*replica);
+  }
+  return sources.size() == object.data_pieces ? sources : Replicas{};
+}
+
+bool Repairs::Start(const Key& key, ReplicaId leaving) {
+  const std::optional<Record> record = removals_.Find(key);
+  if (!record || copies_.IsRepairing(key)) return true;
+  const Object& object = record->object;
+  const Replica* moving = record->Find(leaving);
+  if (moving != nullptr && CanSpare(*record, *moving)) return true;
+  const bool spreading = moving == nullptr && !IsShort(*record);
+  if (spreading && (moving = Crowded(*record)) == nullptr) return true;
 
   const Fleet& fleet = tenure_.fleet();
-  const auto load = [&](const Replica& replica) {
-    return std::pair(attachments_.NodeOf(replica.slot).repairs, replica.tier);
+  const Replicas sources = SourcesFor(*record, moving);
+  if (sources.empty()) return true;
+  const auto busy = [&](const Replica& source) {
+    return attachments_.NodeOf(source.slot).repairs >= kMaxRepairsPerNode;
   };
-  const Replica* source = nullptr;
-  absl::InlinedVector<NodeId, 4> holders;
+  if (std::ranges::any_of(sources, busy)) return false;
+
+  // The new replica is to be apart from those that stay. A piece that moves may stay in its own rack.
+  NodeList staying;
   for (const Replica& replica : record->replicas) {
     const NodeId holder = attachments_.NodeIdOf(replica.slot);
-    if (!fleet[holder].draining) holders.push_back(holder);
-    if (attachments_.IsReachable(replica.slot) && (!source || load(replica) < load(*source)))
-      source = &replica;
+    const bool replaced = !spreading && moving != nullptr && replica.slot == moving->slot;
+    if (!fleet[holder].draining && !replaced) staying.push_back(holder);
   }
-  if (source == nullptr) return true;
-  if (load(*source).first >= kMaxRepairsPerNode) return false;
-
-  const NodeId source_node = attachments_.NodeIdOf(source->slot);
-  const auto suits = [&](NodeId node) {
-    const wire::NodeStats& stats = fleet[node].stats;
-    const bool declines = stats.ssd_ailing() && stats.memory_used_bytes() + record->object.size_bytes >
-                                                    stats.memory_bytes() / 8 * 7;
-    return node != source_node && attachments_.OpenOf(node) && !declines;
-  };
-  // On a full node a repair saves one object at the cost of another, so a node with room comes first.
-  const auto has_room = [&](NodeId node) {
-    const auto shares_rack = [&](NodeId holder) { return fleet[holder].rack == fleet[node].rack; };
-    return fleet[node].stats.eviction_age_us() == 0 && !fleet[node].slow && suits(node) &&
-           (fleet[node].rack.empty() || std::ranges::none_of(holders, shares_rack));
-  };
   Placement& placement = tenure_.commons().placement;
-  auto target = placement.Choose(record->object.size_bytes, holders, has_room);
-  if (!target) target = placement.Choose(record->object.size_bytes, holders, suits);
+  const auto suits = [&](NodeId node) {
+    const auto holds = [&](const Replica& replica) { return attachments_.NodeIdOf(replica.slot) == node; };
+    const auto beside = [&](NodeId holder) { return placement.ShareRack(holder, node); };
+    const wire::NodeStats& stats = fleet[node].stats;
+    const bool declines =
+        stats.ssd_ailing() && stats.memory_used_bytes() + object.piece_bytes() > stats.memory_bytes() / 8 * 7;
+    return attachments_.OpenOf(node) && !declines && std::ranges::none_of(record->replicas, holds) &&
+           !(spreading && std::ranges::any_of(staying, beside));
+  };
+  const std::optional<NodeId> target = placement.Choose(object, object.group, staying, suits);
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
-    if (job.leaving != ReplicaId{} && fleet[source_node].draining)
+    if (moving != nullptr && attachments_.NodeOf(moving->slot).draining)
       KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }
   if (fleet[*target].repairs >= kMaxRepairsPerNode) return false;
+  if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
+  racks_in_doubt_ |=
+      std::ranges::any_of(staying, [&](NodeId holder) { return placement.ShareRack(holder, *target); });
   // The copy lands in memory, as a Put does, and its node demotes it.
-  copies_.Order(record->object, *source, *attachments_.OpenOf(*target), Tier::kMemory,
-                wire::CopyOrder::REPAIR);
+  copies_.Order(object, sources, *attachments_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR);
   return true;
 }
 

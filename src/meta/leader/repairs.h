@@ -1,12 +1,12 @@
-// Copying objects to other nodes: those that have lost a replica, and those on a node that is draining or
-// slow.
+// Making replicas on other nodes: for objects that have lost one, that would not outlive a rack, or that have
+// one on a node that is draining or slow.
 //
-// The rate is bounded by how many copies one server keeps going, in all and on any one node.
+// The most used objects go first. The rate is bounded by how many copies one server keeps going, in all and
+// on any one node.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
-
-#include <deque>
 
 #include "meta/leader/copy_tickets.h"
 
@@ -18,15 +18,19 @@ class Repairs {
       : tenure_(tenure), attachments_(attachments), removals_(removals), copies_(copies) {}
 
   // Queues a copy that lets `leaving` go. If the queue is full, its node will propose it again.
-  void MakeWayFor(const Key& key, ReplicaId leaving);
+  void MakeWayFor(const Record& record, ReplicaId leaving);
   // The same copy, of a replica on a slow node. It is not queued, where it would delay those that matter.
   void TryToBypass(const Key& key, ReplicaId slow);
 
-  // Whether the object has all the holders it wants without the attachment, none of them draining or absent.
-  bool CanSpare(const Record& record, Slot slot) const;
+  // Whether the object does as well without the replica's node, not counting nodes that are draining or
+  // absent.
+  bool CanSpare(const Record& record, const Replica& replica) const;
 
   // An inventory has brought replicas, so the next ones may bring those that their objects lack.
   void HoldOff() { next_search_ = tenure_.now() + tenure_.timing().claim_term; }
+
+  // How many objects the last search found to have all their replicas, and too many of them in one rack.
+  uint64_t rack_exposed() const { return rack_exposed_; }
 
   // When Step next has something to do.
   Instant due() const;
@@ -35,25 +39,49 @@ class Repairs {
 
  private:
   struct Job {
+    // The lowest goes first.
+    bool short_of_nothing = false;
+    int unpopularity = 0;
+    Duration staleness{};
+
     Key key;
     ReplicaId leaving{};
+
+    auto operator<=>(const Job&) const = default;
   };
 
-  bool Searching() const;
+  Instant SearchDue() const;
   void Search();
-  void Enqueue(const Job& job);
+  void Enqueue(const Record& record, ReplicaId leaving);
   // Returns false if the job must wait its turn.
-  bool Start(const Job& job);
-  bool NeedsCopy(const Record& record, ReplicaId leaving) const;
+  bool Start(const Key& key, ReplicaId leaving);
+  bool IsShort(const Record& record) const;
+  // A replica whose rack holds too much of the object, if there is one.
+  const Replica* Crowded(const Record& record) const;
+  // What to make a new replica from: in place of `moving`, or else of one that has been lost. Empty if too
+  // little can be reached.
+  Replicas SourcesFor(const Record& record, const Replica* moving) const;
 
   Tenure& tenure_;
   Attachments& attachments_;
   Removals& removals_;
   CopyTickets& copies_;
-  std::deque<Job> queue_;
+
+  absl::btree_set<Job> queue_;
   absl::flat_hash_set<Key> queued_;
+  // The first jobs all found their nodes busy. They wait until then, or until one of this shard's repairs
+  // ends.
+  Instant blocked_until_{};
+  uint64_t blocked_at_repair_ = 0;
+
   RecordTable::Position cursor_ = 0;
+  Instant search_began_{};
   Instant next_search_{};
+  // No count in the index tells of racks, so a new leader looks once, and again while there may be anything
+  // to find.
+  bool racks_in_doubt_ = true;
+  uint64_t exposed_so_far_ = 0;
+  uint64_t rack_exposed_ = 0;
 };
 
 }  // namespace kvtarn::meta

@@ -96,7 +96,7 @@ TEST_F(Reclaim, RemovedObjectIsAdoptedAgainWhileItsDemotionIsUnderWay) {
 }
 
 TEST_F(Reclaim, TwoRepairsEachWaitForTheSpaceOfTheOthersSource) {
-  Boot({.nodes = 3, .memory_bytes = 1000});
+  Boot({.nodes = 3, .racks = 0, .memory_bytes = 1000});
   // The first two nodes each get one object, and the third, which had the other replicas, goes for good.
   NodeHost& third = world().nodes[2];
   for (const size_t holder : {0, 1}) {

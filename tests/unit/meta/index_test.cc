@@ -59,7 +59,11 @@ class Entries {
                              .checksum = {random_.Next(), random_.Next()}},
                   .used_at = now - 1ms * random_.Below(60'000),
                   .leased_until = Soon(now)};
-    for (uint64_t i = random_.Below(7); i < 7; ++i) {
+    record.object.group = static_cast<GroupId>(random_.Next());
+    record.object.data_pieces = static_cast<uint32_t>(1 + random_.Below(kMaxDataPieces));
+    if (record.object.has_parity()) record.object.wanted_replicas = record.object.piece_count();
+    record.uses = static_cast<uint8_t>(random_.Below(kMostUses + 1));
+    for (uint64_t i = random_.Below(9); i < 9; ++i) {
       record.replicas.push_back({random_.NewId<ReplicaId>(), AnySlot(), static_cast<Tier>(random_.Below(2))});
     }
     return record;
@@ -74,6 +78,7 @@ using Model = std::map<Key, Record>;
 void ApplyToModel(Instant now, const Entry& entry, Model& model) {
   if (const auto* lease = std::get_if<Lease>(&entry); lease && model.contains(lease->key)) {
     model[lease->key].used_at = now;
+    model[lease->key].uses += model[lease->key].uses < kMostUses;
     model[lease->key].leased_until = std::max(model[lease->key].leased_until, lease->until);
   } else if (const auto* set = std::get_if<SetRecord>(&entry)) {
     Record& record = model[set->record.object.key];
@@ -87,6 +92,7 @@ void ApplyToModel(Instant now, const Entry& entry, Model& model) {
 void ExpectMatches(Instant now, const Index& index, const Model& model) {
   ASSERT_EQ(index.records().size(), model.size());
   uint64_t short_records = 0;
+  uint64_t fragments = 0;
   uint64_t leased_now = 0;
   uint64_t leased_a_tick_on = 0;
   std::map<Slot, uint32_t> records_at;
@@ -95,11 +101,16 @@ void ExpectMatches(Instant now, const Index& index, const Model& model) {
     std::set<Slot> slots;
     for (const Replica& replica : record.replicas) slots.insert(replica.slot);
     for (const Slot slot : slots) ++records_at[slot];
-    short_records += slots.size() < record.object.wanted_replicas;
+    std::set<uint32_t> pieces;
+    for (const Replica& replica : record.replicas) pieces.insert(record.object.PieceOf(replica.id));
+    const size_t held = record.object.has_parity() ? pieces.size() : slots.size();
+    fragments += held < record.object.data_pieces;
+    short_records += held >= record.object.data_pieces && held < record.object.wanted_replicas;
     leased_now += record.leased_until > now;
     leased_a_tick_on += record.leased_until > now + 64ms;
   }
   EXPECT_EQ(index.short_records(), short_records);
+  EXPECT_EQ(index.fragments(), fragments);
   for (uint32_t i = 0; i < index.slot_count(); ++i) ASSERT_EQ(index.RecordsAt(Slot{i}), records_at[Slot{i}]);
   EXPECT_LE(index.LiveLeases(now), leased_now);
   EXPECT_GE(index.LiveLeases(now), leased_a_tick_on);

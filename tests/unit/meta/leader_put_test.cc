@@ -206,14 +206,16 @@ TEST_F(LeaderTest, ReplicasGoToDifferentRacks) {
 }
 
 TEST_F(LeaderTest, PlacementFollowsCapacityAndEvictionAgeWithinBounds) {
-  for (const char* name : {"plain", "large", "churning"}) nodes_[name].eviction_age = 100s;
+  for (const char* name : {"plain", "large", "churning", "hasty"}) nodes_[name].eviction_age = 100s;
   nodes_["large"].memory_bytes *= 3;
   nodes_["churning"].eviction_age = 1s;
+  nodes_["hasty"].eviction_age = 70s;
   AddNodes({"empty"});
   std::map<std::string, double> puts;
   for (uint64_t key = 0; key < 8'000; ++key) ++puts[Claim(key, 1, 1).targets(0).node()];
   EXPECT_NEAR(puts["large"] / puts["plain"], 3, 0.3);
-  EXPECT_NEAR(puts["churning"] / puts["plain"], 1.0 / 3, 0.07);
+  EXPECT_NEAR(puts["hasty"] / puts["plain"], 0.7, 0.07);
+  EXPECT_EQ(puts["churning"], 0);  // Until its replicas have aged.
   EXPECT_NEAR(puts["empty"] / puts["plain"], 4.0 / 3, 0.2);
 }
 
