@@ -195,6 +195,11 @@ No test has ever seen a client return a wrong byte.
   times: two clients were shed just then, and neither call can have been held back by its own backlog, the first suspect. A stuck
   leader now sends clients to the map for 1.2 s before it sheds them, and a client ignores a former leader's shedding. *Found by*
   `faults` (`saved`). *Missed by* the simulator and the unit tests.
+- **With etcd and a metadata server both down, the pool said that it was serving, and blamed overload.** Each leader needs every
+  backup for a round, and only etcd can drop one, so nothing was answered. But `status` counted a shard as served if anybody led it, and
+  a stuck leader turned clients away as `overloaded`. Leaders now report such shards as stalled, to both. The guide had also said that
+  the metadata servers may share etcd's machines, which makes this the result of losing two machines. *Found by* stopping two such
+  machines. *Missed by* the fault suite, which rightly excuses the outage and does not read `status` during it.
 
 ## Overload and scale
 

@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no leader that can be scraped. Run `kvtarn status`."
 
+      - alert: KvtarnShardsStalled
+        expr: sum by (pool) (kvtarn_meta_stalled_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards answer nothing. Are etcd and a metadata server both down? Run `kvtarn status`."
+
       - alert: KvtarnNoMetadataServer
         expr: max by (pool) (up{job="kvtarn-meta"}) == 0
         for: 1m
@@ -22,7 +29,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: No metadata server reaches etcd. The pool serves, but cannot fail over.
+          summary: No metadata server reaches etcd. No shard can fail over, so the loss of one metadata server stops the pool.
 
       - alert: KvtarnManyNodesAbsent
         expr: max by (pool) (kvtarn_meta_nodes{state="up"}) / max by (pool) (sum without (state) (kvtarn_meta_nodes)) < 0.9

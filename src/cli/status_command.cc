@@ -84,8 +84,8 @@ std::string Headline(const Survey& survey) {
     ssd += node.stats().ssd_bytes();
     ssd_used += node.stats().ssd_used_bytes();
   }
-  if (survey.leaderless_shards == survey.shards) return "The pool is DOWN.\n";
-  const bool serves_all = survey.leaderless_shards + survey.rebuilding_shards == 0;
+  if (survey.unserved_shards() == survey.shards) return "The pool is DOWN.\n";
+  const bool serves_all = survey.unserved_shards() + survey.rebuilding_shards == 0;
   const char* ready = Problems(survey).empty() ? "ready" : "ready, but NOT HEALTHY";
   const char* state = survey.ready() ? ready : serves_all ? "serving, but DEGRADED" : "PARTLY DOWN";
   return absl::StrCat("The pool is ", state, ": ", Count(survey.objects, "object"),

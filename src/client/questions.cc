@@ -58,9 +58,11 @@ void Questions::Receive(Instant now, const Address& from, const wire::Message& m
   for (const auto& deferral : message.deferrals()) {
     const auto it = open_.find(Tag{deferral.tag()});
     if (it == open_.end()) continue;
-    if (deferral.reason() == wire::Deferral::OVERLOADED) {
-      // A former leader's load is no reason to give up on its heir.
-      if (from == leaders_.LeaderOf(it->second->key)) Deliver(now, deferral.tag(), NoAnswer::kOverloaded);
+    if (deferral.reason() != wire::Deferral::NOT_LEADER) {
+      // A former leader's trouble is no reason to give up on its heir.
+      if (from != leaders_.LeaderOf(it->second->key)) continue;
+      const bool stalled = deferral.reason() == wire::Deferral::STALLED;
+      Deliver(now, deferral.tag(), stalled ? NoAnswer::kUnreachable : NoAnswer::kOverloaded);
     } else {
       // Either the map is old, or the leader that it names is still taking over.
       KVTARN_REACHED("client_asked_a_server_that_does_not_lead");

@@ -15,7 +15,8 @@ namespace kvtarn::client {
 // Names a question; its answers repeat it. Zero is none.
 enum class Tag : uint64_t {};
 
-// The leader is shedding load, or has refused connections for longer than a failover takes.
+// The leader is shedding load, or has been stalled or has refused connections for longer than a failover
+// takes.
 enum class NoAnswer { kOverloaded, kUnreachable };
 
 using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,

@@ -66,11 +66,16 @@ std::vector<std::string> Problems(const Survey& survey) {
   };
   if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
   note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
+  note(survey.stalled_shards, "shard",
+       "stalled, waiting for etcd or for a metadata server that does not answer: reads there miss, and Puts "
+       "are refused.");
   note(survey.rebuilding_shards, "shard",
        "being rebuilt: Puts there are refused until old leases have run out.");
   name(Naming(survey.meta, [](const auto& m) { return !m.up; }), "not answering. Restart it, or retire it.");
   name(Naming(survey.meta, [](const auto& m) { return m.up && !m.status.etcd_reachable(); }),
-       "etcd is out of reach. Shards keep serving, but cannot fail over.");
+       survey.unserved_shards() == 0
+           ? "etcd is out of reach. Shards keep serving, but cannot fail over."
+           : "etcd is out of reach, and no shard can fail over until it is back. Bring it back first.");
   note(survey.short_shards, "shard", "short of an in-sync copy.");
   if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
   const auto unanswering = [&](const auto& n) { return survey.unanswering.contains(n.name()); };

@@ -111,6 +111,7 @@ void CountShards(const Reports& reports, Survey& survey) {
   for (const auto& [id, shard] : reports) {
     uint32_t copies = 0;
     for (const std::string& name : shard.in_sync()) copies += unmatched_copies[name]-- > 0;
+    survey.stalled_shards += shard.stalled();
     survey.rebuilding_shards += !shard.takes_puts();
     survey.short_shards += copies < shard.wanted_copies();
     survey.objects += shard.objects();

@@ -30,6 +30,7 @@ struct Survey {
   wire::ShardMap map;  // The newest that any server has.
   uint32_t shards = 0;
   uint32_t leaderless_shards = 0;
+  uint32_t stalled_shards = 0;     // Led, but answering nothing.
   uint32_t rebuilding_shards = 0;  // Led, but refusing Puts.
   uint32_t short_shards = 0;       // Led, with a copy missing or out of sync.
   uint64_t objects = 0;
@@ -39,8 +40,9 @@ struct Survey {
   std::map<std::string, uint64_t> unchecked;
 
   uint64_t unchecked_replicas() const;
+  uint32_t unserved_shards() const { return leaderless_shards + stalled_shards; }
   // Every shard has a leader that takes Puts, and all its copies in sync.
-  bool ready() const { return shards > 0 && leaderless_shards + rebuilding_shards + short_shards == 0; }
+  bool ready() const { return shards > 0 && unserved_shards() + rebuilding_shards + short_shards == 0; }
 };
 
 // Asks every server at once. One that takes longer than `patience` counts as down. Fails only for a bad

@@ -196,6 +196,12 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
     for (const ServerRecord& server : record().servers) {
       if (record().shards[i].Has(server.id) && !peers_.Silent(server.id)) out.add_in_sync(server.name);
     }
+    // A round needs every backup, or etcd if there is none, and only etcd can take a silent backup off the
+    // list. That is said even if no request is waiting yet.
+    const std::vector<Incarnation>& backups = record().shards[i].backups;
+    const bool needs_etcd =
+        backups.empty() || std::ranges::any_of(backups, [&](Incarnation id) { return peers_.Silent(id); });
+    out.set_stalled(copies_->Stuck(ShardId{i}) || (needs_etcd && !keeper_.reachable()));
   }
 }
 

@@ -33,8 +33,9 @@ class Counters {
 };
 
 void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
-  double rebuilding = 0, short_of_copies = 0, objects = 0, under_replicated = 0;
+  double stalled = 0, rebuilding = 0, short_of_copies = 0, objects = 0, under_replicated = 0;
   for (const wire::MetaStatus::Shard& shard : status.leads()) {
+    stalled += shard.stalled();
     rebuilding += !shard.takes_puts();
     short_of_copies += static_cast<uint32_t>(shard.in_sync_size()) < shard.wanted_copies();
     objects += shard.objects();
@@ -43,6 +44,7 @@ void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& o
   out.Gauge("pool_shards", "Shards in the pool.", status.map().shards_size());
   out.Gauge("led_shards", "Shards that this server leads.", status.leads_size());
   out.Gauge("in_sync_shards", "Shards of which it has an in-sync copy, led or not.", status.in_sync());
+  out.Gauge("stalled_shards", "Led shards that answer nothing, for want of a backup or of etcd.", stalled);
   out.Gauge("rebuilding_shards", "Led shards that refuse Puts while they are rebuilt.", rebuilding);
   out.Gauge("short_shards", "Led shards that are short of an in-sync copy.", short_of_copies);
   out.Gauge("objects", "Objects in the shards that it leads.", objects);

@@ -12,8 +12,8 @@ using Json = nlohmann::json;
 using launch::Survey;
 
 const char* StateOf(const Survey& survey, bool troubled) {
-  if (survey.leaderless_shards == survey.shards) return "down";
-  if (survey.leaderless_shards + survey.rebuilding_shards > 0) return "partly down";
+  if (survey.unserved_shards() == survey.shards) return "down";
+  if (survey.unserved_shards() + survey.rebuilding_shards > 0) return "partly down";
   return troubled ? "degraded" : "healthy";
 }
 
@@ -79,7 +79,7 @@ std::string StatusJson(const Survey& survey, const std::string& server, Instant 
                {"state", StateOf(survey, !problems.empty())},
                {"problems", problems},
                {"shards", survey.shards},
-               {"leaderless_shards", survey.leaderless_shards},
+               {"unserved_shards", survey.unserved_shards()},
                {"objects", survey.objects},
                {"under_replicated", survey.under_replicated},
                {"read_latency", ReadLatency(survey)},

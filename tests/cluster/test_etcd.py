@@ -6,10 +6,11 @@ import json
 import shutil
 import subprocess
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import KIB, missing, run, save, wait_until, wire
+from harness import KIB, missing, run, save, scrape, wait_until, wire
 
 KEY = base64.b64encode(b"a write that was acknowledged").decode()
 
@@ -124,6 +125,29 @@ def test_the_pool_serves_without_etcd_and_recovers_with_its_objects_and_its_clea
     pool.up()
     assert not missing(client, objects | save(client, "after", 100, KIB))
     assert missing(cleared, gone) == list(gone)
+
+
+def test_it_says_that_nothing_is_served_when_two_machines_with_etcd_and_one_with_a_server_are_down(pool):
+    client = pool.client(timeout=10)
+    objects = save(client, "key", 30, KIB)
+    pool.kill("etcd-a", "etcd-b")
+    wait_until(lambda: "Shards keep serving" in pool.run("status").stdout, "status to miss etcd")
+    pool.kill("meta-a")
+
+    wait_until(lambda: "The pool is DOWN" in pool.run("status", code=3).stdout, "status to say so")
+    problems = " ".join(pool.status()["problems"])
+    assert "keep serving" not in problems and "stalled" in problems
+    leads = next(server["leads"] for server in pool.status()["meta"] if server["name"] == "meta-b")
+    assert scrape(pool["meta-b"].http)["kvtarn_meta_stalled_shards"] == leads > 0
+    with ThreadPoolExecutor(len(objects)) as threads:
+        for _ in range(3):  # The first reads wait for an heir. Later ones are turned away.
+            results = threads.map(lambda key: client.restore([key], [bytearray(KIB)]), objects)
+            reasons = {result.stopped_by for result in results}
+            assert reasons <= {"unavailable", "timeout"}
+    assert "unavailable" in reasons
+
+    pool.up()
+    assert not missing(client, objects)
 
 
 def test_a_leader_with_no_backup_reads_through_etcds_log_unless_it_is_the_only_server(make_pool):

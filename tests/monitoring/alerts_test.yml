@@ -55,12 +55,14 @@ tests:
       - {series: 'kvtarn_meta_pool_shards{instance="a"}', values: 64x20}
       - {series: 'kvtarn_meta_led_shards{instance="a"}', values: 43x20}
       - {series: 'kvtarn_meta_short_shards{instance="a"}', values: 43x20}
+      - {series: 'kvtarn_meta_stalled_shards{instance="a"}', values: 43x20}
     promql_expr_test:
       - eval_time: 20m
         expr: *firing
         exp_samples:
           - {labels: '{alertname="KvtarnEtcdUnreachable"}', value: 1}
           - {labels: '{alertname="KvtarnShardsWithoutLeader"}', value: 1}
+          - {labels: '{alertname="KvtarnShardsStalled"}', value: 1}
           - {labels: '{alertname="KvtarnShardsShortOfCopies"}', value: 1}
     alert_rule_test:
       - eval_time: 20m

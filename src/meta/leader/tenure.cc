@@ -43,7 +43,7 @@ wire::Deferral::Reason Tenure::TurnAway() {
   const Duration failover = timing().Failover();
   if (now() > last_turned_away_ + failover) first_turned_away_ = now();
   last_turned_away_ = now();
-  return now() < first_turned_away_ + failover ? wire::Deferral::NOT_LEADER : wire::Deferral::OVERLOADED;
+  return now() < first_turned_away_ + failover ? wire::Deferral::NOT_LEADER : wire::Deferral::STALLED;
 }
 
 }  // namespace kvtarn::meta

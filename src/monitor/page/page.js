@@ -116,7 +116,7 @@ function showHealth(pool) {
     ["Memory", ...fill("memory")],
     ["SSD", ...fill("ssd")],
     ["Nodes up", count(up.length), `of ${count(pool.nodes.length)}`],
-    ["Shards led", count(pool.shards - pool.leaderless_shards), `of ${count(pool.shards)}`],
+    ["Shards serving", count(pool.shards - pool.unserved_shards), `of ${count(pool.shards)}`],
   ];
   byId("figures").replaceChildren(...figures.map(([name, value, note]) =>
     make("div", {}, make("dt", {}, name), make("dd", {}, value, make("small", {}, note)))));

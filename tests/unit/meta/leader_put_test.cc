@@ -173,7 +173,7 @@ TEST_F(LeaderTest, AStuckLeaderSendsClientsToLookForAnHeirBeforeItShedsThem) {
     EXPECT_EQ(reason(), wire::Deferral::NOT_LEADER) << i;
     Pass(timing_.copy_silence);
   }
-  EXPECT_EQ(reason(), wire::Deferral::OVERLOADED);
+  EXPECT_EQ(reason(), wire::Deferral::STALLED);
 }
 
 TEST_F(LeaderTest, PlacementRefusesRatherThanDoubleUp) {
