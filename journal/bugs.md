@@ -363,3 +363,8 @@ test is still as strict.
     `fanout` said nothing of such a fault.
   - `storm` with more replicas than nodes had every Put refused, and reported its promises kept.
   - `meta` exited 0 when it had counted lost objects, lease violations or wrong answers.
+- **Two overlapping Puts of a key were both told `stored`, and the checker could not say whether that was right.** It was seen five
+  times in a tiny pool with SSD, four of them near an eviction. The checker asked only for *some* end of the key during the two calls,
+  so the eviction of an earlier object would do, and one eviction could excuse three winners. It now follows each object by its id.
+  `test_tiny_pool.py` provokes such pairs, and in the 163 that its first two versions saw, the first object had always been evicted
+  before the second was stored. The logs of the fifth sighting are gone, so that it was the same **is an inference**.

@@ -36,9 +36,11 @@ def check(history: History, *, skew: float = 0, full: bool = True) -> tuple[list
 
 
 def _keys(history: History, tally: Counter) -> list[Key]:
-    drops, clears, keys = defaultdict(list), defaultdict(list), {}
+    drops, stores, clears, keys = defaultdict(list), defaultdict(list), defaultdict(list), {}
     for drop in history.drops:
         drops[drop.digest].append(drop)
+    for store in history.stores:
+        stores[store.digest].append(store)
     for call in history.calls:
         tally[f"calls: {call.kind}"] += 1
         if call.kind == "clear":
@@ -51,6 +53,7 @@ def _keys(history: History, tally: Counter) -> list[Key]:
                     REPLICAS[call.namespace],
                     clears[call.namespace],
                     drops[digest],
+                    stores[digest],
                 )
             _file(call, i, keys[call.namespace, name], tally)
     return list(keys.values())

@@ -14,7 +14,11 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
-_DROP = re.compile(r'time=(\S+) .*msg="(?:replica|object) dropped" key=(\w+) .*?(?:node=(\S+) )?reason=(\w+)')
+_OBJECT = r'time=(?P<time>\S+) .*msg="%s" key=(?P<digest>\w+) object=(?P<object>\w+)'
+_STORE = re.compile(_OBJECT % "object stored")
+_DROP = re.compile(
+    _OBJECT % "(?:replica|object) dropped" + r" .*?(?:node=(?P<node>\S+) )?reason=(?P<reason>\w+)"
+)
 _CRASH = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 
 
@@ -60,6 +64,16 @@ class Drop:
     digest: str
     node: str | None
     reason: str
+    object: str
+
+
+@dataclass(frozen=True, slots=True)
+class Store:
+    """A metadata server's word that it is telling a writer "stored". It may say so of one object twice."""
+
+    time: float
+    digest: str
+    object: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,6 +95,7 @@ class History:
     processes: list[Process] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     drops: list[Drop] = field(default_factory=list)
+    stores: list[Store] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     audits: list[dict] = field(default_factory=list)
     fills: list[float] = field(default_factory=list)
@@ -103,10 +118,16 @@ def read(folder: Path) -> History:
     for path in sorted(folder.rglob("*.log")):
         for line in path.read_text(errors="replace").splitlines():
             if drop := _DROP.match(line):
-                history.drops.append(Drop(datetime.fromisoformat(drop[1]).timestamp(), *drop.groups()[1:]))
+                history.drops.append(Drop(**_fields(drop)))
+            elif store := _STORE.match(line):
+                history.stores.append(Store(**_fields(store)))
             elif _CRASH.search(line):
                 history.crashes.append(f"{path.stem}: {line}")
     return history
+
+
+def _fields(line: re.Match) -> dict:
+    return line.groupdict() | {"time": datetime.fromisoformat(line["time"]).timestamp()}
 
 
 def _lines(path: Path):

@@ -5,9 +5,9 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import accumulate, pairwise
+from itertools import accumulate, combinations, pairwise
 
-from history import Call, Drop
+from history import Call, Drop, Store
 from outages import GRACE_S, LOSES_MEMORY, Outages
 
 LEASE_S = 2
@@ -26,6 +26,7 @@ class Key:
     replicas: int
     clears: list[Call]
     drops: list[Drop]
+    stores: list[Store]
     puts: dict[int, tuple[Call, str]] = field(default_factory=dict)
     hits: list[tuple[Call, int | str | bool]] = field(default_factory=list)
     misses: list[tuple[Call, str | None]] = field(default_factory=list)
@@ -63,7 +64,7 @@ class KeyCheck:
         self._leased = _Latest([call for call, write in key.hits if write is True])
 
     def violations(self) -> Iterator[Violation]:
-        for check in (self._bytes, self._sources, self._winners, self._misses):
+        for check in (self._bytes, self._sources, self._winners, self._successions, self._misses):
             for promise, text in check():
                 yield promise, f"{self._key.name}: {text}"
 
@@ -127,6 +128,58 @@ class KeyCheck:
                 continue
             if not self._stand_in(first, second, begin, other):
                 yield "winners", f"it held one write for {one}, and another for {other}, with no end between"
+
+    def _successions(self) -> Iterator[Violation]:
+        """Of any two Puts that were told "stored", the object of one had gone before the other was stored.
+
+        `_winners` asks only for some end of the key near the two calls. If they overlap, that may be the end
+        of a third object, or one end may serve for several pairs. So this follows each object by its id in
+        the leaders' logs.
+        """
+        stored_at = {}
+        for store in sorted(self._key.stores, key=lambda store: store.time):
+            stored_at.setdefault(store.object, store.time)
+
+        # Each Put needs an object of its own. If any assignment works, so does giving the earliest object to
+        # the Put that ends first.
+        puts = sorted(
+            (call for call, result in self._key.puts.values() if result == "stored"),
+            key=lambda call: call.end,
+        )
+        writers, unclaimed = {}, dict(stored_at)
+        for call in puts:
+            fits = (
+                name
+                for name, time in unclaimed.items()
+                if call.begin - self._skew <= time <= call.end + self._skew
+            )
+            if (name := next(fits, None)) is None:
+                yield "winners", f"no leader stored an object of its own for {call}"
+            else:
+                writers[name] = call
+                del unclaimed[name]
+
+        ends = {}
+        for drop in sorted(self._key.drops, key=lambda drop: drop.time):
+            if not drop.node:
+                ends.setdefault(drop.object, drop)
+        for first, second in combinations(stored_at, 2):
+            # An object may go before its writer is told, so the first to be stored need not be the older.
+            between = [
+                ends[gone].reason
+                for gone, heir in ((first, second), (second, first))
+                if gone in ends and ends[gone].time <= stored_at[heir] + self._skew
+            ]
+            # A rebuilt shard logs nothing of an object that it never hears of. `_winners` judges those.
+            if not between and self._outages.rebuilding(stored_at[first], stored_at[second]):
+                between = ["lost in a rebuild"]
+            if not between:
+                yield (
+                    "winners",
+                    f"objects {first} and {second} were both stored, and neither had gone by then",
+                )
+            elif first in writers and second in writers and writers[second].begin < writers[first].end:
+                self._tally[f"overlapping Puts that were both stored: {between[0]} in between"] += 1
 
     def _stand_in(self, first: int, second: int, begin: float, call: Call) -> bool:
         """A rebuilt shard shows an older object from a node that was away, until it hears of the younger.

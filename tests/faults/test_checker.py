@@ -4,7 +4,7 @@ import math
 
 import checker
 import pytest
-from history import Call, Drop, Fault, History, Process, digest
+from history import Call, Drop, Fault, History, Process, Store, digest
 from traffic import payload, size_of, writer_of
 
 METAS = ["meta-a", "meta-b", "meta-c"]
@@ -25,8 +25,13 @@ class Story:
         )
         return self
 
-    def put(self, time: float, write: int, result: str = "stored"):
-        return self.call("publish", time, result, writes=[write])
+    def put(self, time: float, write: int, result: str = "stored", took: float = 0.1, logged: bool = True):
+        """A leader stores it just before the call ends, as an object with the number of the write."""
+        if result == "stored" and logged:
+            self.history.stores.append(Store(time + took - 0.01, digest("usual", "k"), str(write)))
+        if result in ("stored", "unknown"):
+            self._latest = write
+        return self.call("publish", time, result, took, writes=[write])
 
     def hit(self, time: float, write: int | str = 1, **more):
         return self.call("restore", time, write, **more)
@@ -34,13 +39,14 @@ class Story:
     def miss(self, time: float, reason: str = "miss", **more):
         return self.call("restore", time, None, stopped_by=reason, **more)
 
-    def drop(self, time: float, reason: str, *nodes: str | None):
-        """None stands for the object."""
-        self.history.drops += [Drop(time, digest("usual", "k"), node, reason) for node in nodes]
+    def drop(self, time: float, reason: str, *nodes: str | None, write: int | None = None):
+        """None stands for the object, which is that of the latest Put so far unless `write` names another."""
+        name = str(write or self._latest)
+        self.history.drops += [Drop(time, digest("usual", "k"), node, reason, name) for node in nodes]
         return self
 
-    def evict(self, time: float):
-        return self.drop(time, "evicted", "store-a", "store-b", None)
+    def evict(self, time: float, write: int | None = None):
+        return self.drop(time, "evicted", "store-a", "store-b", None, write=write)
 
     def lose(self, time: float):
         return self.drop(time, "lost", "store-a", "store-b", None)
@@ -63,6 +69,11 @@ def outdated() -> Story:
     return story.fault("kill", 30, 31, *METAS)
 
 
+def emptied(kind: str, confirmed: bool) -> Story:
+    """A Remove or a Clear takes write 1, whether or not its client hears so."""
+    return Story().call(kind, 1, confirmed).drop(1.05, {"remove": "removed", "clear": "cleared"}[kind], None)
+
+
 def missed(since: float = 1, kind: str = "cut") -> Story:
     """A Remove is confirmed at 15.1, and a node is out from `since` until 20."""
     return Story().fault(kind, since, 20, "store-a").call("remove", 15, True)
@@ -79,6 +90,7 @@ ALLOWED = {
     .hit(32, 1)
     .drop(33, "superseded", None)
     .hit(34, 2),
+    "overlapping puts with an eviction between": Story().evict(1).put(2, 2).evict(2.5).put(2, 3, took=1),
     "a hit": Story().hit(1),
     "a miss that overlaps the put": Story().miss(0.05),
     "an eviction, and a new winner": Story().evict(1).miss(2).put(3, 2).hit(4, 2),
@@ -136,6 +148,18 @@ FORBIDDEN = {
     "refused and seen": ("losers", Story().evict(1).put(2, 2, "refused").hit(3, 2)),
     "exists and seen": ("losers", Story().put(1, 2, "exists").evict(2).hit(3, 2)),
     "two stored at once": ("winners", Story().put(0.05, 2)),
+    "overlapping puts, and the eviction of an earlier object": (
+        "winners",
+        Story().evict(2.05).put(2, 2).put(2, 3, took=1),
+    ),
+    "three overlapping puts and one eviction": (
+        "winners",
+        Story().evict(1).put(2, 2).evict(2.5).put(2, 3, took=1).put(2, 4, took=2),
+    ),
+    "overlapping puts that were told of one object": (
+        "winners",
+        Story().evict(1).put(2, 2).evict(2.5).put(2, 3, took=1, logged=False),
+    ),
     "an unknown put that replaces": ("winners", Story().put(1, 2, "unknown").hit(2, 2)),
     "three winners and one eviction": ("winners", Story().evict(1).put(2, 2).put(3, 3)),
     "a winner while the holders pause": (
@@ -165,15 +189,15 @@ FORBIDDEN = {
     "a removal that nobody asked for": ("saved", Story().drop(1, "removed", None).miss(2)),
     "a remove that strikes twice": (
         "saved",
-        Story().call("remove", 1, True).put(2, 2).drop(3, "removed", None).miss(4),
+        emptied("remove", True).put(2, 2).drop(3, "removed", None).miss(4),
     ),
     "a late remove that takes a later put": (
         "saved",
-        Story().call("remove", 1, False).put(2, 2).drop(3, "removed", None).miss(4),
+        emptied("remove", False).put(2, 2).drop(3, "removed", None).miss(4),
     ),
     "a late clear that takes a later put": (
         "saved",
-        Story().call("clear", 1, False).put(2, 2).drop(3, "cleared", None).miss(4),
+        emptied("clear", False).put(2, 2).drop(3, "cleared", None).miss(4),
     ),
     "a late remove that makes room for a second winner": (
         "winners",

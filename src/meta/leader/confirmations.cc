@@ -1,5 +1,6 @@
 #include "meta/leader/confirmations.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -44,6 +45,7 @@ void Confirmations::Held(const Key& key, ReplicaId replica) {
   // This answer needs no round of its own: a node hears of a publish only after one, so the entry is on every
   // in-sync copy, and that stays true whoever leads.
   if (const std::optional<Caller>& writer = found->second.writer) {
+    KVTARN_LOG(kDebug, "object stored", {"key", ToString(key)}, {"object", found->second.object.id});
     wire::PublishAnswer& answer = *tenure_.commons().outbox.To(writer->peer).add_publish_answers();
     answer.set_tag(writer->tag);
     answer.set_outcome(wire::PublishAnswer::STORED);
