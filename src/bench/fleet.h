@@ -24,8 +24,9 @@
 
 namespace kvtarn::bench {
 
-// What TCP carries of a link's rate: 1,448 bytes in each Ethernet frame of 1,514.
-inline constexpr double kPayloadShare = 1448.0 / 1514;
+// What TCP carries of a link's rate. At the usual MTU, that is 1,448 bytes in each Ethernet frame of 1,514.
+inline constexpr double kUsualMtu = 1500;
+inline double PayloadShare(double mtu) { return (mtu - 52) / (mtu + 14); }
 
 struct Link {
   double gbit_per_s = 0;

@@ -40,7 +40,8 @@ absl::StatusOr<Part> MergeParts(std::span<const Part> parts) {
     if (part.has_replay()) Merge(part.replay(), *whole.mutable_replay());
     if (part.has_storm()) whole.mutable_storm()->MergeFrom(part.storm());
   }
-  if (indexes.size() != parts.size() || indexes.size() != parts.front().count()) {
+  const bool incomplete = indexes.size() != parts.front().count();
+  if (indexes.size() != parts.size() || (incomplete && !whole.has_replay())) {
     return absl::InvalidArgumentError(
         absl::StrCat("the run had ", parts.front().count(), " parts; give the record of each, once"));
   }

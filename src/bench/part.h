@@ -9,7 +9,8 @@
 
 namespace kvtarn::bench {
 
-// Fails unless these are all the parts of one run, each once.
+// Fails unless these are the parts of one run, each once. A replay may lack some, since one machine in a
+// thousand may well be lost; its report then says that it is not valid.
 absl::StatusOr<Part> MergeParts(std::span<const Part> parts);
 
 struct Output {

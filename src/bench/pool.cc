@@ -25,8 +25,9 @@ std::string RoleName(launch::Role role) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Pool>> Pool::Join(const std::string& address, const net::Identity& identity,
-                                                 const std::string& dir) {
+                                                 const std::string& dir, bool only_meta) {
   std::unique_ptr<Pool> pool(new Pool);
+  pool->only_meta_ = only_meta;
   pool->address_ = address;
   pool->identity_ = identity;
   pool->dir_ = dir;
@@ -126,7 +127,7 @@ Pool::~Pool() {
 }
 
 absl::Status Pool::Inspect() {
-  const auto survey = launch::TakeSurvey(address_, identity_, 5s);
+  const auto survey = TakeSurvey(only_meta_ ? 20s : 5s);
   KVTARN_TRY(survey.status());
   capacity_bytes_ =
       Total(*survey, &wire::NodeStats::memory_bytes) + Total(*survey, &wire::NodeStats::ssd_bytes);
@@ -155,9 +156,11 @@ ClientOptions Pool::client_options() const {
           .tls_dir = identity_.tls_dir};
 }
 
-launch::Survey Pool::Survey() const {
-  return launch::TakeSurvey(address_, identity_, 500ms).value_or(launch::Survey());
+absl::StatusOr<launch::Survey> Pool::TakeSurvey(Duration patience) const {
+  return (only_meta_ ? launch::SurveyMeta : launch::TakeSurvey)(address_, identity_, patience);
 }
+
+launch::Survey Pool::Survey() const { return TakeSurvey(only_meta_ ? 2s : 500ms).value_or(launch::Survey()); }
 
 uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const) {
   uint64_t total = 0;

@@ -26,9 +26,11 @@ struct FleetNodes {
 
 class Pool {
  public:
-  // `dir` is the folder of a pool on this machine, or empty; then its processes are unknown.
+  // `dir` is the folder of a pool on this machine, or empty; then its processes are unknown. With
+  // `only_meta`, surveys take the nodes' counters from their heartbeats: a thousand machines cannot each ask
+  // every node.
   static absl::StatusOr<std::unique_ptr<Pool>> Join(const std::string& address, const net::Identity& identity,
-                                                    const std::string& dir);
+                                                    const std::string& dir, bool only_meta = false);
   // In a temporary folder. It is all gone when this object or this process ends.
   static absl::StatusOr<std::unique_ptr<Pool>> Start(const launch::PoolSpec& spec);
   // The same with a node on each of the fleet's servers, and the metadata servers in its switch.
@@ -51,6 +53,7 @@ class Pool {
  private:
   Pool() = default;
   absl::Status Inspect();
+  absl::StatusOr<launch::Survey> TakeSurvey(Duration patience) const;
   absl::Status StartNode(const launch::PoolSpec& spec, const FleetNodes& nodes, int server);
   absl::Status AwaitFleetNodes() const;
 
@@ -62,6 +65,7 @@ class Pool {
   std::vector<launch::ProcessId> fleet_nodes_;
   std::vector<net::Fd> disk_caps_;
   uint64_t capacity_bytes_ = 0;
+  bool only_meta_ = false;
   net::Fd sweeper_;  // When this closes, the temporary folder goes.
 };
 

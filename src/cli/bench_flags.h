@@ -21,7 +21,8 @@ void AddBenchMetaCommand(Command& bench);
 struct BenchPoolFlags {
   PoolFlags named;
   bool narrow_token = false;
-  launch::PoolSpec spec;  // Set the benchmark's defaults before AddBenchPoolFlags.
+  bool only_meta = false;  // See Pool::Join.
+  launch::PoolSpec spec;   // Set the benchmark's defaults before AddBenchPoolFlags.
 };
 
 void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags);

@@ -45,6 +45,7 @@ struct ReplayFlags {
   bool loopback = false;
   double scale = 0;
   bench::Link link;
+  uint32_t mtu = bench::kUsualMtu;
   bench::FleetNodes nodes;
 
   BenchPoolFlags pool{.spec = {.nodes = 0, .memory_bytes = 0, .replicas = 0}};
@@ -74,10 +75,10 @@ void Default(T& value, auto standard) {
 
 void CompleteFleet(ReplayFlags& flags) {
   launch::PoolSpec& spec = flags.pool.spec;
-  Default(flags.scale, std::max(MachineShare(), 0.05));
+  Default(flags.scale, flags.makes_fleet() ? std::max(MachineShare(), 0.05) : 1);
   Default(flags.link.gbit_per_s, 10 * flags.scale);
   Default(flags.link.queue_bytes, std::max(1e6, 4e5 * flags.link.gbit_per_s));
-  Default(spec.nodes, 8);
+  Default(spec.nodes, flags.makes_fleet() ? 8 : flags.parts.parts);
   if (spec.memory_bytes == 0) Default(spec.ssd_bytes, 3400e6 * flags.scale);
   Default(spec.memory_bytes, 600e6 * flags.scale);
 }
@@ -107,10 +108,15 @@ absl::Status Complete(ReplayFlags& flags) {
   if (flags.loopback && flags.link.gbit_per_s > 0) {
     return absl::InvalidArgumentError("--loopback has no --link");
   }
-  if (flags.makes_fleet()) CompleteFleet(flags);
-  const bool has_links = flags.servers() > 0;
+  const bool has_links = flags.makes_fleet() || flags.servers() > 0;
+  if (has_links) CompleteFleet(flags);
+  flags.pool.only_meta = has_links && !flags.makes_fleet();
+  if (!flags.replay.device.empty() &&
+      !(std::ifstream(absl::StrCat("/sys/class/net/", flags.replay.device, "/mtu")) >> flags.mtu)) {
+    return absl::InvalidArgumentError(absl::StrCat("--device: this machine has no ", flags.replay.device));
+  }
   Default(flags.scale, 1);
-  Default(spec.nodes, has_links ? flags.servers() : Scaled(8, 2));
+  Default(spec.nodes, Scaled(8, 2));
   Default(spec.memory_bytes, MachineShare() >= 0.25 ? 2e9 : 5e8);
   Default(spec.replicas, has_links && flags.store == "kvtarn" ? launch::PoolSpec().replicas : 1);
   Default(flags.clients, has_links ? 1 : Scaled(24, 2));
@@ -177,6 +183,7 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_scale(flags.scale);
   setup.set_servers(flags.servers());
   setup.set_link_gbit_per_s(flags.link.gbit_per_s);
+  setup.set_mtu(flags.mtu);
   setup.set_racks(flags.nodes.racks);
   setup.set_disk_bytes_per_s(flags.nodes.disk_bytes_per_s);
   setup.set_ssd_bytes(flags.pool.spec.ssd_bytes * flags.pool.spec.nodes);
@@ -223,6 +230,7 @@ absl::Status NameServers(ReplayFlags& flags, bench::Subject& subject) {
       return absl::InvalidArgumentError(
           absl::StrCat("--pid ", text, ": expected a running process, like node=4242"));
     }
+    if (flags.servers() > 0 && !flags.makes_fleet()) server.place = flags.parts.part;
     subject.servers.push_back(server);
   }
   if (flags.fault.empty()) return absl::OkStatus();
@@ -287,6 +295,9 @@ absl::Status CheckFlags(const ReplayFlags& flags) {
   if (flags.store != "kvtarn" && flags.store != "sockets" && !flags.store.ends_with(".so")) {
     return absl::InvalidArgumentError("--store must be kvtarn, sockets, or the path of a plug-in (.so)");
   }
+  if (flags.makes_fleet() && !flags.replay.device.empty()) {
+    return absl::InvalidArgumentError("--device is for a real server, with --address and --link");
+  }
   if (!flags.start.empty() && !flags.store.ends_with(".so")) {
     return absl::InvalidArgumentError("--start is for the servers of a plug-in");
   }
@@ -318,7 +329,8 @@ absl::Status Replay(ReplayFlags& flags) {
     pool = OpenPool(flags.pool, fleet->get(), flags.nodes);
   KVTARN_TRY(pool.status());
   const launch::PoolSpec& spec = flags.pool.spec;
-  const uint64_t capacity_bytes = flags.pool.named.names_a_pool() && *pool != nullptr
+  // Real servers say what they have by their flags, so that all agree, even if one sees a node as down.
+  const uint64_t capacity_bytes = flags.servers() == 0 && flags.pool.named.names_a_pool() && *pool != nullptr
                                       ? (*pool)->capacity_bytes()
                                       : spec.nodes * (spec.memory_bytes + spec.ssd_bytes);
   Shape(*trace, flags, capacity_bytes);

@@ -4,7 +4,9 @@
 
 namespace kvtarn::bench {
 
-double LinkBytesPerS(const Setup& setup) { return setup.link_gbit_per_s() * kGB / 8 * kPayloadShare; }
+double LinkBytesPerS(const Setup& setup) {
+  return setup.link_gbit_per_s() * kGB / 8 * PayloadShare(setup.mtu());
+}
 double RemoteShare(const Setup& setup) { return 1 - Ratio(1, setup.servers()); }
 
 LinkLimit::LinkLimit(const Setup& setup, Samples samples, const std::function<double(const Sample&)>& bytes) {

@@ -217,7 +217,8 @@ class Run {
 }  // namespace
 
 Tape MakeTape(const Plan& plan, const Setup& setup) {
-  const auto spread_bytes = std::clamp<uint64_t>(setup.capacity_bytes() / 8, 64 << 20, uint64_t{2} << 30);
+  const auto spread_bytes = std::clamp<uint64_t>(setup.capacity_bytes() / std::max(setup.parts(), 1u) / 8,
+                                                 64 << 20, uint64_t{2} << 30);
   return Tape(spread_bytes, plan.largest_chunk_bytes);
 }
 

@@ -78,7 +78,7 @@ class Summary {
     if (short_of_ideal(largest_tenth_))
       flaws.push_back("the largest prompts' hit rate is over 5 points below");
     if (static_cast<uint32_t>(record_.parts_size()) < setup_.parts())
-      flaws.push_back("this is only one part");
+      flaws.push_back(absl::StrCat("this is only ", record_.parts_size(), " of ", setup_.parts(), " parts"));
     return flaws;
   }
 

@@ -14,6 +14,8 @@ namespace kvtarn::bench {
 namespace {
 
 constexpr int kStreams = 8;
+// With more servers than this, a connection is made when it is first needed: each costs its server a thread.
+constexpr size_t kMostConnectedAhead = 64;
 // Chunks are cut up, so that a short restore uses every stream.
 constexpr uint32_t kSliceBytes = 4 << 20;
 
@@ -53,9 +55,12 @@ net::Fd ConnectOnceUp(const std::string& server) {
 class ReferenceStore : public Store {
  public:
   ReferenceStore(const Tape& tape, const std::vector<std::string>& servers, int replicas)
-      : tape_(tape), replicas_(replicas), lanes_(kStreams) {
-    for (auto& stream : connections_) {
-      for (const std::string& server : servers) stream.push_back(ConnectOnceUp(server));
+      : tape_(tape), servers_(servers), replicas_(replicas), lanes_(kStreams) {
+    for (int lane = 0; lane < kStreams; ++lane) {
+      connections_[lane].resize(servers.size());
+      for (size_t server = 0; server < servers.size() && servers.size() <= kMostConnectedAhead; ++server) {
+        Socket(lane, server);
+      }
     }
   }
 
@@ -80,6 +85,12 @@ class ReferenceStore : public Store {
   }
 
  private:
+  int Socket(int lane, size_t server) {
+    net::Fd& connection = connections_[lane][server];
+    if (connection.get() < 0) connection = ConnectOnceUp(servers_[server]);
+    return connection.get();
+  }
+
   static bool Move(int socket, uint64_t tape_offset, std::span<std::byte> into) {
     return SendValue(socket, Header{tape_offset, static_cast<uint32_t>(into.size()), false}) &&
            ReceiveAll(socket, into);
@@ -97,12 +108,13 @@ class ReferenceStore : public Store {
     for (size_t at = 0; at < chunk.size(); at += kSliceBytes) {
       const auto slice = chunk.subspan(at, std::min<size_t>(kSliceBytes, chunk.size() - at));
       jobs.push_back([this, server, slice, offset = tape_.OffsetOf(id) + at](int lane) {
-        return Move(connections_[lane][server].get(), offset, slice);
+        return Move(Socket(lane, server), offset, slice);
       });
     }
   }
 
   const Tape& tape_;
+  const std::vector<std::string> servers_;
   const int replicas_;
   std::vector<net::Fd> connections_[kStreams];
   Lanes lanes_;
@@ -137,6 +149,7 @@ absl::StatusOr<Reference> Reference::StartOneOf(const Tape& tape, std::vector<st
   listeners.push_back(*std::move(listener));
   Reference reference;
   reference.addresses_ = std::move(addresses);
+  reference.first_ = here;
   KVTARN_TRY(reference.Serve(tape, listeners, memory_bytes));
   return reference;
 }
@@ -170,7 +183,7 @@ StoreOpener Reference::Opener(int replicas) const {
 std::vector<Server> Reference::servers() const {
   std::vector<Server> servers;
   for (int i = 0; i < crew_->size(); ++i)
-    servers.push_back({absl::StrCat("sockets-", i), "node", crew_->pid(i), i});
+    servers.push_back({absl::StrCat("sockets-", i), "node", crew_->pid(i), first_ + i});
   return servers;
 }
 

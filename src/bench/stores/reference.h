@@ -35,6 +35,7 @@ class Reference {
   absl::Status Serve(const Tape& tape, const std::vector<net::Fd>& listeners, uint64_t memory_bytes);
 
   std::vector<std::string> addresses_;
+  size_t first_ = 0;  // The first of them that is served here.
   std::unique_ptr<Crew> crew_;
 };
 
