@@ -15,6 +15,7 @@ If you read only three, read the first of each of the first three tables.
 | [etcd-reads](etcd-reads.md) | What can a leader with no backup prove, when etcd's reads may be stale? |
 | [remove](remove.md) | How is a Remove made final, when the index cannot know every copy of the key? |
 | [index-layout](index-layout.md) | How do 30 million objects fit in 100 bytes each, with no operation that walks them all? |
+| [warm-restart](warm-restart.md) | How does a node's memory outlive its process, and why is it not a mapped file? |
 | [launching-a-pool](launching-a-pool.md) | How is etcd brought back when none of its disks can be trusted? |
 | [credentials](credentials.md) | How does each node judge a caller without asking anyone, and what does that cost? |
 | [tenants](tenants.md) | How do many tenants share a pool, each seen and each bounded, when servers know only digests? |

@@ -31,7 +31,7 @@ void Say(const std::string& news) { absl::FPrintF(stderr, "%s\n", news); }
 // From here on, Ctrl-C undoes a half-done launch instead of abandoning it.
 launch::LaunchOptions Interruptible() {
   HoldStopSignals();
-  return {.interrupted = [] { return WaitForStopSignal(0s); }, .say = Say};
+  return {.interrupted = [] { return WaitForStopSignal(0s) != 0; }, .say = Say};
 }
 
 void Describe(const launch::PoolFile& pool, const std::string& dir) {

@@ -1,7 +1,14 @@
+#include <csignal>
+
+#include "base/log.h"
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
+#include "launch/memory_folder.h"
+#include "launch/process.h"
+#include "launch/programs.h"
 #include "monitor/routes.h"
+#include "node/memory_image.h"
 #include "node/run.h"
 
 namespace kvtarn::cli {
@@ -14,6 +21,30 @@ struct NodeFlags {
   node::NodeOptions options{.ssd_policy = {.drive_writes_per_day = 3}};
 };
 
+struct ReleaseFlags {
+  std::string folder;
+  Duration after{};
+};
+
+// The node cannot know whether another will follow it, so it leaves a small process behind to find out.
+void ReleaseMemoryLater(const node::NodeOptions& options) {
+  const std::string after = absl::StrCat(options.keep_memory / 1ms, "ms");
+  const auto spawned =
+      launch::Spawn({launch::MainProgram(), "release-memory", "--after", after, "--", options.memory_folder},
+                    "/dev/null", /*bound=*/false);
+  if (spawned.ok()) return;
+  KVTARN_LOG(kWarn, "if this node does not start again, give its memory back with `kvtarn release-memory`",
+             {"folder", options.memory_folder}, {"error", std::string(spawned.status().message())});
+}
+
+void AddReleaseCommand(Command& kvtarn) {
+  Command& release = kvtarn.Subcommand("release-memory", "Give back the memory that a stopped node has kept");
+  auto& flags = release.Keep<ReleaseFlags>();
+  release.Add("DIR", flags.folder, "The node's --memory-dir, which its log names").Required();
+  release.Add("--after", flags.after, "Wait this long first, and do nothing if the node starts again", 0s);
+  release.Run([&flags] { return node::MemoryImage::Release(flags.folder, flags.after); });
+}
+
 absl::Status RunNode(NodeFlags& flags) {
   auto meta_servers = net::ParseAddressList(flags.meta_servers);
   if (!meta_servers.ok()) return meta_servers.status();
@@ -21,9 +52,16 @@ absl::Status RunNode(NodeFlags& flags) {
     return absl::InvalidArgumentError("--ssd needs --dir, a folder on that disk");
   }
   if (flags.admission == "first-come") flags.options.ssd_policy.admission = node::Admission::kFirstCome;
+  if (!flags.options.memory_folder.empty()) {
+    const absl::Status usable = node::MemoryImage::RoomIn(flags.options.memory_folder).status();
+    if (!usable.ok()) return absl::InvalidArgumentError(absl::StrCat("--memory-dir: ", usable.message()));
+  }
   auto listener = PrepareServer(flags.server);
   if (!listener.ok()) return listener.status();
 
+  if (flags.options.memory_folder.empty()) {
+    flags.options.memory_folder = launch::DefaultMemoryFolder(flags.server.name, flags.server.listen);
+  }
   flags.options.name = flags.server.name;
   flags.options.address = flags.server.advertise;
   flags.options.identity = flags.server.identity;
@@ -31,7 +69,11 @@ absl::Status RunNode(NodeFlags& flags) {
   net::Window<wire::NodeStatus> window;
   const auto http = ServeHttp(flags.server, monitor::NodeRoutes(window));
   if (!http.ok()) return http.status();
-  return node::RunNode(flags.options, *std::move(listener), window, [] { WaitForStopSignal(); });
+  const node::NodeHooks hooks = {
+      .wait_for_stop =
+          [] { return WaitForStopSignal() == SIGTERM ? node::Stop::kToRestart : node::Stop::kForGood; },
+      .on_keeping_memory = [&] { ReleaseMemoryLater(flags.options); }};
+  return node::RunNode(flags.options, *std::move(listener), window, hooks);
 }
 
 }  // namespace
@@ -43,6 +85,11 @@ void AddNodeCommand(Command& kvtarn) {
   AddAddressList(node, "--address", flags.meta_servers, "The pool's metadata servers").Required();
   node.AddSize("--memory", flags.options.memory_bytes,
                "How much memory to donate; all of it is taken at once", 64 << 10);
+  node.Add("--keep-memory", flags.options.keep_memory,
+           "After SIGTERM, how long the memory's contents wait for the next start; 0 keeps none", 0s);
+  node.Add("--memory-dir", flags.options.memory_folder,
+           "Where they wait: a folder on a tmpfs, for this node alone (default: one in /dev/shm)")
+      .Shown("DIR");
   node.AddSize("--max-rate", flags.options.max_bytes_per_s,
                "The most that it sends, and receives, in a second; 0 is no cap");
   node.AddSize("--ssd", flags.options.ssd_bytes, "How much SSD to donate; it is preallocated");
@@ -56,6 +103,7 @@ void AddNodeCommand(Command& kvtarn) {
            "Threads that move bytes; 0 is one a core, up to 4 (8 with TLS)", 0, 256);
   AddServerFlags(node, flags.server);
   node.Run([&flags] { return RunNode(flags); });
+  AddReleaseCommand(kvtarn);
 }
 
 }  // namespace kvtarn::cli

@@ -126,13 +126,13 @@ void HoldStopSignals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
-bool WaitForStopSignal(Duration timeout) {
+int WaitForStopSignal(Duration timeout) {
   const sigset_t signals = StopSignals();
   const timespec wait = {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  while (sigtimedwait(&signals, nullptr, timeout == Duration::max() ? nullptr : &wait) < 0) {
-    if (errno != EINTR) return false;  // Being paused and resumed interrupts the wait.
+  while (true) {
+    const int signal = sigtimedwait(&signals, nullptr, timeout == Duration::max() ? nullptr : &wait);
+    if (signal > 0 || errno != EINTR) return std::max(signal, 0);  // Being paused and resumed interrupts it.
   }
-  return true;
 }
 
 }  // namespace kvtarn::cli

@@ -35,7 +35,7 @@ absl::StatusOr<std::unique_ptr<monitor::HttpServer>> ServeHttp(const ServerFlags
 
 // Keeps SIGTERM and SIGINT from ending the process. Threads started afterwards inherit that.
 void HoldStopSignals();
-// Returns whether one of them came, on whichever thread calls it.
-bool WaitForStopSignal(Duration timeout = Duration::max());
+// Returns the one that came, on whichever thread calls it; or zero.
+int WaitForStopSignal(Duration timeout = Duration::max());
 
 }  // namespace kvtarn::cli

@@ -93,13 +93,13 @@ absl::Status Launcher::Start(Process& process, const std::vector<std::string>& a
   return SavePoolFile(pool_);
 }
 
-absl::Status Launcher::Stop(const std::vector<Process*>& processes, Duration patience) {
+absl::Status Launcher::Stop(const std::vector<Process*>& processes, Duration patience, int signal) {
   std::vector<ProcessId> ids;
   for (const Process* process : processes) {
     ids.push_back(process->id);
     started_.erase(process->name);
   }
-  if (launch::Stop(ids, patience)) return absl::OkStatus();
+  if (launch::Stop(ids, patience, signal)) return absl::OkStatus();
   return absl::UnavailableError(absl::StrCat("a process in ", pool_.dir, "/pool.json survives SIGKILL"));
 }
 

@@ -29,7 +29,7 @@ class Launcher {
   // Records the new pid in pool.json. Fails if one of the process's ports is taken.
   absl::Status Start(Process& process, const std::vector<std::string>& argv);
   // No patience means SIGKILL.
-  absl::Status Stop(const std::vector<Process*>& processes, Duration patience);
+  absl::Status Stop(const std::vector<Process*>& processes, Duration patience, int signal = SIGTERM);
   // Stops whatever this launcher started.
   void Undo();
 

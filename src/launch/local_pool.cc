@@ -13,6 +13,7 @@
 #include "launch/etcd_members.h"
 #include "launch/etcd_recovery.h"
 #include "launch/launcher.h"
+#include "launch/memory_folder.h"
 #include "launch/ports.h"
 #include "launch/programs.h"
 #include "launch/survey.h"
@@ -32,8 +33,9 @@ constexpr Duration kCalm = 150ms;
 // While they are uneven, a lull may only mean that an heir has yet to hear every node. With --keep-leaders it
 // is the end.
 constexpr Duration kCalmIfUneven = 2s;
-// For a server to hand over its shards, or finish its transfers.
+// For a server to hand over its shards, or finish its transfers; and for a node to save its memory as well.
 constexpr Duration kStopPatience = 10s;
+constexpr Duration kRestartPatience = 2min;
 // Any program may take a port between its being chosen and its server's start. A new pool then chooses again.
 constexpr int kPortChoices = 4;
 
@@ -181,6 +183,15 @@ absl::StatusOr<PoolFile> Conclude(Launcher& launcher, const absl::Status& status
   return status;
 }
 
+// On SIGINT a node keeps no memory. One that was stopped earlier may have.
+absl::Status StopForGood(Launcher& launcher, const std::vector<Process*>& servers) {
+  const absl::Status status = launcher.Stop(servers, kStopPatience, SIGINT);
+  std::error_code ignored;
+  for (const Process* server : servers)
+    fs::remove_all(DefaultMemoryFolder(server->name, server->listen), ignored);
+  return status;
+}
+
 absl::Status NoSuchProcess(const PoolFile& pool, const std::string& name) {
   const auto by_name = [](std::string* out, const Process& process) { out->append(process.name); };
   return absl::InvalidArgumentError(absl::StrCat("the pool has no process '", name, "'; it has ",
@@ -232,7 +243,7 @@ absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name
   Process* process = launcher->pool().Find(name);
   if (process == nullptr) return NoSuchProcess(launcher->pool(), name);
   if (process->role == Role::kEtcd) return Conclude(*launcher, etcd::Rejoin(*launcher, *process));
-  KVTARN_TRY(launcher->Stop({process}, kStopPatience));
+  KVTARN_TRY(launcher->Stop({process}, process->role == Role::kNode ? kRestartPatience : kStopPatience));
   return Conclude(*launcher, StartListening(*launcher, *process));
 }
 
@@ -248,7 +259,7 @@ absl::Status RemoveServer(const std::string& dir, const std::string& name) {
   KVTARN_TRY(launcher.status());
   Process* process = launcher->pool().Find(name);
   if (process == nullptr) return absl::OkStatus();  // Somebody else started it, and stops it.
-  KVTARN_TRY(launcher->Stop({process}, kStopPatience));
+  KVTARN_TRY(StopForGood(*launcher, {process}));
   std::erase_if(launcher->pool().processes, [&](const Process& other) { return other.name == name; });
   return SavePoolFile(launcher->pool());
 }
@@ -257,7 +268,7 @@ absl::Status Down(const std::string& dir) {
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, {});
   KVTARN_TRY(launcher.status());
   // Only the nodes have anything to finish. The others would look for successors, and there will be none.
-  absl::Status status = launcher->Stop(launcher->All(Role::kNode), kStopPatience);
+  absl::Status status = StopForGood(*launcher, launcher->All(Role::kNode));
   std::vector<Process*> all;
   for (Process& process : launcher->pool().processes) all.push_back(&process);
   status.Update(launcher->Stop(all, 0s));

@@ -118,9 +118,9 @@ void Signal(const ProcessId& process, int signal) {
   }
 }
 
-bool Stop(const std::vector<ProcessId>& processes, Duration patience) {
+bool Stop(const std::vector<ProcessId>& processes, Duration patience, int signal) {
   if (patience > 0s) {
-    for (const ProcessId& process : processes) Signal(process, SIGTERM);
+    for (const ProcessId& process : processes) Signal(process, signal);
     for (const ProcessId& process : processes) Signal(process, SIGCONT);
     AwaitNone(processes, IsRunning, patience);
   }

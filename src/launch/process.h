@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <csignal>
 #include <string>
 #include <vector>
 
@@ -26,8 +27,8 @@ bool IsRunning(const ProcessId& process);
 // Does nothing to a process that has ended.
 void Signal(const ProcessId& process, int signal);
 
-// Wakes them and asks them to end; kills those that take longer than `patience`. Returns whether all are
-// gone.
-bool Stop(const std::vector<ProcessId>& processes, Duration patience);
+// Wakes them and asks them to end, with `signal`; kills those that take longer than `patience`. Returns
+// whether all are gone.
+bool Stop(const std::vector<ProcessId>& processes, Duration patience, int signal = SIGTERM);
 
 }  // namespace kvtarn::launch

@@ -1,11 +1,11 @@
 #include "launch/survey.h"
 
-#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
 #include <thread>
 
+#include "base/parallel.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
@@ -19,24 +19,13 @@ constexpr size_t kMaxAskers = 256;
 constexpr Duration kLongestHandover = 1s;
 constexpr Duration kRetakePause = 10ms;
 
-template <typename Work>
-void InParallel(size_t count, const Work& work) {
-  std::atomic<size_t> next = 0;
-  std::vector<std::jthread> threads;
-  while (threads.size() < std::min(count, kMaxAskers)) {
-    threads.emplace_back([&] {
-      for (size_t i = next++; i < count; i = next++) work(i);
-    });
-  }
-}
-
 // Adds the servers at these addresses. Fails if every one that answered refused the credential.
 absl::Status AskServers(const std::set<std::string>& addresses, const net::Identity& identity,
                         Duration patience, Survey& survey) {
   const size_t first = survey.meta.size();
   for (const std::string& address : addresses) survey.meta.push_back({.address = address});
   std::vector<absl::Status> errors(addresses.size());
-  InParallel(addresses.size(), [&](size_t i) {
+  InParallel(addresses.size(), kMaxAskers, [&](size_t i) {
     Survey::Meta& server = survey.meta[first + i];
     wire::Message question;
     question.mutable_status_request();
@@ -141,7 +130,7 @@ void ListNodes(Survey& survey) {
 
 void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) {
   std::mutex mutex;
-  InParallel(survey.nodes.size(), [&](size_t i) {
+  InParallel(survey.nodes.size(), kMaxAskers, [&](size_t i) {
     wire::NodeStatus& node = survey.nodes[i];
     if (!node.up()) return;
     wire::NodeMessage question;

@@ -11,14 +11,15 @@ namespace kvtarn::node {
 
 class Arena {
  public:
-  // Asks for huge pages and touches every page, so that no Put pays for a page fault, and a host that lacks
-  // the memory finds out now and not under load.
+  // Asks for huge pages, and takes none until they are written.
   static absl::StatusOr<std::unique_ptr<Arena>> Map(uint64_t size_bytes);
   Arena(const Arena&) = delete;
   ~Arena();
 
   std::span<std::byte> bytes() const { return bytes_; }
 
+  // Writes to every page from there on, so that no Put pays for a page fault.
+  void TouchFrom(uint64_t offset);
   // Discards the whole pages among these bytes. Fresh ones appear when they are next written.
   static void ReplacePages(std::span<std::byte> bytes);
 

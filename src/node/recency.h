@@ -13,6 +13,8 @@ namespace kvtarn::node {
 // Holds the replicas of one tier that may be proposed now. Remove one before it is dropped.
 class Recency {
  public:
+  static constexpr uint8_t kMostMerit = 3;
+
   // Keeps the rank that the replica last had, so one that was set aside returns to its place.
   void Insert(Replica& replica) { orders_[replica.merit].emplace(PlaceOf(replica), &replica); }
   // Returns whether it was here.
@@ -35,8 +37,6 @@ class Recency {
  private:
   using Place = std::pair<Instant, ReplicaId>;
   static Place PlaceOf(const Replica& replica) { return {replica.rank, replica.id}; }
-
-  static constexpr uint8_t kMostMerit = 3;
 
   std::array<absl::btree_map<Place, Replica*>, kMostMerit + 1> orders_;  // By merit.
   Instant latest_use_{};

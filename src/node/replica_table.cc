@@ -89,7 +89,6 @@ void ReplicaTable::Drop(Replica& replica) {
     reserved_bytes_ -= replica.object.piece_bytes();
   }
   if (replica.state != ReplicaState::kWaiting) CountOnSsd(replica, -1);
-  SetUnchecked(replica, false);
   replica.state = ReplicaState::kFreeing;
   if (FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   if (replica.pins == 0) Erase(replica);
@@ -104,6 +103,7 @@ void ReplicaTable::SetUnchecked(Replica& replica, bool unchecked) {
 
 void ReplicaTable::Erase(Replica& replica) {
   if (replica.catalogued) return erasable_.push_back(replica.id);
+  SetUnchecked(replica, false);
   if (replica.exposed && !KVTARN_MUTANT("lent_pages_reused")) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
   }
@@ -112,19 +112,21 @@ void ReplicaTable::Erase(Replica& replica) {
   replicas_.erase(ReplicaId{replica.id});
 }
 
-Replica* ReplicaTable::Restore(ReplicaId id, const Object& object, const Checksum& payload_sum,
-                               const Extents& extents) {
+Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& object,
+                               const Checksum& payload_sum, const Extents& extents) {
+  const bool on_ssd = tier == wire::SSD;
+  ExtentAllocator& space = on_ssd ? ssd_ : allocator_;
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
-  if (id == ReplicaId{} || !object.HasValidSize() || bytes != ssd_.Footprint(object.piece_bytes()) ||
-      ssd_replicas_ >= most_ssd_replicas_ || replicas_.contains(id) || !ssd_.Claim(extents)) {
+  if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
+      (on_ssd && ssd_replicas_ >= most_ssd_replicas_) || replicas_.contains(id) || !space.Claim(extents)) {
     return nullptr;
   }
-  Replica& replica = *Add(id, object, wire::SSD);
+  Replica& replica = *Add(id, object, tier);
   replica.payload_sum = payload_sum;
   replica.extents = extents;
   replica.state = ReplicaState::kPublished;
-  replica.catalogued = true;
+  replica.catalogued = on_ssd;
   replica.readable_bytes = object.piece_bytes();
   CountOnSsd(replica, 1);
   return &replica;
@@ -143,6 +145,7 @@ void ReplicaTable::AbandonCatalogue() {
   std::vector<Replica*> gone;
   for (const auto& [id, replica] : replicas_) {
     replica->catalogued = false;
+    SetUnchecked(*replica, false);
     if (replica->state == ReplicaState::kFreeing && replica->pins == 0) gone.push_back(replica.get());
   }
   for (Replica* replica : gone) Erase(*replica);

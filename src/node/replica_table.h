@@ -55,15 +55,17 @@ class ReplicaTable {
   bool Reserve(Replica& replica);
   void Seal(Replica& replica, const Checksum& payload_sum);
   void Publish(Replica& replica);
+  // A published replica from before a restart. Null if it makes no sense, or there is no room for it.
+  Replica* Restore(wire::Tier tier, ReplicaId id, const Object& object, const Checksum& payload_sum,
+                   const Extents& extents);
   // The record is gone at once, unless it is pinned or catalogued.
   void Drop(Replica& replica);
+  // A replica that is dropped stays unchecked for as long as a restart could bring it back.
   void SetUnchecked(Replica& replica, bool unchecked);
 
   // The SSD. A catalogued replica keeps its space until its entry has been erased too, or a crash could leave
   // an entry that points at another object's bytes.
   void OpenSsd(uint64_t capacity_bytes, uint64_t granule_bytes) { ssd_ = {capacity_bytes, granule_bytes}; }
-  // A published replica that the catalogue lists. Null if that makes no sense, or there is no room for it.
-  Replica* Restore(ReplicaId id, const Object& object, const Checksum& payload_sum, const Extents& extents);
   // Dropped replicas that only their entries still hold. Call Uncatalogued for each.
   std::vector<ReplicaId> TakeErasable() { return std::exchange(erasable_, {}); }
   void Uncatalogued(ReplicaId id);

@@ -6,9 +6,12 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/status.h"
 #include "base/units.h"
 #include "node/arena.h"
 #include "node/data_server.h"
+#include "node/host_memory.h"
+#include "node/memory_image.h"
 #include "node/ssd/file_disk.h"
 #include "peer/socket_mover.h"
 
@@ -22,7 +25,6 @@ constexpr Duration kTimeToFinishTransfers = 3s;
 // None if the node has no SSD, or a bad one. A folder that is in use is an error.
 absl::StatusOr<std::optional<Folder>> LockSsdFolder(const NodeOptions& options) {
   if (options.ssd_bytes == 0) return std::nullopt;
-  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
   absl::StatusOr<Folder> folder = Folder::Lock(options.ssd_folder);
   if (folder.ok()) return *std::move(folder);
   if (absl::IsFailedPrecondition(folder.status())) return folder.status();
@@ -40,17 +42,36 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
   return {unready, status};
 }
 
-}  // namespace
+// Maps the node's memory, and fills it with what the last process kept, if anything.
+absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, bool has_ssd,
+                                                  KeptMemory& kept) {
+  absl::StatusOr<MemoryImage> image = MemoryImage::Open(options.memory_folder);
+  if (absl::IsFailedPrecondition(image.status())) return image.status();
+  if (!image.ok() && !absl::IsNotFound(image.status())) {
+    KVTARN_LOG(kWarn, "ignoring what is in --memory-dir", {"error", std::string(image.status().message())});
+  }
+  // A refusal leaves the image alone, for a start with a better setting.
+  KVTARN_TRY(CheckMemoryFits(options.memory_bytes, image.ok() ? image->size_bytes() : 0));
+  absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options.memory_bytes);
+  KVTARN_TRY(arena.status());
 
-absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
-                     const std::function<void()>& wait_for_stop) {
-  // Left to itself, malloc raises this, and then keeps what the catalogue and other passing lists took.
-  mallopt(M_MMAP_THRESHOLD, 256 << 10);
-  auto folder = LockSsdFolder(options);
-  if (!folder.ok()) return folder.status();
-  const auto arena = Arena::Map(options.memory_bytes);
-  if (!arena.ok()) return arena.status();
+  const uint64_t granule_bytes = LimitsFor(options.memory_bytes, has_ssd).granule_bytes;
+  if (image.ok()) kept = std::move(*image).Load(options.name, (*arena)->bytes(), granule_bytes);
+  const Extent last = kept.replicas.empty() ? Extent{} : kept.replicas.back().entry.extents.back();
+  (*arena)->TouchFrom(last.offset + last.length);
 
+  const uint64_t room = MemoryImage::RoomIn(options.memory_folder).value_or(0);
+  if (options.keep_memory > 0s && room < options.memory_bytes) {
+    KVTARN_LOG(kWarn, "--memory-dir is too small for all of the memory to outlive a restart",
+               {"folder", options.memory_folder}, {"room", FormatSize(room)});
+  }
+  return arena;
+}
+
+// Serves until `wait_for_stop` returns. `kept` is what `memory` holds at the start, and then at the end.
+absl::Status Serve(const NodeOptions& options, std::optional<Folder> folder, std::span<std::byte> memory,
+                   KeptMemory& kept, net::Fd listener, net::Window<wire::NodeStatus>& window,
+                   const std::function<void()>& wait_for_stop) {
   // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
   // link needs the kernel's own tuning more.
   if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
@@ -75,7 +96,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
     });
   };
   std::unique_ptr<FileDisk> disk;
-  if (*folder) disk = std::make_unique<FileDisk>(**std::move(folder), options.ssd_bytes, post, refused);
+  if (folder) disk = std::make_unique<FileDisk>(*std::move(folder), options.ssd_bytes, post, refused);
   SocketMover mover(loop, workers, options.identity, kConnectionsToOtherNodes, &link.inbound);
   SharedNode node({.name = options.name,
                    .address = options.address,
@@ -85,9 +106,12 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
                    .ssd = options.ssd_policy,
                    .ssd_failed_at_start = options.ssd_bytes > 0 && !disk,
                    .seed = FreshSeed()},
-                  (*arena)->bytes(), loop, mover, disk.get());
+                  memory, loop, mover, disk.get());
   shared = &node;
-  node.With([](StorageNode& logic, Instant) { logic.table().OnExposedSpaceFreed(Arena::ReplacePages); });
+  node.With([&](StorageNode& logic, Instant) {
+    logic.table().OnExposedSpaceFreed(Arena::ReplacePages);
+    logic.RestoreMemory(std::move(kept));
+  });
   DataServer server(node, link, workers, options.identity, std::move(listener));
   std::jthread actor([&] { loop.Run(node); });
   KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},
@@ -105,7 +129,39 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   const wire::NodeStats last =
       node.With([](StorageNode& logic, Instant now) { return logic.Status(now).stats(); });
   if (last.ssd_bytes() > 0 && !last.ssd_ailing() && last.unchecked_replicas() == 0) disk->VouchForContents();
+  kept = node.With([](StorageNode& logic, Instant now) { return logic.KeepMemory(now); });
   return refusal;
+}
+
+}  // namespace
+
+absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
+                     const NodeHooks& hooks) {
+  // Left to itself, malloc raises this, and then keeps what the catalogue and other passing lists took.
+  mallopt(M_MMAP_THRESHOLD, 256 << 10);
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
+  auto folder = LockSsdFolder(options);
+  KVTARN_TRY(folder.status());
+  KeptMemory kept;
+  const auto arena = TakeMemory(options, folder->has_value(), kept);
+  KVTARN_TRY(arena.status());
+
+  std::optional<MemoryImage> image;
+  const auto wait_for_stop = [&] {
+    if (hooks.wait_for_stop() == Stop::kForGood || options.keep_memory == 0s) return;
+    // Now, while the node still has its port (memory_image.h).
+    if (absl::StatusOr<MemoryImage> created = MemoryImage::Create(options.memory_folder); created.ok()) {
+      image = *std::move(created);
+    } else {
+      KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
+    }
+  };
+  const absl::Status status =
+      Serve(options, *std::move(folder), (*arena)->bytes(), kept, std::move(listener), window, wait_for_stop);
+  // Only now, with every connection closed, so that no peer waits for the node while it copies.
+  if (image && !kept.replicas.empty()) hooks.on_keeping_memory();
+  if (image) std::move(*image).Save(options.name, std::move(kept), (*arena)->bytes(), options.keep_memory);
+  return status;
 }
 
 }  // namespace kvtarn::node

@@ -21,6 +21,9 @@ struct NodeOptions {
   std::vector<std::string> meta_servers;
   net::Identity identity;
   uint64_t memory_bytes = uint64_t{1} << 30;
+  // Where its memory waits for the next start, and for how long. Zero keeps none.
+  std::string memory_folder;
+  Duration keep_memory = 2min;
   uint64_t max_bytes_per_s = 0;  // Each way. Zero means no cap.
   uint64_t ssd_bytes = 0;
   std::string ssd_folder;
@@ -28,9 +31,17 @@ struct NodeOptions {
   int threads = 0;  // That move bytes. Zero picks by the number of cores.
 };
 
+enum class Stop { kForGood, kToRestart };
+
+struct NodeHooks {
+  std::function<Stop()> wait_for_stop;
+  // The node is about to leave its memory in the folder. Somebody must release it if no other node comes.
+  std::function<void()> on_keeping_memory;
+};
+
 // Serves until `wait_for_stop` returns, and then lets the transfers in progress finish. A node that finds
 // its SSD to be another pool's sends itself SIGTERM, and returns why.
 absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
-                     const std::function<void()>& wait_for_stop);
+                     const NodeHooks& hooks);
 
 }  // namespace kvtarn::node

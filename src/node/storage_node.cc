@@ -31,7 +31,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       withdrawals_(table_, attachments_, intake_, ssd_, inquiries_) {}
 
 void StorageNode::Receive(Instant now, const Address& from, const wire::Message& message) {
-  if (message.has_map() && JoinOrMatchPool(from, message.map())) {
+  if (message.has_map() && JoinOrMatchPool(now, from, message.map())) {
     if (leaders_.shard_count() == 0) heartbeats_.Hurry();  // To ask for attachments.
     leaders_.Learn(message.map());
     attachments_.Learn(leaders_.map());
@@ -51,9 +51,24 @@ void StorageNode::Receive(Instant now, const Address& from, const wire::Message&
   for (const auto& request : message.withdrawals()) withdrawals_.Begin(now, from, request);
 }
 
-bool StorageNode::JoinOrMatchPool(const Address& from, const wire::ShardMap& map) {
+void StorageNode::Join(Instant now, PoolId pool) {
+  pool_ = pool;
+  const KeptMemory kept = std::exchange(kept_, {});
+  if (kept.pool == pool) {
+    TakeUp(kept.replicas, table_, evictor_, now);
+  } else if (!kept.replicas.empty()) {
+    KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
+  }
+  ssd_.store().Open(pool);
+}
+
+KeptMemory StorageNode::KeepMemory(Instant now) const {
+  return pool_ == PoolId{} ? kept_ : KeptMemory{pool_, ListToKeep(table_, now)};
+}
+
+bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
-  if (pool_ == PoolId{} && map.pool() != 0) ssd_.store().Open(pool_ = PoolId{map.pool()});
+  if (pool_ == PoolId{} && map.pool() != 0) Join(now, PoolId{map.pool()});
   if (pool_ == PoolId{map.pool()}) {
     strangers_.erase(from);
     return true;

@@ -13,6 +13,7 @@
 #include "node/headroom.h"
 #include "node/heartbeat_pace.h"
 #include "node/rechecker.h"
+#include "node/warm_restart.h"
 #include "node/withdrawals.h"
 #include "peer/leaders.h"
 #include "wire/histogram.h"
@@ -58,6 +59,10 @@ class StorageNode final : public Actor {
 
   void NoteLink(const wire::LinkReport& link);
 
+  // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
+  void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
+  KeptMemory KeepMemory(Instant now) const;
+
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
 
@@ -65,7 +70,8 @@ class StorageNode final : public Actor {
   ReplicaTable& table() { return table_; }
 
  private:
-  bool JoinOrMatchPool(const Address& from, const wire::ShardMap& map);
+  bool JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map);
+  void Join(Instant now, PoolId pool);
   void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void Free(Replica& replica);
@@ -83,6 +89,7 @@ class StorageNode final : public Actor {
   Incarnation incarnation_;
   PoolId pool_{};                       // The first that it hears of, for good.
   absl::btree_set<Address> strangers_;  // Servers whose last map was another pool's.
+  KeptMemory kept_;                     // Until the node knows its pool.
   Leaders leaders_;
 
   ReplicaTable table_;

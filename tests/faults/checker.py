@@ -4,6 +4,7 @@ It knows the pool only as its users do, from the documents.
 """
 
 import argparse
+import math
 import statistics
 import sys
 from collections import Counter, defaultdict
@@ -13,10 +14,11 @@ from pathlib import Path
 import history as histories
 from history import Call, History
 from keys import Key, KeyCheck, Violation
-from outages import Outages, stalled
+from outages import LOSES_MEMORY, NOTICED_S, Outages, stalled
 from traffic import REPLICAS
 
 LATE_S = 1  # How long after its deadline a call may be seen to end, by a Python thread on a busy machine.
+SETTLED_S = 20  # A node has heard of a publish by then, since no fault on its links lasts that long.
 AUDITS = {"a healthy pool", "no reserved space", "puts", "clears", "an empty pool"}
 FULL = 0.95
 SHOWN = 5
@@ -28,6 +30,7 @@ def check(history: History, *, skew: float = 0, full: bool = True) -> tuple[list
     outages = Outages(history)
     violations = [("crash", line) for line in history.crashes]
     for key in _keys(history, tally):
+        violations += _kept(key, history, outages, tally, skew)
         violations += KeyCheck(key, outages, tally, skew=skew, full=full).violations()
     violations += _deadlines(history, tally)
     violations += _replicas(history, outages, tally, skew)
@@ -103,6 +106,35 @@ def _replicas(history: History, outages: Outages, tally: Counter, skew: float) -
             continue
         if drop.reason == "damaged" or not outages.may_have_lost(drop.node, time):
             yield "replicas", f"{drop.digest}: {drop.reason} on {drop.node} at {time:.3f}, for no reason"
+
+
+def _kept(key: Key, history: History, outages: Outages, tally: Counter, skew: float) -> Iterator[Violation]:
+    """A node that is asked to stop keeps its replicas, but for one so new that it has not heard it published.
+
+    A replica is made by a Put, by a repair after a loss or a rebuild, or by a read from SSD.
+    """
+    for drop in key.drops:
+        time = drop.time + skew
+        if drop.reason != "lost" or drop.node not in outages.nodes_hit({"stop"}, time - NOTICED_S, time):
+            continue
+        if outages.may_have_lost(drop.node, time, LOSES_MEMORY - {"stop"}):
+            continue
+        stopped = outages.last_began("stop", drop.node, time) - skew
+        lately = stopped - SETTLED_S
+        # "Stored" means that every node has heard.
+        heard_by = {"stored": stopped, "unknown": lately}
+        puts = [call for call, result in key.puts.values() if call.end >= heard_by.get(result, math.inf)]
+        reads = [call for call, _ in key.hits if call.end >= lately and drop.node in history.nodes_with_ssd]
+        losses = [d for d in key.drops if d.reason in ("lost", "damaged") and d.node not in (None, drop.node)]
+        if (
+            any(call.begin <= time for call in puts + reads)
+            or any(lately <= loss.time <= time for loss in losses)
+            or outages.rebuilding(lately, time)
+            or drop.node in outages.nodes_hit({"rot", "torn"}, 0, time)
+        ):
+            tally["replicas dropped: young at a stop"] += 1
+        else:
+            yield "kept", f"{key.name}: lost on {drop.node} at {time:.3f}, which was only asked to stop"
 
 
 def gaps(history: History, tally: Counter, full: bool) -> Iterator[Violation]:

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -42,6 +43,9 @@ class Cluster:
     def disk(self, name: str) -> Path:
         return self.folder / "disks" / name
 
+    def kept_memory(self, name: str) -> Path:
+        return self.disk(name).with_suffix(".memory")
+
     def start(self, *names: str, flags: tuple[str, ...] = ()) -> None:
         for name in names:
             self.disk(name).mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -54,10 +58,13 @@ class Cluster:
         for name in names:
             self._running[name].send_signal(number)
 
-    def end(self, number: int, *names: str, timeout: float = 60) -> None:
+    def end(self, number: int, *names: str, timeout: float = 60, kill_after: float | None = None) -> None:
         """Fails if one had died by itself, or does not stop cleanly when asked to."""
         self.expect_running(*names)
         self.send_signal(number, *names)
+        if kill_after is not None:
+            time.sleep(kill_after)
+            self.send_signal(number := signal.SIGKILL, *names)
         for name in names:
             code = self._running[name].wait(timeout)
             assert code in (0, -number), f"{name} exited with {code}"
@@ -149,6 +156,7 @@ class Cluster:
         settings = {"name": name, "address": self._address}
         if name in NODES:
             settings |= {"listen": f"{host}:7101", "memory": self.shape.memory, "threads": 2}
+            settings["memory-dir"] = self.kept_memory(name)
             if self.shape.ssd:
                 settings |= {"ssd": self.shape.ssd, "dir": self.disk(name), "ssd-writes-per-day": 0}
             return [BINARY, "node", *_flags(settings)]

@@ -100,6 +100,7 @@ class History:
     audits: list[dict] = field(default_factory=list)
     fills: list[float] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
+    nodes_with_ssd: set[str] = field(default_factory=set)
 
 
 def digest(namespace: str, key: str) -> str:
@@ -121,6 +122,8 @@ def read(folder: Path) -> History:
                 history.drops.append(Drop(**_fields(drop)))
             elif store := _STORE.match(line):
                 history.stores.append(Store(**_fields(store)))
+            elif 'msg="SSD is open"' in line:
+                history.nodes_with_ssd.add(path.stem)
             elif _CRASH.search(line):
                 history.crashes.append(f"{path.stem}: {line}")
     return history

@@ -47,6 +47,8 @@ class _Lane:
             self._kinds.append(self._stop)
         if role == "etcd":
             self._kinds.append(self._replace)
+        if role == "store":
+            self._kinds += [self._stop, self._spoil]
         if role == "store" and cluster.shape.ssd:
             self._kinds += [self._wipe, self._rewind, self._tear, self._rot]
         if cluster.network.can_cut:
@@ -93,6 +95,21 @@ class _Lane:
     def _stop(self, names: list[str]) -> None:
         with self._down("stop", names):
             pass
+
+    def _spoil(self, names: list[str]) -> None:
+        """A node is asked to stop, and is then killed half-way, or has the memory that it kept damaged."""
+        with self._fault("kill", names[:1]):
+            if self._dice.random() < 0.4:
+                self._cluster.end(SIGTERM, names[0], kill_after=self._dice.uniform(0, 0.1))
+            else:
+                self._cluster.end(SIGTERM, names[0])
+                files = sorted(self._cluster.kept_memory(names[0]).glob("*"))
+                for path in self._dice.sample(files, min(1, len(files))):
+                    with open(path, "r+b") as file:
+                        file.seek(self._dice.randint(0, path.stat().st_size))
+                        file.write(b"spoilt") if self._dice.random() < 0.5 else file.truncate()
+            self._hold()
+            self._cluster.start(names[0])
 
     def _pause(self, names: list[str]) -> None:
         with self._fault("pause", names):

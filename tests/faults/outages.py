@@ -128,13 +128,20 @@ class Outages:
             if any(f.kind in kinds and f.begin <= end and begin <= f.end for f in self._faults[node])
         }
 
+    def last_began(self, kind: str, node: str, time: float) -> float:
+        """When the node's run of such faults began, of which the last was at or before that time."""
+        for fault in sorted(self._faults[node], key=lambda fault: -fault.begin):
+            if fault.kind == kind and fault.begin <= time <= fault.end + NOTICED_S:
+                time = fault.begin
+        return time
+
     def may_be_absent(self, node: str | None, begin: float, end: float) -> bool:
         """Whether a leader, at some moment of that time, may not have heard it for ABSENT_S. None is any."""
         spans = self._deaf + [s for name in self._nodes if node in (name, None) for s in self._out[name]]
         silent = [(first + ABSENT_S - HEARTBEAT_S, last) for first, last in spans]
         return overlaps(silent, begin, end) or self.frozen(begin, end)
 
-    def may_have_lost(self, node: str, time: float) -> bool:
+    def may_have_lost(self, node: str, time: float, kinds: set[str] = LOSES_MEMORY) -> bool:
         """Whether a leader had a reason, then, to give up a replica on the node."""
         away = any(first + GRACE_S <= time <= last for first, last in self._out.get(node, []))
-        return away or node in self.nodes_hit(LOSES_MEMORY, time - NOTICED_S, time)
+        return away or node in self.nodes_hit(kinds, time - NOTICED_S, time)

@@ -85,6 +85,9 @@ def torn() -> Story:
 
 
 ALLOWED = {
+    "a new replica that is lost in a stop": Story()
+    .fault("stop", 0.05, 2, "store-a")
+    .drop(2.5, "lost", "store-a"),
     "damage that a node finds before the pool trusts it again": torn().drop(3, "damaged", "store-a"),
     "an older object, until the younger is reported": outdated()
     .hit(32, 1)
@@ -125,6 +128,10 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "an old replica that is lost in a stop": (
+        "kept",
+        Story().fault("stop", 40, 41, "store-a").drop(42, "lost", "store-a"),
+    ),
     "damage that is found after the pool was said to be sound": (
         "replicas",
         torn().drop(5, "damaged", "store-a"),

@@ -61,29 +61,15 @@ Nemesis::Nemesis(World& world)
       gap_(dice_.Spread(40ms, 700ms)),
       longest_(dice_.Spread(300ms, 6s)),
       keep_(dice_.Pick(kBaits)) {
-  const std::pair<Fault, uint64_t> kinds[] = {{&Nemesis::Crash, 10},
-                                              {&Nemesis::Pause, 8},
-                                              {&Nemesis::Isolate, 6},
-                                              {&Nemesis::CutLink, 8},
-                                              {&Nemesis::Partition, 3},
-                                              {&Nemesis::Clog, 3},
-                                              {&Nemesis::ResetConnections, 4},
-                                              {&Nemesis::Storm, 3},
-                                              {&Nemesis::DropKind, 5},
-                                              {&Nemesis::LoseEtcd, 6},
-                                              {&Nemesis::CrashMetas, 2},
-                                              {&Nemesis::CutAllPower, 1},
-                                              {&Nemesis::RecoverPool, 1},
-                                              {&Nemesis::Terminate, 3},
-                                              {&Nemesis::Retire, 2},
-                                              {&Nemesis::Drain, 3},
-                                              {&Nemesis::Damage, 4},
-                                              {&Nemesis::Sicken, 2},
-                                              {&Nemesis::Echo, 6},
-                                              {&Nemesis::Haunt, 6},
-                                              {&Nemesis::SplitMetas, 5},
-                                              {&Nemesis::DelaySwaps, 4},
-                                              {&Nemesis::Crawl, 4}};
+  const std::pair<Fault, uint64_t> kinds[] = {
+      {&Nemesis::Crash, 10},           {&Nemesis::Pause, 8},      {&Nemesis::Isolate, 6},
+      {&Nemesis::CutLink, 8},          {&Nemesis::Partition, 3},  {&Nemesis::Clog, 3},
+      {&Nemesis::ResetConnections, 4}, {&Nemesis::Storm, 3},      {&Nemesis::DropKind, 5},
+      {&Nemesis::LoseEtcd, 6},         {&Nemesis::CrashMetas, 2}, {&Nemesis::CutAllPower, 1},
+      {&Nemesis::RecoverPool, 1},      {&Nemesis::Terminate, 3},  {&Nemesis::RestartNode, 8},
+      {&Nemesis::Retire, 2},           {&Nemesis::Drain, 3},      {&Nemesis::Damage, 4},
+      {&Nemesis::Sicken, 2},           {&Nemesis::Echo, 6},       {&Nemesis::Haunt, 6},
+      {&Nemesis::SplitMetas, 5},       {&Nemesis::DelaySwaps, 4}, {&Nemesis::Crawl, 4}};
   while (faults_.empty()) {
     for (const auto& [fault, most] : kinds) {
       if (dice_.Chance(0.4)) faults_.insert(faults_.end(), dice_.Between(1, most), fault);
@@ -348,6 +334,14 @@ void Nemesis::Terminate(Process&) {
   dice_.Trace(server.name(), " is asked to stop");
   server.Terminate();
   Later(Length(), [&server] { server.Start(); });
+}
+
+void Nemesis::RestartNode(Process& victim) {
+  auto* named = dynamic_cast<NodeHost*>(&victim);
+  NodeHost& node = named != nullptr ? *named : dice_.Pick(world_.nodes);
+  node.Terminate();
+  if (dice_.Chance(0.2)) node.ShrinkKeptMemory(dice_.random().Fraction());
+  Later(Length(), [&node] { node.Start(); });
 }
 
 void Nemesis::Retire(Process&) {

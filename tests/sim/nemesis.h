@@ -56,6 +56,7 @@ class Nemesis {
   void CrashMetas(Process& victim);
   void CutAllPower(Process& victim);
   void RecoverPool(Process& victim);
+  void RestartNode(Process& victim);
   void Terminate(Process& victim);
   void Retire(Process& victim);
   void Drain(Process& victim);

@@ -18,7 +18,12 @@ NodeHost::NodeHost(Stage& stage, const Address& address)
     : Process(stage.scheduler, stage.network, address), stage_(stage), memory_(stage.settings.memory_bytes) {}
 
 Actor& NodeHost::Boot() {
-  std::ranges::fill(memory_, std::byte{0xee});
+  const std::vector<std::byte> before = std::exchange(memory_, std::vector(memory_.size(), std::byte{0xee}));
+  for (const node::KeptReplica& kept : image_.replicas) {
+    for (const node::Extent& extent : kept.entry.extents) {
+      std::copy_n(&before[extent.offset], extent.length, &memory_[extent.offset]);
+    }
+  }
   node::NodeConfig config{.name = name(),
                           .address = name(),
                           .rack = stage_.settings.RackOf(index()),
@@ -29,7 +34,41 @@ Actor& NodeHost::Boot() {
   config.ssd.drive_writes_per_day = stage_.settings.drive_writes_per_day;
   config.ssd.scrub_period = stage_.settings.scrub_period;
   config.ssd.lone_puts = stage_.settings.lone_puts;
-  return node_.emplace(config, memory_, mover_, stage_.settings.ssd_bytes > 0 ? &disk_ : nullptr);
+  node_.emplace(config, memory_, mover_, stage_.settings.ssd_bytes > 0 ? &disk_ : nullptr);
+  node_->RestoreMemory(std::exchange(image_, {}));
+  return *node_;
+}
+
+void NodeHost::Terminate() {
+  if (!running()) return;
+  scheduler_.Trace(name(), " is asked to stop");
+  AfterTurn();
+  for (ReplicaFacts* facts : held_) {
+    if (!facts->on_ssd && facts->offerable && !facts->lost) owed_.push_back(facts);
+  }
+  image_ = node_->KeepMemory(Now());
+  // The shell verifies each replica as it loads it.
+  std::erase_if(image_.replicas, [&](const node::KeptReplica& kept) {
+    const node::Replica* replica = node_->table().Find(kept.entry.replica);
+    if (replica == nullptr) return false;
+    const node::Pin pin(node_->table(), *node_->table().Find(replica->id));
+    return PayloadSum(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != kept.entry.payload_sum;
+  });
+  if (const wire::NodeStats last = Stats();
+      last.ssd_bytes() > 0 && !last.ssd_ailing() && last.unchecked_replicas() == 0) {
+    disk_.MarkClean();
+  }
+  terminating_ = true;
+  Kill();
+  terminating_ = false;
+}
+
+void NodeHost::ShrinkKeptMemory(double share) {
+  for (const auto size = static_cast<size_t>(share * image_.replicas.size());
+       image_.replicas.size() > size;) {
+    stage_.ledger.replica(Raw(image_.replicas.back().entry.replica)).lost = true;
+    image_.replicas.pop_back();
+  }
 }
 
 void NodeHost::Destroy() {
@@ -40,8 +79,10 @@ void NodeHost::Destroy() {
   disk_.Cure();
   for (ReplicaFacts* replica : std::exchange(held_, {})) {
     replica->held = false;
-    replica->lost |= !replica->on_ssd;
+    replica->lost |= !replica->on_ssd && std::ranges::count(owed_, replica) == 0;
   }
+  if (terminating_) return;
+  for (ReplicaFacts* replica : std::exchange(owed_, {})) replica->lost = true;
 }
 
 void NodeHost::AfterTurn() {
@@ -74,6 +115,7 @@ void NodeHost::NoteNewReplicas() {
     facts.lost |= facts.on_ssd && disk_.sick();
     NoteState(*replica, facts, scheduler_.now());
     held_.push_back(&facts);
+    std::erase(owed_, &facts);
   }
 }
 

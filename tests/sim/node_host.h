@@ -24,6 +24,11 @@ class NodeHost final : public Process {
   // Compares each replica in memory with what its writer sent.
   void Scrub();
 
+  // SIGTERM: it ends at once, but keeps its memory and may close its disk cleanly.
+  void Terminate();
+  // For a node that is down. Only this share of the memory that it kept comes back.
+  void ShrinkKeptMemory(double share);
+
   void SetDraining(bool draining);
   // Flips a bit of a replica that it holds.
   void Damage(ReplicaFacts& replica);
@@ -47,6 +52,11 @@ class NodeHost final : public Process {
   SimMover mover_{stage_, *this};
   SimDisk disk_{stage_, *this};
   std::optional<node::StorageNode> node_;
+  node::KeptMemory image_;  // Between a Terminate and the next start. Its bytes stay in `memory_`.
+  // The replicas that a Terminate must bring back, by the simulator's own judgement, until they are held
+  // again.
+  std::vector<ReplicaFacts*> owed_;
+  bool terminating_ = false;
   std::vector<ReplicaFacts*> held_;  // Sealed or published, as of the last turn.
 };
 

@@ -35,12 +35,7 @@ int64_t RowSum(ReplicaId replica, const void* bytes, size_t size) {
 std::string Encode(const CatalogueEntry& entry, uint64_t sequence) {
   CatalogueRow row;
   row.set_sequence(sequence);
-  ToWire(entry.object, row.mutable_object());
-  ToWire(entry.payload_sum, row.mutable_payload_sum());
-  for (const Extent& extent : entry.extents) {
-    row.add_extents(extent.offset);
-    row.add_extents(extent.length);
-  }
+  ToRow(entry, &row);
   return row.SerializeAsString();
 }
 
@@ -58,14 +53,27 @@ std::optional<SequencedEntry> Decode(const Statement& select) {
       !row.ParseFromArray(bytes, size)) {
     return std::nullopt;
   }
+  return SequencedEntry{row.sequence(), FromRow(replica, row)};
+}
+
+}  // namespace
+
+void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
+  ToWire(entry.object, row->mutable_object());
+  ToWire(entry.payload_sum, row->mutable_payload_sum());
+  for (const Extent& extent : entry.extents) {
+    row->add_extents(extent.offset);
+    row->add_extents(extent.length);
+  }
+}
+
+CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
   CatalogueEntry entry{replica, FromWire(row.object()), FromWire(row.payload_sum())};
   for (int i = 0; i + 1 < row.extents_size(); i += 2) {
     entry.extents.push_back({row.extents(i), row.extents(i + 1)});
   }
-  return SequencedEntry{row.sequence(), std::move(entry)};
+  return entry;
 }
-
-}  // namespace
 
 absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
                                           std::vector<CatalogueEntry>& entries) {

@@ -39,21 +39,8 @@ absl::StatusOr<PoolId> ReadLabel(const std::filesystem::path& file) {
   return text == LabelText(PoolId{id}) ? PoolId{id} : PoolId{};
 }
 
-// A line for each file that holds data. The kernel sets a file's change time at every write, and no tool can
-// set it back, so this differs for a copy of the folder, and for one in which a file has been swapped.
-std::string Fingerprint(const std::filesystem::path& folder) {
-  std::set<std::string> lines;
-  std::error_code error;
-  for (std::filesystem::directory_iterator it(folder, error), end; !error && it != end; it.increment(error)) {
-    const std::string name = it->path().filename();
-    struct stat file;
-    if (!(name.starts_with("segment") || name.starts_with("catalogue")) ||
-        stat(it->path().c_str(), &file) != 0)
-      continue;
-    lines.insert(absl::StrFormat("%s inode=%d bytes=%d changed=%d.%09d\n", name, file.st_ino, file.st_size,
-                                 file.st_ctim.tv_sec, file.st_ctim.tv_nsec));
-  }
-  return absl::StrJoin(lines, "");
+std::string DataFingerprint(const std::filesystem::path& folder) {
+  return Fingerprint(folder, {"segment", "catalogue"});
 }
 
 absl::Status WriteDurably(const std::filesystem::path& file, const std::string& text) {
@@ -81,6 +68,21 @@ absl::Status FileError(std::string_view action, const std::filesystem::path& fil
                                              : absl::StatusCode::kUnavailable,
           absl::StrFormat("cannot %s %s: %s", std::string(action), file.string(),
                           std::generic_category().message(error))};
+}
+
+std::string Fingerprint(const std::filesystem::path& folder,
+                        std::initializer_list<std::string_view> prefixes) {
+  std::set<std::string> lines;
+  std::error_code error;
+  for (std::filesystem::directory_iterator it(folder, error), end; !error && it != end; it.increment(error)) {
+    const std::string name = it->path().filename();
+    const bool wanted = std::ranges::any_of(prefixes, [&](auto prefix) { return name.starts_with(prefix); });
+    if (struct stat file; wanted && stat(it->path().c_str(), &file) == 0) {
+      lines.insert(absl::StrFormat("%s inode=%d bytes=%d changed=%d.%09d\n", name, file.st_ino, file.st_size,
+                                   file.st_ctim.tv_sec, file.st_ctim.tv_nsec));
+    }
+  }
+  return absl::StrJoin(lines, "");
 }
 
 absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path) {
@@ -116,13 +118,13 @@ absl::Status Folder::Label(PoolId pool) {
 }
 
 absl::Status Folder::MarkClean() const {
-  KVTARN_TRY(WriteDurably(path_ / kCleanFile, Fingerprint(path_)));
+  KVTARN_TRY(WriteDurably(path_ / kCleanFile, DataFingerprint(path_)));
   return Sync();
 }
 
 absl::StatusOr<bool> Folder::TakeCleanMark() const {
   const std::filesystem::path file = path_ / kCleanFile;
-  const std::string expected = Fingerprint(path_);
+  const std::string expected = DataFingerprint(path_);
   std::string mark(expected.size() + 1, '\0');
   mark.resize(std::ifstream(file).read(mark.data(), std::ssize(mark)).gcount());
   if (unlink(file.c_str()) != 0)

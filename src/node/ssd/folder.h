@@ -43,6 +43,12 @@ class Folder {
   PoolId pool_;
 };
 
+// A line for each file whose name begins with one of the prefixes. The kernel sets a file's change time at
+// every write, and no tool can set it back, so this differs for a copy of the folder, and after any change to
+// a file.
+std::string Fingerprint(const std::filesystem::path& folder,
+                        std::initializer_list<std::string_view> prefixes);
+
 // "cannot ACTION FILE: REASON". ResourceExhausted if the disk is full.
 absl::Status FileError(std::string_view action, const std::filesystem::path& file, int error = errno);
 

@@ -80,7 +80,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
   Instant used = now;
   for (auto entry = contents->entries.rbegin(); entry != contents->entries.rend(); ++entry) {
     if (Replica* replica =
-            table_.Restore(entry->replica, entry->object, entry->payload_sum, entry->extents)) {
+            table_.Restore(wire::SSD, entry->replica, entry->object, entry->payload_sum, entry->extents)) {
       replica->last_used = replica->rank = used -= 1us;
       scrubber_.Restored(*replica, contents->closed_cleanly);
       events_.restored(*replica);
@@ -88,6 +88,11 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
       ++rejected;
       if (table_.Find(entry->replica) == nullptr) Erase(entry->replica);
     }
+  }
+  // Replicas that were kept in memory remember their twins, which the catalogue does not.
+  for (Replica* replica = table_.FirstAfter({}); replica != nullptr;
+       replica = table_.FirstAfter(replica->id)) {
+    if (Replica* twin = table_.Find(replica->object.key, replica->twin)) twin->twin = replica->id;
   }
   if (rejected > 0) {
     KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap, make no sense or are too many",

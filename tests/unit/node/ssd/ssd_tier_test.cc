@@ -273,6 +273,8 @@ TEST_F(ScrubTest, AfterAnUncleanStartABadReplicaStaysUncheckedUntilItsLeaderHasD
     EXPECT_EQ(report.state(), wire::ReplicaReport::DAMAGED);
   }
   RuleOn(106, wire::Verdict::FREE);
+  EXPECT_EQ(Stats().unchecked_replicas(), 1) << "a clean stop now would leave its entry behind";
+  Crank();
   EXPECT_EQ(Stats().unchecked_bytes(), 0);
   EXPECT_EQ(Stats().ssd_bytes_scrubbed(), 5 * kQuarter);
 }

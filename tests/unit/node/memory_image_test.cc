@@ -1,0 +1,144 @@
+#include "node/memory_image.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "base/random.h"
+#include "node/arena.h"
+#include "unit/node/ssd/scratch.h"
+
+namespace kvtarn::node {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kMiB = 1 << 20;
+constexpr uint64_t kGranule = 4096;
+
+// Replicas 1 to 3, of a little under 6 MiB each. Each has two extents, which cross from one part to another.
+class MemoryImageTest : public testing::Test {
+ protected:
+  MemoryImageTest() {
+    Random random(1);
+    for (std::byte& byte : before_) byte = static_cast<std::byte>(random.Next());
+    std::ranges::copy(before_, arena_->bytes().begin());
+    for (uint64_t n = 1; n <= 3; ++n) {
+      CatalogueEntry entry{ReplicaId{n}, {.size_bytes = 6 * kMiB - 5}};
+      entry.extents = {{(12 + 3 * n) * kMiB, 3 * kMiB}, {3 * n * kMiB, 3 * kMiB}};
+      entry.payload_sum = PayloadSum(BytesOf(entry, before_));
+      kept_.replicas.push_back({.entry = entry, .twin = ReplicaId{100 + n}, .idle = n * 1s});
+    }
+  }
+
+  static ConstPieces BytesOf(const CatalogueEntry& entry, std::span<const std::byte> memory) {
+    ConstPieces pieces;
+    for (const Extent& extent : entry.extents) pieces.push_back(memory.subspan(extent.offset, extent.length));
+    return Slice(pieces, 0, entry.object.size_bytes);
+  }
+
+  void Save(Duration keep_for = 1h) {
+    MemoryImage::Create(folder_).value().Save("node", kept_, arena_->bytes(), keep_for);
+  }
+
+  // The replicas that come back. Their bytes must be right.
+  std::vector<uint64_t> Load(uint64_t memory_bytes = 24 * kMiB, const std::string& node = "node") {
+    absl::StatusOr<MemoryImage> image = MemoryImage::Open(folder_);
+    if (!image.ok()) return {};
+    std::vector<std::byte> memory(memory_bytes);
+    std::vector<uint64_t> ids;
+    for (const KeptReplica& replica : std::move(*image).Load(node, memory, kGranule).replicas) {
+      const KeptReplica& saved = kept_.replicas.at(ids.emplace_back(Raw(replica.entry.replica)) - 1);
+      EXPECT_EQ(PayloadSum(BytesOf(replica.entry, memory)), PayloadSum(BytesOf(saved.entry, before_)));
+      EXPECT_EQ(replica.twin, saved.twin);
+      EXPECT_EQ(replica.idle, saved.idle);
+    }
+    EXPECT_FALSE(fs::exists(folder_));
+    return ids;
+  }
+
+  Scratch scratch_;
+  const fs::path folder_ = scratch_.path() / "memory";
+  std::vector<std::byte> before_{24 * kMiB};
+  std::unique_ptr<Arena> arena_ = Arena::Map(before_.size()).value();
+  KeptMemory kept_{.pool = PoolId{7}};
+};
+
+TEST_F(MemoryImageTest, MovesTheReplicasAcrossOnce) {
+  Save();
+  EXPECT_EQ(std::ranges::count(arena_->bytes(), std::byte{}), 24 * kMiB) << "the memory was held twice";
+  EXPECT_THAT(Load(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(Load(), IsEmpty());
+}
+
+TEST_F(MemoryImageTest, ASmallerMemoryTakesTheHottest) {
+  Save();
+  EXPECT_THAT(Load(13 * kMiB), ElementsAre(1, 2));
+}
+
+TEST_F(MemoryImageTest, AReplicaThatRottedInMemoryGoesAlone) {
+  arena_->bytes()[7 * kMiB] ^= std::byte{1};
+  Save();
+  EXPECT_THAT(Load(), ElementsAre(1, 3));
+}
+
+TEST_F(MemoryImageTest, AnyDamageToTheTableDiscardsIt) {
+  for (uint64_t offset = 0;; offset += 37) {
+    Save();
+    if (offset >= fs::file_size(folder_ / "table")) break;
+    offset % 2 == 0 ? FlipBit(folder_ / "table", offset) : fs::resize_file(folder_ / "table", offset);
+    std::ranges::copy(before_, arena_->bytes().begin());
+    EXPECT_THAT(Load(), IsEmpty()) << offset;
+  }
+}
+
+TEST_F(MemoryImageTest, ACopyOfTheFolderIsWorthNothing) {
+  Save();
+  fs::copy(folder_, scratch_.path() / "copy");
+  EXPECT_THAT(Load(), ElementsAre(1, 2, 3));
+  fs::rename(scratch_.path() / "copy", folder_);
+  EXPECT_THAT(Load(), IsEmpty());
+}
+
+TEST_F(MemoryImageTest, NorIsAnotherNodesImage) {
+  Save();
+  EXPECT_THAT(Load(24 * kMiB, "other"), IsEmpty());
+}
+
+TEST_F(MemoryImageTest, NorOneThatHasExpired) {
+  Save(/*keep_for=*/0s);
+  std::this_thread::sleep_for(1ms);
+  EXPECT_THAT(Load(), IsEmpty());
+}
+
+TEST_F(MemoryImageTest, ATableThatOthersCouldHaveWrittenIsNotRead) {
+  Save();
+  fs::permissions(folder_ / "table", fs::perms::others_write, fs::perm_options::add);
+  EXPECT_TRUE(absl::IsUnavailable(MemoryImage::Open(folder_).status()));
+}
+
+TEST_F(MemoryImageTest, ASuccessorWaitsForAnImageThatIsBeingWritten) {
+  std::optional<MemoryImage> image = MemoryImage::Create(folder_).value();
+  auto loaded = std::async(std::launch::async, [&] { return Load(); });
+  EXPECT_EQ(loaded.wait_for(50ms), std::future_status::timeout);
+  std::move(*image).Save("node", kept_, arena_->bytes(), 1h);
+  image.reset();
+  EXPECT_THAT(loaded.get(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(MemoryImageTest, AnUnfinishedImageIsReleasedAtOnceAndAFinishedOneIsLeftForTheSuccessor) {
+  MemoryImage::Create(folder_).IgnoreError();
+  EXPECT_TRUE(MemoryImage::Release(folder_, 1h).ok());
+  EXPECT_FALSE(fs::exists(folder_));
+
+  Save();
+  auto released = std::async(std::launch::async, [&] { return MemoryImage::Release(folder_, 1h); });
+  EXPECT_EQ(released.wait_for(50ms), std::future_status::timeout);
+  EXPECT_THAT(Load(), ElementsAre(1, 2, 3));
+  EXPECT_TRUE(released.get().ok());
+}
+
+}  // namespace
+}  // namespace kvtarn::node
