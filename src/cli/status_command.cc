@@ -1,8 +1,10 @@
 // status: a survey of the pool, for a person or for a script.
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/status.h"
 #include "base/units.h"
@@ -10,6 +12,8 @@
 #include "cli/pool_flags.h"
 #include "cli/table.h"
 #include "launch/problems.h"
+#include "launch/restart_check.h"
+#include "net/clock.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -20,12 +24,15 @@ using launch::Survey;
 
 // In a larger pool, the table lists only nodes that need attention, and only so many.
 constexpr size_t kMaxListedNodes = 40;
+constexpr Duration kAskAgainAfter = 500ms;
 
 struct StatusFlags {
   PoolFlags pool;
   bool json = false;
   bool all = false;
   Duration patience = 1s;
+  std::string may_restart;
+  Duration wait{};
 };
 
 Json NodeJson(const wire::NodeStatus& node) {
@@ -139,8 +146,34 @@ std::string NodeTable(const Survey& survey, bool all) {
          (unlisted > 0 ? Count(unlisted, "more node") + "; --all lists them.\n" : "");
 }
 
+// A whole rack's nodes may be asking at once, so this leaves the nodes alone and asks the metadata servers.
+absl::Status AnswerMayRestart(const StatusFlags& flags) {
+  const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
+  const Instant give_up_at = Now() + flags.wait;
+  absl::StatusOr<std::string> objection;
+  for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
+    const absl::StatusOr<Survey> survey =
+        launch::SurveyMeta(flags.pool.address, flags.pool.identity(), flags.patience);
+    KVTARN_TRY(survey.status());
+    objection = launch::ObjectionToRestart(*survey, names);
+    KVTARN_TRY(objection.status());
+    if (objection->empty() || Now() >= give_up_at) break;
+  }
+  if (flags.json) {
+    const Json json = {{"may_restart", objection->empty()}, {"objection", *objection}};
+    absl::PrintF("%s\n", json.dump(2, ' ', false, Json::error_handler_t::replace));
+  } else if (objection->empty()) {
+    absl::PrintF("Yes, %s may restart now.\n", flags.may_restart);
+  } else {
+    absl::PrintF("No. %s\n", *objection);
+  }
+  return objection->empty() ? absl::OkStatus() : absl::UnavailableError("");
+}
+
 absl::Status ShowStatus(StatusFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
+  if (!flags.may_restart.empty()) return AnswerMayRestart(flags);
+  if (flags.wait > 0s) return absl::InvalidArgumentError("--wait goes with --may-restart");
   const absl::StatusOr<Survey> survey =
       launch::TakeSurvey(flags.pool.address, flags.pool.identity(), flags.patience);
   KVTARN_TRY(survey.status());
@@ -167,6 +200,14 @@ void AddStatusCommand(Command& kvtarn) {
   status.Add("--json", flags.json, "For scripts, with every counter");
   status.Add("--all", flags.all, "List every node, however many there are");
   status.Add("--timeout", flags.patience, "A server that takes longer to answer is shown as down");
+  // An empty name, as from a variable that is not set, must not pass for a yes.
+  status.AddCustom({"--may-restart",
+                    "Only say whether these servers or racks may restart now; exits 3 for no", "NAME[,...]",
+                    "", [&flags](const std::string& names) {
+                      flags.may_restart = names;
+                      return names.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
+                    }});
+  status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
   status.Run([&flags] { return ShowStatus(flags); });
 }
 

@@ -105,6 +105,8 @@ void CountShards(const Reports& reports, Survey& survey) {
     survey.short_shards += copies < shard.wanted_copies();
     survey.objects += shard.objects();
     survey.under_replicated += shard.under_replicated();
+    survey.awaiting_repair += shard.awaiting_repair();
+    survey.unreachable_holders.insert(shard.unreachable_holders().begin(), shard.unreachable_holders().end());
     survey.rack_exposed += shard.rack_exposed();
   }
 }

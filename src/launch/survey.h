@@ -35,6 +35,9 @@ struct Survey {
   uint32_t short_shards = 0;       // Led, with a copy missing or out of sync.
   uint64_t objects = 0;
   uint64_t under_replicated = 0;
+  // Its two causes: replicas that are lost, and the nodes that hold replicas and cannot be reached just now.
+  uint64_t awaiting_repair = 0;
+  std::set<std::string> unreachable_holders;
   uint64_t rack_exposed = 0;  // Objects with all their replicas, which would not outlive some rack.
   // For each node that has any: the replicas that it doubts, which `under_replicated` counts as sound.
   std::map<std::string, uint64_t> unchecked;

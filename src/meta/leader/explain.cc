@@ -65,15 +65,23 @@ void Explain(Leader& leader, const Address& from, const wire::Explain& request) 
 // twice, until the sweeper has seen it; but the count is never zero while any object is short.
 void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
   const Index& index = leader.tenure.index();
-  uint64_t short_records = index.short_records();
+  uint64_t short_records = index.short_records(), awaiting_repair = short_records;
   for (uint32_t i = 0; i < index.slot_count(); ++i) {
-    if (!leader.attachments.IsReachable(Slot{i})) short_records += index.RecordsAt(Slot{i});
+    const uint64_t held = index.RecordsAt(Slot{i});
+    if (held == 0 || leader.attachments.IsReachable(Slot{i})) continue;
+    short_records += held;
+    if (leader.attachments.IsEnded(Slot{i})) {
+      awaiting_repair += held;
+    } else {
+      status.add_unreachable_holders(index.attachment(Slot{i}).node);
+    }
   }
   const uint64_t records = index.records().size();
   const uint64_t objects = records - std::min(records, leader.sweeper.ClearedRecords() + index.fragments());
   status.set_rack_exposed(leader.repairs.rack_exposed());
   status.set_objects(objects);
   status.set_under_replicated(std::min(short_records, objects));
+  status.set_awaiting_repair(std::min(awaiting_repair, objects));
   status.set_takes_puts(!leader.tenure.rebuilding() && leader.inventories.settled());
 }
 
