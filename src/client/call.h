@@ -1,11 +1,13 @@
 // One call of the client's API, as a state machine, and what all calls share.
 #pragma once
 
+#include <atomic>
+
 #include "base/probe.h"
-#include "client/backlog.h"
 #include "client/counters.h"
-#include "client/node_health.h"
+#include "client/known_nodes.h"
 #include "client/questions.h"
+#include "peer/link_queue.h"
 #include "peer/mover.h"
 
 namespace kvtarn::client {
@@ -14,7 +16,7 @@ struct Settings {
   std::vector<Address> seeds;
   int replicas = 0;
   std::string local_node;
-  size_t streams = 8;  // Transfers that one restore keeps going at once.
+  uint64_t unscheduled_bytes = kUnscheduledBytes;  // Only tests change it.
   Timing timing;
 };
 
@@ -22,12 +24,33 @@ struct Context {
   const Settings settings;
   Random& random;
   Mover& mover;
+  LinkQueues& links;
   Counters& counters;
   Questions questions;
-  NodeHealth health;
-  Backlog reading;
-  Backlog writing;
-  Instant publish_queued_at = Instant::min();  // When a publish was last held back by others' bytes alone.
+  KnownNodes nodes;
+  std::atomic<bool> woken = false;  // Some call has been, since the actor last looked.
+};
+
+// A transfer as its owner sees it: how long it has run, and when its bytes last advanced.
+struct Watched {
+  TransferId id{};
+  KnownNode* node;
+  Instant started_at;
+  Instant advanced_at = started_at;
+  uint64_t bytes_moved = 0;
+  bool cancelled = false;
+
+  void Observe(Instant now, Mover& mover) {
+    if (bytes_moved == 0 && mover.Queued(id)) started_at = advanced_at = now;
+    if (const uint64_t moved = mover.BytesMoved(id); moved > bytes_moved) {
+      bytes_moved = moved;
+      advanced_at = node->advanced_at = now;
+    }
+  }
+
+  void Cancel(Mover& mover) {
+    if (!std::exchange(cancelled, true)) mover.Cancel(id);
+  }
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.
@@ -38,7 +61,8 @@ class Call {
 
   // Returns when it next wants to be polled.
   Instant Poll(Instant now) {
-    if (now < wake_at_) return wake_at_;
+    if (now < wake_at_ && !woken_) return wake_at_;
+    woken_ = false;
     if (now >= deadline_ && !std::exchange(expired_, true)) Expire(why_expired_);
     deadline_ = std::max(deadline_, now);
     wake_at_ = std::min(Advance(now), expired_ ? kNever : deadline_);
@@ -59,7 +83,8 @@ class Call {
   virtual void Expire(StopReason why) = 0;
   virtual Instant Advance(Instant now) = 0;
 
-  void Wake() { wake_at_ = Instant::min(); }
+  // From any thread. Only the client's own can count on being polled for it.
+  void Wake() { woken_ = context_.woken = true; }
   void End() { ended_ = true; }
   // Never in the past, so the time that is left cannot overflow.
   Instant deadline() const { return deadline_; }
@@ -70,6 +95,7 @@ class Call {
  private:
   Instant deadline_;
   Instant wake_at_ = Instant::min();
+  std::atomic<bool> woken_ = false;
   StopReason why_expired_ = StopReason::kTimeout;
   bool expired_ = false;
   bool ended_ = false;

@@ -1,5 +1,6 @@
 #include "client/chunk_read.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "wire/convert.h"
 
@@ -11,29 +12,39 @@ constexpr int kMaxFailures = 3;
 constexpr int kMaxRestarts = 4;
 constexpr int kMaxRedirections = 3;
 
+uint32_t BlocksIn(uint64_t bytes) { return static_cast<uint32_t>((bytes + kBlockBytes - 1) / kBlockBytes); }
+
 }  // namespace
 
 ChunkRead::ChunkRead(Context& context, const HashedKey& key, uint32_t depth, BufferFor buffer_for)
     : context_(context), key_(key), depth_(depth), buffer_for_(std::move(buffer_for)) {}
 
+// ---- What the leader says ----
+
 void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
   if (outcome_) return;
-  if (object_ && object_->id() != answer.object().id()) {
+  const Object object = FromWire(answer.object());
+  if (!object.HasValidSize()) return NotFound(StopReason::kUnavailable);
+  if (object_ && object_->id != object.id) {
     // The key was evicted and published again. Bytes of two Puts must never share the buffer.
     KVTARN_REACHED("client_saw_another_object_in_mid_read");
-    if (stripes_out_ > 0) return NotFound(StopReason::kMiss);
+    if (ranges_out_ > 0) return NotFound(StopReason::kMiss);
     sources_.clear();
     object_.reset();
   }
-  if (!object_) Begin(answer.object());
+  if (!object_) Begin(object);
+  if (outcome_) return;
   lost_.reset();
 
   for (Source& source : sources_) source.listed = source.listed && source.location.relay();
   for (const wire::Location& location : answer.locations()) {
-    Source* source = FindSource(ReplicaId{location.replica()});
-    if (source == nullptr) source = &sources_.emplace_back(Source{location});
+    const ReplicaId id{location.replica()};
+    Source* source = FindSource(id);
+    if (source == nullptr) {
+      source =
+          &sources_.emplace_back(Source{location, &context_.nodes[location.node()], object_->PieceOf(id)});
+    }
     source->listed = true;
-    *source->location.mutable_crowding() = location.crowding();
     if (!location.relay()) source->lease_until = lease_until;
   }
   looked_since_failure_ = true;
@@ -47,92 +58,190 @@ void ChunkRead::NotFound(StopReason why) {
   Reconsider();
 }
 
-void ChunkRead::Begin(const wire::Object& object) {
-  if (restarts_++ > kMaxRestarts) return Fail(last_failure_);
-  if (!object_) buffer_ = buffer_for_(object.size_bytes());
-  if (SizeOf(buffer_) != object.size_bytes()) return Fail(StopReason::kSize);
-  object_ = object;
-  Rewind();
-}
-
-void ChunkRead::Rewind() {
-  wanted_ = {{0, object_->size_bytes()}};
-  sum_ = {};
-  for (Source& source : sources_) source.bytes_given = 0;
-}
-
-void ChunkRead::LeaveRelay(Source& source) {
-  source.failures = kMaxFailures;
-  ++context_.counters.relays_failed;
-  if (relays_left_++ < kMaxRedirections) failed_relay_ = ReplicaId{source.location.replica()};
-}
-
 void ChunkRead::Redirected(const wire::LookupAnswer* answer) {
-  failed_relay_ = {};
-  if (outcome_ || answer == nullptr || answer->locations().empty()) return;
-  Source* first = FindSource(ReplicaId{answer->locations(0).replica()});
-  if (first == nullptr) return;
-  KVTARN_REACHED("client_redirected_from_a_relay");
-  // A new copy starts at the first byte, and a reader that waited further on would take it for stalled.
-  if (first->location.relay() && stripes_out_ == 0) Rewind();
-  std::rotate(sources_.data(), first, first + 1);
+  const Source* failed = FindSource(std::exchange(failed_relay_, {}));
+  if (outcome_ || answer == nullptr || failed == nullptr) return;
+  for (const wire::Location& location : answer->locations()) {
+    Source* next = FindSource(ReplicaId{location.replica()});
+    if (next == nullptr || next->piece != failed->piece) continue;
+    KVTARN_REACHED("client_redirected_from_a_relay");
+    // A new copy starts at the first byte, and a reader that waited further on would take it for stalled.
+    if (location.relay() && ranges_out_ == 0 && next->piece < pieces_.size()) Rewind(next->piece);
+    std::rotate(sources_.data(), next, next + 1);
+    return;
+  }
 }
 
-bool ChunkRead::Usable(const Source& source) { return source.listed && source.failures < kMaxFailures; }
+void ChunkRead::Begin(const Object& object) {
+  if (restarts_++ > kMaxRestarts) return Fail(last_failure_);
+  if (!object_) buffer_ = buffer_for_(object.size_bytes);
+  if (SizeOf(buffer_) != object.size_bytes) return Fail(StopReason::kSize);
+  object_ = object;
+  pieces_.clear();
+  for (Pieces& memory : CutInto(buffer_, object.data_pieces, padding_)) {
+    pieces_.push_back({std::move(memory), std::vector(BlocksIn(object.piece_bytes()), Block::kWanted)});
+  }
+  wanted_bytes_ = uint64_t{object.piece_bytes()} * object.data_pieces;
+  for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
+}
 
-const wire::Location* ChunkRead::NextSource(Instant now) const {
-  if (outcome_ || wanted_.empty() || failed_relay_ != ReplicaId{}) return nullptr;
+void ChunkRead::Rewind(uint32_t piece) {
+  KVTARN_CHECK(ranges_out_ == 0);
+  Mark({.piece = piece, .blocks = BlocksIn(object_->piece_bytes())}, 0, Block::kWanted);
+  pieces_[piece].sum = {};
+  for (Source& source : sources_) {
+    if (source.piece == piece) source.bytes_given = 0, source.sum_given = {};
+  }
+}
+
+// ---- Whom to ask ----
+
+bool ChunkRead::Source::usable() const { return listed && failures < kMaxFailures; }
+
+// A source that is delivering comes before one that is late, and of those, the one that was late longer ago
+// comes first. So when all are late they are tried in turn. Otherwise the leader's order holds.
+ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) const {
+  if (source == nullptr) return {true, kNever, sources_.size()};
+  const bool late = context_.nodes.IsLate(now, *source->node) && !source->location.relay();
+  return {now < source->rest_until, late ? source->node->late_at : Instant::min(), source - sources_.data()};
+}
+
+const ChunkRead::Source* ChunkRead::BestSource(Instant now, uint32_t piece, ReplicaId except) const {
   const Source* best = nullptr;
   for (const Source& source : sources_) {
-    if (!Usable(source) || now < source.rest_until) continue;
-    if (!context_.health.IsSuspect(now, source.location.node())) return &source.location;
-    if (best == nullptr) best = &source;
+    if (source.piece != piece || !source.usable() || ReplicaId{source.location.replica()} == except) continue;
+    if (best == nullptr || StandingOf(now, &source) < StandingOf(now, best)) best = &source;
   }
-  return best == nullptr ? nullptr : &best->location;
+  return best;
 }
 
-std::pair<ChunkRead::Stripe, ReadPart> ChunkRead::TakeStripe(const wire::Location& source,
-                                                             uint64_t target_bytes) {
-  // Equal stripes, and no sliver at the end. A relay gets its bytes in order, so it is read in order.
-  Range& range = wanted_.back();
-  if (source.relay()) target_bytes = range.length;
-  const uint64_t stripes = std::max<uint64_t>(1, (range.length + target_bytes / 2) / target_bytes);
-  const uint64_t blocks = (range.length / stripes + kBlockBytes - 1) / kBlockBytes;
-  const Stripe stripe{ReplicaId{source.replica()}, range.offset,
-                      std::min(range.length, blocks * kBlockBytes)};
-  range.offset += stripe.length;
-  range.length -= stripe.length;
-  if (range.length == 0) wanted_.pop_back();
-  ++stripes_out_;
+bool ChunkRead::OthersLanded(uint32_t piece, uint32_t block) const {
+  return std::ranges::all_of(pieces_, [&](const Piece& other) {
+    return &other == &pieces_[piece] || other.blocks[block] == Block::kLanded;
+  });
+}
 
-  ReadPart part{.into = Slice(buffer_, stripe.offset, stripe.length)};
+ChunkRead::Ranges ChunkRead::Offers(Instant now) const {
+  Ranges offers;
+  if (wanted_bytes() == 0 || failed_relay_ != ReplicaId{}) return offers;
+
+  // Parity stands in for one piece at most, since two would wait for each other: for the one whose own source
+  // is the worst, if that is worse than the parity's.
+  const auto k = static_cast<uint32_t>(pieces_.size());
+  std::array<const Source*, kMaxDataPieces + 1> best{};
+  uint32_t rebuilt = k;
+  if (object_->has_parity()) best[k] = BestSource(now, k);
+  for (uint32_t piece = 0; piece < k; ++piece) {
+    if (std::ranges::find(pieces_[piece].blocks, Block::kWanted) == pieces_[piece].blocks.end()) continue;
+    best[piece] = BestSource(now, piece);
+    if (best[k] != nullptr && StandingOf(now, best[piece]) > StandingOf(now, best[rebuilt])) rebuilt = piece;
+  }
+
+  for (uint32_t piece = 0; piece < k; ++piece) {
+    const Source* source = best[piece == rebuilt ? k : piece];
+    if (source == nullptr || now < source->rest_until) continue;
+    const std::vector<Block>& blocks = pieces_[piece].blocks;
+    const auto ready = [&](uint32_t block) {
+      return blocks[block] == Block::kWanted && (piece != rebuilt || OthersLanded(piece, block));
+    };
+    uint32_t first = 0;
+    while (first < blocks.size() && !ready(first)) ++first;
+    uint32_t end = first;
+    while (end < blocks.size() && ready(end)) ++end;
+    if (first == end) continue;
+    offers.push_back({ReplicaId{source->location.replica()}, source->node, source->location.relay(),
+                      source->location.tier() == wire::SSD, piece, first, end - first});
+  }
+  return offers;
+}
+
+// A source that is not late takes over at once. If the only other is late too, it may merely have been busy,
+// so it gets a turn once this one has stalled; but each such move waits twice as long as the last, because
+// when all are swamped, moving only loses a place in their lines.
+bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
+  if (outcome_) return false;
+  const Source* other = BestSource(now, range.piece, range.replica);
+  if (object_->has_parity()) {
+    const Source* parity = BestSource(now, object_->data_pieces, range.replica);
+    for (uint32_t piece = 0; piece < pieces_.size(); ++piece) {
+      const bool landed = pieces_[piece].blocks[range.first_block] == Block::kLanded;
+      if (piece != range.piece && !landed && BestSource(now, piece) == nullptr) parity = nullptr;
+    }
+    if (StandingOf(now, parity) < StandingOf(now, other)) other = parity;
+  }
+  if (other == nullptr) return false;
+  if (!context_.nodes.IsLate(now, *other->node)) return true;
+  if (stalled < context_.settings.timing.resend * (1 << std::min(moves_, 6))) return false;
+  KVTARN_REACHED("client_tried_a_late_replica_again");
+  ++moves_;
+  return true;
+}
+
+// ---- Ranges ----
+
+uint64_t ChunkRead::BytesOf(const Range& range) const {
+  return std::min(range.blocks * kBlockBytes, object_->piece_bytes() - range.first_block * kBlockBytes);
+}
+
+void ChunkRead::Mark(const Range& range, uint32_t from_block, Block state) {
+  for (uint32_t block = range.first_block + from_block; block < range.first_block + range.blocks; ++block) {
+    const uint64_t bytes = BytesOf({.first_block = block, .blocks = 1});
+    if (std::exchange(pieces_[range.piece].blocks[block], state) == Block::kWanted) wanted_bytes_ -= bytes;
+    if (state == Block::kWanted) wanted_bytes_ += bytes;
+  }
+}
+
+ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
+  // Equal ranges, and no sliver at the end. A relay gets its bytes in order, so it is read in order.
+  const uint64_t shares =
+      range.relay ? 1 : std::max<uint64_t>(1, (BytesOf(range) + target_bytes / 2) / target_bytes);
+  range.blocks = static_cast<uint32_t>((range.blocks + shares - 1) / shares);
+  Mark(range, 0, Block::kAsked);
+  ++ranges_out_;
+
+  const Source& source = *FindSource(range.replica);
+  const uint64_t offset = range.first_block * kBlockBytes;
+  const uint64_t length = BytesOf(range);
+  ReadPart part{.into = Slice(pieces_[range.piece].memory, offset, length)};
+  if (source.piece != range.piece) {
+    KVTARN_REACHED("client_rebuilt_a_range_from_parity");
+    context_.counters.bytes_rebuilt += length;
+    for (const Piece& other : pieces_) {
+      if (&other != &pieces_[range.piece])
+        part.xor_with.push_back(AsConst(Slice(other.memory, offset, length)));
+    }
+  }
   ToWire(key_.key, part.request.mutable_key());
-  part.request.set_replica(source.replica());
-  part.request.set_offset(stripe.offset);
-  part.request.set_length(stripe.length);
+  part.request.set_replica(Raw(range.replica));
+  part.request.set_offset(offset);
+  part.request.set_length(length);
   part.request.set_depth(depth_);
-  part.request.set_relay(source.relay());
-  part.request.set_local(source.local());
-  return {stripe, std::move(part)};
+  part.request.set_relay(range.relay);
+  part.request.set_local(source.location.local());
+  return part;
 }
 
-void ChunkRead::Finish(Instant now, const Stripe& stripe, const PartResult& result, bool cancelled) {
-  --stripes_out_;
+void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result, bool cancelled) {
+  --ranges_out_;
   if (outcome_) return;
-  Source& source = *FindSource(stripe.replica);
+  Source& source = *FindSource(range.replica);
   if (result.bytes > 0) {
-    sum_ += result.sum;
+    pieces_[range.piece].sum += source.piece == range.piece ? result.sum : result.xored_sum;
     source.bytes_given += result.bytes;
+    source.sum_given += result.sum;
     source.stored_sum = result.stored_sum;
   }
-  if (result.bytes < stripe.length) {
+  Mark(range, 0, Block::kLanded);
+  if (result.bytes < BytesOf(range)) {
     if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_stripe");
-    wanted_.push_back({stripe.offset + result.bytes, stripe.length - result.bytes});
+    Mark(range, BlocksIn(result.bytes), Block::kWanted);
     if (!cancelled || result.status != wire::BROKEN) Blame(now, source, result.status);
   }
-  if (wanted_.empty() && stripes_out_ == 0) Verify(now);
+  if (wanted_bytes_ == 0 && ranges_out_ == 0) Verify(now);
   Reconsider();
 }
+
+// ---- What went wrong ----
 
 void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) {
   if (source.failures >= kMaxFailures) return;
@@ -147,7 +256,7 @@ void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) 
     source.failures = kMaxFailures;
     last_failure_ = StopReason::kOverloaded;
   } else {
-    if (now < source.rest_until) return;  // Stripes that fail together count once.
+    if (now < source.rest_until) return;  // Ranges that fail together count once.
     ++source.failures;
     source.rest_until = now + context_.random.Jitter(context_.settings.timing.resend / 10 * source.failures);
     last_failure_ = status == wire::BUSY ? StopReason::kOverloaded : StopReason::kUnavailable;
@@ -155,29 +264,52 @@ void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) 
   looked_since_failure_ = false;
 }
 
+void ChunkRead::LeaveRelay(Source& source) {
+  source.failures = kMaxFailures;
+  ++context_.counters.relays_failed;
+  if (relays_left_++ < kMaxRedirections) failed_relay_ = ReplicaId{source.location.replica()};
+}
+
 void ChunkRead::Verify(Instant now) {
-  if (sum_ + key_.binding == FromWire(object_->checksum()) || KVTARN_MUTANT("no_checksum")) {
+  absl::InlinedVector<Checksum, kMaxDataPieces> sums;
+  for (const Piece& piece : pieces_) sums.push_back(piece.sum);
+  if (ChecksumOf(sums, key_.binding) == object_->checksum || KVTARN_MUTANT("no_checksum")) {
     outcome_ = StopReason::kNone;
     ++context_.counters.chunks_restored;
-    context_.counters.bytes_restored += object_->size_bytes();
+    context_.counters.bytes_restored += object_->size_bytes;
     return;
   }
   KVTARN_REACHED("client_checksum_failed");
   ++context_.counters.checksum_failures;
   last_failure_ = StopReason::kCorrupt;
   looked_since_failure_ = false;
-  // If several replicas gave bytes, any may be at fault: their nodes recheck, and the next try tells.
+  FindFault(now);
+  Begin(*object_);
+}
+
+// A replica that sent all its bytes shows by its own sum whether they were the ones that it was given. One
+// that sent only some may be at fault or not: its node rechecks it, and the next try tells.
+void ChunkRead::FindFault(Instant now) {
+  Source* last_sound = nullptr;  // By piece, so the parity if that was used.
+  bool suspected = false;
   for (Source& source : sources_) {
     if (source.bytes_given == 0) continue;
+    const bool whole = source.bytes_given == object_->piece_bytes();
     if (source.location.relay()) {
-      LeaveRelay(source);
+      LeaveRelay(source);  // Its word for its sum is no better than its bytes.
+    } else if (whole && source.sum_given == source.stored_sum) {
+      if (last_sound == nullptr || source.piece > last_sound->piece) last_sound = &source;
       continue;
+    } else {
+      Complain(now, source, false);
+      if (whole) source.failures = kMaxFailures;
     }
-    const bool alone = source.bytes_given == object_->size_bytes();
-    Complain(now, source, alone && source.stored_sum == sum_);
-    if (alone) source.failures = kMaxFailures;
+    suspected = true;
   }
-  Begin(*object_);
+  if (suspected || last_sound == nullptr) return;
+  // Each replica is what its node says, yet together they are not the object. No recheck would find that.
+  Complain(now, *last_sound, true);
+  last_sound->failures = kMaxFailures;
 }
 
 void ChunkRead::Complain(Instant now, const Source& source, bool wrong_object) {
@@ -188,22 +320,27 @@ void ChunkRead::Complain(Instant now, const Source& source, bool wrong_object) {
   complaint.set_wrong_object(wrong_object);
 }
 
+// Whether the sources that are left can supply every block that has not landed.
+bool ChunkRead::Readable() const {
+  std::array<bool, kMaxDataPieces + 1> supplied{};
+  for (const Source& source : sources_) supplied[source.piece] |= source.usable();
+  const size_t k = pieces_.size();
+  size_t unsupplied = 0;
+  for (size_t piece = 0; piece < k; ++piece) {
+    const auto landed = [](Block block) { return block == Block::kLanded; };
+    unsupplied += !supplied[piece] && !std::ranges::all_of(pieces_[piece].blocks, landed);
+  }
+  return unsupplied <= (supplied[k] ? 1 : 0);
+}
+
 void ChunkRead::Reconsider() {
-  if (outcome_ || stripes_out_ > 0 || !looked_since_failure_ || std::ranges::any_of(sources_, Usable)) return;
+  if (outcome_ || ranges_out_ > 0 || !looked_since_failure_ || Readable()) return;
   Fail(last_failure_ == StopReason::kCorrupt ? last_failure_ : lost_.value_or(last_failure_));
 }
 
 bool ChunkRead::WantsLookup() const {
   if (failed_relay_ != ReplicaId{}) return true;
-  return object_ && !outcome_ && !looked_since_failure_ && std::ranges::none_of(sources_, Usable);
-}
-
-bool ChunkRead::LeaveIfBetterElsewhere(Instant now, const Address& node, bool begun) {
-  for (Source& source : sources_) source.was_slow |= source.location.node() == node;
-  return std::ranges::any_of(sources_, [&](const Source& source) {
-    return Usable(source) && source.location.node() != node && !(begun && source.was_slow) &&
-           !context_.health.IsSuspect(now, source.location.node());
-  });
+  return object_ && !outcome_ && !looked_since_failure_ && !Readable();
 }
 
 Instant ChunkRead::RestedAt(Instant now) const {
@@ -212,23 +349,6 @@ Instant ChunkRead::RestedAt(Instant now) const {
     if (source.rest_until > now) earliest = std::min(earliest, source.rest_until);
   }
   return earliest;
-}
-
-uint64_t ChunkRead::wanted_bytes() const {
-  uint64_t bytes = 0;
-  for (const Range& range : wanted_) bytes += range.length;
-  return outcome_ ? 0 : bytes;
-}
-
-const wire::Crowding& ChunkRead::crowding() const {
-  const wire::Crowding* least = &wire::Crowding::default_instance();
-  for (const Source& source : sources_) {
-    if (!Usable(source)) continue;
-    const wire::Crowding& crowding = source.location.crowding();
-    if (crowding.stream_bytes_per_s() == 0) return crowding;
-    if (crowding.stream_bytes_per_s() > least->stream_bytes_per_s()) least = &crowding;
-  }
-  return *least;
 }
 
 ChunkRead::Source* ChunkRead::FindSource(ReplicaId replica) {

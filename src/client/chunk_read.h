@@ -1,9 +1,19 @@
-// Reading one chunk: which of its bytes are still wanted, which replica to ask, and whether what came adds up
-// to the writer's checksum. This is the client's only way from a replica to a caller's buffer (R4).
+// Reading one chunk: which of its bytes are still wanted, which replicas to ask, and whether what came adds
+// up to the writer's checksum. This is the client's only way from a replica to a caller's buffer (R4).
+//
+// The chunk is k data pieces (base/parity.h), of which a whole copy is the case k = 1, and each piece is a
+// row of blocks. A block can come from any replica of its piece. If the chunk has parity, it can also come
+// from the same block of that, once the same block of every other data piece has landed.
+//
+// No block is ever asked of two sources at once, since a bad one could overwrite bytes that had already been
+// summed. A block that has landed stays as it is until the whole chunk starts over, with nothing on its way.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
 
+#include "base/parity.h"
 #include "client/call.h"
 
 namespace kvtarn::client {
@@ -13,33 +23,37 @@ class ChunkRead {
   // Gives the memory for an object of this size. Any other length of it fails the read.
   using BufferFor = std::function<Pieces(size_t size_bytes)>;
 
-  // Some of the chunk's bytes, on their way from one replica.
-  struct Stripe {
+  // Blocks of one data piece, and the replica that can supply them.
+  struct Range {
     ReplicaId replica;
-    uint64_t offset;
-    uint64_t length;
+    KnownNode* node;
+    bool relay;
+    bool on_ssd;
+    uint32_t piece;
+    uint32_t first_block;
+    uint32_t blocks;
   };
+  using Ranges = absl::InlinedVector<Range, kMaxDataPieces>;
 
   ChunkRead(Context& context, const HashedKey& key, uint32_t depth, BufferFor buffer_for);
 
   // A hit, from the first lookup or a renewal.
   void Found(const wire::LookupAnswer& answer, Instant lease_until);
-  // The latest lookup was no hit. The read goes on while a replica that it knows of may still answer.
+  // The latest lookup was no hit. The read goes on while the replicas that it knows of may still answer.
   void NotFound(StopReason why);
   void Fail(StopReason why) { outcome_ = outcome_.value_or(why); }
 
-  // The best replica to ask now, if there are bytes to ask for.
-  const wire::Location* NextSource(Instant now) const;
-  // Takes about `target_bytes` of the wanted bytes. Every stripe must come back through Finish.
-  std::pair<Stripe, ReadPart> TakeStripe(const wire::Location& source, uint64_t target_bytes);
+  // What can be asked for now: the next wanted blocks of each piece, from its best source.
+  Ranges Offers(Instant now) const;
+  uint64_t BytesOf(const Range& range) const;
+  // Cuts an offer down to about `target_bytes`, and takes it. It must come back through Finish.
+  ReadPart Take(Range& range, uint64_t target_bytes);
   // `cancelled`: the transfer was stopped on purpose, so its breaking is no news about the replica.
-  void Finish(Instant now, const Stripe& stripe, const PartResult& result, bool cancelled);
+  void Finish(Instant now, const Range& range, const PartResult& result, bool cancelled);
 
-  // Whether a stripe that is slow at `node` should move to a node in better standing. A stripe that has
-  // `begun` does not go back to one that was slow before: if all are swamped, moving only loses its last
-  // block.
-  bool LeaveIfBetterElsewhere(Instant now, const Address& node, bool begun);
-  // Every replica that it knows of has failed, and only a new lookup can help; or a relay has.
+  // Whether a range that is late, and has brought nothing for `stalled`, should be taken from its source.
+  bool ShouldMove(Instant now, const Range& range, Duration stalled);
+  // Too many of the replicas that it knows of have failed, and only a new lookup can help; or a relay has.
   bool WantsLookup() const;
   // A relay's readers are too many to fall on the replicas. Each reports it in a lookup, and reads nothing
   // until it has been Redirected by the answer, which is null unless it was a hit.
@@ -53,33 +67,49 @@ class ChunkRead {
   std::optional<StopReason> lost() const { return lost_; }
   // kNone once it is verified.
   std::optional<StopReason> outcome() const { return outcome_; }
-  uint64_t wanted_bytes() const;
-  // At the least crowded of its sources.
-  const wire::Crowding& crowding() const;
+  // Not yet asked for.
+  uint64_t wanted_bytes() const { return outcome_ ? 0 : wanted_bytes_; }
 
  private:
-  struct Source {
-    wire::Location location;
-    Instant lease_until;
-    bool listed = true;  // By the latest lookup.
-    bool was_slow = false;
-    int failures = 0;
-    Instant rest_until = Instant::min();
-    uint64_t bytes_given = 0;  // Toward the present sum.
-    Checksum stored_sum;
-  };
-  struct Range {
-    uint64_t offset;
-    uint64_t length;
+  enum class Block : uint8_t { kWanted, kAsked, kLanded };
+
+  struct Piece {
+    Pieces memory;
+    std::vector<Block> blocks;
+    Checksum sum;  // Of those that have landed.
   };
 
-  static bool Usable(const Source& source);
+  struct Source {
+    wire::Location location;
+    KnownNode* node;
+    uint32_t piece;  // The parity's number is k.
+    Instant lease_until = {};
+    bool listed = true;  // By the latest lookup.
+    int failures = 0;
+    Instant rest_until = Instant::min();
+    // What it has sent toward the present sums, and what it says that all its bytes sum to.
+    uint64_t bytes_given = 0;
+    Checksum sum_given = {};
+    Checksum stored_sum = {};
+
+    bool usable() const;
+  };
+
+  // The lower, the better the source.
+  using Standing = std::tuple<bool, Instant, size_t>;
+  Standing StandingOf(Instant now, const Source* source) const;
+  const Source* BestSource(Instant now, uint32_t piece, ReplicaId except = {}) const;
+  bool OthersLanded(uint32_t piece, uint32_t block) const;
+  bool Readable() const;
   Source* FindSource(ReplicaId replica);
-  void Begin(const wire::Object& object);
-  void Rewind();
+  void Mark(const Range& range, uint32_t from_block, Block state);
+
+  void Begin(const Object& object);
+  void Rewind(uint32_t piece);
   void Blame(Instant now, Source& source, wire::TransferStatus status);
   void LeaveRelay(Source& source);
   void Verify(Instant now);
+  void FindFault(Instant now);
   void Complain(Instant now, const Source& source, bool wrong_object);
   void Reconsider();
 
@@ -88,13 +118,15 @@ class ChunkRead {
   uint32_t depth_;
   BufferFor buffer_for_;
 
-  std::optional<wire::Object> object_;
+  std::optional<Object> object_;
   Pieces buffer_;
+  Padding padding_;              // Transfers point into this, so a ChunkRead must not move once it is found.
+  std::vector<Piece> pieces_;    // The data pieces.
   std::vector<Source> sources_;  // In the leader's order of preference.
-  std::vector<Range> wanted_;    // The next is last.
-  int stripes_out_ = 0;
-  Checksum sum_;
+  uint64_t wanted_bytes_ = 0;
+  int ranges_out_ = 0;
 
+  int moves_ = 0;
   int restarts_ = 0;
   int relays_left_ = 0;
   ReplicaId failed_relay_{};

@@ -155,7 +155,10 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
                                  .past_gaps = options.past_gaps,
                                  .optional = true,
                                  .on_ready = options.on_ready};
-  for (const Buffer& buffer : buffers) request.buffers.emplace_back([buffer](size_t) { return buffer; });
+  for (const Buffer& buffer : buffers) {
+    request.buffers.emplace_back([buffer](size_t) { return buffer; });
+    request.buffer_bytes += SizeOf(buffer);
+  }
   return impl_->Restore(std::move(request), std::move(done), options);
 }
 

@@ -11,13 +11,15 @@ constexpr size_t kMaxCalls = 4096;
 
 }  // namespace
 
-ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover, Counters& counters)
+ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover, LinkQueues& links,
+                         Counters& counters)
     : context_{settings,
                random,
                mover,
+               links,
                counters,
                Questions(settings.seeds, settings.timing, random, outbox()),
-               NodeHealth(settings.timing)} {}
+               KnownNodes(settings.timing)} {}
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                          std::function<void(ReadResult)> done) {
@@ -96,6 +98,7 @@ void ClientActor::Disconnected(Instant now, const Address& peer) {
 
 Instant ClientActor::Poll(Instant now) {
   Instant wake = kNever;
+  context_.woken = false;
   for (auto it = calls_.begin(); it != calls_.end();) {
     const Instant call_wake = it->second->Poll(now);
     if (it->second->ended()) {
@@ -105,7 +108,10 @@ Instant ClientActor::Poll(Instant now) {
       ++it;
     }
   }
-  return std::min(wake, context_.questions.Poll(now));
+  if (calls_.empty()) context_.nodes.Trim();
+  wake = std::min(wake, context_.questions.Poll(now));
+  // A restore that leaves the link's queue wakes the next, whose turn in the loop above may have passed.
+  return context_.woken ? now : wake;
 }
 
 }  // namespace kvtarn::client

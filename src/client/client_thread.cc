@@ -10,8 +10,8 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
     : seeds_(settings.seeds),
       loop_(identity),
       workers_(std::make_unique<net::Workers>(options.threads, net::Workers::Bursts::kLong)),
-      mover_(loop_, *workers_, identity, options.max_connections),
-      logic_(settings, random_, mover_, counters_),
+      mover_(loop_, *workers_, link_, identity, options.max_connections),
+      logic_(settings, random_, mover_, link_.queues(), counters_),
       thread_([this] {
         pthread_setname_np(pthread_self(), "kvtarn-client");
         loop_.Run(*this);

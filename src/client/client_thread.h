@@ -38,6 +38,7 @@ class ClientThread : private Actor {
   const std::vector<Address> seeds_;
   std::set<Address> failed_;  // Since a server was last heard.
   net::ActorLoop loop_;
+  Link link_;
   std::unique_ptr<net::Workers> workers_;
   SocketMover mover_;
   ClientActor logic_;

@@ -6,7 +6,6 @@
 
 #include "client/prompt_group.h"
 #include "client/put.h"
-#include "client/watched_transfer.h"
 
 namespace kvtarn::client {
 
@@ -23,16 +22,13 @@ class PublishCall final : public Call {
 
  private:
   struct Stream {
-    WatchedTransfer transfer;
+    Watched transfer;
     std::vector<std::pair<Put*, Put::Copy>> copies;
-    uint64_t bytes = 0;
-    Backlog::Mark mark;
   };
 
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
-  void RefuseUnsent();
   void Watch(Instant now, Stream& stream);
   bool StartStream(Instant now);
   void Finish(Instant now, std::list<Stream>::iterator stream, const std::vector<PartResult>& results);
@@ -42,9 +38,8 @@ class PublishCall final : public Call {
   std::deque<Put> puts_;
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;
-  bool held_back_ = false;  // A copy is ready, but the client's backlog has no room for it.
-  const Instant patient_until_;
-  Instant moved_at_;  // When it began, or last had a stream.
+  const Instant started_at_;  // Its place in every queue, here and at the nodes.
+  const Instant begin_by_;    // A copy that has not had its turn by then is not sent.
 };
 
 }  // namespace kvtarn::client

@@ -2,7 +2,6 @@
 
 #include "base/parity.h"
 #include "base/probe.h"
-#include "client/crowding.h"
 #include "wire/convert.h"
 
 namespace kvtarn::client {
@@ -40,7 +39,7 @@ Instant Put::Poll(Instant now, bool advancing) {
     if (now < due_at_) return due_at_;
     phase_ = Phase::kClaiming;
     attempt_ = context_.random.Next() | 1;
-    if (attempts_++ == 0) avoid_ = context_.health.Suspects(now);
+    if (attempts_++ == 0) avoid_ = context_.nodes.Failed(now);
     AskForClaim(now, false);
   }
   if (phase_ != Phase::kCopying || question_ != Tag{}) return kNever;
@@ -82,7 +81,7 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
     End(in_doubt_ ? PutResult::kUnknown : PutResult::kExists);
   } else if (answer.outcome() == wire::ClaimAnswer::REFUSED && phase_ == Phase::kClaiming) {
-    if (avoid_.empty()) return GiveUp();
+    if (avoid_.empty() || turned_away_) return GiveUp();
     avoid_.clear();  // The pool may be too small to do without them.
     StartOver(now);
   } else if (answer.outcome() != wire::ClaimAnswer::GRANTED || !IsTicketFor(size_bytes_, answer)) {
@@ -90,12 +89,7 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
     StartOver(now);
   } else {
     due_at_ = now + repeat;
-    if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) {
-      for (size_t i = 0; i < std::min<size_t>(targets_.size(), answer.targets_size()); ++i) {
-        *targets_[i].target.mutable_crowding() = answer.targets(static_cast<int>(i)).crowding();
-      }
-      return;
-    }
+    if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return;
     object_ = answer.object();
     for (const wire::Target& target : answer.targets()) targets_.push_back({target});
   }
@@ -107,13 +101,6 @@ std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
     if (!targets_[i].taken) copies.emplace_back(targets_[i].target.node(), Copy{attempt_, i});
   }
   return copies;
-}
-
-bool Put::CrowdedOut(Duration time_left) const {
-  if (std::ranges::any_of(targets_, &Target::taken)) return false;
-  CrowdedWork work(time_left);
-  for (const Target& each : targets_) work.Add(each.target.crowding(), copy_bytes(), copy_bytes());
-  return !work.Fits(std::max<size_t>(targets_.size(), 1));
 }
 
 WritePart Put::Take(const Copy& copy) {
@@ -129,11 +116,12 @@ WritePart Put::Take(const Copy& copy) {
   return part;
 }
 
-void Put::Finish(Instant now, const Copy& copy, const PartResult& result) {
+void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool may_retry) {
   if (!Wants(copy)) return;
   if (result.status != wire::OK) {
     avoid_.push_back(targets_[copy.target].target.node());
-    return StartOver(now);
+    turned_away_ |= result.status == wire::BEHIND;
+    return result.status == wire::BEHIND && !may_retry ? GiveUp() : StartOver(now);
   }
   targets_[copy.target].seal = result;
   if (!std::ranges::all_of(targets_, [](const Target& target) { return target.seal.has_value(); })) return;

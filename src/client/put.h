@@ -29,15 +29,16 @@ class Put {
 
   // The targets that wait for their bytes.
   std::vector<std::pair<Address, Copy>> UnsentCopies() const;
-  // It has its ticket, but has sent nothing, and a target is too crowded for it to end in time.
-  bool CrowdedOut(Duration time_left) const;
   // Every copy taken must come back through Finish.
   WritePart Take(const Copy& copy);
-  void Finish(Instant now, const Copy& copy, const PartResult& result);
+  // `may_retry`: there is time for another attempt, if the node had none for this.
+  void Finish(Instant now, const Copy& copy, const PartResult& result, bool may_retry);
   bool Wants(const Copy& copy) const { return phase_ == Phase::kCopying && copy.attempt == attempt_; }
 
   // What each of its targets is sent.
   uint64_t copy_bytes() const { return PieceBytesOf(object_); }
+  // It was refused because the pool had no time for it.
+  bool shed() const { return turned_away_ && result_ == PutResult::kRefused; }
   std::optional<PutResult> result() const { return result_; }
 
  private:
@@ -70,6 +71,7 @@ class Put {
   int attempts_ = 0;
   uint64_t attempt_ = 0;
   std::vector<Address> avoid_;
+  bool turned_away_ = false;  // By a node whose line was too long.
   wire::Object object_;
   std::vector<Target> targets_;
   std::optional<wire::Object> in_doubt_;  // Of the first attempt that may have been published.

@@ -1,19 +1,27 @@
 #include "client/restore_call.h"
 
 #include "base/probe.h"
-#include "client/crowding.h"
 #include "client/lookup_call.h"
+#include "peer/trial.h"
 #include "wire/convert.h"
 
 namespace kvtarn::client {
 namespace {
 
-// What one transfer carries. The bytes left are shared out evenly within these bounds, so a lone chunk is
-// split over the streams, and the streams of a long restore end together.
-constexpr uint64_t kMinStripeBytes = 2 << 20;
-constexpr uint64_t kMaxStripeBytes = 32 << 20;
+// A short restore is cut finer than the link's step, so that several threads and nodes share it, down to
+// this.
+constexpr uint64_t kLeastRangeBytes = 1 << 20;
 // All of a transfer's requests are sent before any answer is read, so they must fit in the socket's buffer.
-constexpr size_t kMaxStripesPerStream = 128;
+constexpr size_t kMostRangesPerTransfer = 128;
+// Including those that hold no turn, because they are small or late.
+constexpr size_t kMostTransfers = 4 * LinkQueue::kRestoreTurns;
+// A restore spreads its ranges: it gives a node more than a few only if no other has any to send, and a node
+// that is late never. Even then it leaves some turns, with which the next restore fills the link if that node
+// cannot.
+constexpr size_t kFewAtANode = 2;
+constexpr size_t kMostAtANode = LinkQueue::kRestoreTurns - kFewAtANode;
+// How many chunks it looks through for a node that is free. What is read far ahead may come to nothing.
+constexpr size_t kLookahead = 64;
 
 }  // namespace
 
@@ -21,10 +29,14 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
                          std::function<void(ReadResult)> done)
     : Call(context, deadline),
       started_at_(now),
+      buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
       optional_(request.optional),
       done_(std::move(done)),
-      on_ready_(std::move(request.on_ready)) {
+      on_ready_(std::move(request.on_ready)),
+      due_(now),
+      lines_{Line{{context.links.From(false), Priority::kRestore, [this] { Wake(); }}},
+             Line{{context.links.From(true), Priority::kRestore, [this] { Wake(); }}}} {
   chunks_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
     chunks_.push_back({ChunkRead(context, request.keys[i], i, std::move(request.buffers[i]))});
@@ -38,21 +50,22 @@ void RestoreCall::Expire(StopReason why) {
 }
 
 Instant RestoreCall::Advance(Instant now) {
-  for (Stream& stream : streams_) Watch(now, stream);
+  for (Request& request : requests_) Watch(now, request);
   Settle();
-  const Instant wake = KeepLeased(now);
-  for (Stream& stream : streams_) {
-    const auto settled = [&](const auto& stripe) { return chunks_[stripe.first].read.outcome().has_value(); };
-    if (std::ranges::all_of(stream.stripes, settled)) stream.transfer.Cancel(context_.mover);
+  Instant wake = AskForRanges(now);
+  wake = std::min(wake, KeepLeased(now));
+  for (Request& request : requests_) {
+    const auto settled = [&](const ChunkRange& range) {
+      return chunks_[range.first].read.outcome().has_value();
+    };
+    if (std::ranges::all_of(request.ranges, settled)) request.transfer.Cancel(context_.mover);
   }
-  StartStreams(now);
 
-  if ((streams_.empty() || KVTARN_MUTANT("call_ends_before_its_transfers")) && settled_ == chunks_.size()) {
+  if ((requests_.empty() || KVTARN_MUTANT("call_ends_before_its_transfers")) && settled_ == chunks_.size()) {
     Report(now);
     return kNever;
   }
-  const bool watching = !streams_.empty() || admission_ == Admission::kHeldBack;
-  return watching ? std::min(wake, now + timing().resend / 10) : wake;
+  return requests_.empty() ? wake : std::min(wake, now + timing().resend / 10);
 }
 
 // Stops asking about the chunks that have their outcome. A gap decides all that follow it.
@@ -63,7 +76,7 @@ void RestoreCall::Settle() {
     if (gap != StopReason::kNone) read.Fail(gap);
     if (!read.outcome()) continue;
     if (!past_gaps_ && read.outcome() != StopReason::kNone) gap = *read.outcome();
-    context_.questions.Withdraw(chunks_[i].lookup);
+    if (chunks_[i].lookup != Tag{}) context_.questions.Withdraw(chunks_[i].lookup);
     if (i == settled_) ++settled_;
   }
   const size_t announced = ready_;
@@ -71,21 +84,46 @@ void RestoreCall::Settle() {
   if (ready_ > announced && on_ready_) on_ready_(ready_);
 }
 
+void RestoreCall::Report(Instant now) {
+  std::vector<StopReason> outcomes;
+  for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.read.outcome());
+  ReadResult result = Summarise(outcomes);
+  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
+  context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  End();
+  done_(std::move(result));
+}
+
+// ---- Leases ----
+
+// All its chunks are looked up together, which is one frame for each metadata server, and for a term that
+// most restores do not outlast: twice what the link needs for them and for the restores ahead. If it is
+// slower than that, each renewal lasts as long as it has taken so far, so that a slow pool is not asked ever
+// more.
 Instant RestoreCall::KeepLeased(Instant now) {
+  const bool all_due = now >= renew_at_;
+  std::optional<Duration> term;
   Instant wake = kNever;
   for (Chunk& chunk : std::span(chunks_).subspan(settled_)) {
     if (chunk.read.outcome()) continue;
-    if (chunk.lookup == Tag{} && (now >= chunk.renew_at || chunk.read.WantsLookup())) LookUp(now, chunk);
-    wake = std::min({wake, chunk.lookup == Tag{} ? chunk.renew_at : kNever, chunk.read.RestedAt(now)});
+    wake = std::min(wake, chunk.read.RestedAt(now));
+    if (chunk.lookup != Tag{} || !(all_due || chunk.read.WantsLookup())) continue;
+    if (!term) {
+      const uint64_t bytes = chunks_[settled_].read.found() ? Measure().bytes : buffer_bytes_;
+      const Duration expected = std::max(2 * lines_[0].place.queue().TimeToCarry(bytes), now - started_at_);
+      term = std::min(std::max(std::min(expected, deadline() - now), timing().restore_lease),
+                      timing().max_lease);
+    }
+    LookUp(now, chunk, *term);
+    renew_at_ = std::min(renew_at_ <= now ? kNever : renew_at_, now + *term * 2 / 3);
   }
-  return wake;
+  if (renew_at_ <= now)
+    renew_at_ = now + timing().restore_lease / 2;  // The last lookups are still unanswered.
+  return std::min(wake, renew_at_);
 }
 
-void RestoreCall::LookUp(Instant now, Chunk& chunk) {
+void RestoreCall::LookUp(Instant now, Chunk& chunk, Duration term) {
   const ReplicaId failed_relay = chunk.read.failed_relay();
-  // The slower a restore, the less often it renews. Otherwise a slow pool would be asked ever more.
-  const Duration longest = std::min(4 * timing().restore_lease, timing().max_lease);
-  const Duration term = std::max(timing().restore_lease, std::min<Duration>(now - started_at_, longest));
   const auto write = [this, &chunk, failed_relay, term](uint64_t tag, wire::Message& batch) {
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(tag);
@@ -95,184 +133,220 @@ void RestoreCall::LookUp(Instant now, Chunk& chunk) {
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
   };
-  const auto listen = [this, &chunk, failed_relay, term](Instant, Answer answer) {
+  // The lease counts from before we asked (R5).
+  const auto listen = [this, &chunk, failed_relay, lease_until = now + term](Instant, Answer answer) {
     context_.questions.Withdraw(chunk.lookup);
     const StopReason outcome = OutcomeOf(chunk.read.key(), answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
-      // The lease counts from before we asked (R5), which was half a term before the renewal is due.
-      chunk.read.Found(*hit, chunk.renew_at + term / 2);
+      chunk.read.Found(*hit, lease_until);
     } else {
       chunk.read.NotFound(outcome);
     }
     if (failed_relay != ReplicaId{}) chunk.read.Redirected(hit);
     Wake();
   };
-  chunk.renew_at = now + term / 2;
   chunk.lookup = context_.questions.Ask(now, chunk.read.key(), write, listen);
 }
 
-// Two writers must never share a buffer, so a slow stream is not raced: it is stopped, and another replica
-// carries on from its last whole block.
-void RestoreCall::Watch(Instant now, Stream& stream) {
-  WatchedTransfer& transfer = stream.transfer;
-  if (transfer.cancelled) return;
-  transfer.Observe(now, context_.mover);
-  const Duration stalled = now - transfer.advanced_at;
-  // A relay is as slow as the slowest link above it, and a replica would be slower still.
-  if (stream.relayed && stalled > timing().claim_term) {
-    stream.relay_stalled = true;
-    return transfer.Cancel(context_.mover);
+// ---- Asking ----
+
+// Nothing is read past a chunk that may yet turn out to be a miss.
+RestoreCall::Remainder RestoreCall::Measure() const {
+  Remainder remainder{.end = settled_};
+  for (; remainder.end < chunks_.size() && (past_gaps_ || chunks_[remainder.end].read.found());
+       ++remainder.end) {
+    remainder.bytes += chunks_[remainder.end].read.wanted_bytes();
   }
-  const bool slow = !stream.relayed && context_.health.Slow(transfer.bytes_moved, now - transfer.started_at);
-  if (slow && !stream.from_ssd) transfer.ReportSlow(now, context_);
-  for (const auto& [index, stripe] : stream.stripes) {
-    ChunkRead& read = chunks_[index].read;
-    if (slow && read.LeaveIfBetterElsewhere(now, transfer.node, transfer.bytes_moved > 0)) {
-      KVTARN_REACHED("client_left_a_slow_replica");
-      ++context_.counters.slow_transfers_moved;
-      context_.health.Suspect(now, transfer.node);
-      return transfer.Cancel(context_.mover);
-    }
-    if (read.lost() && stalled > timing().node_absent / 2 && !StillSends(now, transfer.node))
-      read.Fail(*read.lost());
-  }
-  // A connection can hang by itself, on a node that is well.
-  if (stalled > timing().write_stall) transfer.Cancel(context_.mover);
+  return remainder;
 }
 
-// A node's heartbeats share its link with its payload, so a swamped one can be called absent. Each of its
-// streams then stalls now and again, but not all at once.
-bool RestoreCall::StillSends(Instant now, const Address& node) const {
-  return std::ranges::any_of(streams_, [&](const Stream& stream) {
-    const WatchedTransfer& transfer = stream.transfer;
-    return transfer.node == node && transfer.bytes_moved > 0 &&
-           now - transfer.advanced_at <= timing().node_absent / 2;
+Instant RestoreCall::AskForRanges(Instant now) {
+  Remainder remainder = Measure();
+  if (const uint64_t rate = lines_[0].place.queue().bytes_per_s();
+      rate > 0 && arrived_bytes_ == 0 && requests_.empty()) {
+    static const double factor = Trial("FACTOR", 1);
+    static const Duration most = FromMicros(Trial("BOOST_MS", 100) * 1000);
+    due_ = started_at_ + std::min(most, FromMicros(factor * remainder.bytes * 1e6 / rate));
+  }
+  for (Line& line : lines_) line.waiting = false;
+  out_of_time_ = false;
+  const bool scheduled = arrived_bytes_ + remainder.bytes >= context_.settings.unscheduled_bytes;
+  while (const std::optional<ChunkRange> range = Choose(now, remainder.end)) {
+    Line& line = LineFor(*range->second.node);
+    if (scheduled) line.place.Join(now, due_, remainder.bytes);
+    std::optional<LinkQueue::Turn> turn = scheduled ? line.place.Take(now) : std::nullopt;
+    line.waiting = scheduled && !turn;
+    if (!line.waiting) remainder.bytes -= Ask(now, *range, remainder, std::move(turn));
+  }
+
+  // Waiting is worth it only if most of the time will be left for reading. Under overload that sheds whole
+  // restores as they arrive, and leaves the link to those that will end.
+  const bool too_far_back = std::ranges::any_of(lines_, [&](const Line& line) {
+    return line.waiting && line.place.time_ahead() > (deadline() - now) / 2;
   });
-}
+  const bool waiting = std::ranges::any_of(lines_, &Line::waiting);
+  const bool shed = too_far_back || (out_of_time_ && !waiting && requests_.empty());
+  if (shed) Expire(StopReason::kOverloaded);
 
-void RestoreCall::StartStreams(Instant now) {
-  // Nothing is read past a chunk that may yet turn out to be a miss.
-  size_t end = settled_;
-  uint64_t wanted_bytes = 0;
-  for (; end < chunks_.size() && (past_gaps_ || chunks_[end].read.found()); ++end) {
-    wanted_bytes += chunks_[end].read.wanted_bytes();
-  }
-  if (!NodesHaveRoom(now, end, wanted_bytes) || !Admit(now, wanted_bytes)) return;
-  const size_t streams = context_.settings.streams;
-  const uint64_t stripe_bytes = StripeBytes(wanted_bytes);
-  for (size_t i = settled_; i < end && streams_.size() < streams;) {
-    if (chunks_[i].read.NextSource(now) == nullptr) {
-      ++i;
+  Instant wake = kNever;
+  for (Line& line : lines_) {
+    if (line.waiting && !shed) {
+      wake = std::min(wake, line.place.retry_at());
     } else {
-      StartStream(now, i, end, stripe_bytes);
+      line.place.Leave(now);
     }
   }
+  return wake;
 }
 
-uint64_t RestoreCall::StripeBytes(uint64_t wanted_bytes) const {
-  return std::clamp(wanted_bytes / context_.settings.streams, kMinStripeBytes, kMaxStripeBytes);
-}
-
-// It is shed at once, not held back: all that waited for a crowd to thin would come back as the next.
-bool RestoreCall::NodesHaveRoom(Instant now, size_t end, uint64_t wanted_bytes) {
-  if (admission_ == Admission::kAdmitted || wanted_bytes == 0) return true;
-  const size_t streams = context_.settings.streams;
-  CrowdedWork work(deadline() - now);
-  for (size_t i = settled_; i < end; ++i) {
-    work.Add(chunks_[i].read.crowding(), chunks_[i].read.wanted_bytes(), StripeBytes(wanted_bytes));
+// The earliest range whose node has few of this restore's, or failing that, the one whose node has fewest.
+std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t end) {
+  if (requests_.size() >= kMostTransfers) return std::nullopt;
+  // Once it has seen the link at work, it begins no chunk that could not arrive in time.
+  std::array<double, 2> bytes_in_time;
+  for (size_t i = 0; i < lines_.size(); ++i) {
+    const uint64_t rate = optional_ && arrived_bytes_ > 0 ? lines_[i].place.queue().bytes_per_s() : 0;
+    bytes_in_time[i] = rate == 0 ? INFINITY : static_cast<double>(rate) * ToSeconds(deadline() - now);
   }
-  if (!work.Fits(streams)) {
-    Expire(StopReason::kOverloaded);
-    return false;
-  }
-  const bool length_known = end == chunks_.size() || chunks_[end].read.outcome();
-  return !work.crowded() || length_known;
-}
 
-bool RestoreCall::Admit(Instant now, uint64_t wanted_bytes) {
-  if (admission_ != Admission::kAdmitted) {
-    if (wanted_bytes == 0) return false;
-    if (!context_.reading.Admits(now, wanted_bytes, deadline())) {
-      admission_ = Admission::kHeldBack;
-      if (HeldBackTooLong(now, started_at_, deadline())) Expire(StopReason::kOverloaded);
-      return false;
-    }
-    admission_ = Admission::kAdmitted;
-  }
-  for (const Stream& stream : streams_) {
-    for (const auto& [index, stripe] : stream.stripes) wanted_bytes += stripe.length;
-  }
-  SetBacklog(wanted_bytes);
-  return true;
-}
-
-void RestoreCall::SetBacklog(uint64_t bytes) {
-  context_.reading.Remove(std::exchange(backlog_bytes_, bytes));
-  context_.reading.Add(bytes);
-}
-
-// Takes a stripe of chunk `first`, and as many later small chunks on the same node as make a full load.
-void RestoreCall::StartStream(Instant now, size_t first, size_t end, uint64_t stripe_bytes) {
-  Transfer transfer{.node = chunks_[first].read.NextSource(now)->node()};
-  const auto stream = streams_.insert(streams_.end(), Stream{{.node = transfer.node, .started_at = now}});
-  stream->mark = context_.reading.Begin(now);
+  std::optional<ChunkRange> best;
+  size_t fewest = kMostAtANode;
   uint64_t bytes = 0;
-  for (size_t i = first; i < end && bytes < stripe_bytes && transfer.reads.size() < kMaxStripesPerStream;
-       ++i) {
-    ChunkRead& read = chunks_[i].read;
-    if (i > first && bytes + read.wanted_bytes() > stripe_bytes) continue;
-    const wire::Location* source = read.NextSource(now);
-    if (source == nullptr || source->node() != transfer.node) continue;
-    // A disk may turn a chunk away, so it is asked for little beyond the earliest.
-    if (source->tier() == wire::SSD && bytes >= kMinStripeBytes) continue;
-    auto [stripe, part] = read.TakeStripe(*source, stripe_bytes);
+  for (size_t i = settled_, looked = 0; i < end && looked < kLookahead; ++i) {
+    const ChunkRead& read = chunks_[i].read;
+    if (read.wanted_bytes() == 0) continue;
+    ++looked;
+    bytes += read.wanted_bytes();
+    for (const ChunkRead::Range& range : read.Offers(now)) {
+      if (LineFor(*range.node).waiting) continue;
+      if (static_cast<double>(bytes) > bytes_in_time[range.node->same_host]) {
+        out_of_time_ |= looked == 1;
+        continue;
+      }
+      const size_t requests = RequestsAt(*range.node);
+      if (requests < kFewAtANode) return ChunkRange(i, range);
+      if (requests >= fewest || (!range.relay && context_.nodes.IsLate(now, *range.node))) continue;
+      fewest = requests;
+      best.emplace(i, range);
+    }
+  }
+  return best;
+}
+
+size_t RestoreCall::RequestsAt(const KnownNode& node) const {
+  return std::ranges::count(requests_, &node, [](const Request& request) { return request.transfer.node; });
+}
+
+// Takes a step of `first`, and as many later small ranges on the same node as make a step. Returns their
+// bytes.
+uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remainder,
+                          std::optional<LinkQueue::Turn> turn) {
+  KnownNode& node = *first.second.node;
+  LinkQueue& queue = LineFor(node).place.queue();
+  const uint64_t step_bytes =
+      std::min(queue.step_bytes(), std::max(kLeastRangeBytes, remainder.bytes / LinkQueue::kRestoreTurns));
+  const auto request =
+      requests_.insert(requests_.end(), Request{{.node = &node, .started_at = now}, queue, std::move(turn)});
+  Transfer transfer{.node = node.address};
+  const auto add = [&](size_t chunk, ChunkRead::Range range) {
+    ReadPart& part = transfer.reads.emplace_back(chunks_[chunk].read.Take(range, step_bytes));
     part.request.set_optional(optional_);
     part.request.set_waited_us(ToMicros(now - started_at_));
-    bytes += stripe.length;
-    stream->relayed |= source->relay();
-    stream->from_ssd |= source->tier() == wire::SSD;
-    stream->stripes.emplace_back(i, stripe);
-    transfer.reads.push_back(std::move(part));
+    part.request.set_due_us(std::chrono::duration_cast<std::chrono::microseconds>(due_ - now).count());
+    part.request.set_patience_us(ToMicros((deadline() - now) / 3));
+    request->bytes += part.request.length();
+    request->relayed |= range.relay;
+    request->from_ssd |= range.on_ssd;
+    request->ranges.emplace_back(chunk, range);
+  };
+  add(first.first, first.second);
+  for (size_t i = first.first + 1; i < remainder.end && request->bytes < step_bytes / 2; ++i) {
+    if (transfer.reads.size() == kMostRangesPerTransfer) break;
+    const ChunkRead& read = chunks_[i].read;
+    if (read.wanted_bytes() > kMaxDataPieces * step_bytes) break;
+    for (const ChunkRead::Range& range : read.Offers(now)) {
+      if (range.node == &node && request->bytes + read.BytesOf(range) <= step_bytes) add(i, range);
+    }
   }
-  stream->transfer.id = context_.mover.Start(
-      std::move(transfer), [this, stream](Instant then, const std::vector<PartResult>& results) {
-        Finish(then, stream, results);
+  if (request->bytes < context_.settings.unscheduled_bytes) request->turn.reset();
+
+  request->transfer.id = context_.mover.Start(
+      std::move(transfer), [this, request](Instant then, const std::vector<PartResult>& results) {
+        Finish(then, request, results);
       });
+  return request->bytes;
 }
 
-void RestoreCall::Finish(Instant now, std::list<Stream>::iterator stream,
+// ---- What comes of it ----
+
+// Two writers must never share a buffer, so a late range is not raced: it is stopped, and another source
+// carries on from its last whole block.
+void RestoreCall::Watch(Instant now, Request& request) {
+  Watched& transfer = request.transfer;
+  if (transfer.cancelled) return;
+  transfer.Observe(now, context_.mover);
+  KnownNode& node = *transfer.node;
+  const Duration stalled = now - transfer.advanced_at;
+
+  // A relay is as slow as the slowest link above it, and a replica would be slower still.
+  request.relay_stalled = request.relayed && stalled > timing().claim_term;
+  // A connection can hang by itself, on a node that is well.
+  if (request.relay_stalled || stalled > timing().write_stall) return transfer.Cancel(context_.mover);
+
+  // A swamped node can be called absent. Each of its transfers then stalls now and again, but not all at
+  // once.
+  const bool silent = std::max(transfer.advanced_at, node.advanced_at) < now - timing().node_absent / 2;
+  for (const auto& [chunk, range] : request.ranges) {
+    ChunkRead& read = chunks_[chunk].read;
+    if (silent && read.lost()) read.Fail(*read.lost());
+  }
+
+  const bool stopped = stalled > timing().resend / 2;
+  if (request.relayed || !(stopped || now - transfer.started_at > request.queue.lapse(Priority::kRestore)))
+    return;
+  request.late = true;
+  node.late_at = now;
+  if (!request.from_ssd && node.reported_at < now - timing().node_heartbeat) {
+    node.reported_at = now;
+    context_.questions.ReportSlow(node.address);
+  }
+  if (!stopped && 2 * transfer.bytes_moved >= request.bytes) return;
+  const auto should_move = [&](const ChunkRange& range) {
+    return chunks_[range.first].read.ShouldMove(now, range.second, stalled);
+  };
+  if (std::ranges::none_of(request.ranges, should_move)) return;
+  KVTARN_REACHED("client_left_a_slow_replica");
+  ++context_.counters.slow_transfers_moved;
+  transfer.Cancel(context_.mover);
+}
+
+void RestoreCall::Finish(Instant now, std::list<Request>::iterator request,
                          const std::vector<PartResult>& results) {
-  const WatchedTransfer& transfer = stream->transfer;
+  const Watched& transfer = request->transfer;
+  KnownNode& node = *transfer.node;
   uint64_t bytes = 0;
   for (size_t i = 0; i < results.size(); ++i) {
-    const auto& [index, stripe] = stream->stripes[i];
-    chunks_[index].read.Finish(now, stripe, results[i], transfer.cancelled && !stream->relay_stalled);
+    const auto& [chunk, range] = request->ranges[i];
+    chunks_[chunk].read.Finish(now, range, results[i], transfer.cancelled && !request->relay_stalled);
     bytes += results[i].bytes;
   }
-  context_.reading.End();
-  if (stream->relayed) {
+  arrived_bytes_ += bytes;
+  if (request->turn) request->turn->End(now, bytes);
+  if (bytes > 0) {
+    node.same_host = results.front().same_host;
+    node.advanced_at = now;
+  }
+  if (request->relayed) {
     // Neither its pace nor its breaking says anything about its node.
   } else if (results.back().status == wire::OK) {
-    context_.reading.NoteDelivered(now, stream->mark, bytes);
-    context_.health.NoteFinished(bytes, now - transfer.started_at);
+    if (!request->late) node.late_at = Instant::min();
   } else if (results.back().status == wire::BROKEN && !transfer.cancelled) {
     ++context_.counters.broken_transfers;
-    context_.health.Suspect(now, transfer.node);
+    context_.nodes.NoteFailure(now, node);
   }
-  streams_.erase(stream);
+  requests_.erase(request);
   Wake();
-}
-
-void RestoreCall::Report(Instant now) {
-  std::vector<StopReason> outcomes;
-  for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.read.outcome());
-  ReadResult result = Summarise(outcomes);
-  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
-  context_.counters.restore_microseconds += ToMicros(now - started_at_);
-  SetBacklog(0);
-  End();
-  done_(std::move(result));
 }
 
 }  // namespace kvtarn::client

@@ -4,10 +4,13 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
+
+#include "base/time.h"
 
 namespace kvtarn::net {
 
@@ -61,12 +64,9 @@ void RaiseFileLimit();
 // as it fills, and each time every thread that opens a socket waits for tens of milliseconds.
 void GrowFileTable();
 
-// One direction of a connection, as the kernel has counted it. Safe beside other calls on the socket.
-struct Traffic {
-  uint64_t bytes = 0;    // That the peer has acknowledged, or that this process has taken.
-  bool pending = false;  // More has been sent than that.
-};
-Traffic TrafficOut(const Fd& socket);
-Traffic TrafficIn(const Fd& socket);
+// Whether a connection's other end is in this network namespace, so that its bytes cross no link.
+bool PeerIsThisHost(const Fd& socket);
+// The shortest that the kernel has timed on a connection.
+std::optional<Duration> LeastRoundTrip(const Fd& socket);
 
 }  // namespace kvtarn::net

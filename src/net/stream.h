@@ -74,6 +74,7 @@ class Stream {
 
   // From any thread: makes every operation, present and future, fail promptly.
   void Abort();
+  bool aborted() const { return aborted_; }
   // From any thread: since when an operation has been waiting for the peer, or kNever.
   Instant waiting_since() const { return waiting_since_.load(std::memory_order_relaxed); }
 

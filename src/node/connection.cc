@@ -1,9 +1,8 @@
 #include "node/connection.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/log.h"
 #include "net/handshake.h"
+#include "peer/trial.h"
 #include "wire/frame.h"
 
 namespace kvtarn::node {
@@ -17,26 +16,20 @@ constexpr size_t kBatchFrames = 64;
 constexpr uint64_t kTurnBytes = 2 << 20;
 constexpr uint64_t kRequestBytes = 16 << 10;
 constexpr size_t kMostLoans = 128;
-// Smaller transfers neither have the right of way nor give it. A larger Put gives it again after each step.
-constexpr uint64_t kLargeBytes = 1 << 20;
-constexpr uint64_t kPutStepBytes = 4 << 20;
-constexpr Duration kLongestPutPatience = 500ms;  // Well within a claim's term.
+// Nobody waits longer than this for a turn on the link. A writer is reminded this often that it is in line.
+constexpr Duration kLongestWait = 1min;
+constexpr Duration kReminderPeriod = 250ms;
+// A request's word for its place in the line is believed this far.
+constexpr int64_t kFurthestDueMicros = 3'600'000'000;
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
 
-// Counts as a transfer for as long as it lives, if it is one that `crosses` the link.
-auto Metered(LinkMeter::Gauge& gauge, bool crosses = true) {
-  if (crosses) gauge.Begin(Now());
-  return absl::Cleanup([&gauge, crosses] {
-    if (crosses) gauge.End(Now());
-  });
-}
-
-wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice) {
+wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = false) {
   wire::NodeMessage message;
-  message.mutable_read_answer()->set_status(slice.status);
-  if (slice.status == wire::OK)
-    ToWire(slice.payload_sum, message.mutable_read_answer()->mutable_payload_sum());
+  wire::ReadAnswer& answer = *message.mutable_read_answer();
+  answer.set_status(slice.status);
+  if (slice.status == wire::OK) ToWire(slice.payload_sum, answer.mutable_payload_sum());
+  answer.set_holds_turn(holds_turn);
   return message;
 }
 
@@ -45,6 +38,7 @@ wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice) {
 bool Connection::Stalled(Instant now) const { return !idle_ && stream_->waiting_since() < now - kPatience; }
 
 net::Task<void> Connection::Serve() {
+  same_host_ = link_.NoteConnection(*stream_);
   bool healthy = true;
   while (healthy) {
     wire::NodeMessage request;
@@ -56,7 +50,7 @@ net::Task<void> Connection::Serve() {
     const bool full =
         batch_ && (batch_->payload_bytes >= kBatchBytes || batch_->frames.size() >= kBatchFrames);
     if (healthy && (full || !stream_->HasInput())) healthy = co_await Flush();
-    if (!batch_ && !loans_) restoring_.reset();
+    if (!batch_ && sending_ && !sending_->begun()) sending_.reset();
     if ((turn_bytes_ += kRequestBytes) >= kTurnBytes) {
       turn_bytes_ = 0;
       co_await net::Yield();
@@ -64,6 +58,7 @@ net::Task<void> Connection::Serve() {
   }
   batch_.reset();
   loans_.reset();
+  sending_.reset();
 }
 
 net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
@@ -73,8 +68,10 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   }
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
-  if (request.has_receipt() && loans_) {
-    node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
+  if (request.has_receipt() && (loans_ || sending_)) {
+    if (sending_) sending_->End();
+    if (loans_)
+      node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
     co_return true;
   }
   if (!request.has_status_request() && !request.has_drain()) co_return false;
@@ -97,23 +94,29 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
     return node_.Hold(std::move(opened));
   });
 
-  const Pace pace{request.background() ? Priority::kBackground : Priority::kRestore,
-                  request.local() ? nullptr : &link_.outbound};
-  if (slice.lendable && request.length() >= kLargeBytes && !request.background())
-    restoring_ = std::make_unique<RightOfWay::Restore>(link_.way, began);
-  if (slice.lendable && MayLend(request.length())) {
-    co_return co_await Lend(std::move(reading), std::move(slice), pace, began);
+  if (!sending_) {
+    sending_ = std::make_unique<Pace>(link_.To(same_host_, request.local()),
+                                      request.background() ? Priority::kBackground : Priority::kRestore,
+                                      *stream_, signal_);
   }
 
   uint64_t queued_bytes = 0;
   while (slice.status == wire::OK) {
     const uint64_t bytes = SizeOf(slice.bytes);
+    if (bytes > 0 && queued_bytes == 0) {
+      // Only now, since a turn that waited for the disk would be lost to the link.
+      slice.status = co_await AwaitTurn(request, began);
+      if (slice.status == wire::BROKEN) co_return false;
+      if (slice.status != wire::OK) break;
+      if (slice.lendable && MayLend(request.length())) {
+        co_return co_await Lend(std::move(reading), std::move(slice), request.background() ? kNever : began);
+      }
+      Queue(ReadAnswerFor(slice, sending_->begun()));
+    }
     if (bytes > 0) {
-      if (queued_bytes == 0) Queue(ReadAnswerFor(slice));
       if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
       batch_->pieces.insert(batch_->pieces.end(), slice.bytes.begin(), slice.bytes.end());
       batch_->payload_bytes += bytes;
-      batch_->pace = pace;
       if ((queued_bytes += bytes) == request.length()) {
         batch_->readings.emplace_back(reading.release());
         if (!request.background()) batch_->reads_began.push_back(began);
@@ -130,6 +133,22 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
   co_return true;
 }
 
+// The requests of one transfer share a turn, which their receipt ends. A relay takes none: its bytes leave as
+// they come.
+net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began) {
+  static const bool unordered = Trial("NO_SENDER_ORDER", 0);
+  if (unordered) co_return wire::OK;
+  if (sending_->begun() || request.relay() || request.length() < kUnscheduledBytes) co_return wire::OK;
+  const bool sent = co_await Flush();
+  if (!sent) co_return wire::BROKEN;
+  const std::chrono::microseconds due_in(
+      std::clamp(request.due_us(), -kFurthestDueMicros, kFurthestDueMicros));
+  const Duration patience =
+      request.optional() ? std::min(FromMicros(request.patience_us()), kLongestWait) : kLongestWait;
+  const bool begun = co_await sending_->Begin(began + due_in, Now() + patience);
+  co_return begun ? wire::OK : stream_->aborted() ? wire::BROKEN : wire::BEHIND;
+}
+
 // A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
 // stored in them later. So they go only to peers that may read everything anyway.
 bool Connection::MayLend(uint64_t bytes) const {
@@ -137,24 +156,22 @@ bool Connection::MayLend(uint64_t bytes) const {
          (!loans_ || loans_->readings.size() < kMostLoans);
 }
 
-net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace,
-                                 Instant began) {
+net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Instant began) {
   bool sent = co_await Flush();
   if (!sent) co_return false;
   if (!loans_) loans_ = node_.Hold(std::make_unique<Loans>());
   loans_->readings.emplace_back(reading.release());
 
-  wire::NodeMessage answer = ReadAnswerFor(slice);
+  wire::NodeMessage answer = ReadAnswerFor(slice, sending_->begun());
   answer.mutable_read_answer()->set_lent(true);
   stream_->QueueFrame(answer);
   uint64_t sent_bytes = 0;
   const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
-  const auto metered = Metered(sending_, pace.throttle != nullptr);
   net::Lender lender;
-  sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, pace, &lender);
+  sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, *sending_, &lender);
   node_.With([&](StorageNode& node, Instant now) {
     node.CountPayload(sent_bytes, 0);
-    if (pace.priority != Priority::kBackground) node.TimeRead(now - began);
+    if (began != kNever) node.TimeRead(now - began);
   });
   co_return sent;
 }
@@ -163,27 +180,29 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   const Instant began = Now();
   const uint64_t size_bytes = PieceBytesOf(request.object());
   if (size_bytes > kMaxObjectBytes) co_return false;
-  if (batch_ && size_bytes >= kBatchBytes) {
+  if (request.asks() || size_bytes >= kBatchBytes) {
     const bool sent = co_await Flush();
     if (!sent) co_return false;
   }
-  // Space that is reserved is lost to the cache, so the first wait comes before it.
-  std::optional<RightOfWay::Put> put;
-  if (size_bytes >= kLargeBytes) {
-    const Duration patience = FromMicros(std::min(request.patience_us(), ToMicros(kLongestPutPatience)));
-    put.emplace(link_.way, began + patience, [this] { signal_.Raise(); });
-    co_await GiveWay(*put);
+  // Space that is reserved is lost to the cache, so the wait for a turn comes first.
+  Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_);
+  if (request.asks()) {
+    const bool sound = co_await AwaitTurn(request, pace);
+    if (!sound) co_return false;
+    if (!pace.begun()) co_return co_await Answer(wire::BEHIND);
   }
 
-  const auto metered = Metered(receiving_);
   Room room;
-  const bool healthy = co_await Reserve(request, room);
+  bool healthy = co_await Reserve(request, room);
   if (!healthy) co_return false;
   if (room.bytes.empty()) {
     room.reservation.reset();
-    put.reset();
+    pace.End();
+    if (request.asks()) co_return co_await Answer(wire::BUSY);
     co_return co_await RefuseWrite(request);
   }
+  if (request.asks()) healthy = co_await Answer(wire::SEND);
+  if (!healthy) co_return false;
 
   uint64_t uncounted_bytes = 0;
   Instant reported = Now();
@@ -197,8 +216,8 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   };
   PayloadSummer summer(0, size_bytes);
   wire::NodeMessage end;
-  bool whole = co_await Receive(std::move(room.bytes), summer, progress, put);
-  put.reset();
+  bool whole = co_await ReceivePayload(*stream_, std::move(room.bytes), summer, progress, pace);
+  pace.End();
   if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
   whole = whole && end.has_write_end();
   turn_bytes_ += size_bytes;
@@ -235,21 +254,24 @@ net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {
   co_return true;
 }
 
-net::Task<bool> Connection::Receive(Pieces space, PayloadSummer& summer, Progress progress,
-                                    std::optional<RightOfWay::Put>& put) {
-  const Pace pace{Priority::kPut, &link_.inbound};
-  for (uint64_t offset = 0; offset < SizeOf(space); offset += kPutStepBytes) {
-    if (put && offset > 0) co_await GiveWay(*put);
-    const bool received =
-        co_await ReceivePayload(*stream_, Slice(space, offset, kPutStepBytes), summer, progress, pace);
-    if (!received) co_return false;
+// The first reminder goes at once, so that the writer can give its own link's turn to another copy.
+net::Task<bool> Connection::AwaitTurn(const wire::Write& request, Pace& pace) {
+  const Instant due = Now() - FromMicros(std::min<uint64_t>(request.waited_us(), kFurthestDueMicros));
+  const Instant until = Now() + std::min(FromMicros(request.patience_us()), kLongestWait);
+  for (Duration wait{};; wait = kReminderPeriod) {
+    const bool begun = co_await pace.Begin(due, std::min(Now() + wait, until));
+    if (begun || Now() >= until) co_return true;
+    const bool told = co_await Answer(wire::WAIT);
+    if (!told) co_return false;
   }
-  co_return true;
 }
 
-net::Task<void> Connection::GiveWay(RightOfWay::Put& put) {
-  put.GiveWay();
-  for (Duration wait = put.Wait(Now()); wait > 0s; wait = put.Wait(Now())) co_await signal_.WaitAtMost(wait);
+// To a write, at once.
+net::Task<bool> Connection::Answer(wire::TransferStatus status) {
+  wire::NodeMessage message;
+  message.mutable_write_answer()->set_status(status);
+  stream_->QueueFrame(message);
+  return stream_->Flush();
 }
 
 net::Task<bool> Connection::RefuseWrite(const wire::Write& request) {
@@ -272,11 +294,11 @@ void Connection::Queue(const wire::NodeMessage& answer) {
 
 net::Task<bool> Connection::Flush() {
   if (!batch_) co_return true;
-  const auto metered = Metered(sending_, batch_->pace.throttle != nullptr);
   uint64_t sent_bytes = 0;
   const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
-  const bool sent =
-      co_await SendPayload(*stream_, std::move(batch_->pieces), nullptr, progress, batch_->pace);
+  auto sending = sending_ ? SendPayload(*stream_, std::move(batch_->pieces), nullptr, progress, *sending_)
+                          : stream_->Write(std::move(batch_->pieces));
+  const bool sent = co_await std::move(sending);
   turn_bytes_ += sent_bytes;
   // The kernel has its own copy by now, so the pins can go.
   node_.With([&](StorageNode& node, Instant now) {

@@ -9,24 +9,11 @@
 #include "net/identity.h"
 #include "net/signal.h"
 #include "net/stream.h"
-#include "node/link_meter.h"
-#include "node/right_of_way.h"
 #include "node/shared_node.h"
 #include "peer/payload.h"
 #include "wire/rights.h"
 
 namespace kvtarn::node {
-
-// The node's use of the network, each way: the operator's cap on it, and its measure.
-struct Link {
-  explicit Link(uint64_t bytes_per_s) : inbound(bytes_per_s), outbound(bytes_per_s) {}
-
-  Throttle inbound;
-  Throttle outbound;
-  RightOfWay way;
-  LinkMeter receiving;
-  LinkMeter sending;
-};
 
 class Connection {
  public:
@@ -46,7 +33,10 @@ class Connection {
   // Whether the peer has kept a request waiting for too long.
   bool Stalled(Instant now) const;
   bool RevokedBy(const std::vector<std::string>& tokens) const { return rights_.RevokedBy(tokens); }
-  void Abort() { stream_->Abort(); }
+  void Abort() {
+    stream_->Abort();
+    signal_.Raise();
+  }
 
  private:
   // Answers that will leave in one system call, and the pins on their bytes.
@@ -54,7 +44,6 @@ class Connection {
     std::deque<std::string> frames;
     ConstPieces pieces;
     uint64_t payload_bytes = 0;
-    Pace pace;
     std::vector<std::unique_ptr<Reading>> readings;
     std::vector<Instant> reads_began;  // Of clients' reads that end in this batch.
   };
@@ -76,15 +65,15 @@ class Connection {
   // Each returns whether the connection can go on.
   net::Task<bool> ServeRequest(const wire::NodeMessage& request);
   net::Task<bool> ServeRead(const wire::Read& request);
-  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Pace pace, Instant began);
+  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Instant began);
+  net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began);
+  net::Task<bool> AwaitTurn(const wire::Write& request, Pace& pace);
   net::Task<bool> ServeWrite(const wire::Write& request);
   net::Task<bool> Reserve(const wire::Write& request, Room& room);
-  net::Task<bool> Receive(Pieces space, PayloadSummer& summer, Progress progress,
-                          std::optional<RightOfWay::Put>& put);
   net::Task<bool> RefuseWrite(const wire::Write& request);
   net::Task<bool> Flush();
 
-  net::Task<void> GiveWay(RightOfWay::Put& put);
+  net::Task<bool> Answer(wire::TransferStatus status);
   bool MayLend(uint64_t bytes) const;
   void Queue(const wire::NodeMessage& answer);
 
@@ -92,14 +81,13 @@ class Connection {
   Link& link_;
   const net::Identity& identity_;
   std::shared_ptr<net::Stream> stream_;
-  LinkMeter::Gauge receiving_{link_.receiving, [this] { return net::TrafficIn(stream_->socket()); }};
-  LinkMeter::Gauge sending_{link_.sending, [this] { return net::TrafficOut(stream_->socket()); }};
   const Rights rights_;
   net::Signal signal_;
   std::atomic<bool> idle_ = false;
-  SharedNode::Held<Batch> batch_;                   // Null while empty: idle connections are many.
-  SharedNode::Held<Loans> loans_;                   // Likewise.
-  std::unique_ptr<RightOfWay::Restore> restoring_;  // Until the batch has left and the loans have ended.
+  SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.
+  SharedNode::Held<Loans> loans_;  // Likewise.
+  std::unique_ptr<Pace> sending_;  // Until the batch has left and any receipt has come.
+  bool same_host_ = false;
   uint64_t turn_bytes_ = 0;
 };
 

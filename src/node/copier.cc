@@ -100,7 +100,7 @@ bool Copier::Step(Instant now, Copy& copy) {
   }
 
   if (copy.reservation->state() == Reservation::State::kOpen && !copy.transfer && !copy.on_disk) {
-    copy.order.purpose() == wire::CopyOrder::CHANGE_TIER ? ChangeTier(copy) : Fetch(copy);
+    copy.order.purpose() == wire::CopyOrder::CHANGE_TIER ? ChangeTier(copy) : Fetch(now, copy);
     if (!copy.reservation) return false;
   }
   if (now >= copy.next_report) {
@@ -138,7 +138,7 @@ void Copier::TierChanged(Instant now, ReplicaId id, bool copied) {
   copy.next_report = now;
 }
 
-void Copier::Fetch(Copy& copy) {
+void Copier::Fetch(Instant now, Copy& copy) {
   const wire::CopyOrder& order = copy.order;
   const ReplicaId id{order.replica()};
   const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
@@ -158,11 +158,11 @@ void Copier::Fetch(Copy& copy) {
     };
   }
 
-  Transfer transfer{.node = source.node()};
+  Transfer transfer{.node = source.node(), .due = now};
   transfer.reads.push_back(std::move(part));
-  copy.transfer = mover_.Start(std::move(transfer), [this, id](Instant now, std::vector<PartResult> results) {
-    Fetched(now, id, results.front());
-  });
+  copy.transfer = mover_.Start(
+      std::move(transfer),
+      [this, id](Instant then, std::vector<PartResult> results) { Fetched(then, id, results.front()); });
 }
 
 void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {

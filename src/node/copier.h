@@ -55,7 +55,7 @@ class Copier {
   Replica* LocalSource(const wire::CopyOrder& order) const;
   void ChangeTier(Copy& copy);
   void TierChanged(Instant now, ReplicaId id, bool copied);
-  void Fetch(Copy& copy);
+  void Fetch(Instant now, Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
   bool AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const;
   void Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object);

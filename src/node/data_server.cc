@@ -22,7 +22,6 @@ DataServer::DataServer(SharedNode& node, Link& link, net::Workers& workers, net:
       }) {
   asio::io_context& io = workers.io();
   net::Spawn(io, Watch());
-  net::Spawn(io, MeasureLink());
 }
 
 net::Task<void> DataServer::Serve(std::shared_ptr<net::Stream> stream, Rights rights) {
@@ -41,6 +40,11 @@ net::Task<void> DataServer::Watch() {
   size_t surplus = 0;
   while (true) {
     co_await net::Sleep(250ms);
+    // In a pool on one machine, nothing crosses a link.
+    uint64_t bytes_per_s = link_.queues().inbound.bytes_per_s();
+    if (bytes_per_s == 0) bytes_per_s = link_.queues().loopback.bytes_per_s();
+    node_.With([&](StorageNode& node, Instant) { node.NoteLinkRate(bytes_per_s); });
+
     const Instant now = Now();
     const std::vector<std::string> tokens = identity_.Tokens();
     // Idle connections make way for new ones, so that one careless client cannot shut out the rest.
@@ -51,21 +55,6 @@ net::Task<void> DataServer::Watch() {
     });
     surplus = count - std::min(count, kMostConnections);
     if (surplus > 0) KVTARN_LOG(kWarn, "too many connections; closing idle ones", {"connections", count});
-  }
-}
-
-// The link's speed is taken from writes alone, since a send returns when the kernel has the bytes.
-net::Task<void> DataServer::MeasureLink() {
-  wire::LinkReport report;
-  for (bool active = false;;) {
-    co_await net::Sleep(active ? 50ms : 250ms);
-    const LinkMeter::Reading in = link_.receiving.Sample(Now(), report.bytes_per_s());
-    const LinkMeter::Reading out = link_.sending.Sample(Now(), report.bytes_per_s());
-    active = in.active || out.active;
-    report.set_bytes_per_s(in.bytes_per_s);
-    *report.mutable_receiving() = in.crowding;
-    *report.mutable_sending() = out.crowding;
-    node_.With([&](StorageNode& node, Instant) { node.NoteLink(report); });
   }
 }
 

@@ -23,7 +23,6 @@ class DataServer {
  private:
   net::Task<void> Serve(std::shared_ptr<net::Stream> stream, Rights rights);
   net::Task<void> Watch();
-  net::Task<void> MeasureLink();
   // Returns how many connections it spared.
   size_t AbortIf(const std::function<bool(const Connection&)>& condition);
 

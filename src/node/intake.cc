@@ -73,9 +73,8 @@ void Intake::Tick(Instant now) {
 
 bool Intake::IsCrowded(size_t lone_puts) const {
   size_t puts = 0;
-  return std::ranges::any_of(line_, [&](const auto& waiting) {
-    return waiting.first.first == Urgency::kPut && (++puts > lone_puts || waiting.second->heads_queue_);
-  });
+  return std::ranges::any_of(
+      line_, [&](const auto& waiting) { return waiting.first.first == Urgency::kPut && ++puts > lone_puts; });
 }
 
 void Intake::Cancel(Replica& replica) {

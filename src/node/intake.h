@@ -38,8 +38,6 @@ class Reservation {
   Pieces bytes() const { return pin_.bytes(0, replica().object.piece_bytes()); }
   // Call well within each Timing::write_stall while bytes arrive.
   void Advanced(Instant now) { advanced_ = now; }
-  // Its writer has other calls waiting behind this one.
-  void NoteQueue() { heads_queue_ = true; }
 
  private:
   friend class Intake;
@@ -48,7 +46,6 @@ class Reservation {
   Pin pin_;
   ReservationEvents events_;
   Instant advanced_;
-  bool heads_queue_ = false;
   std::pair<Urgency, uint64_t> place_in_line_;
 };
 
@@ -68,7 +65,7 @@ class Intake {
   // Cancels what has waited or stalled for too long.
   void Tick(Instant now);
 
-  // Whether more than `lone_puts` Puts wait for space, or one with a queue behind it.
+  // Whether more than `lone_puts` Puts wait for space.
   bool IsCrowded(size_t lone_puts) const;
   uint64_t waiting_bytes() const { return waiting_bytes_; }
   size_t size() const { return reservations_.size(); }

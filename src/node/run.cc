@@ -97,7 +97,7 @@ absl::Status Serve(const NodeOptions& options, std::optional<Folder> folder, std
   };
   std::unique_ptr<FileDisk> disk;
   if (folder) disk = std::make_unique<FileDisk>(*std::move(folder), options.ssd_bytes, post, refused);
-  SocketMover mover(loop, workers, options.identity, kConnectionsToOtherNodes, &link.inbound);
+  SocketMover mover(loop, workers, link, options.identity, kConnectionsToOtherNodes);
   SharedNode node({.name = options.name,
                    .address = options.address,
                    .rack = options.rack,

@@ -32,7 +32,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
 
 void StorageNode::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (message.has_map() && JoinOrMatchPool(now, from, message.map())) {
-    if (leaders_.shard_count() == 0) heartbeats_.Hurry();  // To ask for attachments.
+    if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for attachments.
     leaders_.Learn(message.map());
     attachments_.Learn(leaders_.map());
   }
@@ -145,7 +145,7 @@ void StorageNode::SsdFailed() {
     replica = table_.FirstAfter(id);
   }
   incarnation_ = random_.NewId<Incarnation>();
-  heartbeats_.Hurry();
+  next_heartbeat_ = {};
 }
 
 void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
@@ -195,8 +195,8 @@ Instant StorageNode::Poll(Instant now) {
   drainer_.Poll(now);
   Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure())});
   if (rechecker_.Step(now)) next = now;
-  if (now >= heartbeats_.due()) SendHeartbeats(now);
-  next = std::min({next, heartbeats_.due(), leaders_.Poll(now, outbox())});
+  if (now >= next_heartbeat_) SendHeartbeats(now);
+  next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
 
   // A frame from a node names it.
   for (const auto& [peer, batch] : outbox().batches()) batch->set_node(config_.name);
@@ -243,7 +243,6 @@ std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Wr
   auto reservation = intake_.Begin(now, id, object, Urgency::kPut, std::move(events));
   if (reservation) {
     reservation->replica().depth = request.depth();
-    if (request.queued()) reservation->NoteQueue();
     // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
     inquiries_.Add(now, id);
   }
@@ -272,20 +271,15 @@ void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
   counters_.set_payload_bytes_received(counters_.payload_bytes_received() + bytes_received);
 }
 
-void StorageNode::NoteLink(const wire::LinkReport& link) {
-  *counters_.mutable_link() = link;
-  heartbeats_.NoteLink(link);
-}
-
 void StorageNode::SetDraining(bool draining) {
   if (draining == drainer_.draining()) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
   drainer_.SetDraining(draining);
-  heartbeats_.Hurry();
+  next_heartbeat_ = {};
 }
 
 void StorageNode::SendHeartbeats(Instant now) {
-  heartbeats_.Sent(now, counters_.link());
+  next_heartbeat_ = now + config_.timing.node_heartbeat;
   wire::Heartbeat heartbeat;
   heartbeat.set_name(config_.name);
   heartbeat.set_incarnation(Raw(incarnation_));

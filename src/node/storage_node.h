@@ -11,7 +11,6 @@
 #include "node/drainer.h"
 #include "node/evictor.h"
 #include "node/headroom.h"
-#include "node/heartbeat_pace.h"
 #include "node/rechecker.h"
 #include "node/warm_restart.h"
 #include "node/withdrawals.h"
@@ -43,7 +42,7 @@ class StorageNode final : public Actor {
 
   // The data path. None of it touches the outbox: whoever calls it, or destroys a handle, then sees to it
   // that the node is polled if it needs_poll.
-  bool needs_poll() const { return heartbeats_.hurried() || headroom_.Outdated(); }
+  bool needs_poll() const { return next_heartbeat_ == Instant{} || headroom_.Outdated(); }
 
   // Never null. A refusal is the status of its first slice.
   std::unique_ptr<Reading> OpenRead(Instant now, const wire::Read& request, Wake wake);
@@ -57,7 +56,7 @@ class StorageNode final : public Actor {
   void TimeRead(Duration took) { Observe(*counters_.mutable_read_latency(), took); }
   void TimeWrite(Duration took) { Observe(write_latency_, took); }
 
-  void NoteLink(const wire::LinkReport& link);
+  void NoteLinkRate(uint64_t bytes_per_s) { counters_.mutable_link()->set_bytes_per_s(bytes_per_s); }
 
   // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
   void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
@@ -108,7 +107,7 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
-  HeartbeatPace heartbeats_{config_.timing};
+  Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.
   Instant next_tick_{};
 };
 

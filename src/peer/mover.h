@@ -38,6 +38,11 @@ struct Transfer {
   Address node;
   std::vector<ReadPart> reads;
   std::vector<WritePart> writes;
+  // A write or a background read takes turns on the link (peer/link_queue.h) as its bytes move, if it is
+  // alone in its transfer and not small. This is its place in the line, and when it stops waiting, as BEHIND.
+  // A restore's range has had its turn before it is started.
+  Instant due = {};
+  Instant begin_by = kNever;
 };
 
 struct PartResult {
@@ -46,6 +51,7 @@ struct PartResult {
   uint64_t bytes = 0;
   Checksum sum;
   Checksum stored_sum;      // Read: what the node says that the whole replica sums to.
+  bool same_host = false;   // The node is on this host.
   uint64_t attachment = 0;  // Write: under which the replica was sealed.
   // With `xor_with`, `sum` is of the bytes that crossed the network, and these are of the bytes in memory.
   Checksum xored_sum = {};                // Read: of what landed.
@@ -66,8 +72,9 @@ class Mover {
   virtual void Cancel(TransferId transfer) = 0;
   // Payload bytes sent or received so far.
   virtual uint64_t BytesMoved(TransferId transfer) const = 0;
-  // It is still waiting its turn for one of this process's connections, which is no fault of its node's.
-  virtual bool Queued(TransferId /*transfer*/) const { return false; }
+  // It is waiting for one of this process's connections or for a turn on the link, or its node has said,
+  // since this was last asked, that it waits there. None of that is a stall.
+  virtual bool Queued(TransferId /*transfer*/) { return false; }
 };
 
 }  // namespace kvtarn

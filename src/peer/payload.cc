@@ -1,7 +1,6 @@
 #include "peer/payload.h"
 
 #include "base/stream_copy.h"
-#include "net/clock.h"
 
 namespace kvtarn {
 namespace {
@@ -21,22 +20,20 @@ std::vector<std::span<Byte>> Front(std::span<std::span<Byte>> pieces, uint64_t b
   return front;
 }
 
-net::Task<void> AwaitLink(Throttle& throttle, uint64_t bytes) {
-  const Duration wait = throttle.Book(Now(), bytes);
-  if (wait > 0s) co_await net::Sleep(wait);
-}
-
 }  // namespace
 
 net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
-                            Pace pace, net::Lender* lender) {
-  const uint64_t slice_bytes = std::min(summer != nullptr ? kSliceBytes : 2 * kSliceBytes, pace.turn_bytes());
+                            Pace& pace, net::Lender* lender) {
   uint64_t turn_bytes = 0;
   for (auto rest = Advance(std::span(from), 0); !rest.empty();) {
-    ConstPieces slice = Front(rest, slice_bytes);
+    ConstPieces slice =
+        Front(rest, std::min(summer != nullptr ? kSliceBytes : 2 * kSliceBytes, pace.slice_bytes()));
     const uint64_t bytes = SizeOf(slice);
     if (bytes >= kBlockBytes) stream.Unwatch();
-    if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
+    if (pace.MustWait()) {
+      const bool going = co_await pace.Await(bytes);
+      if (!going) co_return false;
+    }
     if (summer != nullptr) {
       for (const auto piece : slice) summer->Add(piece);
     }
@@ -44,9 +41,10 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
         lender != nullptr ? stream.Lend(*lender, std::move(slice)) : stream.Write(std::move(slice));
     const bool sent = co_await std::move(sending);
     if (!sent) co_return false;
+    pace.Moved(bytes);
     if (progress) progress(bytes);
     rest = Advance(rest, bytes);
-    if ((turn_bytes += bytes) >= pace.turn_bytes() && !rest.empty()) {
+    if ((turn_bytes += bytes) >= pace.slice_bytes() && !rest.empty()) {
       turn_bytes = 0;
       co_await net::Yield();
     }
@@ -55,7 +53,7 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
 }
 
 net::Task<bool> SendXored(net::Stream& stream, ConstPieces from, XorFilter& filter, Progress progress,
-                          Pace pace) {
+                          Pace& pace) {
   for (auto rest = Advance(std::span(from), 0); !rest.empty();) {
     const std::span<const std::byte> block = filter.Apply(Front(rest, kBlockBytes));
     rest = Advance(rest, block.size());
@@ -69,11 +67,11 @@ net::Task<bool> SendXored(net::Stream& stream, ConstPieces from, XorFilter& filt
 // The bytes pass through a small buffer, where they are summed, and go on from there past the cache. That is
 // cheaper than having the kernel copy them straight into cold memory.
 net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
-                               Pace pace, XorFilter* filter) {
+                               Pace& pace, XorFilter* filter) {
   std::span rest(into);
   uint64_t turn_bytes = 0;
   for (uint64_t left = SizeOf(into); left > 0;) {
-    std::span<const std::byte> arrived = co_await stream.ReadSome(std::min(left, pace.turn_bytes()));
+    std::span<const std::byte> arrived = co_await stream.ReadSome(std::min(left, pace.slice_bytes()));
     const uint64_t bytes = arrived.size();
     if (bytes == 0) co_return false;
     if ((left -= bytes) > kSliceBytes) stream.Unwatch();
@@ -85,8 +83,12 @@ net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& 
     }
     rest = Advance(rest, bytes);
     if (progress) progress(bytes);
-    if (pace.throttled()) co_await AwaitLink(*pace.throttle, bytes);
-    if ((turn_bytes += bytes) >= pace.turn_bytes() && left > 0) {
+    pace.Moved(bytes);
+    if (left > 0 ? pace.MustWait() : pace.capped()) {
+      const bool going = co_await pace.Await(bytes);
+      if (!going) co_return false;
+    }
+    if ((turn_bytes += bytes) >= pace.slice_bytes() && left > 0) {
       turn_bytes = 0;
       co_await net::Yield();
     }

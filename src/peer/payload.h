@@ -5,7 +5,7 @@
 
 #include "base/parity.h"
 #include "net/stream.h"
-#include "peer/pace.h"
+#include "peer/link.h"
 
 namespace kvtarn {
 
@@ -18,11 +18,11 @@ using Progress = std::function<void(uint64_t bytes)>;
 // Both take turns with the loop's other connections. `summer` may be null when sending. With a `lender`, the
 // bytes are lent rather than copied.
 net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer* summer, Progress progress,
-                            Pace pace = {}, net::Lender* lender = nullptr);
+                            Pace& pace, net::Lender* lender = nullptr);
 net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& summer, Progress progress,
-                               Pace pace = {}, XorFilter* filter = nullptr);
+                               Pace& pace, XorFilter* filter = nullptr);
 // Sends what the filter makes of the bytes. A `filter` likewise comes between the summer and `into`, above.
 net::Task<bool> SendXored(net::Stream& stream, ConstPieces from, XorFilter& filter, Progress progress,
-                          Pace pace);
+                          Pace& pace);
 
 }  // namespace kvtarn

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "net/actor_loop.h"
+#include "peer/link.h"
 #include "peer/mover.h"
-#include "peer/pace.h"
 
 namespace kvtarn {
 
@@ -16,15 +16,14 @@ class Workers;
 // Called on `loop`'s thread, where it also reports. Stop the workers before destroying it.
 class SocketMover final : public Mover {
  public:
-  // Reads are held to `inbound`, if there is one.
-  SocketMover(net::ActorLoop& loop, net::Workers& workers, net::Identity identity, size_t max_connections,
-              Throttle* inbound = nullptr);
+  SocketMover(net::ActorLoop& loop, net::Workers& workers, Link& link, net::Identity identity,
+              size_t max_connections);
   ~SocketMover() override;
 
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
   uint64_t BytesMoved(TransferId transfer) const override;
-  bool Queued(TransferId transfer) const override;
+  bool Queued(TransferId transfer) override;
 
  private:
   class Impl;

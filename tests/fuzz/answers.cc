@@ -18,9 +18,10 @@ struct Bystander final : Actor {
 };
 
 std::vector<PartResult> Move(const Transfer& transfer) {
+  Link link;
   net::Workers workers(1, net::Workers::Bursts::kLong);
   net::ActorLoop loop({});
-  SocketMover mover(loop, workers, {}, 1);
+  SocketMover mover(loop, workers, link, {}, 1);
   std::vector<PartResult> results;
   mover.Start(transfer, [&](Instant, std::vector<PartResult> reported) {
     results = std::move(reported);

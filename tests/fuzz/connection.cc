@@ -169,10 +169,10 @@ class LoneNode {
   static inline std::vector<std::byte> memory_{5 << 20};
   const net::Identity identity_;
   net::ActorLoop loop_{identity_};  // Never run.
+  Link link_;
   asio::io_context io_{1};
   NoMover mover_;
   node::FakeDisk disk_{8192};
-  node::Link link_{0};
   // It gives up at once on a relay that never comes, and on space that nobody frees.
   node::SharedNode node_{{.timing = {.claim_term = 1ms, .resend = 1ms}}, memory_, loop_, mover_, &disk_};
 };

@@ -57,6 +57,7 @@ Settings Settings::Draw(uint64_t seed) {
   settings.timing = DrawTiming(dice);
   if (dice.Chance(0.5)) settings.lone_puts = 0;  // So few clients would hardly ever leave a disk behind.
   if (dice.Chance(0.3)) settings.scrub_period = dice.Between(500ms, 2s);
+  if (dice.Chance(0.5)) settings.unscheduled_bytes = 0;  // Or objects this small would never wait for a turn.
   return settings;
 }
 

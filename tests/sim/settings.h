@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/timing.h"
+#include "peer/link_queue.h"
 #include "sim/scheduler.h"
 
 namespace kvtarn::sim {
@@ -26,6 +27,7 @@ struct Settings {
   double drive_writes_per_day = 0;
   size_t lone_puts = 4;
   uint64_t link_bytes_per_s = 0;
+  uint64_t unscheduled_bytes = kUnscheduledBytes;
   Timing timing;
 };
 

@@ -37,7 +37,6 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
   add(&Workload::Clear, 2, 0.2);
 
   for (ClientHost& client : world.clients) {
-    client.settings.streams = dice_.Between(1, 4);
     if (dice_.Chance(0.3))
       client.settings.replicas = static_cast<int>(dice_.Between(1, std::min(settings.nodes, 3u)));
     if (dice_.Chance(0.5)) client.settings.local_node = dice_.Pick(world.nodes).name();

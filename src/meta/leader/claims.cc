@@ -158,8 +158,6 @@ void Claims::Grant(LiveClaim& claim, const Caller& caller) {
     wire::Target& out = *answer.add_targets();
     out.set_node(tenure_.fleet()[target.node].address);
     out.set_replica(Raw(target.replica));
-    const wire::Crowding& crowding = tenure_.fleet()[target.node].stats.link().receiving();
-    if (crowding.stream_bytes_per_s() > 0) *out.mutable_crowding() = crowding;
   }
 }
 

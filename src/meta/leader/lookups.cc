@@ -67,8 +67,6 @@ void AddLocations(const Candidates& candidates, wire::LookupAnswer& answer) {
     wire::Location* location = answer.add_locations();
     ToWire(*replica, node->address, location);
     location->set_local(local);
-    const wire::Crowding& crowding = node->stats.link().sending();
-    if (!local && crowding.stream_bytes_per_s() > 0) *location->mutable_crowding() = crowding;
   }
 }
 

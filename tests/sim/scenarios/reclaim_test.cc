@@ -227,8 +227,6 @@ TEST_F(Reclaim, ReadResumesAtAnotherReplicaWhenItsNodeDies) {
   constexpr uint32_t kBytes = 3 * kBlockBytes;
   Boot({.nodes = 2, .object_bytes = kBytes, .memory_bytes = kBytes});
   const Item item = Saved();
-  client().settings.streams = 1;
-  Restart({&client()});
   for (NodeHost& node : world().nodes) node.step_bytes = kBlockBytes / 2;
   std::optional<StopReason> stopped_by;
   client().Restore({item}, 5s, [&](const ReadResult& result) { stopped_by = result.stopped_by; });

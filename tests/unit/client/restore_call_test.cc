@@ -24,13 +24,14 @@ TEST(RestoreCall, ReadsOnFromANodeThatIsCalledAbsentOnlyWhileSomeStreamAdvances)
   Random random(1);
   HeldMover mover;
   Counters counters;
-  ClientActor client({.seeds = {"meta"}}, random, mover, counters);
+  LinkQueues links;
+  ClientActor client({.seeds = {"meta"}}, random, mover, links, counters);
   wire::Message map;
   map.mutable_map()->add_shards()->set_leader("meta");
   map.mutable_map()->mutable_shards(0)->set_epoch(1);
   client.Receive(now, "meta", map);
 
-  std::vector<std::byte> buffer(4 << 20);
+  std::vector<std::byte> buffer(2 << 20);
   const auto buffer_for = [&](size_t) { return Pieces{buffer}; };
   client.Restore({CallId{1}, now, now + 1min}, {.keys = {HashedKey{}}, .buffers = {buffer_for}},
                  [](ReadResult) {});

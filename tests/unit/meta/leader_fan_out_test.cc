@@ -78,18 +78,6 @@ TEST_F(FanOutTest, FastLinksCarryAShortRushButNotALongOne) {
   EXPECT_FALSE(Parents().empty());
 }
 
-TEST_F(FanOutTest, ReadersAndWritersHearOfCrowdingInTheirOwnDirection) {
-  for (auto& [name, node] : nodes_) {
-    node.link.mutable_sending()->set_stream_bytes_per_s(1000);
-    node.link.mutable_receiving()->set_stream_bytes_per_s(2000);
-  }
-  Pass(1s);
-  const wire::Location far = Read(1).locations(0);
-  EXPECT_EQ(far.crowding().stream_bytes_per_s(), 1000);
-  EXPECT_FALSE(Read(1, far.node()).locations(0).has_crowding());
-  EXPECT_EQ(Claim(2, 1).targets(0).crowding().stream_bytes_per_s(), 2000);
-}
-
 TEST_F(FanOutTest, ReadersWithNodesOfTheirOwnGrowABinaryTree) {
   ReadFromEveryNode();
   ReadFromEveryNode();

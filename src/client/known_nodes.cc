@@ -1,0 +1,39 @@
+#include "client/known_nodes.h"
+
+namespace kvtarn::client {
+namespace {
+
+constexpr size_t kMostNodes = 1 << 15;
+constexpr size_t kMostFailed = 16;
+
+}  // namespace
+
+KnownNode& KnownNodes::operator[](const Address& address) {
+  const auto [it, added] = nodes_.try_emplace(address);
+  // Of other addresses, the first transfer tells.
+  if (added) it->second = {.address = address, .same_host = address.starts_with("127.")};
+  return it->second;
+}
+
+void KnownNodes::Trim() {
+  if (nodes_.size() <= kMostNodes) return;
+  failed_.clear();
+  nodes_.clear();
+}
+
+void KnownNodes::NoteFailure(Instant now, KnownNode& node) {
+  node.failed_at = node.late_at = now;
+  std::erase(failed_, &node);
+  if (failed_.size() == kMostFailed) failed_.erase(failed_.begin());
+  failed_.push_back(&node);
+}
+
+std::vector<Address> KnownNodes::Failed(Instant now) const {
+  std::vector<Address> addresses;
+  for (const KnownNode* node : failed_) {
+    if (node->failed_at > now - timing_.node_absent) addresses.push_back(node->address);
+  }
+  return addresses;
+}
+
+}  // namespace kvtarn::client

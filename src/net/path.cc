@@ -1,0 +1,40 @@
+// What the kernel knows of the path that a connection takes. Apart from socket.cc, since the kernel's header
+// for TCP clashes with the C library's.
+#include <linux/tcp.h>
+#include <netinet/in.h>
+
+#include <cstring>
+
+#include "net/socket.h"
+
+namespace kvtarn::net {
+
+// The kernel gives a connection to one of its own addresses that same address as its source, except within
+// 127.0.0.0/8.
+bool PeerIsThisHost(const Fd& socket) {
+  sockaddr_in6 own{};
+  sockaddr_in6 peer{};
+  socklen_t own_length = sizeof own;
+  socklen_t peer_length = sizeof peer;
+  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &own_length) != 0 ||
+      getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &peer_length) != 0) {
+    return false;
+  }
+  if (peer.sin6_family == AF_INET6) return IN6_ARE_ADDR_EQUAL(&own.sin6_addr, &peer.sin6_addr);
+  sockaddr_in own4;
+  sockaddr_in peer4;
+  std::memcpy(&own4, &own, sizeof own4);
+  std::memcpy(&peer4, &peer, sizeof peer4);
+  return own4.sin_addr.s_addr == peer4.sin_addr.s_addr ||
+         ntohl(peer4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+}
+
+std::optional<Duration> LeastRoundTrip(const Fd& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  if (info.tcpi_min_rtt == 0 || info.tcpi_min_rtt == UINT32_MAX) return std::nullopt;
+  return FromMicros(info.tcpi_min_rtt);
+}
+
+}  // namespace kvtarn::net

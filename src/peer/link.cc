@@ -1,0 +1,100 @@
+#include "peer/link.h"
+
+#include "net/clock.h"
+
+namespace kvtarn {
+namespace {
+
+constexpr uint64_t kLongestSliceBytes = 2 << 20;
+// On a capped link slices are short, so that each of hundreds of transfers is seen to advance.
+constexpr uint64_t kCappedSlicesPerSecond = 500;
+constexpr uint64_t kShortestSliceBytes = 32 << 10;
+// An idle link saves up this much, which makes up for timers that fire late.
+constexpr Duration kBurst = 10ms;
+// Puts a transfer that has begun before any that has not, however long that has waited.
+constexpr Duration kHeadStart = 48h;
+
+}  // namespace
+
+Duration Throttle::Book(Instant now, uint64_t bytes) {
+  const Duration cost(bytes * 1'000'000'000 / bytes_per_s_);
+  Instant before = booked_until_.load(std::memory_order_relaxed);
+  Instant after;
+  do {
+    after = std::max(before, now - kBurst) + cost;
+  } while (!booked_until_.compare_exchange_weak(before, after, std::memory_order_relaxed));
+  return after - now;
+}
+
+Link::Link(uint64_t cap_bytes_per_s)
+    : queues_{LinkQueue(cap_bytes_per_s == 0 ? &inbound_file_ : nullptr, cap_bytes_per_s),
+              LinkQueue(cap_bytes_per_s == 0 ? &outbound_file_ : nullptr, cap_bytes_per_s), LinkQueue()},
+      inbound_cap_(cap_bytes_per_s),
+      outbound_cap_(cap_bytes_per_s) {}
+
+bool Link::NoteConnection(const net::Stream& stream) {
+  if (net::PeerIsThisHost(stream.socket())) return true;
+  if (const std::optional<Duration> round_trip = net::LeastRoundTrip(stream.socket())) {
+    queues_.inbound.NoteRoundTrip(*round_trip);
+    queues_.outbound.NoteRoundTrip(*round_trip);
+  }
+  return false;
+}
+
+Link::Path Link::From(bool same_host) {
+  if (inbound_cap_.bytes_per_s() > 0) return {queues_.inbound, &inbound_cap_};
+  return {queues_.From(same_host), nullptr};
+}
+
+Link::Path Link::To(bool same_host, bool own_reader) {
+  if (outbound_cap_.bytes_per_s() > 0 && !own_reader) return {queues_.outbound, &outbound_cap_};
+  return {queues_.To(same_host), nullptr};
+}
+
+Pace::Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal)
+    : path_(path),
+      priority_(priority),
+      stream_(stream),
+      signal_(signal),
+      place_(path.queue, priority, [signal]() mutable { signal.Raise(); }) {}
+
+net::Task<bool> Pace::Begin(Instant due, Instant until) {
+  // In line first, or the turn that ends here would go to somebody who is due later.
+  place_.Join(Now(), due);
+  End();
+  for (Instant now = Now(); !stream_.aborted(); now = Now()) {
+    if (std::optional<LinkQueue::Turn> turn = place_.Take(now)) turn_.emplace(*std::move(turn));
+    if (turn_ || now >= until) break;
+    co_await signal_.WaitAtMost(std::min(place_.retry_at(), until) - now);
+  }
+  place_.Leave(Now());
+  step_bytes_ = path_.queue.step_bytes();
+  co_return turn_.has_value();
+}
+
+net::Task<bool> Pace::Resume() { return Begin(Now() - kHeadStart, kNever); }
+
+void Pace::End() {
+  if (turn_) turn_->End(Now(), moved_bytes_);
+  turn_.reset();
+  moved_bytes_ = 0;
+}
+
+uint64_t Pace::slice_bytes() const {
+  uint64_t most = kLongestSliceBytes;
+  if (path_.cap != nullptr)
+    most = std::clamp(path_.cap->bytes_per_s() / kCappedSlicesPerSecond, kShortestSliceBytes, most);
+  return turn_ && priority_ == Priority::kBackground ? std::min(most, step_bytes_) : most;
+}
+
+net::Task<bool> Pace::Await(uint64_t bytes) {
+  if (StepSpent()) {
+    const bool renewed = co_await Resume();
+    if (!renewed) co_return false;
+  }
+  const Duration wait = path_.cap != nullptr ? path_.cap->Book(Now(), bytes) : Duration::zero();
+  if (wait > 0s) co_await net::Sleep(wait);
+  co_return true;
+}
+
+}  // namespace kvtarn

@@ -1,0 +1,180 @@
+// The one order in which transfers use one direction of a server's link (docs/transfers.md).
+//
+// TCP shares a link evenly. When three restores arrive together, all three then end when the last would have,
+// and whatever else crosses the link waits behind their packets. So bytes move in *turns*. A turn is one
+// *step* of bytes, which the link carries in under a millisecond, and only a few turns are open at a time:
+// enough to keep the link full though some peers are slow to start, and too few to build a long queue in the
+// network. Whoever is due first gets the next one.
+//
+// Restores have all the turns that they want. Puts and repairs, which nobody waits for, have those that
+// restores leave, and at least a tenth of the link.
+//
+// A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
+// waiting. That is the whole defence against a peer that is slow or paused, and against another process on
+// this server that is.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "peer/link_rate.h"
+
+namespace kvtarn {
+
+// Less than this is sent at once, without a turn. Waiting for one would cost more than the bytes do.
+inline constexpr uint64_t kUnscheduledBytes = 128 << 10;
+
+enum class Priority { kRestore, kBackground };
+
+// What one process tells the others on its server about its use of one direction of their link. It is advice,
+// and the reader must expect any values at all.
+struct LinkNotice {
+  struct Traffic {
+    uint32_t turns = 0;
+    Instant first_due = kNever;  // Of those who wait for one.
+  };
+
+  Instant expires{};
+  std::array<Traffic, 2> traffic;  // By priority.
+  uint64_t waiting_bytes = 0;      // That its waiting restores have yet to ask for.
+  // These outlive the rest.
+  Instant background_turn_at{};
+  Instant measured_at{};
+  uint64_t bytes_per_s = 0;
+};
+
+// Where the notices about one direction are posted: peer/link_file.h.
+class NoticeBoard {
+ public:
+  virtual ~NoticeBoard() = default;
+  virtual void Post(const LinkNotice& notice) = 0;
+  // The latest of each other process.
+  virtual std::vector<LinkNotice> Read() = 0;
+};
+
+// Thread-safe. It must outlive its places and turns.
+class LinkQueue {
+ public:
+  static constexpr uint32_t kRestoreTurns = 8;
+  // Background work begins a turn only while fewer than this many are open, of either priority.
+  static constexpr uint32_t kBackgroundTurns = 4;
+
+  class Turn {
+   public:
+    Turn(Turn&& other) noexcept : queue_(std::exchange(other.queue_, nullptr)), id_(other.id_) {}
+    Turn& operator=(Turn&&) = delete;
+    ~Turn() { End(Instant::min(), 0); }
+
+    // `bytes` have arrived at the far end. That is how the link's rate comes to be known.
+    void End(Instant now, uint64_t bytes);
+
+   private:
+    friend class LinkQueue;
+    Turn(LinkQueue& queue, uint64_t id) : queue_(&queue), id_(id) {}
+
+    LinkQueue* queue_;
+    uint64_t id_;
+  };
+
+  // One restore's, or one background transfer's, place in the line.
+  class Place {
+   public:
+    // `wake` says that Take may now succeed. It is called from any thread, and must not call into the queue.
+    Place(LinkQueue& queue, Priority priority, std::function<void()> wake)
+        : queue_(queue), priority_(priority), wake_(std::move(wake)) {}
+    Place(const Place&) = delete;
+    ~Place() { Leave(Instant::min()); }
+
+    // Gets in line, or moves in it. `wanted_bytes` is all that the owner has yet to ask for.
+    void Join(Instant now, Instant due, uint64_t wanted_bytes = 0);
+    void Leave(Instant now);
+    // A turn, if this place is first and one is free. Either way it stays in line.
+    std::optional<Turn> Take(Instant now);
+
+    // After Take has failed: when to try again, if not woken before; and for how long the restores that are
+    // due earlier will keep the link busy, which is zero until its rate is known.
+    Instant retry_at() const { return retry_at_; }
+    Duration time_ahead() const { return time_ahead_; }
+    LinkQueue& queue() const { return queue_; }
+
+   private:
+    friend class LinkQueue;
+    using Rank = std::pair<Instant, uint64_t>;
+
+    LinkQueue& queue_;
+    const Priority priority_;
+    const std::function<void()> wake_;
+    std::optional<Rank> rank_;  // While in line.
+    uint64_t wanted_bytes_ = 0;
+    Instant retry_at_;
+    Duration time_ahead_{};
+  };
+
+  // `board` is null for a link that this process has to itself. A rate is given only if it is known.
+  explicit LinkQueue(NoticeBoard* board = nullptr, uint64_t bytes_per_s = 0)
+      : board_(board), rate_(bytes_per_s) {}
+
+  // A connection's least round trip. A long one needs more bytes on their way to keep the link full.
+  void NoteRoundTrip(Duration round_trip);
+
+  // Zero until known.
+  uint64_t bytes_per_s() const;
+  Duration TimeToCarry(uint64_t bytes) const;
+  // A multiple of the checksum's block.
+  uint64_t step_bytes() const;
+  // How long a turn has.
+  Duration lapse(Priority priority) const;
+
+ private:
+  struct OpenTurn {
+    uint64_t id;
+    Priority priority;
+    Instant lapses_at;
+  };
+  using Line = absl::btree_map<Place::Rank, Place*>;
+
+  // All of these need the mutex.
+  std::optional<Turn> Take(Instant now, Place& place);
+  bool HasRoom(Priority priority, const LinkNotice& others) const;
+  LinkNotice ReadOthers(Instant due);
+  void Advance(Instant now);
+  void Changed();
+  void Post();
+  uint32_t TurnsOf(Priority priority) const;
+  uint64_t BytesPerSecond() const { return std::max(rate_.bytes_per_s(), others_bytes_per_s_); }
+  uint64_t StepBytes() const;
+  Duration StepTime() const;
+  Duration Lapse(Priority priority) const;
+
+  NoticeBoard* const board_;
+  mutable std::mutex mutex_;
+  Instant now_{};
+  std::array<Line, 2> lines_;    // By priority.
+  std::vector<OpenTurn> turns_;  // That have neither ended nor lapsed.
+  size_t unended_turns_ = 0;
+  uint64_t last_id_ = 0;
+  Instant background_turn_at_{};
+  LinkRate rate_;
+  uint64_t others_bytes_per_s_ = 0;
+  std::optional<Duration> round_trip_;
+};
+
+// A process's queues. Bytes between two processes on one host cross no link, and are limited by its cores and
+// memory instead, whichever way they go. So they have one queue of their own, and hold up nothing on the
+// link.
+struct LinkQueues {
+  LinkQueue inbound;
+  LinkQueue outbound;
+  LinkQueue loopback;
+
+  LinkQueue& From(bool same_host) { return same_host ? loopback : inbound; }
+  LinkQueue& To(bool same_host) { return same_host ? loopback : outbound; }
+};
+
+}  // namespace kvtarn
