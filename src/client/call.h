@@ -41,7 +41,7 @@ struct Watched {
   bool cancelled = false;
 
   void Observe(Instant now, Mover& mover) {
-    if (bytes_moved == 0 && mover.Queued(id)) started_at = advanced_at = now;
+    if (mover.Queued(id)) started_at = advanced_at = now;
     if (const uint64_t moved = mover.BytesMoved(id); moved > bytes_moved) {
       bytes_moved = moved;
       advanced_at = node->advanced_at = now;

@@ -81,7 +81,7 @@ bool PublishCall::StartStream(Instant now) {
     const auto there = [&](const Stream& stream) { return stream.transfer.node->address == node; };
     return std::cmp_less(std::ranges::count_if(streams_, there), kStreamsAtANode);
   };
-  Transfer transfer{.due = started_at_, .begin_by = begin_by_};
+  Transfer transfer{.began_at = started_at_, .begin_by = begin_by_};
   std::vector<std::pair<Put*, Put::Copy>> copies;
   uint64_t bytes = 0;
   size_t passed = 0;

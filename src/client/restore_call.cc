@@ -166,7 +166,7 @@ Instant RestoreCall::AskForRanges(Instant now) {
   if (const uint64_t rate = lines_[0].place.queue().bytes_per_s();
       rate > 0 && arrived_bytes_ == 0 && requests_.empty()) {
     static const double factor = Trial("FACTOR", 1);
-    static const Duration most = FromMicros(Trial("BOOST_MS", 100) * 1000);
+    static const Duration most = FromMicros(Trial("BOOST_MS", 100000) * 1000);
     due_ = started_at_ + std::min(most, FromMicros(factor * remainder.bytes * 1e6 / rate));
   }
   for (Line& line : lines_) line.waiting = false;
@@ -302,9 +302,9 @@ void RestoreCall::Watch(Instant now, Request& request) {
     if (silent && read.lost()) read.Fail(*read.lost());
   }
 
-  const bool stopped = stalled > timing().resend / 2;
-  if (request.relayed || !(stopped || now - transfer.started_at > request.queue.lapse(Priority::kRestore)))
-    return;
+  const Duration lapse = request.queue.lapse(Priority::kRestore);
+  const bool stopped = stalled > std::min(lapse / 2, timing().resend / 2);
+  if (request.relayed || !(stopped || now - transfer.started_at > lapse)) return;
   request.late = true;
   node.late_at = now;
   if (!request.from_ssd && node.reported_at < now - timing().node_heartbeat) {

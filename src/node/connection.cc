@@ -24,6 +24,10 @@ constexpr int64_t kFurthestDueMicros = 3'600'000'000;
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
 
+Instant Ago(Instant now, uint64_t micros) {
+  return now - FromMicros(std::min<uint64_t>(micros, kFurthestDueMicros));
+}
+
 wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = false) {
   wire::NodeMessage message;
   wire::ReadAnswer& answer = *message.mutable_read_answer();
@@ -50,7 +54,7 @@ net::Task<void> Connection::Serve() {
     const bool full =
         batch_ && (batch_->payload_bytes >= kBatchBytes || batch_->frames.size() >= kBatchFrames);
     if (healthy && (full || !stream_->HasInput())) healthy = co_await Flush();
-    if (!batch_ && sending_ && !sending_->begun()) sending_.reset();
+    if (!batch_ && sending_ && !sending_->has_turn()) sending_.reset();
     if ((turn_bytes_ += kRequestBytes) >= kTurnBytes) {
       turn_bytes_ = 0;
       co_await net::Yield();
@@ -69,7 +73,7 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
   if (request.has_receipt() && (loans_ || sending_)) {
-    if (sending_) sending_->End();
+    if (sending_) sending_->EndTurn();
     if (loans_)
       node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
     co_return true;
@@ -111,7 +115,7 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
       if (slice.lendable && MayLend(request.length())) {
         co_return co_await Lend(std::move(reading), std::move(slice), request.background() ? kNever : began);
       }
-      Queue(ReadAnswerFor(slice, sending_->begun()));
+      Queue(ReadAnswerFor(slice, sending_->has_turn()));
     }
     if (bytes > 0) {
       if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
@@ -138,15 +142,18 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
 net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began) {
   static const bool unordered = Trial("NO_SENDER_ORDER", 0);
   if (unordered) co_return wire::OK;
-  if (sending_->begun() || request.relay() || request.length() < kUnscheduledBytes) co_return wire::OK;
+  if (sending_->has_turn() || request.relay() || request.length() < kUnscheduledBytes) co_return wire::OK;
   const bool sent = co_await Flush();
   if (!sent) co_return wire::BROKEN;
   const std::chrono::microseconds due_in(
       std::clamp(request.due_us(), -kFurthestDueMicros, kFurthestDueMicros));
+  sending_->SetPlace(request.background() ? Ago(began, request.waited_us()) : began + due_in);
   const Duration patience =
       request.optional() ? std::min(FromMicros(request.patience_us()), kLongestWait) : kLongestWait;
-  const bool begun = co_await sending_->Begin(began + due_in, Now() + patience);
-  co_return begun ? wire::OK : stream_->aborted() ? wire::BROKEN : wire::BEHIND;
+  const bool has_turn = co_await sending_->NextTurn(Now() + patience);
+  if (has_turn) co_return wire::OK;
+  sending_->EndTurn();
+  co_return stream_->aborted() ? wire::BROKEN : wire::BEHIND;
 }
 
 // A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
@@ -162,7 +169,7 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
   if (!loans_) loans_ = node_.Hold(std::make_unique<Loans>());
   loans_->readings.emplace_back(reading.release());
 
-  wire::NodeMessage answer = ReadAnswerFor(slice, sending_->begun());
+  wire::NodeMessage answer = ReadAnswerFor(slice, sending_->has_turn());
   answer.mutable_read_answer()->set_lent(true);
   stream_->QueueFrame(answer);
   uint64_t sent_bytes = 0;
@@ -180,29 +187,32 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   const Instant began = Now();
   const uint64_t size_bytes = PieceBytesOf(request.object());
   if (size_bytes > kMaxObjectBytes) co_return false;
-  if (request.asks() || size_bytes >= kBatchBytes) {
+  if (request.in_steps() || size_bytes >= kBatchBytes) {
     const bool sent = co_await Flush();
     if (!sent) co_return false;
   }
   // Space that is reserved is lost to the cache, so the wait for a turn comes first.
   Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_);
-  if (request.asks()) {
-    const bool sound = co_await AwaitTurn(request, pace);
+  if (request.in_steps()) {
+    pace.SetPlace(Ago(began, request.waited_us()));
+    const bool sound =
+        co_await AwaitTurn(pace, began + std::min(FromMicros(request.patience_us()), kLongestWait), nullptr);
     if (!sound) co_return false;
-    if (!pace.begun()) co_return co_await Answer(wire::BEHIND);
+    if (!pace.has_turn()) {
+      pace.EndTurn();
+      co_return co_await Answer(wire::BEHIND);
+    }
   }
 
   Room room;
-  bool healthy = co_await Reserve(request, room);
+  const bool healthy = co_await Reserve(request, room);
   if (!healthy) co_return false;
   if (room.bytes.empty()) {
     room.reservation.reset();
-    pace.End();
-    if (request.asks()) co_return co_await Answer(wire::BUSY);
+    pace.EndTurn();
+    if (request.in_steps()) co_return co_await Answer(wire::BUSY);
     co_return co_await RefuseWrite(request);
   }
-  if (request.asks()) healthy = co_await Answer(wire::SEND);
-  if (!healthy) co_return false;
 
   uint64_t uncounted_bytes = 0;
   Instant reported = Now();
@@ -216,8 +226,11 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   };
   PayloadSummer summer(0, size_bytes);
   wire::NodeMessage end;
-  bool whole = co_await ReceivePayload(*stream_, std::move(room.bytes), summer, progress, pace);
-  pace.End();
+  auto receiving = request.in_steps()
+                       ? ReceiveInSteps(std::move(room.bytes), summer, progress, pace)
+                       : ReceivePayload(*stream_, std::move(room.bytes), summer, progress, pace);
+  bool whole = co_await std::move(receiving);
+  pace.EndTurn();
   if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
   whole = whole && end.has_write_end();
   turn_bytes_ += size_bytes;
@@ -254,22 +267,39 @@ net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {
   co_return true;
 }
 
-// The first reminder goes at once, so that the writer can give its own link's turn to another copy.
-net::Task<bool> Connection::AwaitTurn(const wire::Write& request, Pace& pace) {
-  const Instant due = Now() - FromMicros(std::min<uint64_t>(request.waited_us(), kFurthestDueMicros));
-  const Instant until = Now() + std::min(FromMicros(request.patience_us()), kLongestWait);
+// It begins with a turn.
+net::Task<bool> Connection::ReceiveInSteps(Pieces space, PayloadSummer& summer, Progress progress,
+                                           Pace& pace) {
+  const uint64_t size_bytes = SizeOf(space);
+  bool sound = true;
+  for (uint64_t offset = 0; sound && offset < size_bytes;) {
+    if (offset > 0) sound = co_await AwaitTurn(pace, Now() + kLongestWait, progress);
+    if (!sound || !pace.has_turn()) co_return false;
+    const uint64_t bytes = pace.StepOf(size_bytes - offset);
+    sound = co_await Answer(wire::SEND, bytes);
+    if (sound) sound = co_await ReceivePayload(*stream_, Slice(space, offset, bytes), summer, progress, pace);
+    offset += bytes;
+  }
+  co_return sound;
+}
+
+// The first reminder goes at once, so that the writer can give its own link's turn to another copy. A wait is
+// this node's doing, so it counts as progress.
+net::Task<bool> Connection::AwaitTurn(Pace& pace, Instant until, Progress progress) {
   for (Duration wait{};; wait = kReminderPeriod) {
-    const bool begun = co_await pace.Begin(due, std::min(Now() + wait, until));
-    if (begun || Now() >= until) co_return true;
+    const bool has_turn = co_await pace.NextTurn(std::min(Now() + wait, until));
+    if (has_turn || Now() >= until) co_return true;
+    if (progress) progress(0);
     const bool told = co_await Answer(wire::WAIT);
     if (!told) co_return false;
   }
 }
 
 // To a write, at once.
-net::Task<bool> Connection::Answer(wire::TransferStatus status) {
+net::Task<bool> Connection::Answer(wire::TransferStatus status, uint64_t step_bytes) {
   wire::NodeMessage message;
   message.mutable_write_answer()->set_status(status);
+  message.mutable_write_answer()->set_step_bytes(step_bytes);
   stream_->QueueFrame(message);
   return stream_->Flush();
 }

@@ -67,13 +67,14 @@ class Connection {
   net::Task<bool> ServeRead(const wire::Read& request);
   net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Instant began);
   net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began);
-  net::Task<bool> AwaitTurn(const wire::Write& request, Pace& pace);
+  net::Task<bool> AwaitTurn(Pace& pace, Instant until, Progress progress);
   net::Task<bool> ServeWrite(const wire::Write& request);
   net::Task<bool> Reserve(const wire::Write& request, Room& room);
+  net::Task<bool> ReceiveInSteps(Pieces space, PayloadSummer& summer, Progress progress, Pace& pace);
   net::Task<bool> RefuseWrite(const wire::Write& request);
   net::Task<bool> Flush();
 
-  net::Task<bool> Answer(wire::TransferStatus status);
+  net::Task<bool> Answer(wire::TransferStatus status, uint64_t step_bytes = 0);
   bool MayLend(uint64_t bytes) const;
   void Queue(const wire::NodeMessage& answer);
 

@@ -158,7 +158,7 @@ void Copier::Fetch(Instant now, Copy& copy) {
     };
   }
 
-  Transfer transfer{.node = source.node(), .due = now};
+  Transfer transfer{.node = source.node(), .began_at = now};
   transfer.reads.push_back(std::move(part));
   copy.transfer = mover_.Start(
       std::move(transfer),

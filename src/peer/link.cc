@@ -11,8 +11,6 @@ constexpr uint64_t kCappedSlicesPerSecond = 500;
 constexpr uint64_t kShortestSliceBytes = 32 << 10;
 // An idle link saves up this much, which makes up for timers that fire late.
 constexpr Duration kBurst = 10ms;
-// Puts a transfer that has begun before any that has not, however long that has waited.
-constexpr Duration kHeadStart = 48h;
 
 }  // namespace
 
@@ -53,48 +51,48 @@ Link::Path Link::To(bool same_host, bool own_reader) {
 
 Pace::Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal)
     : path_(path),
-      priority_(priority),
       stream_(stream),
       signal_(signal),
       place_(path.queue, priority, [signal]() mutable { signal.Raise(); }) {}
 
-net::Task<bool> Pace::Begin(Instant due, Instant until) {
-  // In line first, or the turn that ends here would go to somebody who is due later.
-  place_.Join(Now(), due);
-  End();
+net::Task<bool> Pace::NextTurn(Instant until) {
+  // In line first, or the turn that ends here would go to somebody further back.
+  place_.Join(Now(), place_time_);
+  if (turn_) turn_->End(Now(), std::exchange(moved_bytes_, 0));
+  turn_.reset();
   for (Instant now = Now(); !stream_.aborted(); now = Now()) {
-    if (std::optional<LinkQueue::Turn> turn = place_.Take(now)) turn_.emplace(*std::move(turn));
-    if (turn_ || now >= until) break;
+    if (std::optional<LinkQueue::Turn> turn = place_.Take(now)) {
+      turn_.emplace(*std::move(turn));
+      moved_bytes_ = 0;
+      place_.Leave(now);
+      co_return true;
+    }
+    if (now >= until) break;
     co_await signal_.WaitAtMost(std::min(place_.retry_at(), until) - now);
   }
-  place_.Leave(Now());
-  step_bytes_ = path_.queue.step_bytes();
-  co_return turn_.has_value();
+  co_return false;
 }
 
-net::Task<bool> Pace::Resume() { return Begin(Now() - kHeadStart, kNever); }
-
-void Pace::End() {
+void Pace::EndTurn() {
   if (turn_) turn_->End(Now(), moved_bytes_);
   turn_.reset();
-  moved_bytes_ = 0;
+  place_.Leave(Now());
+}
+
+uint64_t Pace::StepOf(uint64_t bytes) const {
+  const uint64_t step_bytes = path_.queue.step_bytes();
+  return bytes <= step_bytes * 3 / 2 ? bytes : step_bytes;
 }
 
 uint64_t Pace::slice_bytes() const {
-  uint64_t most = kLongestSliceBytes;
-  if (path_.cap != nullptr)
-    most = std::clamp(path_.cap->bytes_per_s() / kCappedSlicesPerSecond, kShortestSliceBytes, most);
-  return turn_ && priority_ == Priority::kBackground ? std::min(most, step_bytes_) : most;
+  if (path_.cap == nullptr) return kLongestSliceBytes;
+  return std::clamp(path_.cap->bytes_per_s() / kCappedSlicesPerSecond, kShortestSliceBytes,
+                    kLongestSliceBytes);
 }
 
-net::Task<bool> Pace::Await(uint64_t bytes) {
-  if (StepSpent()) {
-    const bool renewed = co_await Resume();
-    if (!renewed) co_return false;
-  }
-  const Duration wait = path_.cap != nullptr ? path_.cap->Book(Now(), bytes) : Duration::zero();
-  if (wait > 0s) co_await net::Sleep(wait);
-  co_return true;
+Duration Pace::Book(uint64_t bytes) {
+  moved_bytes_ += bytes;
+  return path_.cap != nullptr ? path_.cap->Book(Now(), bytes) : Duration::zero();
 }
 
 }  // namespace kvtarn

@@ -53,45 +53,38 @@ class Link {
   Throttle outbound_cap_;
 };
 
-// One transfer's pace. Whoever moves its bytes asks before each slice of them.
-//
-// A restore's range is one step, so it has one turn. A Put or a repair is of any length, so it needs a new
-// turn after each step. It then goes before all that have not begun: those hold no space at a node yet.
+// One transfer's turns, and its share of the operator's cap.
 class Pace {
  public:
-  // Until Begin succeeds, it takes no turns. Raise `signal` after aborting `stream`, to end a wait at once.
+  // Raise `signal` after aborting `stream`, to end a wait at once.
   Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal);
-  ~Pace() { End(); }
+  ~Pace() { EndTurn(); }
 
-  // Waits for the first turn. False if `until` comes first, or the stream is aborted.
-  net::Task<bool> Begin(Instant due, Instant until);
-  // Waits for another, after End.
-  net::Task<bool> Resume();
-  bool begun() const { return turn_.has_value(); }
-  // The far end has all the bytes.
-  void End();
+  // When a restore is due, or when background work began.
+  void SetPlace(Instant time) { place_time_ = time; }
+  // Ends the turn that it has, and waits for another. False if the stream is aborted, or if `until` comes
+  // first; it then stays in line until EndTurn.
+  net::Task<bool> NextTurn(Instant until);
+  // The far end has all the bytes of this turn.
+  void EndTurn();
+  bool has_turn() const { return turn_.has_value(); }
+  bool has_unused_turn() const { return turn_ && moved_bytes_ == 0; }
+  // How many of these bytes to move in this turn: a step, or all if they would leave only a sliver.
+  uint64_t StepOf(uint64_t bytes) const;
 
-  // The most to move before asking again, and before letting the thread's other connections run.
+  // The most to move before letting the thread's other connections run.
   uint64_t slice_bytes() const;
-  // Whether Await has anything to wait for.
-  bool capped() const { return path_.cap != nullptr; }
-  bool MustWait() const { return capped() || StepSpent(); }
-  // Before moving, or after receiving, `bytes`. False if the stream has been aborted.
-  net::Task<bool> Await(uint64_t bytes);
-  void Moved(uint64_t bytes) { moved_bytes_ += bytes; }
+  // Counts bytes that are about to be sent, or have just been received. Returns how long the cap says to
+  // wait.
+  Duration Book(uint64_t bytes);
 
  private:
-  bool StepSpent() const {
-    return turn_ && priority_ == Priority::kBackground && moved_bytes_ >= step_bytes_;
-  }
-
   const Link::Path path_;
-  const Priority priority_;
   const net::Stream& stream_;
   net::Signal signal_;
   LinkQueue::Place place_;
+  Instant place_time_{};
   std::optional<LinkQueue::Turn> turn_;
-  uint64_t step_bytes_ = 0;
   uint64_t moved_bytes_ = 0;  // In this turn.
 };
 

@@ -19,7 +19,11 @@ constexpr Duration kLongestStep = 50ms;
 constexpr uint64_t kAssumedBytesPerSecond = 1'250'000'000;
 // A turn lapses when it has taken this many times as long as it would on a full link.
 constexpr int kLateness = 3;
-// However busy the link is, background work gets one step in this many.
+// Puts background work that has begun before any that has not, however long that has waited.
+constexpr Duration kHeadStart = 48h;
+// Once background work is this old, it gets one step in so many, however busy the link is. Most bursts of
+// restores have passed by then, and have had the whole link.
+const Duration kBackgroundPatience = FromMicros(Trial("PATIENCE_MS", 1000) * 1000);
 const int kStepsPerBackgroundTurn = Trial("FLOOR", 10);
 
 Duration TimeAt(uint64_t bytes_per_s, uint64_t bytes) {
@@ -42,11 +46,12 @@ void LinkQueue::Turn::End(Instant now, uint64_t bytes) {
   queue.Changed();
 }
 
-void LinkQueue::Place::Join(Instant now, Instant due, uint64_t wanted_bytes) {
+void LinkQueue::Place::Join(Instant now, Instant time, uint64_t wanted_bytes) {
   const std::lock_guard lock(queue_.mutex_);
   queue_.Advance(now);
   wanted_bytes_ = wanted_bytes;
-  if (rank_ && rank_->first == due) return;
+  if (std::exchange(time_, time) == time && rank_) return;
+  const Instant due = priority_ == Priority::kBackground && has_had_turn_ ? queue_.now_ - kHeadStart : time;
   Line& line = queue_.lines_[Index(priority_)];
   const bool moves = rank_ && line.erase(*rank_) > 0;
   line.emplace(rank_.emplace(due, ++queue_.last_id_), this);
@@ -77,9 +82,10 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   const bool first = first_here && due <= others.traffic[Index(priority)].first_due;
 
   std::optional<Turn> turn;
-  if (first && HasRoom(priority, others)) {
+  if (first && HasRoom(place, others)) {
     turns_.push_back({++last_id_, priority, now_ + Lapse(priority)});
     ++unended_turns_;
+    place.has_had_turn_ = true;
     if (priority == Priority::kBackground) background_turn_at_ = now_;
     turn.emplace(Turn(*this, last_id_));
   } else {
@@ -95,11 +101,12 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   return turn;
 }
 
-bool LinkQueue::HasRoom(Priority priority, const LinkNotice& others) const {
+bool LinkQueue::HasRoom(const Place& place, const LinkNotice& others) const {
   const auto open = [&](Priority kind) { return TurnsOf(kind) + others.traffic[Index(kind)].turns; };
-  if (priority == Priority::kRestore) return open(Priority::kRestore) < kRestoreTurns;
+  if (place.priority_ == Priority::kRestore) return open(Priority::kRestore) < kRestoreTurns;
   const Instant last_turn_at = std::max(background_turn_at_, others.background_turn_at);
-  const bool owed = now_ - last_turn_at >= kStepsPerBackgroundTurn * StepTime();
+  const bool owed = place.time_ <= now_ - kBackgroundPatience &&
+                    now_ - last_turn_at >= kStepsPerBackgroundTurn * StepTime();
   static const uint32_t shared = Trial("SHARED", 4), local = Trial("LOCAL_SHARED", 4), bg = Trial("BG", 4),
                         local_bg = Trial("LOCAL_BG", 4);
   return open(Priority::kBackground) < (board_ ? bg : local_bg) &&
@@ -140,7 +147,7 @@ void LinkQueue::Advance(Instant now) {
 void LinkQueue::Changed() {
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
     const Line& line = lines_[Index(priority)];
-    if (!line.empty() && HasRoom(priority, {})) line.begin()->second->wake_();
+    if (!line.empty() && HasRoom(*line.begin()->second, {})) line.begin()->second->wake_();
   }
   Post();
 }

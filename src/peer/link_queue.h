@@ -91,8 +91,11 @@ class LinkQueue {
     Place(const Place&) = delete;
     ~Place() { Leave(Instant::min()); }
 
-    // Gets in line, or moves in it. `wanted_bytes` is all that the owner has yet to ask for.
-    void Join(Instant now, Instant due, uint64_t wanted_bytes = 0);
+    // Gets in line, or moves in it. `time` is when a restore is due, or when background work began: the
+    // earliest goes first. But background work that has had a turn goes before all that has not, since it
+    // holds space at a node, and takes turns with its like. `wanted_bytes` is all that a restore has yet to
+    // ask for.
+    void Join(Instant now, Instant time, uint64_t wanted_bytes = 0);
     void Leave(Instant now);
     // A turn, if this place is first and one is free. Either way it stays in line.
     std::optional<Turn> Take(Instant now);
@@ -111,6 +114,8 @@ class LinkQueue {
     const Priority priority_;
     const std::function<void()> wake_;
     std::optional<Rank> rank_;  // While in line.
+    Instant time_;
+    bool has_had_turn_ = false;
     uint64_t wanted_bytes_ = 0;
     Instant retry_at_;
     Duration time_ahead_{};
@@ -141,7 +146,7 @@ class LinkQueue {
 
   // All of these need the mutex.
   std::optional<Turn> Take(Instant now, Place& place);
-  bool HasRoom(Priority priority, const LinkNotice& others) const;
+  bool HasRoom(const Place& place, const LinkNotice& others) const;
   LinkNotice ReadOthers(Instant due);
   void Advance(Instant now);
   void Changed();

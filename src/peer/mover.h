@@ -39,9 +39,9 @@ struct Transfer {
   std::vector<ReadPart> reads;
   std::vector<WritePart> writes;
   // A write or a background read takes turns on the link (peer/link_queue.h) as its bytes move, if it is
-  // alone in its transfer and not small. This is its place in the line, and when it stops waiting, as BEHIND.
-  // A restore's range has had its turn before it is started.
-  Instant due = {};
+  // alone in its transfer and not small. The work that began first goes first. A write that has had no turn
+  // by `begin_by` ends as BEHIND. A restore's range has its turn before it is started.
+  Instant began_at = {};
   Instant begin_by = kNever;
 };
 

@@ -30,10 +30,7 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
         Front(rest, std::min(summer != nullptr ? kSliceBytes : 2 * kSliceBytes, pace.slice_bytes()));
     const uint64_t bytes = SizeOf(slice);
     if (bytes >= kBlockBytes) stream.Unwatch();
-    if (pace.MustWait()) {
-      const bool going = co_await pace.Await(bytes);
-      if (!going) co_return false;
-    }
+    if (const Duration wait = pace.Book(bytes); wait > 0s) co_await net::Sleep(wait);
     if (summer != nullptr) {
       for (const auto piece : slice) summer->Add(piece);
     }
@@ -41,7 +38,6 @@ net::Task<bool> SendPayload(net::Stream& stream, ConstPieces from, PayloadSummer
         lender != nullptr ? stream.Lend(*lender, std::move(slice)) : stream.Write(std::move(slice));
     const bool sent = co_await std::move(sending);
     if (!sent) co_return false;
-    pace.Moved(bytes);
     if (progress) progress(bytes);
     rest = Advance(rest, bytes);
     if ((turn_bytes += bytes) >= pace.slice_bytes() && !rest.empty()) {
@@ -83,11 +79,7 @@ net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& 
     }
     rest = Advance(rest, bytes);
     if (progress) progress(bytes);
-    pace.Moved(bytes);
-    if (left > 0 ? pace.MustWait() : pace.capped()) {
-      const bool going = co_await pace.Await(bytes);
-      if (!going) co_return false;
-    }
+    if (const Duration wait = pace.Book(bytes); wait > 0s) co_await net::Sleep(wait);
     if ((turn_bytes += bytes) >= pace.slice_bytes() && left > 0) {
       turn_bytes = 0;
       co_await net::Yield();
