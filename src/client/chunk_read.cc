@@ -106,7 +106,8 @@ ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) con
   return {now < source->rest_until, late ? source->node->late_at : Instant::min(), source - sources_.data()};
 }
 
-const ChunkRead::Source* ChunkRead::BestSource(Instant now, uint32_t piece, ReplicaId except) const {
+const ChunkRead::Source* ChunkRead::BestSource(Instant now, uint32_t piece,
+                                               std::optional<ReplicaId> except) const {
   const Source* best = nullptr;
   for (const Source& source : sources_) {
     if (source.piece != piece || !source.usable() || ReplicaId{source.location.replica()} == except) continue;
@@ -155,9 +156,9 @@ ChunkRead::Ranges ChunkRead::Offers(Instant now) const {
   return offers;
 }
 
-// A source that is not late takes over at once. If the only other is late too, it may merely have been busy,
-// so it gets a turn once this one has stalled; but each such move waits twice as long as the last, because
-// when all are swamped, moving only loses a place in their lines.
+// Another source takes over at once, unless it is late too or has been left before. It may merely have been
+// busy then, so it gets another try once this one has stalled. But each such move waits twice as long as the
+// last, because when all are swamped, moving only loses a place in their lines.
 bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
   if (outcome_) return false;
   const Source* other = BestSource(now, range.piece, range.replica);
@@ -170,10 +171,12 @@ bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
     if (StandingOf(now, parity) < StandingOf(now, other)) other = parity;
   }
   if (other == nullptr) return false;
-  if (!context_.nodes.IsLate(now, *other->node)) return true;
-  if (stalled < context_.settings.timing.resend * (1 << std::min(moves_, 6))) return false;
-  KVTARN_REACHED("client_tried_a_late_replica_again");
-  ++moves_;
+  if (other->was_left || context_.nodes.IsLate(now, *other->node)) {
+    if (stalled < context_.settings.timing.resend * (1 << std::min(moves_, 6))) return false;
+    KVTARN_REACHED("client_tried_a_late_replica_again");
+    ++moves_;
+  }
+  FindSource(range.replica)->was_left = true;
   return true;
 }
 

@@ -84,7 +84,8 @@ class ChunkRead {
     KnownNode* node;
     uint32_t piece;  // The parity's number is k.
     Instant lease_until = {};
-    bool listed = true;  // By the latest lookup.
+    bool listed = true;     // By the latest lookup.
+    bool was_left = false;  // For being late.
     int failures = 0;
     Instant rest_until = Instant::min();
     // What it has sent toward the present sums, and what it says that all its bytes sum to.
@@ -98,7 +99,7 @@ class ChunkRead {
   // The lower, the better the source.
   using Standing = std::tuple<bool, Instant, size_t>;
   Standing StandingOf(Instant now, const Source* source) const;
-  const Source* BestSource(Instant now, uint32_t piece, ReplicaId except = {}) const;
+  const Source* BestSource(Instant now, uint32_t piece, std::optional<ReplicaId> except = {}) const;
   bool OthersLanded(uint32_t piece, uint32_t block) const;
   bool Readable() const;
   Source* FindSource(ReplicaId replica);

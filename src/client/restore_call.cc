@@ -180,10 +180,13 @@ Instant RestoreCall::AskForRanges(Instant now) {
     if (!line.waiting) remainder.bytes -= Ask(now, *range, remainder, std::move(turn));
   }
 
-  // Waiting is worth it only if most of the time will be left for reading. Under overload that sheds whole
+  // Waiting is worth it only if much of the time will be left for reading. Under overload that sheds whole
   // restores as they arrive, and leaves the link to those that will end.
+  static const double kWaitShare = Trial("WAIT_SHARE", 0.6);
+  const Instant begin_by =
+      started_at_ + std::chrono::duration_cast<Duration>((deadline() - started_at_) * kWaitShare);
   const bool too_far_back = std::ranges::any_of(lines_, [&](const Line& line) {
-    return line.waiting && line.place.time_ahead() > (deadline() - now) / 2;
+    return line.waiting && !line.place.has_had_turn() && now + line.place.time_ahead() > begin_by;
   });
   const bool waiting = std::ranges::any_of(lines_, &Line::waiting);
   const bool shed = too_far_back || (out_of_time_ && !waiting && requests_.empty());
@@ -254,7 +257,7 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
     part.request.set_optional(optional_);
     part.request.set_waited_us(ToMicros(now - started_at_));
     part.request.set_due_us(std::chrono::duration_cast<std::chrono::microseconds>(due_ - now).count());
-    part.request.set_patience_us(ToMicros((deadline() - now) / 3));
+    part.request.set_patience_us(ToMicros((deadline() - now) / (arrived_bytes_ == 0 ? 2 : 1)));
     request->bytes += part.request.length();
     request->relayed |= range.relay;
     request->from_ssd |= range.on_ssd;

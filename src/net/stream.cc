@@ -128,6 +128,8 @@ Task<absl::Status> Stream::StartTls(TlsContext context, std::string host) {
 }
 
 Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
+  if (readiness == watch_.wait_read && std::exchange(low_water_bytes_, wake_at_bytes_) != wake_at_bytes_)
+    SetOption(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(wake_at_bytes_));
   asio::error_code error;
   if (!watch_.is_open()) watch_.assign(socket_.get(), error);
   if (error) co_return false;
@@ -138,6 +140,7 @@ Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
 }
 
 Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes) {
+  WakeAt(1);
   while (!aborted_) {
     std::string_view unread = std::string_view(input_).substr(input_begin_);
     const wire::FrameState state = wire::TakeFrame(unread, max_bytes, message);
@@ -160,6 +163,7 @@ Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t ma
 }
 
 Task<bool> Stream::Skip(uint64_t bytes) {
+  WakeAt(1);
   const uint64_t buffered = std::min<uint64_t>(bytes, input_.size() - input_begin_);
   input_begin_ += buffered;
   for (bytes -= buffered; bytes > 0 && !aborted_;) {

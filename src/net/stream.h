@@ -47,6 +47,9 @@ class Stream {
   // thread's, and so in its cache, and are valid only until the caller next suspends.
   // If little is likely to have come, `wait_first` saves the system call that would find that out.
   Task<std::span<const std::byte>> ReadSome(size_t max_bytes, bool wait_first = false);
+  // Until ReadFrame or Skip, a read that has to wait sleeps until this much has come. The peer must be
+  // sending at least as much. It makes no difference under TLS.
+  void WakeAt(size_t bytes) { wake_at_bytes_ = tls_ ? 1 : std::max<size_t>(bytes, 1); }
   // Discards the next `bytes`: on a plain connection, without copying them out of the kernel.
   Task<bool> Skip(uint64_t bytes);
 
@@ -94,6 +97,8 @@ class Stream {
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.
   std::atomic<bool> aborted_ = false;
   std::atomic<Instant> waiting_since_ = kNever;
+  size_t wake_at_bytes_ = 1;
+  size_t low_water_bytes_ = 1;  // As the kernel was last told.
   std::string input_;
   size_t input_begin_ = 0;
   std::string queued_;

@@ -150,6 +150,8 @@ void Copier::Fetch(Instant now, Copy& copy) {
   part.request.set_relay(source.relay());
   part.request.set_background(!IsFanOut(order));
   if (IsFanOut(order)) {
+    // It goes before the readers who are waiting at its source, since it is what will relieve them.
+    part.request.set_due_us(-static_cast<int64_t>(ToMicros(timing_.max_lease)));
     // Relayed bytes are unverified, which is safe since every reader verifies them for itself.
     part.on_bytes = [this, replica = &copy.reservation->replica()](uint64_t bytes, const Checksum& sum) {
       replica->payload_sum = sum;

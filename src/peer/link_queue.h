@@ -104,6 +104,7 @@ class LinkQueue {
     // due earlier will keep the link busy, which is zero until its rate is known.
     Instant retry_at() const { return retry_at_; }
     Duration time_ahead() const { return time_ahead_; }
+    bool has_had_turn() const { return has_had_turn_; }
     LinkQueue& queue() const { return queue_; }
 
    private:

@@ -1,12 +1,27 @@
 #include "peer/payload.h"
 
+#include <bit>
+
 #include "base/stream_copy.h"
+#include "net/clock.h"
+#include "peer/trial.h"
 
 namespace kvtarn {
 namespace {
 
 // Summed bytes should still be in the cache when they are sent.
 constexpr uint64_t kSliceBytes = 2 * kBlockBytes;
+
+// Behind a link, bytes come a packet at a time, and waking a thread for each costs more than copying it. So a
+// receiver sleeps for as much as has been coming in a few milliseconds. It cannot simply sleep for a fixed
+// amount: whoever watches a slow transfer would take that for a stall.
+uint64_t WorthWakingFor(uint64_t arrived_bytes, Duration elapsed) {
+  static const bool off = Trial("NO_LOWAT", 0);
+  if (off) return 0;
+  constexpr Duration kNap = 8ms;
+  return std::bit_floor(
+      std::min(kSliceBytes, arrived_bytes * ToMicros(kNap) / ToMicros(std::max(elapsed, kNap))));
+}
 
 // The first `bytes` of the pieces.
 template <typename Byte>
@@ -66,7 +81,10 @@ net::Task<bool> ReceivePayload(net::Stream& stream, Pieces into, PayloadSummer& 
                                Pace& pace, XorFilter* filter) {
   std::span rest(into);
   uint64_t turn_bytes = 0;
-  for (uint64_t left = SizeOf(into); left > 0;) {
+  const uint64_t size = SizeOf(into);
+  const Instant began = Now();
+  for (uint64_t left = size; left > 0;) {
+    stream.WakeAt(std::min(left, WorthWakingFor(size - left, Now() - began)));
     std::span<const std::byte> arrived = co_await stream.ReadSome(std::min(left, pace.slice_bytes()));
     const uint64_t bytes = arrived.size();
     if (bytes == 0) co_return false;
