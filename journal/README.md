@@ -19,6 +19,7 @@ If you read only three, read the first of each of the first three tables.
 | [launching-a-pool](launching-a-pool.md) | How is etcd brought back when none of its disks can be trusted? |
 | [credentials](credentials.md) | How does each node judge a caller without asking anyone, and what does that cost? |
 | [tenants](tenants.md) | How do many tenants share a pool, each seen and each bounded, when servers know only digests? |
+| [partial-partitions](partial-partitions.md) | What happens when a server keeps its peers, but loses its clients or its nodes? |
 | [strangers](strangers.md) | How is a peer with no credential kept from spending a server's time? |
 
 ## Speed and space

@@ -200,6 +200,13 @@ No test has ever seen a client return a wrong byte.
   a stuck leader turned clients away as `overloaded`. Leaders now report such shards as stalled, to both. The guide had also said that
   the metadata servers may share etcd's machines, which makes this the result of losing two machines. *Found by* stopping two such
   machines. *Missed by* the fault suite, which rightly excuses the outage and does not read `status` during it.
+- **A metadata server that had lost its clients or nodes, but not its peers, kept its shards,** and no whole prompt restored until
+  the cut healed. Callers now go [through another server](partial-partitions.md). *Found by* an attack from outside. *Missed by* the
+  simulator, which asked for progress only after every cut had healed, and by the fault suite, which excused a caller that had lost a
+  link. Both now have lasting partial partitions that excuse nothing.
+- **A client that heard no metadata server waited anew in every call,** and **closing one waited for a silent name server.**
+  *Found* and *missed* likewise; `tests/faults/test_partitions.py` has both.
+- **`kvtarn status` reported a rebuild whenever a node restarted,** because one flag stood for that and for a pending inventory.
 
 ## Overload and scale
 

@@ -199,7 +199,9 @@ void AddStatusCommand(Command& kvtarn) {
   AddPoolFlags(status, flags.pool);
   status.Add("--json", flags.json, "For scripts, with every counter");
   status.Add("--all", flags.all, "List every node, however many there are");
-  status.Add("--timeout", flags.patience, "A server that takes longer to answer is shown as down");
+  status.Add(
+      "--timeout", flags.patience,
+      "A server that takes longer is shown as down, unless others hear it and it answers a second try");
   // An empty name, as from a variable that is not set, must not pass for a yes.
   status.AddCustom({"--may-restart",
                     "Only say whether these servers or racks may restart now; exits 3 for no", "NAME[,...]",

@@ -14,6 +14,7 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
       logic_(settings, random_, mover_, link_.queues(), counters_),
       thread_([this] {
         pthread_setname_np(pthread_self(), "kvtarn-client");
+        loop_.TuneDialled(net::GiveUpPromptly);
         loop_.Run(*this);
       }) {}
 

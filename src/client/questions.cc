@@ -11,12 +11,14 @@ Questions::Questions(std::vector<Address> seeds, const Timing& timing, Random& r
       random_(random),
       outbox_(outbox),
       leaders_(std::move(seeds), timing, random),
+      routes_(timing, random),
       last_tag_(random.Next() >> 16) {}  // An answer to an earlier life of this client fits no question.
 
 Tag Questions::Ask(Instant now, const Key& key, Writer writer, Listener listener) {
   const Tag tag{++last_tag_};
   open_.emplace(
       tag, std::make_unique<Question>(Question{key, std::move(writer), std::move(listener), now, now, now}));
+  open_.at(tag)->asked_while_cut_off = routes_.cut_off();
   schedule_.emplace(now, tag);
   return tag;
 }
@@ -42,7 +44,8 @@ void Questions::ReportSlow(const Address& node) {
   }
 }
 
-void Questions::Receive(Instant now, const Address& from, const wire::Message& message) {
+void Questions::Receive(Instant now, const Address& connection, const wire::Message& message) {
+  const Address from = routes_.Receive(connection, message);
   refusing_.erase(from);
   if (message.has_map() && leaders_.Learn(message.map())) {
     for (auto& [tag, question] : open_) {
@@ -74,7 +77,10 @@ void Questions::Receive(Instant now, const Address& from, const wire::Message& m
   }
 }
 
-void Questions::Disconnected(Instant now, const Address& peer) {
+void Questions::Disconnected(Instant now, const Address& connection) {
+  const std::optional<Address> server = routes_.Disconnected(connection);
+  if (!server) return;
+  const Address& peer = *server;
   refusing_.try_emplace(peer, now);
   if (!open_.empty()) leaders_.Doubt(peer);
   for (auto& [tag, question] : open_) {
@@ -91,16 +97,21 @@ Instant Questions::Poll(Instant now) {
   while (!schedule_.empty() && schedule_.begin()->first <= now) {
     const Tag tag = schedule_.begin()->second;
     Question& question = *open_.at(tag);
-    Check(now, tag, question);
+    // One that was asked earlier gets the time that its caller allowed: the servers may only be paused.
+    const bool hopeless =
+        question.asked_while_cut_off && routes_.cut_off() && !KVTARN_MUTANT("cut_off_client_waits");
+    if (hopeless) KVTARN_REACHED("client_is_cut_off");
+    if (!hopeless) Check(now, tag, question);
     CheckAt(tag, question, next_check);
     // One failure proves little: a connection can time out after the cut that broke it has healed.
-    if (std::max(RefusingSince(question.sent_to), question.asked_at) < now - timing_.Failover()) {
+    if (hopeless || std::max(RefusingSince(question.sent_to), question.asked_at) < now - timing_.Failover()) {
       Deliver(now, Raw(tag), NoAnswer::kUnreachable);
       gave_up = true;
     }
   }
-  if (gave_up) return now;  // Its call needs a turn.
-  return std::min(leaders_.Poll(now, outbox_), schedule_.empty() ? kNever : schedule_.begin()->first);
+  Instant wake = gave_up ? now : leaders_.Poll(now, outbox_);  // A call that was given up on needs a turn.
+  if (!schedule_.empty()) wake = std::min(wake, schedule_.begin()->first);
+  return std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));
 }
 
 void Questions::Deliver(Instant now, uint64_t tag, Answer answer) {

@@ -9,14 +9,15 @@
 #include <variant>
 
 #include "peer/leaders.h"
+#include "peer/routes.h"
 
 namespace kvtarn::client {
 
 // Names a question; its answers repeat it. Zero is none.
 enum class Tag : uint64_t {};
 
-// The leader is shedding load, or has been stalled or has refused connections for longer than a failover
-// takes.
+// The leader is shedding load. Or it has been stalled or has refused connections for longer than a failover
+// takes, or the client was already cut off from every server when the question was asked.
 enum class NoAnswer { kOverloaded, kUnreachable };
 
 using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,
@@ -41,8 +42,8 @@ class Questions {
   // Tells every server, since each places and ranks replicas by itself.
   void ReportSlow(const Address& node);
 
-  void Receive(Instant now, const Address& from, const wire::Message& message);
-  void Disconnected(Instant now, const Address& peer);
+  void Receive(Instant now, const Address& connection, const wire::Message& message);
+  void Disconnected(Instant now, const Address& connection);
   Instant Poll(Instant now);
 
  private:
@@ -56,6 +57,7 @@ class Questions {
     Address sent_to;
     Epoch sent_in{};
     int sends = 0;  // To that leader in that epoch, without an answer.
+    bool asked_while_cut_off = false;
   };
 
   void Deliver(Instant now, uint64_t tag, Answer answer);
@@ -69,6 +71,7 @@ class Questions {
   Random& random_;
   Outbox& outbox_;
   Leaders leaders_;
+  Routes routes_;
   uint64_t last_tag_;
   absl::btree_map<Tag, std::unique_ptr<Question>> open_;
   absl::btree_set<std::pair<Instant, Tag>> schedule_;

@@ -24,6 +24,11 @@ std::string Naming(const std::vector<Server>& servers, const Test& test) {
   return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
 }
 
+bool HasDetouredCallers(const Survey::Meta& server) {
+  const auto found = server.status.counters().find("detoured_callers");
+  return found != server.status.counters().end() && found->second > 0;
+}
+
 bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
 
 // Why Puts cannot have the protection that they ask for, if that is so. They are refused rather than stored
@@ -76,6 +81,9 @@ std::vector<std::string> Problems(const Survey& survey) {
        survey.unserved_shards() == 0
            ? "etcd is out of reach. Shards keep serving, but cannot fail over."
            : "etcd is out of reach, and no shard can fail over until it is back. Bring it back first.");
+  name(Naming(survey.meta, [](const auto& m) { return m.indirect || HasDetouredCallers(m); }),
+       "out of reach of some machines, which go through another metadata server. Check the network.");
+  note(survey.attaching_shards, "shard", "still learning what a node holds. Reads and Puts go on meanwhile.");
   note(survey.short_shards, "shard", "short of an in-sync copy.");
   if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
   const auto unanswering = [&](const auto& n) { return survey.unanswering.contains(n.name()); };

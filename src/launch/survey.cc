@@ -14,10 +14,24 @@ namespace kvtarn::launch {
 namespace {
 
 constexpr size_t kMaxAskers = 256;
+// A server that others hear is alive, and its silence more likely means a lossy or a full link.
+constexpr int kSecondChance = 3;
 // A handover lasts as long as its swap in etcd, which a slow disk can hold up, and which is given up after
 // this.
 constexpr Duration kLongestHandover = 1s;
 constexpr Duration kRetakePause = 10ms;
+
+absl::Status AskServer(const Address& way, const net::Identity& identity, Duration patience,
+                       Survey::Meta& server) {
+  wire::Message question;
+  question.mutable_status_request();
+  absl::StatusOr<wire::Message> answer = net::AskMeta(way, identity, question, patience);
+  server.up = answer.ok() && answer->has_meta_status();
+  if (!server.up) return answer.status();
+  server.status = std::move(*answer->mutable_meta_status());
+  server.name = server.status.name();
+  return absl::OkStatus();
+}
 
 // Adds the servers at these addresses. Fails if every one that answered refused the credential.
 absl::Status AskServers(const std::set<std::string>& addresses, const net::Identity& identity,
@@ -27,17 +41,30 @@ absl::Status AskServers(const std::set<std::string>& addresses, const net::Ident
   std::vector<absl::Status> errors(addresses.size());
   InParallel(addresses.size(), kMaxAskers, [&](size_t i) {
     Survey::Meta& server = survey.meta[first + i];
-    wire::Message question;
-    question.mutable_status_request();
-    absl::StatusOr<wire::Message> answer = net::AskMeta(server.address, identity, question, patience);
-    errors[i] = answer.status();
-    server.up = answer.ok() && answer->has_meta_status();
-    if (server.up) server.status = std::move(*answer->mutable_meta_status());
-    server.name = server.status.name();
+    errors[i] = AskServer(server.address, identity, patience, server);
   });
   const auto refusal = std::ranges::find_if(errors, absl::IsPermissionDenied);
   const bool any_up = std::ranges::any_of(survey.meta, &Survey::Meta::up);
   return any_up || refusal == errors.end() ? absl::OkStatus() : *refusal;
+}
+
+// Asks each silent server again if another hears it: directly, and then through that other.
+void AskServersAgain(const net::Identity& identity, Duration patience, Survey& survey) {
+  const auto witness = std::ranges::find_if(survey.meta, &Survey::Meta::up);
+  if (witness == survey.meta.end() || std::ranges::all_of(survey.meta, &Survey::Meta::up)) return;
+  const Address relay = witness->address;
+  wire::Message ping;
+  ping.set_ping(true);
+  const absl::StatusOr<wire::Message> answer = net::AskMeta(relay, identity, ping, patience);
+  if (!answer.ok()) return;
+  InParallel(survey.meta.size(), kMaxAskers, [&](size_t i) {
+    Survey::Meta& server = survey.meta[i];
+    if (server.up || std::ranges::count(answer->pong().hears(), server.address) == 0) return;
+    AskServer(server.address, identity, kSecondChance * patience, server).IgnoreError();
+    if (server.up) return;
+    AskServer(Via(relay, server.address), identity, kSecondChance * patience, server).IgnoreError();
+    server.indirect = server.up;
+  });
 }
 
 wire::ShardMap NewestMap(const Survey& survey) {
@@ -101,7 +128,8 @@ void CountShards(const Reports& reports, Survey& survey) {
     uint32_t copies = 0;
     for (const std::string& name : shard.in_sync()) copies += unmatched_copies[name]-- > 0;
     survey.stalled_shards += shard.stalled();
-    survey.rebuilding_shards += !shard.takes_puts();
+    survey.rebuilding_shards += shard.rebuilding();
+    survey.attaching_shards += !shard.rebuilding() && !shard.settled();
     survey.short_shards += copies < shard.wanted_copies();
     survey.objects += shard.objects();
     survey.under_replicated += shard.under_replicated();
@@ -137,8 +165,8 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     if (!node.up()) return;
     wire::NodeMessage question;
     question.mutable_status_request();
-    const absl::StatusOr<wire::NodeMessage> answer =
-        net::AskNode(node.address(), identity, question, patience);
+    absl::StatusOr<wire::NodeMessage> answer = net::AskNode(node.address(), identity, question, patience);
+    if (!answer.ok()) answer = net::AskNode(node.address(), identity, question, kSecondChance * patience);
     const bool answered = answer.ok() && answer->node_status().name() == node.name();
     const bool slow = node.slow();  // Which the node itself does not know.
     if (answered) node = answer->node_status();
@@ -172,6 +200,7 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
     absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
     status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
     if (!status.ok()) return status;
+    AskServersAgain(identity, patience, survey);
     survey.map = NewestMap(survey);
     survey.shards = survey.map.shards_size();
     NameServers(survey.map, survey);

@@ -19,6 +19,7 @@ struct Survey {
     std::string name;  // Empty if it did not answer and no other server knows it.
     std::string address;
     bool up = false;
+    bool indirect = false;    // It answered only through another server.
     wire::MetaStatus status;  // Empty unless it is up.
   };
 
@@ -32,6 +33,7 @@ struct Survey {
   uint32_t leaderless_shards = 0;
   uint32_t stalled_shards = 0;     // Led, but answering nothing.
   uint32_t rebuilding_shards = 0;  // Led, but refusing Puts.
+  uint32_t attaching_shards = 0;   // Serving, while they take the inventory of a node that has just come.
   uint32_t short_shards = 0;       // Led, with a copy missing or out of sync.
   uint64_t objects = 0;
   uint64_t under_replicated = 0;
@@ -44,11 +46,14 @@ struct Survey {
 
   uint64_t unchecked_replicas() const;
   uint32_t unserved_shards() const { return leaderless_shards + stalled_shards; }
-  // Every shard has a leader that takes Puts, and all its copies in sync.
-  bool ready() const { return shards > 0 && unserved_shards() + rebuilding_shards + short_shards == 0; }
+  // Every shard has a leader that takes Puts and knows every node's replicas, and all its copies in sync.
+  bool ready() const {
+    return shards > 0 && unserved_shards() + rebuilding_shards + attaching_shards + short_shards == 0;
+  }
 };
 
-// Asks every server at once. One that takes longer than `patience` counts as down. Fails only for a bad
+// Asks every server at once. One that takes longer than `patience` counts as down; but if the
+// metadata servers hear it, it is first asked again, and given three times as long. Fails only for a bad
 // address or a refused credential: a pool that is wholly out of reach is a survey with nothing up.
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);

@@ -5,6 +5,9 @@
 namespace kvtarn::meta {
 namespace {
 
+// For so long after a caller last used its detour, the status counts it.
+constexpr Duration kDetourShown = 2s;
+
 bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
   return PoolId{pool} == record.id && version >= record.version;
 }
@@ -27,6 +30,8 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
   if (!shards_) return;
 
+  if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
+  if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request()) {
@@ -47,6 +52,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
 void MetaServer::Disconnected(Instant now, const Address& peer) {
   if (outcome()) return;
   replicator_.Disconnected(now, peer);
+  detoured_at_.erase(peer);
   if (shards_) shards_->Disconnected(now, peer);
 }
 
@@ -80,6 +86,8 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   replicator_.FillStatus(status);
   if (shards_) shards_->FillStatus(now, status);
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
+  (*status.mutable_counters())["detoured_callers"] = std::ranges::count_if(
+      detoured_at_, [&](const auto& entry) { return now - entry.second < kDetourShown; });
   return status;
 }
 

@@ -35,6 +35,7 @@ class MetaServer : public Actor {
   wire::ShardMap map_;
   uint64_t redirected_in_ = 0;  // A version of the record.
   uint64_t frames_shed_ = 0;
+  absl::flat_hash_map<Address, Instant> detoured_at_;  // By connection.
 };
 
 }  // namespace kvtarn::meta

@@ -173,6 +173,12 @@ std::string Replicator::Unready() const {
              : "it is not yet in sync with every shard that needs it";
 }
 
+void Replicator::ListPeersInTouch(wire::Pong& pong) const {
+  for (const ServerRecord& server : record().servers) {
+    if (server.id != peers_.self() && peers_.Responsive(server.id)) pong.add_hears(server.address);
+  }
+}
+
 void Replicator::FillStatus(wire::MetaStatus& status) const {
   status.set_name(config_.name);
   status.set_etcd_reachable(keeper_.reachable());

@@ -48,6 +48,7 @@ class Replicator {
   const PoolRecord& record() const { return keeper_.record(); }
   // Why it would be a bad time to stop the next server, or nothing.
   std::string Unready() const;
+  void ListPeersInTouch(wire::Pong& pong) const;
   void FillStatus(wire::MetaStatus& status) const;
 
  private:

@@ -36,7 +36,7 @@ void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& o
   double stalled = 0, rebuilding = 0, short_of_copies = 0, objects = 0, under_replicated = 0;
   for (const wire::MetaStatus::Shard& shard : status.leads()) {
     stalled += shard.stalled();
-    rebuilding += !shard.takes_puts();
+    rebuilding += shard.rebuilding();
     short_of_copies += static_cast<uint32_t>(shard.in_sync_size()) < shard.wanted_copies();
     objects += shard.objects();
     under_replicated += shard.under_replicated();
@@ -109,6 +109,8 @@ void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& ou
   const double up = std::ranges::count_if(status.nodes(), &wire::NodeStatus::up);
   out.Gauge("nodes", "Nodes as this server hears them. One that is absent is counted for an hour.", "state",
             {{"up", up}, {"absent", status.nodes_size() - up}});
+  out.Gauge("detoured_callers", "Clients and nodes that reach this server only through another.",
+            counters.Take("detoured_callers"));
   out.Gauge("slow_nodes", "Nodes that it steers clients away from.",
             static_cast<double>(std::ranges::count_if(status.nodes(), &wire::NodeStatus::slow)));
   out.Counter("slow_transfers", "Transfers that clients found far slower than usual.",

@@ -13,6 +13,7 @@
 #include "base/timing.h"
 #include "net/admission.h"
 #include "net/clock.h"
+#include "net/forward.h"
 #include "net/thread.h"
 #include "wire/frame.h"
 
@@ -67,7 +68,7 @@ class ActorLoop::Impl {
     admission_.emplace(std::move(listener), identity_, io_, std::bind_front(&Impl::Accept, this));
   }
 
-  void ExpectLosses() { stations_.front()->porter.ExpectLosses(); }
+  void TuneDialled(Tune tune) { stations_.front()->porter.TuneDialled(tune); }
 
   void Run(Actor& actor) {
     actor_ = &actor;
@@ -119,16 +120,25 @@ class ActorLoop::Impl {
     return *stations_.emplace_back(new Station{nullptr, io, Porter(io, identity_, inbox_)});
   }
 
-  void Accept(std::shared_ptr<Stream> stream, Rights rights) {
-    auto line = std::make_shared<Line>();
-    line->id = ++last_line_;
-    line->peer = kInboundMark + std::to_string(last_line_);
-    line->rights = std::move(rights);
+  void Accept(Caller caller) {
+    const uint64_t id = ++last_line_;
     const size_t threads = stations_.size() - 1;
-    const bool own = threads == 0 || stations_.front()->porter.size() < kOwnLines;
-    line->porter = own ? 0 : 1 + last_line_ % threads;
-    Station& station = *stations_[line->porter];
-    asio::dispatch(station.io, [&station, line, stream] { station.porter.Accept(line, stream); });
+    const Address& onward = caller.hello.forward_to();
+    const bool own = threads == 0 || (stations_.front()->porter.size() < kOwnLines && onward.empty());
+    const size_t porter = own ? 0 : 1 + id % threads;
+    Station& station = *stations_[porter];
+    if (!onward.empty()) {
+      // Only to a server that this one has itself dialled and been admitted by, which makes it a peer.
+      if (admitted_by_.contains(onward)) Spawn(station.io, Forward(station.io, std::move(caller), identity_));
+      return;
+    }
+    auto line = std::make_shared<Line>();
+    line->id = id;
+    line->peer = kInboundMark + std::to_string(id);
+    line->porter = porter;
+    line->rights = std::move(caller.rights);
+    asio::dispatch(station.io,
+                   [&station, line, stream = caller.stream] { station.porter.Accept(line, stream); });
   }
 
   // From any thread. The turn is queued behind the events that are already due, so that it takes them all.
@@ -277,7 +287,7 @@ class ActorLoop::Impl {
 ActorLoop::ActorLoop(Identity identity) : impl_(std::make_unique<Impl>(std::move(identity))) {}
 ActorLoop::~ActorLoop() = default;
 void ActorLoop::Serve(Fd listener, int threads) { impl_->Serve(std::move(listener), threads); }
-void ActorLoop::ExpectLosses() { impl_->ExpectLosses(); }
+void ActorLoop::TuneDialled(Tune tune) { impl_->TuneDialled(tune); }
 void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }
 void ActorLoop::Stop() { impl_->Stop(); }
 void ActorLoop::Post(std::function<void(Instant)> event) { impl_->Post(std::move(event)); }

@@ -14,6 +14,7 @@ namespace kvtarn::net {
 
 // A connection is opened when the actor first sends to an address, and again after it fails. What cannot be
 // sent is dropped, and the actor hears Disconnected. HOST:PORT/LABEL is one more connection to HOST:PORT.
+// An address may also be a Via, and a loop that serves passes such connections on (net/forward.h).
 class ActorLoop {
  public:
   explicit ActorLoop(Identity identity);
@@ -24,9 +25,8 @@ class ActorLoop {
   // them.
   void Serve(Fd listener, int threads);
 
-  // Before Run: the connections that it dials carry heartbeats beside payload, so they RetransmitPromptly.
-  // That does not suit a busy one, which it slows when a queue on the way suddenly fills.
-  void ExpectLosses();
+  // Before Run: applies this to each connection that it dials, once that is open.
+  void TuneDialled(Tune tune);
 
   // Drives the actor on the calling thread until Stop.
   void Run(Actor& actor);

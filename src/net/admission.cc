@@ -85,14 +85,16 @@ class Admission::Impl {
   }
 
   Task<void> Greet(std::string host, uint64_t id, std::shared_ptr<Stream> stream) {
-    const std::optional<Rights> rights = co_await Admit(*stream, identity_);
+    wire::Hello hello;
+    const std::optional<Rights> rights = co_await Admit(*stream, identity_, hello);
     {
       const std::lock_guard lock(mutex_);
       Forget(host, id);
     }
     if (!rights) co_return;
     stream->MoveTo(destination_);
-    asio::post(destination_, std::bind_front(admitted_, std::move(stream), *rights));
+    asio::post(destination_,
+               std::bind_front(admitted_, Caller{std::move(stream), std::move(hello), *rights}));
   }
 
   Task<void> KeepSweeping() {

@@ -13,10 +13,16 @@
 
 namespace kvtarn::net {
 
+struct Caller {
+  std::shared_ptr<Stream> stream;
+  wire::Hello hello;
+  Rights rights;
+};
+
 class Admission {
  public:
   // Runs on the destination's loop, to which the stream then belongs.
-  using Admitted = std::function<void(std::shared_ptr<Stream> stream, Rights rights)>;
+  using Admitted = std::function<void(Caller caller)>;
 
   // `destination` must outlive this object.
   Admission(Fd listener, Identity identity, asio::io_context& destination, Admitted admitted);

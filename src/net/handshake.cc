@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "kvtarn/limits.h"
+#include "wire/outbox.h"
 #include "wire/version.h"
 
 namespace kvtarn::net {
@@ -96,7 +97,10 @@ Task<bool> SendVerdict(Stream& stream, const google::protobuf::MessageLite& verd
 
 }  // namespace
 
-Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity) {
+Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity,
+                        uint32_t only_version) {
+  const Way way = SplitVia(address);
+  if (!way.relay.empty()) address = way.relay;
   const auto silence = [&] {
     return absl::UnavailableError(absl::StrCat("no kvtarn server answered at ", address));
   };
@@ -109,8 +113,9 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   const std::vector<std::string> tokens = identity.Tokens();
   const Credential credential = Credential::Parse(tokens.empty() ? "" : tokens.front());
   wire::Hello hello;
-  hello.set_version(wire::kProtocolVersion);
-  hello.set_oldest_version(wire::kOldestProtocolVersion);
+  hello.set_version(only_version != 0 ? only_version : wire::kProtocolVersion);
+  hello.set_oldest_version(only_version != 0 ? only_version : wire::kOldestProtocolVersion);
+  if (!way.relay.empty()) hello.set_forward_to(way.server);
   hello.set_name_space(identity.name_space);
   hello.set_scope(credential.scope);
   if (!tokens.empty()) hello.set_nonce(RandomSecret());
@@ -143,11 +148,10 @@ Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity) {
   co_return co_await stream.StartTls(*tls, no_host);
 }
 
-Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity) {
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello) {
   const absl::Status secured = co_await AcceptTls(stream, identity);
   if (absl::IsInvalidArgument(secured)) co_await Protest(stream, kTlsWanted);
   if (!secured.ok()) co_return std::nullopt;
-  wire::Hello hello;
   const bool heard = co_await stream.ReadFrame(hello, kMaxHandshakeBytes);
   if (!heard && stream.HasInput()) co_await Protest(stream, "that was not the greeting of kvtarn's protocol");
   if (!heard) co_return std::nullopt;

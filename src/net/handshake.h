@@ -16,13 +16,15 @@ namespace kvtarn::net {
 inline constexpr Duration kHandshakeTimeout = 5s;
 
 // Connects and says hello. The error is PermissionDenied if the server said no or is not to be trusted, and
-// otherwise Unavailable.
-Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity);
+// otherwise Unavailable. The address may be a Via. With `only_version`, no other is offered.
+Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity,
+                        uint32_t only_version = 0);
 
 // Starts TLS on a connection that the peer opened, if this server uses it.
 Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity);
 
-// The server's side, which begins with that. Returns what the peer may do, unless it must go.
-Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity);
+// The server's side, which begins with that. Returns what the peer may do, unless it must go, and
+// leaves its greeting in `hello`.
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello);
 
 }  // namespace kvtarn::net

@@ -8,7 +8,6 @@
 namespace kvtarn::net {
 namespace {
 
-constexpr Duration kDialTimeout = 2s;
 constexpr Duration kRedialPause = 25ms;
 constexpr Duration kSweepInterval = 500ms;
 constexpr size_t kReadBytes = 64 << 10;
@@ -33,7 +32,7 @@ void Porter::Accept(LinePtr line, std::shared_ptr<Stream> stream) {
 }
 
 void Porter::Dial(LinePtr line, std::function<void(const absl::Status&)> answered) {
-  const LinkPtr link = AddLink({std::move(line), std::make_shared<Stream>(io_), Now() + kDialTimeout});
+  const LinkPtr link = AddLink({std::move(line), std::make_shared<Stream>(io_), Now() + kHandshakeTimeout});
   Spawn(io_, RunOutbound(link, std::move(answered)));
 }
 
@@ -57,7 +56,7 @@ Task<void> Porter::RunOutbound(LinkPtr link, std::function<void(const absl::Stat
   }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
   if (!absl::IsUnavailable(dialled)) answered(dialled);
-  if (dialled.ok() && expects_losses_) RetransmitPromptly(link->stream->socket());
+  if (dialled.ok() && tune_ != nullptr) tune_(link->stream->socket());
   if (dialled.ok()) co_await ReceiveAll(link);
   recently_failed_[peer] = Now();
   Drop(*link);

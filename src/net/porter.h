@@ -36,8 +36,8 @@ class Porter {
   void Accept(LinePtr line, std::shared_ptr<Stream> stream);
   // So it does here, whatever happens. `answered` hears how the server took the handshake, if it did answer.
   void Dial(LinePtr line, std::function<void(const absl::Status&)> answered);
-  // Lines that are dialled from now on RetransmitPromptly.
-  void ExpectLosses() { expects_losses_ = true; }
+  // For the lines that are dialled from now on.
+  void TuneDialled(Tune tune) { tune_ = tune; }
 
   void Send(const Shipment& shipment);
   void HangUpAll();
@@ -71,7 +71,7 @@ class Porter {
   asio::io_context& io_;
   const Identity& identity_;
   Inbox& inbox_;
-  bool expects_losses_ = false;
+  Tune tune_ = nullptr;
   absl::flat_hash_map<uint64_t, LinkPtr> links_;
   absl::flat_hash_map<Address, Instant> recently_failed_;
 };

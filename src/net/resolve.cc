@@ -1,13 +1,78 @@
 #include "net/resolve.h"
 
+#include <netdb.h>
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "net/clock.h"
+
 namespace kvtarn::net {
 namespace {
 
-// A question to the C library cannot be taken back, so its answer may come after the asker has left.
-struct Answer {
-  Endpoints endpoints;
-  std::atomic<bool> ready = false;
+// A name server that takes longer than this is not waited for, if it has answered for the name before.
+constexpr Duration kPatience = 100ms;
+
+// The lookups of one host and port. A question to the C library cannot be taken back, so each runs on a
+// thread that nobody joins, and which shares only this.
+struct Name {
+  std::mutex mutex;
+  bool looking_up = false;
+  Endpoints endpoints;  // The latest answer.
 };
+
+// Each event loop has one, so nothing is shared with a process that this one was forked from.
+class Names : public asio::execution_context::service {
+ public:
+  static inline asio::execution_context::id id;
+  explicit Names(asio::execution_context& context) : service(context) {}
+
+  std::shared_ptr<Name> Of(const HostPort& address) {
+    const std::lock_guard lock(mutex_);
+    std::shared_ptr<Name>& name = names_[{address.host, address.port}];
+    return name ? name : name = std::make_shared<Name>();
+  }
+
+ private:
+  void shutdown() override {}
+
+  std::mutex mutex_;
+  std::map<std::pair<std::string, uint16_t>, std::shared_ptr<Name>> names_;
+};
+
+void LookUp(const std::shared_ptr<Name>& name, const HostPort& address) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  const std::lock_guard lock(name->mutex);
+  name->looking_up = false;
+  if (error != EAI_AGAIN) name->endpoints.clear();  // That one says nothing about the name.
+  if (error != 0) return;
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
+    asio::ip::tcp::endpoint& endpoint = name->endpoints.emplace_back();
+    std::memcpy(endpoint.data(), entry->ai_addr, std::min<size_t>(entry->ai_addrlen, endpoint.capacity()));
+  }
+  freeaddrinfo(found);
+}
+
+void BeginLookUp(const std::shared_ptr<Name>& name, const HostPort& address) {
+  const std::lock_guard lock(name->mutex);
+  if (name->looking_up) return;
+  try {
+    std::thread(LookUp, name, address).detach();
+    name->looking_up = true;
+  } catch (const std::system_error&) {
+    // There is no thread to be had. The latest answer stands.
+  }
+}
+
+std::optional<Endpoints> AnswerOf(Name& name, bool old_will_do) {
+  const std::lock_guard lock(name.mutex);
+  if (name.looking_up && (!old_will_do || name.endpoints.empty())) return std::nullopt;
+  return name.endpoints;
+}
 
 }  // namespace
 
@@ -16,18 +81,15 @@ Task<Endpoints> Resolve(asio::io_context& io, HostPort address, const std::atomi
   if (const auto literal = asio::ip::make_address(address.host, error); !error) {
     co_return Endpoints(1, asio::ip::tcp::endpoint(literal, address.port));
   }
-  const auto answer = std::make_shared<Answer>();
-  asio::ip::tcp::resolver resolver(io);
-  resolver.async_resolve(address.host, std::to_string(address.port),
-                         [answer](const asio::error_code&, const auto& found) {
-                           for (const auto& entry : found) answer->endpoints.push_back(entry.endpoint());
-                           answer->ready = true;
-                         });
-  for (Duration pause = 50us; !answer->ready; pause = std::min<Duration>(pause * 3 / 2, 2ms)) {
-    if (aborted) co_return Endpoints();
+  const std::shared_ptr<Name> name =
+      asio::use_service<Names>(static_cast<asio::execution_context&>(io)).Of(address);
+  BeginLookUp(name, address);
+  const Instant began = Now();
+  for (Duration pause = 50us; !aborted; pause = std::min<Duration>(pause * 3 / 2, 2ms)) {
     co_await Sleep(pause);
+    if (std::optional<Endpoints> answer = AnswerOf(*name, Now() - began > kPatience)) co_return *answer;
   }
-  co_return std::move(answer->endpoints);
+  co_return Endpoints();
 }
 
 }  // namespace kvtarn::net

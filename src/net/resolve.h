@@ -15,7 +15,8 @@ namespace kvtarn::net {
 
 using Endpoints = std::vector<asio::ip::tcp::endpoint>;
 
-// None if the name is unknown, or soon after `aborted` is set, however long the name server takes.
+// None if the name is unknown, or soon after `aborted` is set, however long the name server takes. While
+// that is silent, its last answer is used (RFC 8767). Nothing waits for it when `io` is destroyed.
 Task<Endpoints> Resolve(asio::io_context& io, HostPort address, const std::atomic<bool>& aborted);
 
 }  // namespace kvtarn::net

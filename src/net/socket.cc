@@ -106,6 +106,11 @@ void RetransmitPromptly(const Fd& socket) {
   setsockopt(socket.get(), IPPROTO_TCP, kRtoMinOption, &floor_us, sizeof floor_us);
 }
 
+void GiveUpPromptly(const Fd& socket) {
+  const int timeout_ms = 1500;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
+}
+
 void LimitReceiveBuffers(const Fd& listener, int bytes) {
   setsockopt(listener.get(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
 }

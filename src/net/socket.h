@@ -54,9 +54,15 @@ void LimitReceiveBuffers(const Fd& listener, int bytes);
 // if the host allows it. Any other choice of the host's stands.
 void PreferCubic(const Fd& socket);
 
+using Tune = void (*)(const Fd& socket);
+
 // For a connection that carries too little to reveal a lost packet by the next: has the kernel send it again
-// without doubling its pauses and, from Linux 6.15, after 50 ms instead of 200.
+// without doubling its pauses and, from Linux 6.15, after 50 ms instead of 200. That does not suit a
+// busy connection, which it slows when a queue on the way suddenly fills.
 void RetransmitPromptly(const Fd& socket);
+// For a connection that is cheap to replace: ends it after 1.5 s of retransmitting in vain. By then TCP's
+// pauses have doubled to over a second, and a new connection would find a mended network sooner.
+void GiveUpPromptly(const Fd& socket);
 
 // Lets this process open as many files as the system allows.
 void RaiseFileLimit();

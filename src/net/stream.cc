@@ -10,7 +10,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "net/clock.h"
-#include "net/resolve.h"
+#include "net/connect_race.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -25,7 +25,7 @@ void SetOption(int fd, int level, int option, int value) {
 }
 
 // A peer that has vanished is noticed within seconds if we are sending, and within a minute if not.
-void Tune(int fd) {
+void TuneAny(int fd) {
   SetOption(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
   SetOption(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -45,6 +45,8 @@ Stream::Stream(asio::io_context& io) : watch_(io) {}
 
 Stream::Stream(asio::io_context& io, Fd accepted) : Stream(io) { Adopt(std::move(accepted)); }
 
+Stream::~Stream() { Unwatch(); }
+
 void Stream::MoveTo(asio::io_context& io) {
   Unwatch();
   watch_ = decltype(watch_)(io);
@@ -53,7 +55,7 @@ void Stream::MoveTo(asio::io_context& io) {
 bool Stream::Adopt(Fd socket) {
   const std::lock_guard lock(adoption_mutex_);
   if (aborted_) return false;
-  Tune(socket.get());
+  TuneAny(socket.get());
   Unwatch();
   socket_ = std::move(socket);
   return true;
@@ -63,20 +65,23 @@ Task<bool> Stream::Connect(std::string address) {
   const auto parsed = ParseAddress(address);
   if (!parsed.ok()) co_return false;
   const auto endpoints = co_await Resolve(watch_.get_executor().context(), *parsed, aborted_);
-  for (const auto& endpoint : endpoints) {
-    Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-    PreferCubic(socket);
-    // A writer judges its progress by what the kernel takes, so the kernel must not take seconds' worth.
-    SetOption(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 512 << 10);
-    if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) continue;
-    if (!Adopt(std::move(socket))) co_return false;
-    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_write);
-    int error = 0;
-    socklen_t length = sizeof error;
-    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &length);
-    if (ready && error == 0) co_return true;
+  SetRace(std::make_unique<ConnectRace>(endpoints));
+  std::optional<Fd> winner;
+  // The race may begin an attempt, which would undo a Wake. So `aborted_` is read after it.
+  for (bool ready = true; ready && !(winner = race_->Advance()) && !aborted_;) {
+    asio::error_code error;
+    if (!watch_.is_open()) watch_.assign(race_->events().get(), error);
+    ready = !error;
+    if (ready) ready = co_await Wait(watch_.wait_read);
   }
-  co_return false;
+  SetRace(nullptr);
+  co_return winner && winner->get() >= 0 && Adopt(*std::move(winner));
+}
+
+void Stream::SetRace(std::unique_ptr<ConnectRace> race) {
+  const std::lock_guard lock(adoption_mutex_);
+  Unwatch();
+  race_ = std::move(race);
 }
 
 Task<absl::Status> Stream::StartTls(TlsContext context, std::string host) {
@@ -245,6 +250,7 @@ bool Stream::Spoiled() { return aborted_ || HasInput() || ReadAheadNow(1) != -EA
 void Stream::Abort() {
   const std::lock_guard lock(adoption_mutex_);
   aborted_ = true;
+  if (race_) race_->Wake();
   // Unlike closing, this is safe beside another thread's call on the socket, and it wakes a wait.
   if (socket_.get() >= 0) ::shutdown(socket_.get(), SHUT_RDWR);
 }

@@ -20,17 +20,20 @@
 
 namespace kvtarn::net {
 
+class ConnectRace;
+
 // One coroutine at a time uses a stream; on a single-threaded loop, one may read while another writes.
 // Operations have no time limit: whoever watches the stream calls Abort. After a failure, drop the stream.
 class Stream {
  public:
   explicit Stream(asio::io_context& io);
   Stream(asio::io_context& io, Fd accepted);
-  ~Stream() { Unwatch(); }
+  ~Stream();
 
   // Hands it to another loop. No operation may be in progress.
   void MoveTo(asio::io_context& io);
 
+  // Unlike the rest, this gives up by itself: after two seconds, not counting the name server's time.
   Task<bool> Connect(std::string address);
   // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
   // may still be told, in the clear, what is wrong.
@@ -84,6 +87,7 @@ class Stream {
  private:
   Task<bool> Wait(asio::posix::descriptor_base::wait_type readiness);
   bool Adopt(Fd socket);
+  void SetRace(std::unique_ptr<ConnectRace> race);
   // These return a count, or minus the error.
   ssize_t SendNow(std::span<const std::span<const std::byte>> pieces);
   ssize_t ReceiveNow(std::span<std::byte> into);
@@ -92,6 +96,7 @@ class Stream {
 
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
   Fd socket_;
+  std::unique_ptr<ConnectRace> race_;  // While it connects.
   std::unique_ptr<TlsSession> tls_;
   uint32_t agreed_version_ = 0;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.

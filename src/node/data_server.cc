@@ -17,8 +17,8 @@ DataServer::DataServer(SharedNode& node, Link& link, net::Workers& workers, net:
     : node_(node),
       link_(link),
       identity_(std::move(identity)),
-      admission_(std::move(listener), identity_, workers.io(), [this, &workers](auto stream, Rights rights) {
-        net::Spawn(workers.io(), Serve(std::move(stream), std::move(rights)));
+      admission_(std::move(listener), identity_, workers.io(), [this, &workers](net::Caller caller) {
+        net::Spawn(workers.io(), Serve(std::move(caller.stream), std::move(caller.rights)));
       }) {
   asio::io_context& io = workers.io();
   net::Spawn(io, Watch());

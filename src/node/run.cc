@@ -81,7 +81,7 @@ absl::Status Serve(const NodeOptions& options, std::optional<Folder> folder, std
   const bool lends = options.identity.tls_dir.empty();
   net::Workers workers(options.threads, lends ? net::Workers::Bursts::kShort : net::Workers::Bursts::kLong);
   net::ActorLoop loop(options.identity);
-  loop.ExpectLosses();
+  loop.TuneDialled(net::RetransmitPromptly);  // They carry heartbeats, beside payload.
   SharedNode* shared = nullptr;
   const auto post = [&](std::function<void(Instant)> event) {
     loop.Post([&shared, event = std::move(event)](Instant) {

@@ -30,7 +30,8 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       copier_(table_, attachments_, intake_, ssd_, inquiries_, relays_, mover, outbox(), config_.timing),
       withdrawals_(table_, attachments_, intake_, ssd_, inquiries_) {}
 
-void StorageNode::Receive(Instant now, const Address& from, const wire::Message& message) {
+void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
+  const Address from = routes_.Receive(connection, message);
   if (message.has_map() && JoinOrMatchPool(now, from, message.map())) {
     if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for attachments.
     leaders_.Learn(message.map());
@@ -177,7 +178,9 @@ void StorageNode::ReportFreed() {
   freed_.clear();
 }
 
-void StorageNode::Disconnected(Instant, const Address& peer) { leaders_.Doubt(peer); }
+void StorageNode::Disconnected(Instant, const Address& peer) {
+  if (const std::optional<Address> server = routes_.Disconnected(peer)) leaders_.Doubt(*server);
+}
 
 Instant StorageNode::Poll(Instant now) {
   intake_.Grant(now);
@@ -197,6 +200,7 @@ Instant StorageNode::Poll(Instant now) {
   if (rechecker_.Step(now)) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
+  next = std::min(next, routes_.Poll(now, leaders_.known(), outbox()));
 
   // A frame from a node names it.
   for (const auto& [peer, batch] : outbox().batches()) batch->set_node(config_.name);

@@ -15,6 +15,7 @@
 #include "node/warm_restart.h"
 #include "node/withdrawals.h"
 #include "peer/leaders.h"
+#include "peer/routes.h"
 #include "wire/histogram.h"
 
 namespace kvtarn::node {
@@ -36,7 +37,7 @@ class StorageNode final : public Actor {
   // `disk` is null for a node without an SSD.
   StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk = nullptr);
 
-  void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Receive(Instant now, const Address& connection, const wire::Message& message) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
 
@@ -90,6 +91,7 @@ class StorageNode final : public Actor {
   absl::btree_set<Address> strangers_;  // Servers whose last map was another pool's.
   KeptMemory kept_;                     // Until the node knows its pool.
   Leaders leaders_;
+  Routes routes_{config_.timing, random_};
 
   ReplicaTable table_;
   Attachments attachments_;

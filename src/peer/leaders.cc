@@ -7,6 +7,7 @@ Leaders::Leaders(std::vector<Address> seeds, const Timing& timing, Random& rando
       timing_(timing),
       random_(random),
       servers_(seeds_),
+      known_(seeds_),
       next_server_(random.Below(seeds_.size())) {}
 
 bool Leaders::Learn(const wire::ShardMap& map) {
@@ -26,6 +27,10 @@ bool Leaders::Learn(const wire::ShardMap& map) {
     *map_.mutable_servers() = map.servers();
     servers_.clear();
     for (const auto& server : map.servers()) servers_.push_back(server.address());
+    known_ = servers_;
+    for (const Address& seed : seeds_) {
+      if (std::ranges::count(known_, seed) == 0) known_.push_back(seed);
+    }
   }
   if (changed) asks_without_news_ = 0;
   return changed;
@@ -50,15 +55,10 @@ Instant Leaders::Poll(Instant now, Outbox& outbox) {
   if (now < next_ask_) return next_ask_;
   if (now - next_ask_ > 10 * timing_.resend) asks_without_news_ = 0;
 
-  // The seeds stay in the rota, in case every server that the map names has moved.
-  std::vector<Address> rota = servers_;
-  for (const Address& seed : seeds_) {
-    if (std::ranges::find(rota, seed) == rota.end()) rota.push_back(seed);
-  }
   // Skipped and not erased, which would shift the rest, so that two dead servers could take turns for ever.
-  if (!rota.empty() && rota[next_server_ % rota.size()] == doubted_) ++next_server_;
-  if (!rota.empty()) {
-    wire::MapRequest& request = *outbox.To(rota[next_server_++ % rota.size()]).mutable_map_request();
+  if (!known_.empty() && known_[next_server_ % known_.size()] == doubted_) ++next_server_;
+  if (!known_.empty()) {
+    wire::MapRequest& request = *outbox.To(known_[next_server_++ % known_.size()]).mutable_map_request();
     request.set_pool(map_.pool());
     request.set_version(map_.version());
   }

@@ -28,6 +28,9 @@ class Leaders {
   // The metadata servers that the map names; until there is one, the seeds.
   const std::vector<Address>& servers() const { return servers_; }
 
+  // Those and the seeds, which stay in case every server that the map names has moved.
+  const std::vector<Address>& known() const { return known_; }
+
   // A leader is unknown, has not answered, or says that it does not lead: ask somebody else for the map soon.
   void Doubt(const Address& leader);
   // Sends that request, at a pace that keeps a fleet from stampeding. Returns when to call again.
@@ -39,6 +42,7 @@ class Leaders {
   Random& random_;
   wire::ShardMap map_;
   std::vector<Address> servers_;
+  std::vector<Address> known_;
   bool in_doubt_ = false;
   Address doubted_;
   size_t next_server_;

@@ -12,6 +12,11 @@ google::protobuf::ArenaOptions BlockSizes() {
 
 }  // namespace
 
+Way SplitVia(const Address& address) {
+  const size_t mark = address.find('>');
+  return mark == Address::npos ? Way{address} : Way{address.substr(mark + 1), address.substr(0, mark)};
+}
+
 wire::Message& Outbox::To(const Address& peer) {
   wire::Message*& batch = by_peer_[peer];
   if (batch == nullptr) {
@@ -19,6 +24,13 @@ wire::Message& Outbox::To(const Address& peer) {
     batches_.emplace_back(peer, std::shared_ptr<wire::Message>(arenas_, batch));
   }
   return *batch;
+}
+
+wire::Message* Outbox::Readdress(const Address& peer, const Address& instead) {
+  if (by_peer_.erase(peer) == 0) return nullptr;
+  auto& [address, batch] = *std::ranges::find(batches_, peer, &Batches::value_type::first);
+  address = instead;
+  return by_peer_[instead] = batch.get();
 }
 
 Outbox::Batches Outbox::Take() {

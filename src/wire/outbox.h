@@ -17,6 +17,15 @@ namespace kvtarn {
 // HOST:PORT of a server, or the shell's opaque name for a connection that a peer opened.
 using Address = std::string;
 
+// The address of a connection to `server` that goes through `relay`. Both are metadata servers.
+inline Address Via(const Address& relay, const Address& server) { return relay + '>' + server; }
+
+struct Way {
+  Address server;
+  Address relay;  // Empty for a direct connection.
+};
+Way SplitVia(const Address& address);
+
 class Outbox {
  public:
   using Arena = google::protobuf::Arena;
@@ -25,7 +34,10 @@ class Outbox {
   // The batch that leaves for `peer` at the end of this turn. It may be lost, repeated or overtaken.
   wire::Message& To(const Address& peer);
 
-  const Batches& batches() { return batches_; }
+  // Has the batch for `peer` go to `instead`, and returns it. Null if there is none.
+  wire::Message* Readdress(const Address& peer, const Address& instead);
+
+  const Batches& batches() const { return batches_; }
   Batches Take();
 
   // For items that are made in one turn and sent in a later one. Make the item in this turn's arena, and keep

@@ -29,6 +29,10 @@ Rights::Rights(Scope scope, std::string name_space, std::string pool_token)
       tenant_digest_(Raw(HashNamespace(tenant_))),
       pool_token_(std::move(pool_token)) {}
 
+std::string Rights::Token() const {
+  return pool_token_.empty() ? "" : Credential::Derive(pool_token_, scope_.ToText()).ToToken();
+}
+
 bool Rights::RevokedBy(const std::vector<std::string>& pool_tokens) const {
   return !pool_token_.empty() && std::ranges::find(pool_tokens, pool_token_) == pool_tokens.end();
 }
@@ -56,6 +60,8 @@ bool Rights::Screen(wire::Message& batch) const {
   const auto allowed = [&](const google::protobuf::FieldDescriptor* field) {
     switch (field->number()) {
       case wire::Message::kMapRequestFieldNumber:
+      case wire::Message::kPingFieldNumber:
+      case wire::Message::kDetouredFieldNumber:
         return true;
       case wire::Message::kStatusRequestFieldNumber:
         return scope_.level == Level::kMonitor;

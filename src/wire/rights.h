@@ -19,6 +19,8 @@ class Rights {
 
   bool unlimited() const { return scope_.level == Scope::Level::kPool; }
   bool monitors() const { return scope_.level == Scope::Level::kMonitor; }
+  // The token that the peer proved, if the pool has one.
+  std::string Token() const;
   // Whether the token behind these rights is no longer among the pool's.
   bool RevokedBy(const std::vector<std::string>& pool_tokens) const;
 

@@ -79,6 +79,7 @@ class Store:
 @dataclass(frozen=True, slots=True)
 class Fault:
     """`kind` is kill, stop, pause, cut, link, slow, rot, or for a restart on another disk, wipe or rewind.
+    A metadata server in a `strand` has lost clients or nodes, but none of its peers.
     A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
 
     A target's name starts with its role: etcd, meta, store or client.

@@ -53,6 +53,8 @@ class _Lane:
             self._kinds += [self._wipe, self._rewind, self._tear, self._rot]
         if cluster.network.can_cut:
             self._kinds += [self._cut, self._cut, self._link]
+        if cluster.network.can_cut and role == "meta":
+            self._kinds += [self._strand, self._strand]
         if role == "links":
             self._kinds = [self._crawl, self._crawl, self._congest]
         self._deck = []
@@ -134,6 +136,15 @@ class _Lane:
             self._cluster.network.dropping([link]),
         ):
             self._hold()
+
+    def _strand(self, names: list[str]) -> None:
+        """The servers keep their peers and etcd. That excuses nothing, so it lasts longer than a call."""
+        callers = self._dice.choice([CLIENTS, NODES, CLIENTS + NODES, self._dice.sample(CLIENTS + NODES, 3)])
+        outward = [(name, caller) for name in names for caller in callers]
+        inward = [(caller, name) for name, caller in outward]
+        links = self._dice.choice([outward, inward, outward + inward])
+        with self._fault("strand", names), self._cluster.network.dropping(links):
+            time.sleep(self._dice.uniform(6, 10))
 
     def _crawl(self, names: list[str]) -> None:
         self._slow(names[:1], _CRAWL_MBIT_PER_S)

@@ -10,6 +10,7 @@ from pathlib import Path
 ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 if os.geteuid() != 0:
     ISOLATE.append("--map-root-user")
+ROUTER = "router"  # In a link: the process that made the network, and its children.
 _PREPARE = """
     mount -t tmpfs none /run
     ip link set lo up
@@ -21,12 +22,13 @@ def _shell(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True)
 
 
-def namespaces_are_allowed() -> bool:
+def namespaces_are_allowed(*, firewall: bool = False) -> bool:
     trial = f"""{_PREPARE}
         ip netns add x
         ip link add x type veth peer eth0 netns x
         ip rule add to 10.0.0.1 iif x blackhole
     """
+    trial += "iptables -w -A INPUT -j DROP" * firewall
     return subprocess.run([*ISOLATE, "sh", "-ec", trial], capture_output=True).returncode == 0
 
 
@@ -71,17 +73,29 @@ class Routed:
         """Silently loses what each pair's first sends to its second. None is everybody."""
         rules = []
         for sender, receiver in links:
+            if ROUTER in (sender, receiver):
+                rules.append(self._router_rule(sender, receiver))
+                continue
             sender, receiver = (self.hosts.get(name, "10.0.0.0/16") for name in (sender, receiver))
             rules += [
-                f"from {sender} to {receiver} iif {name} blackhole"
+                f"ip rule {{rule}} from {sender} to {receiver} iif {name} blackhole"
                 for name, host in self.hosts.items()
                 if sender in (host, "10.0.0.0/16")
             ]
-        _shell("\n".join(f"ip rule add {rule}" for rule in rules))
+        _shell("\n".join(rule.format(rule="add", filter="-A") for rule in rules))
         try:
             yield
         finally:
-            _shell("\n".join(f"ip rule del {rule}" for rule in rules))
+            _shell("\n".join(rule.format(rule="del", filter="-D") for rule in rules))
+
+    def _router_rule(self, sender: str, receiver: str) -> str:
+        """Routing cannot lose these silently, so the receiver's firewall does."""
+        source, where = (
+            (self.hosts[sender], [])
+            if receiver == ROUTER
+            else (self.hosts[receiver][:-1] + "1", self.enter(receiver))
+        )
+        return " ".join([*where, f"iptables -w {{filter}} INPUT -s {source} -j DROP"])
 
     @contextlib.contextmanager
     def capped(self, names: list[str], mbit_per_s: int):

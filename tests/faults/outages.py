@@ -55,7 +55,9 @@ class Outages:
             for target in fault.targets:
                 self._faults[target].append(fault)
         self._out = {
-            name: _lingering([(f.begin, f.end) for f in faults if f.kind not in ("rot", "torn", "slow")])
+            name: _lingering(
+                [(f.begin, f.end) for f in faults if f.kind not in ("rot", "torn", "slow", "strand")]
+            )
             for name, faults in self._faults.items()
         }
         self._nodes = [name for name in self._faults if name.startswith("store")]

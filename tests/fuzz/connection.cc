@@ -148,7 +148,8 @@ class LoneNode {
 
   net::Task<void> Serve(net::Fd socket) {
     const auto stream = std::make_shared<net::Stream>(io_, std::move(socket));
-    const std::optional<Rights> rights = co_await net::Admit(*stream, identity_);
+    wire::Hello hello;
+    const std::optional<Rights> rights = co_await net::Admit(*stream, identity_, hello);
     node::Connection connection(node_, link_, identity_, stream, rights.value());
     co_await connection.Serve();
   }

@@ -62,14 +62,15 @@ Nemesis::Nemesis(World& world)
       longest_(dice_.Spread(300ms, 6s)),
       keep_(dice_.Pick(kBaits)) {
   const std::pair<Fault, uint64_t> kinds[] = {
-      {&Nemesis::Crash, 10},           {&Nemesis::Pause, 8},      {&Nemesis::Isolate, 6},
-      {&Nemesis::CutLink, 8},          {&Nemesis::Partition, 3},  {&Nemesis::Clog, 3},
-      {&Nemesis::ResetConnections, 4}, {&Nemesis::Storm, 3},      {&Nemesis::DropKind, 5},
-      {&Nemesis::LoseEtcd, 6},         {&Nemesis::CrashMetas, 2}, {&Nemesis::CutAllPower, 1},
-      {&Nemesis::RecoverPool, 1},      {&Nemesis::Terminate, 3},  {&Nemesis::RestartNode, 8},
-      {&Nemesis::Retire, 2},           {&Nemesis::Drain, 3},      {&Nemesis::Damage, 4},
-      {&Nemesis::Sicken, 2},           {&Nemesis::Echo, 6},       {&Nemesis::Haunt, 6},
-      {&Nemesis::SplitMetas, 5},       {&Nemesis::DelaySwaps, 4}, {&Nemesis::Crawl, 4}};
+      {&Nemesis::StrandMeta, 6}, {&Nemesis::SplitRacks, 3},  {&Nemesis::Crash, 10},
+      {&Nemesis::Pause, 8},      {&Nemesis::Isolate, 6},     {&Nemesis::CutLink, 8},
+      {&Nemesis::Partition, 3},  {&Nemesis::Clog, 3},        {&Nemesis::ResetConnections, 4},
+      {&Nemesis::Storm, 3},      {&Nemesis::DropKind, 5},    {&Nemesis::LoseEtcd, 6},
+      {&Nemesis::CrashMetas, 2}, {&Nemesis::CutAllPower, 1}, {&Nemesis::RecoverPool, 1},
+      {&Nemesis::Terminate, 3},  {&Nemesis::RestartNode, 8}, {&Nemesis::Retire, 2},
+      {&Nemesis::Drain, 3},      {&Nemesis::Damage, 4},      {&Nemesis::Sicken, 2},
+      {&Nemesis::Echo, 6},       {&Nemesis::Haunt, 6},       {&Nemesis::SplitMetas, 5},
+      {&Nemesis::DelaySwaps, 4}, {&Nemesis::Crawl, 4}};
   while (faults_.empty()) {
     for (const auto& [fault, most] : kinds) {
       if (dice_.Chance(0.4)) faults_.insert(faults_.end(), dice_.Between(1, most), fault);
@@ -219,6 +220,33 @@ void Nemesis::Partition(Process& victim) {
     for (Process* there : sides[1]) {
       Sever(*here, *there, length);
       Sever(*there, *here, length);
+    }
+  }
+}
+
+// A metadata server keeps its peers and etcd, and loses clients or nodes, in one direction or in both.
+void Nemesis::StrandMeta(Process&) {
+  MetaHost& server = dice_.Pick(world_.metas);
+  const Duration length = Length();
+  const uint64_t ways = dice_.Between(0, 3);
+  const double share = dice_.Chance(0.5) ? 1 : 0.5;
+  for (Process* caller : world_.Callers()) {
+    if (!dice_.Chance(share)) continue;
+    if (ways != 0) Sever(server, *caller, length);
+    if (ways != 1) Sever(*caller, server, length);
+  }
+}
+
+// Clients and nodes fall into two sides, both of which keep the metadata servers.
+void Nemesis::SplitRacks(Process&) {
+  std::vector<Process*> sides[2];
+  for (Process* caller : world_.Callers()) sides[dice_.Chance(0.3)].push_back(caller);
+  const Duration length = Length();
+  const bool both_ways = dice_.Chance(0.7);
+  for (Process* here : sides[0]) {
+    for (Process* there : sides[1]) {
+      Sever(*here, *there, length);
+      if (both_ways) Sever(*there, *here, length);
     }
   }
 }

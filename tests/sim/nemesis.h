@@ -44,6 +44,8 @@ class Nemesis {
   void Isolate(Process& victim);
   void CutLink(Process& victim);
   void Partition(Process& victim);
+  void StrandMeta(Process& victim);
+  void SplitRacks(Process& victim);
   void Clog(Process& victim);
   void ResetConnections(Process& victim);
   void Storm(Process& victim);

@@ -6,8 +6,13 @@ namespace {
 constexpr Duration kRetransmission = 25ms;
 
 // As in production, a server knows a peer that called it only by a name for the connection.
-Address NameOfConnection(const Process& opener, uint32_t connection) {
-  return absl::StrCat(opener.name(), "#", connection);
+Address NameOfConnection(const Process& opener, uint32_t connection, const Process* relay) {
+  const Address name = absl::StrCat(opener.name(), "#", connection);
+  return relay != nullptr ? Via(relay->name(), name) : name;
+}
+
+Address AddressOf(const Process& server, const Process* relay) {
+  return relay != nullptr ? Via(relay->name(), server.name()) : server.name();
 }
 
 }  // namespace
@@ -31,7 +36,8 @@ Duration Network::Latency() {
 }
 
 void Network::Send(Process& from, const Address& to, std::shared_ptr<wire::Message> message) {
-  Process* receiver = Find(to);
+  const Way way = SplitVia(to);
+  Process* receiver = Find(way.server);
   if (receiver == nullptr) return;  // Such as the leader of a shard that has none.
   Packet packet{from, *receiver, from.life(), scheduler_.now(), std::move(message)};
   if (scheduler_.tracing())
@@ -40,31 +46,38 @@ void Network::Send(Process& from, const Address& to, std::shared_ptr<wire::Messa
     scheduler_.Digest(std::hash<std::string>()(to + packet.message->SerializeAsString()));
   }
 
-  packet.is_reply = to.size() > receiver->name().size();
-  Link& link = packet.is_reply ? LinkOf(*receiver, from) : LinkOf(from, *receiver);
+  packet.is_reply = way.server.size() > receiver->name().size();
+  packet.relay = Find(way.relay);
+  Link& link = packet.is_reply ? ConnectionOf(*receiver, from, packet.relay)
+                               : ConnectionOf(from, *receiver, packet.relay);
   packet.connection = link.connection;
   packet.to_life = receiver->life();
   for (const Tap& tap : on_sent) tap(packet);
-  if (packet.is_reply && (!link.open || to != NameOfConnection(*receiver, link.connection))) return;
+  if (packet.is_reply && (!link.open || to != NameOfConnection(*receiver, link.connection, packet.relay)))
+    return;
   link.open = true;
 
-  if (IsCut(from, *receiver) || (filter && !filter(packet))) return;
+  if (IsCut(from, *receiver, packet.relay) || (filter && !filter(packet))) return;
   if (scheduler_.Chance(weather.loss)) return scheduler_.Trace("  lost");
   Launch(packet);
   while (scheduler_.Chance(weather.repetition)) Launch(packet);
 }
 
-void Network::Launch(const Packet& packet) {
-  scheduler_.After(Latency(), [this, packet] { Deliver(packet); });
+void Network::Launch(const Packet& packet, Duration held_for) {
+  scheduler_.After(held_for + Latency(), [this, packet] { Deliver(packet); });
 }
 
 void Network::Deliver(const Packet& packet) {
   Process& to = packet.to;
-  if (!to.up()) {
-    const bool refused = to.powered() && !packet.is_reply && !IsCut(to, packet.from);
-    if (refused && LinkOf(packet.from, to).connection == packet.connection) Reset(packet.from, to);
+  if (Process* dead = packet.relay != nullptr && !packet.relay->up() ? packet.relay
+                      : to.up()                                      ? nullptr
+                                                                     : &to) {
+    const bool refused = dead->powered() && !packet.is_reply && !IsCut(to, packet.from, packet.relay);
+    if (refused && ConnectionOf(packet.from, to, packet.relay).connection == packet.connection)
+      Reset(packet.from, to, packet.relay);
     return;
   }
+  if (packet.relay != nullptr && !packet.relay->running()) return Launch(packet, kRetransmission);
   // A request may have waited for its connection, and so reach a later life. A reply cannot.
   to.Post(packet.is_reply ? packet.to_life : to.life(), [this, packet](Instant now) {
     if (scheduler_.tracing() && scheduler_.now() - packet.sent_at > weather.latency) {
@@ -72,9 +85,11 @@ void Network::Deliver(const Packet& packet) {
                        ToSeconds(packet.sent_at));
     }
     for (const Tap& tap : on_received) tap(packet);
-    packet.to.actor().Receive(
-        now, packet.is_reply ? packet.from.name() : NameOfConnection(packet.from, packet.connection),
-        *packet.message);
+    packet.to.actor().Receive(now,
+                              packet.is_reply
+                                  ? AddressOf(packet.from, packet.relay)
+                                  : NameOfConnection(packet.from, packet.connection, packet.relay),
+                              *packet.message);
   });
 }
 
@@ -99,11 +114,30 @@ void Network::MendAll() {
   }
 }
 
+Network::Link& Network::ConnectionOf(Process& opener, Process& server, Process* relay) {
+  return relay != nullptr ? detours_[{opener.index(), server.index(), relay->index()}]
+                          : LinkOf(opener, server);
+}
+
+bool Network::IsCut(const Process& from, const Process& to, const Process* relay) {
+  return relay != nullptr ? IsCut(from, *relay) || IsCut(*relay, to) : IsCut(from, to);
+}
+
 void Network::Reset(Process& opener, Process& server) {
-  Link& link = LinkOf(opener, server);
+  Reset(opener, server, nullptr);
+  for (const auto& [ends, link] : detours_) {
+    if (ends[0] == opener.index() && ends[1] == server.index()) Reset(opener, server, processes_[ends[2]]);
+  }
+}
+
+void Network::Reset(Process& opener, Process& server, Process* relay) {
+  Link& link = ConnectionOf(opener, server, relay);
   if (!std::exchange(link.open, false)) return;
-  if (server.powered() && !IsCut(server, opener)) Hint(opener, server.name());
-  if (opener.powered() && !IsCut(opener, server)) Hint(server, NameOfConnection(opener, link.connection));
+  const auto tells = [&](const Process& from, const Process& to) {
+    return from.powered() && (relay == nullptr || relay->powered()) && !IsCut(from, to, relay);
+  };
+  if (tells(server, opener)) Hint(opener, AddressOf(server, relay));
+  if (tells(opener, server)) Hint(server, NameOfConnection(opener, link.connection, relay));
   ++link.connection;
 }
 
@@ -111,6 +145,9 @@ void Network::Stopped(Process& process) {
   for (Process* peer : processes_) {
     Reset(process, *peer);
     Reset(*peer, process);
+  }
+  for (const auto& [ends, link] : detours_) {
+    if (ends[2] == process.index()) Reset(*processes_[ends[0]], *processes_[ends[1]], &process);
   }
 }
 

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -30,6 +32,7 @@ struct Packet {
   uint32_t connection = 0;
   bool is_reply = false;
   Process::Life to_life{};
+  Process* relay = nullptr;  // The metadata server that passes this connection's bytes on, if any.
 };
 
 class Network {
@@ -57,7 +60,7 @@ class Network {
   void Mend(const Process& from, const Process& to);
   void MendAll();
   bool IsCut(const Process& from, const Process& to) { return LinkOf(from, to).cuts > 0; }
-  // Breaks the connection that `opener` has to `server`, and tells both.
+  // Breaks the connections that `opener` has to `server`, directly or not, and tells both.
   void Reset(Process& opener, Process& server);
   // Hands over a packet that a filter kept.
   void Deliver(const Packet& packet);
@@ -78,13 +81,17 @@ class Network {
   };
 
   Link& LinkOf(const Process& from, const Process& to) { return links_[from.index()][to.index()]; }
-  void Launch(const Packet& packet);
+  Link& ConnectionOf(Process& opener, Process& server, Process* relay);
+  bool IsCut(const Process& from, const Process& to, const Process* relay);
+  void Reset(Process& opener, Process& server, Process* relay);
+  void Launch(const Packet& packet, Duration held_for = {});
   void Hint(Process& process, Address peer);
 
   Scheduler& scheduler_;
   std::vector<Process*> processes_;
   absl::flat_hash_map<Address, Process*> by_name_;
   std::vector<std::vector<Link>> links_;
+  std::map<std::array<size_t, 3>, Link> detours_;  // By opener, server and relay.
 };
 
 }  // namespace kvtarn::sim

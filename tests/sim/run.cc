@@ -22,6 +22,33 @@ void Require(World& world, const std::string& what, const std::function<bool()>&
   if (!world.Await(RecoveryBound(world.settings.timing), supervised)) world.scheduler.Fail("liveness", what);
 }
 
+// Each client and node keeps one metadata server, and may lose any of the others, in one direction or in
+// both. That must not stop the pool, however long it lasts.
+void CheckPartialPartition(World& world) {
+  Scheduler& dice = world.scheduler;
+  const auto ready = [&] { return std::ranges::all_of(world.metas, &Process::up) && world.Ready(); };
+  Require(world, "the pool does not become ready", ready);
+  for (Process* caller : world.Callers()) {
+    const MetaHost* kept = &dice.Pick(world.metas);
+    for (MetaHost& server : world.metas) {
+      if (&server == kept || dice.Chance(0.3)) continue;
+      const uint64_t ways = dice.Between(0, 3);
+      dice.Trace(caller->name(), " loses ", server.name(), " for good, in way ", ways);
+      if (ways != 0) world.network.Cut(server, *caller);
+      if (ways != 1) world.network.Cut(*caller, server);
+    }
+  }
+  world.RunFor(2 * world.settings.timing.node_absent);
+  Require(world, "nodes stay absent in a partial partition", ready);
+  for (ClientHost& client : world.clients) {
+    Require(world, client.name() + " cannot use the pool in a partial partition", [&] {
+      const Item item = world.NewItem();
+      return world.Put(client, item, 1s) == PutResult::kStored &&
+             world.Get(client, item, 1s) == StopReason::kNone;
+    });
+  }
+}
+
 }  // namespace
 
 void CheckRecovery(World& world, const std::vector<Item>& items) {
@@ -93,6 +120,7 @@ RunResult Run(uint64_t seed, const RunOptions& options) {
   workload.Stop();
 
   CheckRecovery(world, workload.items());
+  if (world.metas.size() > 1 && scheduler.Chance(0.1)) CheckPartialPartition(world);
   return {scheduler.failure(), scheduler.digest(), scheduler.events(), scheduler.now()};
 }
 

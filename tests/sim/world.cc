@@ -29,6 +29,13 @@ MetaHost* World::LeaderOf(ShardId shard) {
   return server == nullptr ? nullptr : static_cast<MetaHost*>(network.Find(server->address));
 }
 
+std::vector<Process*> World::Callers() {
+  std::vector<Process*> callers;
+  for (ClientHost& client : clients) callers.push_back(&client);
+  for (NodeHost& node : nodes) callers.push_back(&node);
+  return callers;
+}
+
 void World::Heal() {
   scheduler.Trace("all is healed");
   network.MendAll();
@@ -79,7 +86,7 @@ bool World::Ready() {
     const wire::MetaStatus status = server.Status();
     if (std::ranges::count_if(status.nodes(), &wire::NodeStatus::up) != nodes_up) return false;
     for (const auto& shard : status.leads()) {
-      ready += LeaderOf(ShardId{shard.id()}) == &server && shard.takes_puts() &&
+      ready += LeaderOf(ShardId{shard.id()}) == &server && shard.settled() &&
                static_cast<uint32_t>(shard.in_sync_size()) >= shard.wanted_copies();
     }
   }

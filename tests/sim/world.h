@@ -17,6 +17,9 @@ class World : public Stage {
   // As etcd has it. Null if that server is gone.
   MetaHost* LeaderOf(ShardId shard);
 
+  // The clients and the nodes.
+  std::vector<Process*> Callers();
+
   // Ends every fault: starts and resumes each process, and mends each link.
   void Heal();
   // R12: stops every metadata server, and recovers etcd from a backup that held this.

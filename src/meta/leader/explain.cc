@@ -82,7 +82,8 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
   status.set_objects(objects);
   status.set_under_replicated(std::min(short_records, objects));
   status.set_awaiting_repair(std::min(awaiting_repair, objects));
-  status.set_takes_puts(!leader.tenure.rebuilding() && leader.inventories.settled());
+  status.set_rebuilding(leader.tenure.rebuilding());
+  status.set_settled(!leader.tenure.rebuilding() && leader.inventories.settled());
 }
 
 }  // namespace kvtarn::meta

@@ -57,13 +57,13 @@ TEST_F(LeaderTest, ARebuildServesLookupsButFreesAndAcceptsNothingThroughItsGrace
   FailOver();
 
   Pass(timing_.grace - 1s - 1ms);
-  EXPECT_FALSE(Status().leads(0).takes_puts());
+  EXPECT_FALSE(Status().leads(0).settled());
   EXPECT_EQ(Lookup(3).outcome(), LookupAnswer::UNAVAILABLE);
   EXPECT_EQ(Claim(3, 2).outcome(), ClaimAnswer::REFUSED);
   EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::KEEP);
   EXPECT_EQ(AskVerdict(2, unpublished.targets(0)), Verdict::PENDING);
   Pass(1ms);
-  EXPECT_TRUE(Status().leads(0).takes_puts());
+  EXPECT_TRUE(Status().leads(0).settled());
   EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::FREE);
   EXPECT_EQ(AskVerdict(2, unpublished.targets(0)), Verdict::FREE);
 }

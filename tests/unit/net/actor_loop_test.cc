@@ -42,7 +42,7 @@ TEST(ActorLoop, RetransmitsPromptlyOnlyIfItExpectsLosses) {
     caller.peer = "127.0.0.1:" + std::to_string(LocalPort(listener));
     ActorLoop serving({}), calling({});
     serving.Serve(std::move(listener), 1);
-    if (expects_losses) calling.ExpectLosses();
+    if (expects_losses) calling.TuneDialled(RetransmitPromptly);
     const std::jthread threads[] = {std::jthread([&] { serving.Run(server); }),
                                     std::jthread([&] { calling.Run(caller); })};
     server.greeted.wait();

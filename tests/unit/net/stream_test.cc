@@ -5,6 +5,7 @@
 #include <netdb.h>
 
 #include <atomic>
+#include <future>
 
 namespace kvtarn::net {
 namespace {
@@ -30,6 +31,7 @@ TEST(Stream, ConnectsToAHostByItsName) {
 
 // A call cannot return until its transfers have let go of its buffers, so its deadline rests on this.
 TEST(Stream, AbortDoesNotWaitForANameServer) {
+  asked = may_answer = false;
   asio::io_context io(1);
   Stream stream(io);
   std::optional<bool> connected;
@@ -42,6 +44,20 @@ TEST(Stream, AbortDoesNotWaitForANameServer) {
   may_answer = true;
   may_answer.notify_all();
   io.run();
+}
+
+TEST(Stream, ItsLoopCanBeDestroyedWhileANameServerIsSilent) {
+  asked = may_answer = false;
+  auto closed = std::async(std::launch::async, [] {
+    asio::io_context io(1);
+    Stream stream(io);
+    std::optional<bool> connected;
+    Spawn(io, Connect(stream, std::string(kSlowName) + ":1", connected));
+    while (!asked) io.run_for(1ms);
+  });
+  EXPECT_EQ(closed.wait_for(20s), std::future_status::ready);
+  may_answer = true;
+  may_answer.notify_all();
 }
 
 }  // namespace

@@ -1,0 +1,47 @@
+# A server that some cannot reach
+
+A metadata server that kept its peers, but lost its clients or its nodes, held its shards for as long as that lasted. Only the
+servers decide who leads, and to them nothing was wrong. Since a prompt's chunks span all shards, no whole prompt restored. Every
+partition in the tests had either cut a process from everything, or healed within seconds, and the fault suite excused a client
+that had lost a link. The aim: restores whole again within 3 s, also for a lone client, and no caller able to move leaders to and fro.
+
+## The options
+
+Only the last was built.
+
+| | Why not |
+|---|---|
+| A server that hears fewer nodes than its peers gives up its shards | It does nothing for clients, which send no heartbeats. |
+| Callers report a server that they cannot reach, and enough reports move its shards | "Enough" must be one, for a lone client, and then one bad link moves leaders for everybody. Two callers that have lost different servers cannot both be satisfied. |
+| Another server forwards each request, inside its own frames to the leader | The leader would have to take the caller's rights, tenant and protocol version on trust, item by item, and a tenant's requests would share the queue that replication uses. |
+| **Another server passes a whole connection on** | It costs that server two sockets for each caller. In exchange the leader sees an ordinary connection, and none of its logic changed. |
+
+The server in the middle holds the pool's token, so it can derive the caller's, and present that. It then copies bytes.
+
+Two details matter at scale. A caller first asks whether the other server *hears* the silent one. Otherwise every death would have
+the whole fleet open connections just as the survivors take over. And a caller pings only a server that owes it an answer, so a busy
+pool sends no pings, and an idle node has every second heartbeat answered.
+
+## A client that hears no server
+
+It paid 1.2 s or more for every call, because each call found out anew. Now the client remembers, and keeps pinging in the background.
+Noticing the recovery was the harder part, since TCP's pauses double: a connection that has been retransmitting for 3 s tries next at
+6 s, and a SYN is repeated only each second or more. So a client gives up a connection after 1.5 s of retransmitting, and every
+connection is opened by racing a new attempt each 250 ms against the earlier ones (`net/connect_race`). A shorter timeout on one
+attempt would have been simpler, but could never connect through a queue that is longer than it.
+
+Closing a client waited for Asio's resolver thread, and so for the name server. Names are now looked up on threads that nobody joins.
+
+## The result
+
+`tests/faults/partitions.py`, in network namespaces on a busy machine, one run of each.
+
+| | Before | After |
+|---|---|---|
+| A server loses the client: until a prompt of 48 chunks restores | never | 0.4 to 0.8 s; 0.9 s for a new client |
+| A server loses the nodes | all five absent, and no restore whole after that | none absent, and no call failed |
+| A client hears no server: its slowest call after 3 s | its whole timeout | 4 ms |
+| Until it restores again, after three cuts | 1.38, 0.49, 0.55 s | 0.04, 0.004, 0.19 s |
+| Closing, while a name server that is given 60 s is silent | 60 s | 1 ms |
+
+A client whose only address is that of a server that it cannot reach has no way to learn of the others. Give it several.

@@ -1,0 +1,28 @@
+"""What must happen in the cases of partitions.py. The simulator's scenarios hold how soon."""
+
+import network
+import pytest
+from partitions import CASES, play
+
+pytestmark = pytest.mark.skipif(
+    not network.namespaces_are_allowed(firewall=True), reason="needs network namespaces and iptables"
+)
+
+
+@pytest.mark.parametrize("case", [case for case in CASES if case.startswith("server-")])
+def test_a_server_that_is_cut_off_from_its_callers_is_reached_through_another(case):
+    seen = play(case)
+    assert seen["seconds_until_served"] is not None, seen
+    assert seen["new_client_restores"], seen
+    assert any(problem.startswith("meta-a: out of reach") for problem in seen["problems"]), seen
+    assert seen["seconds_until_healthy"] is not None, seen
+
+
+def test_a_client_that_hears_no_server_does_not_wait_for_one_and_recovers():
+    seen = play("client-hears-no-server")
+    assert seen["reasons"] == ["unavailable"], seen  # A call that waited would time out.
+    assert None not in seen["seconds_until_restored"], seen
+
+
+def test_closing_a_client_does_not_wait_for_a_silent_name_server():
+    assert play("silent-name-server")["close_s"] < 30  # The C library waits for twice that.

@@ -1,0 +1,163 @@
+// Partitions that last, and that leave every server running and in touch with its peers.
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class Partition : public Scenario {
+ protected:
+  enum class Ways { kBoth, kToServer, kFromServer };
+
+  // With a prompt that has chunks on every server's shards.
+  void BootWithPrompt(uint32_t metas = 3) {
+    Boot({.metas = metas, .shards = 6, .memory_bytes = 1'000'000});
+    RunFor(5s);  // Leaders even out.
+    while (prompt_.size() < 32) prompt_.push_back(Saved());
+    epochs_ = Epochs();
+  }
+
+  void Cut(const Processes& callers, const Process& server, Ways ways = Ways::kBoth) {
+    for (const Process* caller : callers) {
+      if (ways != Ways::kFromServer) world().network.Cut(*caller, server);
+      if (ways != Ways::kToServer) world().network.Cut(server, *caller);
+    }
+  }
+
+  Processes Nodes() {
+    Processes nodes;
+    for (NodeHost& node : world().nodes) nodes.push_back(&node);
+    return nodes;
+  }
+
+  // Whether the whole prompt is restored, within the timeout.
+  bool Restores(Duration timeout, size_t by = 0) {
+    std::optional<ReadResult> result;
+    client(by).Restore(prompt_, timeout, [&](ReadResult ended) { result = ended; });
+    RunUntil([&] { return result.has_value(); });
+    return result->count == prompt_.size();
+  }
+
+  void ExpectServiceFor(Duration duration, size_t clients = 1) {
+    for (const Time end = Now() + duration; Now() < end; RunFor(70ms)) {
+      for (size_t by = 0; by < clients; ++by) ASSERT_TRUE(Restores(50ms, by));
+      ASSERT_EQ(Put(world().NewItem(), 50ms), PutResult::kStored);
+    }
+    EXPECT_EQ(Epochs(), epochs_) << "a leader moved";
+  }
+
+  std::vector<Epoch> Epochs() {
+    std::vector<Epoch> epochs;
+    for (const meta::ShardRecord& each : world().etcd.record().shards) epochs.push_back(each.epoch);
+    return epochs;
+  }
+  Time Now() { return world().scheduler.now(); }
+  static uint64_t Detoured(const MetaHost& server) {
+    return server.Status().counters().at("detoured_callers");
+  }
+
+  std::vector<Item> prompt_;
+  std::vector<Epoch> epochs_;
+};
+
+TEST_F(Partition, ServerLosesItsClients) {
+  BootWithPrompt();
+  for (const Ways ways : {Ways::kBoth, Ways::kToServer, Ways::kFromServer}) {
+    Cut({&client(0), &client(1)}, leader(), ways);
+    ASSERT_TRUE(Restores(1s));
+    ExpectServiceFor(5s);
+    EXPECT_EQ(Detoured(leader()), 1);
+
+    world().network.MendAll();
+    ExpectServiceFor(3s);
+    EXPECT_EQ(Detoured(leader()), 0);
+  }
+}
+
+TEST_F(Partition, ServerLosesItsNodesAndNeverMissesOne) {
+  BootWithPrompt();
+  for (const Ways ways : {Ways::kBoth, Ways::kToServer, Ways::kFromServer}) {
+    Cut(Nodes(), leader(), ways);
+    for (const Time end = Now() + 2s; Now() < end; RunFor(20ms)) ASSERT_TRUE(Restores(50ms));
+    ExpectServiceFor(15s);
+    EXPECT_EQ(Detoured(leader()), Nodes().size());
+    world().network.MendAll();
+    RunFor(3s + 90ms);  // So that each cut falls at another point between two heartbeats.
+    EXPECT_EQ(Detoured(leader()), 0);
+  }
+}
+
+TEST_F(Partition, ClientsThatLoseDifferentServersMoveNoLeader) {
+  BootWithPrompt();
+  Cut({&client(0)}, world().metas[0]);
+  Cut({&client(0), &client(1)}, world().metas[1]);
+  Cut({&client(1)}, world().metas[2]);
+  ASSERT_TRUE(Restores(2s, 0));
+  ASSERT_TRUE(Restores(2s, 1));
+  ExpectServiceFor(20s, 2);
+}
+
+TEST_F(Partition, DetourOutlivesTheServerThatItWentThrough) {
+  BootWithPrompt(4);
+  MetaHost& stranded = leader();
+  Cut(world().Callers(), stranded);
+  ASSERT_TRUE(Restores(1s));
+  for (Process* relay : MetasBut({&stranded})) {
+    relay->CutPower();
+    EXPECT_TRUE(Restores(3s));
+    relay->Start();
+    RunFor(5s);
+  }
+}
+
+TEST_F(Partition, NobodyLooksForAWayToADeadServer) {
+  BootWithPrompt();
+  size_t detours = 0, to_dead = 0;
+  MetaHost& dead = leader();
+  Hold([&](const Packet& packet) {
+    detours += packet.relay != nullptr;
+    to_dead += &packet.from == &client() && &packet.to == &dead;
+    return false;
+  });
+  dead.CutPower();
+  EXPECT_TRUE(Restores(1s));
+  RunFor(3s);
+  to_dead = 0;
+  RunFor(10s);
+  EXPECT_EQ(detours, 0);
+  EXPECT_EQ(to_dead, 0);
+  StopHolding();
+}
+
+TEST_F(Partition, ClientThatHearsNoServerFailsAtOnceAndSoonRecovers) {
+  BootWithPrompt();
+  // Whether or not it goes on calling meanwhile.
+  for (const Duration first_timeout : {3000ms, 1ms}) {
+    Separate({&client()}, Metas());
+    const Time cut_at = Now();
+    EXPECT_FALSE(Restores(first_timeout));
+    RunFor(cut_at + 3s - Now());
+    for (int calls = 0; calls < 20; ++calls, RunFor(1s)) {
+      const Time began = Now();
+      EXPECT_EQ(Get(prompt_[0]), StopReason::kUnavailable);
+      EXPECT_EQ(Put(world().NewItem()), PutResult::kRefused);
+      ASSERT_LT(Now() - began, 1ms);
+    }
+    world().network.MendAll();
+    RunFor(400ms);
+    EXPECT_TRUE(Restores(50ms));
+  }
+}
+
+TEST_F(Partition, ClientThatWasPausedDoesNotThinkItselfCutOff) {
+  BootWithPrompt();
+  Separate({&client()}, Metas());
+  EXPECT_FALSE(Restores(1ms));
+  client().Pause();
+  world().network.MendAll();
+  RunFor(10s);
+  client().Resume();
+  EXPECT_TRUE(Restores(50ms));
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
