@@ -14,12 +14,12 @@ constexpr uint64_t kLeastRangeBytes = 1 << 20;
 // All of a transfer's requests are sent before any answer is read, so they must fit in the socket's buffer.
 constexpr size_t kMostRangesPerTransfer = 128;
 // Including those that hold no turn, because they are small or late.
-constexpr size_t kMostTransfers = 4 * LinkQueue::kRestoreTurns;
+const size_t kMostTransfers = 4 * LinkQueue::kRestoreTurns;
 // A restore spreads its ranges: it gives a node more than a few only if no other has any to send, and a node
 // that is late never. Even then it leaves some turns, with which the next restore fills the link if that node
 // cannot.
-constexpr size_t kFewAtANode = 2;
-constexpr size_t kMostAtANode = LinkQueue::kRestoreTurns - kFewAtANode;
+const size_t kFewAtANode = Trial("FEW", 2);
+const size_t kMostAtANode = Trial("MOST", 6);
 // How many chunks it looks through for a node that is free. What is read far ahead may come to nothing.
 constexpr size_t kLookahead = 64;
 

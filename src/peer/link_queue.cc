@@ -103,7 +103,7 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
 
 bool LinkQueue::HasRoom(const Place& place, const LinkNotice& others) const {
   const auto open = [&](Priority kind) { return TurnsOf(kind) + others.traffic[Index(kind)].turns; };
-  if (place.priority_ == Priority::kRestore) return open(Priority::kRestore) < kRestoreTurns;
+  if (place.priority_ == Priority::kRestore) return open(Priority::kRestore) < trial_turns;
   const Instant last_turn_at = std::max(background_turn_at_, others.background_turn_at);
   const bool owed = place.time_ <= now_ - kBackgroundPatience &&
                     now_ - last_turn_at >= kStepsPerBackgroundTurn * StepTime();

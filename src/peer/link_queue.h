@@ -24,6 +24,7 @@
 
 #include "base/time.h"
 #include "peer/link_rate.h"
+#include "peer/trial.h"
 
 namespace kvtarn {
 
@@ -61,7 +62,7 @@ class NoticeBoard {
 // Thread-safe. It must outlive its places and turns.
 class LinkQueue {
  public:
-  static constexpr uint32_t kRestoreTurns = 8;
+  static inline const uint32_t kRestoreTurns = Trial("TURNS", 8);
   // Background work begins a turn only while fewer than this many are open, of either priority.
   static constexpr uint32_t kBackgroundTurns = 4;
 
@@ -159,6 +160,11 @@ class LinkQueue {
   Duration Lapse(Priority priority) const;
 
   NoticeBoard* const board_;
+
+ public:
+  uint32_t trial_turns = kRestoreTurns;
+
+ private:
   mutable std::mutex mutex_;
   Instant now_{};
   std::array<Line, 2> lines_;    // By priority.
