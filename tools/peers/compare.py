@@ -62,12 +62,15 @@ def congestion_control(args) -> str:
 
 def mooncake(args, placement: str) -> tuple[list, dict]:
     master = f"{'127.0.0.1' if args.loopback else '10.0.0.1'}:{MOONCAKE_PORT}"
-    meta = f"{PACKAGES}/mooncake/mooncake_master --rpc_port={MOONCAKE_PORT} {' '.join(MOONCAKE_MASTER_FLAGS)}"
+    meta = f"{PACKAGES}/mooncake/mooncake_master --rpc_port={MOONCAKE_PORT} {' '.join(MOONCAKE_MASTER_FLAGS + args.mooncake_flag)}"
     node = f"{sys.executable} {HERE}/mooncake_peer.py {master} $CAPACITY $INDEX"
     flags = ["--store", BUILD / "tools/peers/mooncake.so", "--address", master]
     flags += ["--start", f"meta={then_ready(MOONCAKE_PORT)} exec {meta}"]
     flags += ["--start", f"node={congestion_control(args)} exec {node}"]
-    return flags, MOONCAKE_VARIABLES | {"PLACEMENT": placement}
+    return flags, MOONCAKE_VARIABLES | {
+        "PLACEMENT": placement,
+        "CALLS": str(args.mooncake_calls or (8 if args.loopback else 2)),
+    }
 
 
 def redis(args) -> tuple[list, dict]:
@@ -153,6 +156,8 @@ def parse_args():
     parser.add_argument("--nodes", type=int, default=8, help="servers")
     parser.add_argument("--loopback", action="store_true", help="give them no links")
     parser.add_argument("--congestion-control", default="cubic", help="of Mooncake's and Redis's servers")
+    parser.add_argument("--mooncake-calls", type=int, help="restores that each of its clients has in flight")
+    parser.add_argument("--mooncake-flag", action="append", default=[], help="for its master")
     parser.add_argument("--out", type=Path, help="append each run's report to this file, one a line")
     args, replay_flags = parser.parse_known_args()
     args.replay_flags = replay_flags

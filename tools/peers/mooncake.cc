@@ -1,6 +1,8 @@
 // Mooncake Store. Its wheel has only a Python API, so this embeds Python and calls mooncake_peer.py, which
 // must be on PYTHONPATH. Only addresses pass through Python, and the wheel releases the GIL while bytes move.
 #include <Python.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <cstdlib>
 
@@ -11,8 +13,8 @@ namespace kvtarn::bench {
 namespace {
 
 // Calls in flight, of each kind. Its calls block, and a restore must never wait for a thread behind
-// publishes.
-constexpr int kThreads = 8;
+// publishes. Few at once put the restores in order; many fill a link that is not the limit.
+int Calls() { return std::atoi(std::getenv("CALLS")); }
 
 PyObject* OrDie(PyObject* result) {
   if (result != nullptr) return result;
@@ -55,6 +57,8 @@ class Mooncake : public Store {
  private:
   static void RunOn(Lanes& lanes, std::function<void()> work) {
     const auto job = [work = std::move(work)](int) {
+      // A call spins until its transfers end, which must not take a core from the threads that move them.
+      setpriority(PRIO_PROCESS, gettid(), 10);
       work();
       return true;
     };
@@ -84,8 +88,8 @@ class Mooncake : public Store {
   }
 
   PyObject* client_;
-  Lanes restores_{kThreads};
-  Lanes publishes_{kThreads};
+  Lanes restores_{Calls()};
+  Lanes publishes_{Calls()};
 };
 
 }  // namespace
