@@ -92,15 +92,15 @@ def capped(_) -> None:
         count = prompt_bytes // chunk
         # Each is published and later restored once. The last only pushes the others out of memory.
         order = [*range(prompts + 1), *range(prompts)]
-        with tempfile.NamedTemporaryFile("w") as trace, tempfile.NamedTemporaryFile("r") as table:
+        with tempfile.TemporaryDirectory() as folder, open(f"{folder}/trace", "w") as trace:
             for i, prompt in enumerate(order):
                 ids = list(range(prompt * count, (prompt + 1) * count))
                 request = {"timestamp": i, "hash_ids": ids, "chunk_bytes": chunk, "client": 0}
                 print(json.dumps(request), file=trace, flush=True)
             fleet = ["--scale=1", f"--link={link_gbit_per_s}", "--memory=24MB", "--ssd=400MB", "--replicas=1"]
-            load = ["--load=0.75", f"--disk-rate={disk_bytes_per_s:.0f}", "--requests", table.name]
+            load = ["--load=0.75", f"--disk-rate={disk_bytes_per_s:.0f}", "--requests", f"{folder}/table"]
             run("bench", "replay", trace.name, *fleet, *load, timeout=600)
-            rows = [row for row in csv.DictReader(table) if int(row["restored"]) > 0]
+            rows = [row for row in csv.DictReader(Path(folder, "table").open()) if int(row["restored"]) > 0]
         disks_ms = [1e3 * int(row["restored_bytes"]) / (8 * disk_bytes_per_s) for row in rows]
         shares = [
             round(max(disk_ms, float(row["link_limit_ms"])) / float(row["wait_ms"]), 2)

@@ -26,7 +26,7 @@ MOONCAKE_VARIABLES = {
 }
 MOONCAKE_MASTER_FLAGS = [
     "--default_kv_lease_ttl=2000",
-    "--eviction_high_watermark_ratio=0.95",
+    "--eviction_high_watermark_ratio=0.92",
     "--eviction_ratio=0.02",
     "--enable_metric_reporting=false",
 ]
@@ -62,14 +62,15 @@ def congestion_control(args) -> str:
 
 def mooncake(args, placement: str) -> tuple[list, dict]:
     master = f"{'127.0.0.1' if args.loopback else '10.0.0.1'}:{MOONCAKE_PORT}"
-    meta = f"{PACKAGES}/mooncake/mooncake_master --rpc_port={MOONCAKE_PORT} {' '.join(MOONCAKE_MASTER_FLAGS + args.mooncake_flag)}"
+    settings = " ".join(MOONCAKE_MASTER_FLAGS + args.mooncake_flag)
+    meta = f"{PACKAGES}/mooncake/mooncake_master --rpc_port={MOONCAKE_PORT} {settings}"
     node = f"{sys.executable} {HERE}/mooncake_peer.py {master} $CAPACITY $INDEX"
     flags = ["--store", BUILD / "tools/peers/mooncake.so", "--address", master]
     flags += ["--start", f"meta={then_ready(MOONCAKE_PORT)} exec {meta}"]
     flags += ["--start", f"node={congestion_control(args)} exec {node}"]
     return flags, MOONCAKE_VARIABLES | {
         "PLACEMENT": placement,
-        "CALLS": str(args.mooncake_calls or (8 if args.loopback else 2)),
+        "CALLS": str(args.mooncake_calls or (8 if args.loopback else 4)),
     }
 
 
