@@ -26,6 +26,7 @@ Task<void> Exchange(Stream& stream, const Address& server, const Identity& ident
   bool answered = co_await stream.Flush();
   if (answered) answered = co_await stream.ReadFrame(answer, wire::kMaxFrameBytes);
   if (answered) {
+    if constexpr (std::is_same_v<Message, wire::Message>) answer.set_agreed_version(stream.agreed_version());
     outcome = std::move(answer);
   } else {
     outcome = absl::UnavailableError(absl::StrCat(server, " hung up without an answer"));
