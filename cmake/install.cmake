@@ -21,6 +21,7 @@ install(EXPORT kvtarn NAMESPACE kvtarn:: FILE kvtarn-config.cmake DESTINATION ${
 install(FILES ${PROJECT_BINARY_DIR}/kvtarn-config-version.cmake DESTINATION ${package_folder})
 install(FILES deploy/systemd/kvtarn-meta.service deploy/systemd/kvtarn-node.service
         DESTINATION lib/systemd/system)
+install(FILES deploy/systemd/kvtarn.sysusers DESTINATION lib/sysusers.d RENAME kvtarn.conf)
 install(DIRECTORY deploy/monitoring TYPE DOC)
 install(FILES LICENSE docs/monitoring.md docs/operations.md docs/settings.md deploy/systemd/meta.toml deploy/systemd/node.toml
         TYPE DOC)
@@ -31,6 +32,7 @@ set(CPACK_PACKAGE_CONTACT "The kvtarn authors")
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/systemd/postinst)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)

@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
   AddStatusCommand(kvtarn);
   AddObjectCommands(kvtarn);
   AddAdminCommands(kvtarn);
+  AddRollCommand(kvtarn);
   AddMetaCommand(kvtarn);
   AddNodeCommand(kvtarn);
   kvtarn.Subcommand("bench", "Measure a pool");  // For the help alone.

@@ -35,7 +35,7 @@ absl::Status Serve(MetaFlags& flags) {
 void AddMetaCommand(Command& kvtarn) {
   Command& command = kvtarn.Subcommand("meta", "Run one metadata server");
   auto& flags = command.Keep<MetaFlags>();
-  flags.server.listen = "127.0.0.1:7001";
+  flags.server.listen = kDefaultMetaAddress;
   AddServerFlags(command, flags.server);
   AddEtcdFlags(command, flags.options.etcd);
   meta::MetaConfig& config = flags.options.config;

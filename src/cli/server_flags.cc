@@ -39,12 +39,6 @@ bool IsLoopback(const std::string& host) {
          (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string::npos);
 }
 
-std::string HostName() {
-  char name[256] = {};
-  gethostname(name, sizeof(name) - 1);
-  return name;
-}
-
 absl::Status CheckCredentials(const net::Identity& identity) {
   for (const std::string& token : identity.Tokens()) {
     if (!Credential::Parse(token).scope.empty()) {
@@ -81,6 +75,12 @@ absl::Status Check(const ServerFlags& flags) {
 }
 
 }  // namespace
+
+std::string HostName() {
+  char name[256] = {};
+  gethostname(name, sizeof(name) - 1);
+  return name;
+}
 
 void AddServerFlags(Command& command, ServerFlags& flags) {
   command.ReadsSettings();

@@ -12,6 +12,8 @@
 
 namespace kvtarn::cli {
 
+inline constexpr char kDefaultMetaAddress[] = "127.0.0.1:7001";
+
 struct ServerFlags {
   std::string name;
   std::string listen;  // Set the role's default before AddServerFlags.
@@ -21,6 +23,9 @@ struct ServerFlags {
   bool insecure = false;
   net::Identity identity;
 };
+
+// A server's name, unless it is given one.
+std::string HostName();
 
 // Also makes every option of the command a setting: see Command::ReadsSettings.
 void AddServerFlags(Command& command, ServerFlags& flags);

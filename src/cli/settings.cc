@@ -69,6 +69,15 @@ absl::Status ReadKey(const std::string& key, const toml::node& value, const std:
                       meant.empty() ? "see --help" : "did you mean '" + meant + "'?"));
 }
 
+absl::StatusOr<toml::table> ParseFile(const std::string& path) {
+  try {
+    return toml::parse_file(path);
+  } catch (const toml::parse_error& error) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s:%d: %s", path, error.source().begin.line, std::string(error.description())));
+  }
+}
+
 }  // namespace
 
 std::string VariableOf(const Option& option) {
@@ -93,15 +102,19 @@ absl::Status ReadVariables(std::list<Option>& options) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::map<std::string, std::string>> ReadConfigValues(const std::string& path) {
+  const absl::StatusOr<toml::table> table = ParseFile(path);
+  KVTARN_TRY(table.status());
+  std::map<std::string, std::string> values;
+  for (const auto& [key, value] : *table)
+    values[absl::StrReplaceAll(std::string(key.str()), {{"_", "-"}})] = AsText(value);
+  return values;
+}
+
 absl::Status ReadConfigFile(const std::string& path, std::list<Option>& options) {
-  toml::table table;
-  try {
-    table = toml::parse_file(path);
-  } catch (const toml::parse_error& error) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("%s:%d: %s", path, error.source().begin.line, std::string(error.description())));
-  }
-  for (const auto& [key, value] : table) {
+  const absl::StatusOr<toml::table> table = ParseFile(path);
+  KVTARN_TRY(table.status());
+  for (const auto& [key, value] : *table) {
     const std::string place = absl::StrCat(path, ":", key.source().begin.line);
     KVTARN_TRY(ReadKey(std::string(key.str()), value, place, options));
   }

@@ -1,7 +1,10 @@
 // Where an option's value comes from when its flag is absent: a KVTARN_* variable, or a TOML file.
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <list>
+#include <map>
 #include <set>
 #include <string>
 
@@ -18,6 +21,9 @@ absl::Status SetOption(Option& option, const std::string& text, const std::strin
 // Both leave alone the options that already have a value.
 absl::Status ReadVariables(std::list<Option>& options);
 absl::Status ReadConfigFile(const std::string& path, std::list<Option>& options);
+
+// Each key of such a file, with its value as it would follow the flag.
+absl::StatusOr<std::map<std::string, std::string>> ReadConfigValues(const std::string& path);
 
 // Fails if a KVTARN_* variable is nearly one of `known`. Any other stranger only gets a warning, because
 // other software sets such variables too: Kubernetes does, for every service whose name begins "kvtarn".

@@ -10,6 +10,8 @@
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
+#include "cli/server_flags.h"
+#include "cli/settings.h"
 #include "cli/table.h"
 #include "launch/problems.h"
 #include "launch/restart_check.h"
@@ -170,6 +172,21 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   return objection->empty() ? absl::OkStatus() : absl::UnavailableError("");
 }
 
+// For a service manager, which knows a server only by its settings file.
+absl::Status AskAboutServer(const std::string& config_file, StatusFlags& flags) {
+  absl::StatusOr<std::map<std::string, std::string>> read = ReadConfigValues(config_file);
+  KVTARN_TRY(read.status());
+  std::map<std::string, std::string>& settings = *read;
+  flags.may_restart = settings["name"].empty() ? HostName() : settings["name"];
+  flags.pool.tls_dir = settings["tls-dir"];
+  // A node's file lists metadata servers. A metadata server is asked itself.
+  for (const char* key : {"address", "advertise", "listen"}) {
+    if (flags.pool.address.empty()) flags.pool.address = settings[key];
+  }
+  if (flags.pool.address.empty()) flags.pool.address = kDefaultMetaAddress;
+  return absl::OkStatus();
+}
+
 absl::Status ShowStatus(StatusFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   if (!flags.may_restart.empty()) return AnswerMayRestart(flags);
@@ -209,6 +226,8 @@ void AddStatusCommand(Command& kvtarn) {
                       flags.may_restart = names;
                       return names.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
                     }});
+  status.AddCustom({"--may-restart-config", "The same for the server that has this --config, in its pool",
+                    "FILE", "", [&flags](const std::string& file) { return AskAboutServer(file, flags); }});
   status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
   status.Run([&flags] { return ShowStatus(flags); });
 }

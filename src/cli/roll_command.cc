@@ -1,0 +1,169 @@
+// roll: restarts a whole pool as fast as is safe, by a command of the operator's.
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <map>
+#include <thread>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "cli/commands.h"
+#include "cli/pool_flags.h"
+#include "launch/problems.h"
+#include "launch/restart_check.h"
+#include "net/clock.h"
+
+namespace kvtarn::cli {
+namespace {
+
+using launch::Survey;
+using Names = std::set<std::string>;
+
+constexpr Duration kPollInterval = 500ms;
+
+struct RollFlags {
+  PoolFlags pool;
+  std::string command;
+  Duration timeout = 15min;
+  bool nodes_only = false;
+};
+
+// Servers that might restart together: one metadata server, the nodes of one rack, or one node of none.
+struct Group {
+  std::string role;
+  Names names;
+};
+
+std::vector<Group> Groups(const Survey& survey) {
+  std::vector<Group> groups;
+  for (const Survey::Meta& server : survey.meta) groups.push_back({"meta", {server.name}});
+  std::map<std::string, Names> racks;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (node.rack().empty()) {
+      groups.push_back({"node", {node.name()}});
+    } else {
+      racks[node.rack()].insert(node.name());
+    }
+  }
+  for (const auto& [rack, names] : racks) groups.push_back({"node", names});
+  return groups;
+}
+
+Names Serving(const Survey& survey) {
+  Names names;
+  for (const Survey::Meta& server : survey.meta) {
+    if (server.up) names.insert(server.name);
+  }
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (node.up() && node.unattached_shards() == 0) names.insert(node.name());
+  }
+  return names;
+}
+
+// Surveys the pool until `lack` finds nothing to say, and returns that survey.
+absl::StatusOr<Survey> Await(const RollFlags& flags, const std::function<std::string(const Survey&)>& lack) {
+  for (const Instant give_up_at = Now() + flags.timeout;; std::this_thread::sleep_for(kPollInterval)) {
+    absl::StatusOr<Survey> survey = launch::TakeSurvey(flags.pool.address, flags.pool.identity());
+    KVTARN_TRY(survey.status());
+    const std::string lacking = lack(*survey);
+    if (lacking.empty()) return survey;
+    if (Now() >= give_up_at) {
+      return absl::DeadlineExceededError(
+          absl::StrCat("gave up after ", FormatDuration(flags.timeout), ": ", lacking));
+    }
+  }
+}
+
+// Runs the command for all of them at once, and waits for every one to end.
+absl::Status RunCommand(const RollFlags& flags, const Group& batch) {
+  std::map<std::string, pid_t> children;
+  for (const std::string& name : batch.names) {
+    const char* argv[] = {"sh",   "-c", flags.command.c_str(), "roll", name.c_str(), batch.role.c_str(),
+                          nullptr};
+    if (posix_spawn(&children[name], "/bin/sh", nullptr, nullptr, const_cast<char**>(argv), environ) != 0)
+      children[name] = 0;
+  }
+  Names failed;
+  for (const auto& [name, child] : children) {
+    int outcome = 0;
+    if (child == 0 || waitpid(child, &outcome, 0) != child || outcome != 0) failed.insert(name);
+  }
+  return failed.empty() ? absl::OkStatus()
+                        : absl::AbortedError("the command failed for " + absl::StrJoin(failed, ", "));
+}
+
+// Restarts as many of the group as the pool can spare, at least one, and takes them out of it.
+absl::Status RestartSome(const RollFlags& flags, Group& group) {
+  Group batch = {group.role};
+  KVTARN_TRY(Await(flags, [&](const Survey& survey) {
+               std::string objection;
+               for (const std::string& name : group.names) {
+                 batch.names.insert(name);
+                 const absl::StatusOr<std::string> answer = launch::ObjectionToRestart(survey, batch.names);
+                 objection = answer.ok() ? *answer : std::string(answer.status().message());
+                 if (!objection.empty()) batch.names.erase(name);
+               }
+               return batch.names.empty() ? objection : "";
+             }).status());
+
+  absl::PrintF("Restarting %s\n", absl::StrJoin(batch.names, ", "));
+  std::fflush(stdout);
+  KVTARN_TRY(RunCommand(flags, batch));
+  for (const std::string& name : batch.names) group.names.erase(name);
+
+  // A release that cannot start must stop the roll at its first rack.
+  return Await(flags,
+               [&](const Survey& survey) {
+                 Names missing = batch.names;
+                 for (const std::string& name : Serving(survey)) missing.erase(name);
+                 return missing.empty() ? "" : absl::StrJoin(missing, ", ") + " did not come back";
+               })
+      .status();
+}
+
+absl::Status Roll(RollFlags& flags) {
+  KVTARN_TRY(Resolve(flags.pool));
+  const Instant began = Now();
+  const absl::StatusOr<Survey> first = Await(flags, [](const Survey& survey) {
+    return survey.ready() ? "" : "the pool is not ready; see `kvtarn status`";
+  });
+  KVTARN_TRY(first.status());
+
+  Names down;
+  for (const wire::NodeStatus& node : first->nodes) {
+    if (!node.up()) down.insert(node.name());
+  }
+  size_t restarted = 0;
+  for (Group& group : Groups(*first)) {
+    if (flags.nodes_only && group.role != "node") continue;
+    std::erase_if(group.names, [&](const std::string& name) { return down.contains(name); });
+    restarted += group.names.size();
+    while (!group.names.empty()) KVTARN_TRY(RestartSome(flags, group));
+  }
+  absl::PrintF("Restarted %s in %s\n", launch::Count(restarted, "server"), FormatDuration(Now() - began));
+  if (!down.empty()) absl::PrintF("These were down, and were left out: %s\n", absl::StrJoin(down, " "));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddRollCommand(Command& kvtarn) {
+  Command& roll = kvtarn.Subcommand("roll", "Restart every server, a rack at a time, as for an upgrade");
+  roll.Footer(
+      "The command is run by sh for each server, with its name in $1 and \"meta\" or \"node\" in $2. It "
+      "must\n"
+      "not return before the old process has ended. For example:\n"
+      "  kvtarn roll --address ... --run 'ssh -n \"$1\" sudo systemctl restart \"kvtarn-$2\"'\n"
+      "The roll stops if a command fails or a server does not come back.");
+  auto& flags = roll.Keep<RollFlags>();
+  AddPoolFlags(roll, flags.pool);
+  roll.Add("--run", flags.command, "What restarts one server").Shown("COMMAND").Required();
+  roll.Add("--nodes-only", flags.nodes_only, "Leave the metadata servers alone");
+  roll.Add("--timeout", flags.timeout, "The longest wait for the pool, before and after each rack");
+  roll.Run([&flags] { return Roll(flags); });
+}
+
+}  // namespace kvtarn::cli

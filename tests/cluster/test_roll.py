@@ -1,0 +1,64 @@
+"""kvtarn roll restarts a pool a rack at a time, and stops at the first sign of trouble."""
+
+import socket
+
+from harness import BINARY, KIB, missing, repeatedly, run, save
+
+
+def restarter(pool) -> str:
+    return f'{BINARY} restart --dir {pool.dir} "$1" >/dev/null'
+
+
+def batches(output: str) -> list[str]:
+    return [line.removeprefix("Restarting ") for line in output.splitlines() if line.startswith("Restarting")]
+
+
+def test_it_restarts_every_server_and_fails_no_restore(pool):
+    client = pool.client(timeout=5)
+    objects = save(client, "key", 40, 64 * KIB)
+    pids = {server.pid for server in pool.own_servers()}
+
+    def restore() -> None:
+        assert not missing(client, objects)
+
+    with repeatedly(restore):
+        output = pool.run("roll", "--run", f'echo "$2 $1" && {restarter(pool)}').stdout
+    assert batches(output) == [server.name for server in pool.own_servers()]
+    assert "meta meta-a\n" in output and "node store-a\n" in output
+    assert not pids & {server.pid for server in pool.own_servers()}
+
+
+def test_a_command_that_fails_stops_it(pool):
+    result = pool.run("roll", "--run", '[ "$1" != meta-b ]', code=3)
+    assert batches(result.stdout) == ["meta-a", "meta-b"]
+    assert "the command failed for meta-b" in result.stderr
+
+
+def test_a_server_that_does_not_come_back_stops_it(pool):
+    victim = pool["store-b"].pid
+    command = f'[ "$1" != store-b ] || kill -STOP {victim}'
+    try:
+        result = pool.run("roll", "--timeout=10s", "--run", command, code=3)
+    finally:
+        pool.resume("store-b")
+    assert batches(result.stdout)[-1] == "store-b"
+    assert "store-b did not come back" in result.stderr
+
+
+def test_a_service_manager_asks_about_its_server_by_the_settings_file(pool, tmp_path):
+    def ask(settings: str, code: int) -> str:
+        (tmp_path / "server.toml").write_text(settings)
+        result = run("status", "--may-restart-config", tmp_path / "server.toml", code=code)
+        return result.stdout + result.stderr
+
+    node, meta = (
+        f'name = "store-a"\naddress = "{pool.address}"',
+        f'name = "meta-a"\nlisten = "{pool["meta-a"].listen}"',
+    )
+    pool.wait_healthy()
+    assert "Yes, store-a" in ask(node, 0)
+    assert "Yes, meta-a" in ask(meta, 0)
+    assert socket.gethostname() in ask(f'address = "{pool.address}"', 2)
+    assert "server.toml:1" in ask("name =", 2)
+    pool.kill("meta-b")
+    assert ask(meta, 3).startswith("No.")
