@@ -58,6 +58,12 @@ make_venv() {
 # Leaves .venv with the tools that the tests and the linter use.
 need_venv() { make_venv .venv tools/requirements.txt; }
 
+# Helm, as a library, and Kubernetes's schemas are large, so they stay out of .venv. tests/harness/chart.py finds them.
+need_chart_tools() {
+  need_packages curl jq openssl
+  make_venv .venv-chart tests/deploy/requirements.txt
+}
+
 # build_python_module PRESET
 # Builds that preset's binary and Python package, without installing either. Then "$PYTHON" runs a Python that has
 # this package and those of .venv.

@@ -60,6 +60,7 @@ def test_the_debian_package(tmp_path):
     root = tmp_path / "root"
     database = root / "var/lib/dpkg"
     (database / "info").mkdir(parents=True)
+    (root / "etc").mkdir()
     for file in ("status", "info/format"):
         shutil.copy(f"/var/lib/dpkg/{file}", database / file)
     (tmp_path / "ldconfig").symlink_to("/bin/true")  # The real one would rewrite this machine's cache.
@@ -92,12 +93,6 @@ def test_the_reference_lists_every_setting_with_its_default(role, heading):
         r"^\| `([a-z-]+)` \| *(.*?) *\|", sections["Both servers"] + sections[heading], re.MULTILINE
     )
     assert {name: default.strip("`") or None for name, default in rows} == settings(role)
-
-
-@pytest.mark.parametrize("role", ["meta", "node"])
-def test_the_manifests_use_only_real_settings(role):
-    variables = re.findall(r"name: KVTARN_(\w+)", (TREE / f"deploy/kubernetes/{role}.yaml").read_text())
-    assert variables and {name.lower().replace("_", "-") for name in variables} <= set(settings(role))
 
 
 @pytest.mark.parametrize("role", ["meta", "node"])

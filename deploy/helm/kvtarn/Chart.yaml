@@ -1,0 +1,7 @@
+apiVersion: v2
+name: kvtarn
+description: A shared cache for the attention state of language models
+type: application
+version: 0.1.0
+appVersion: 0.1.0
+kubeVersion: ">=1.27.0-0"

@@ -1,0 +1,45 @@
+# shellcheck shell=sh
+# The little that the chart asks of Kubernetes. Its pods run this text, and then call one of the functions.
+set -eu
+account=/var/run/secrets/kubernetes.io/serviceaccount
+
+# api METHOD PATH [CURL_ARGUMENT...]
+api() {
+  method=$1 path=$2
+  shift 2
+  case $KUBERNETES_SERVICE_HOST in *:*) host="[$KUBERNETES_SERVICE_HOST]" ;; *) host=$KUBERNETES_SERVICE_HOST ;; esac
+  # The token goes through a pipe, and so stays out of process listings.
+  printf 'Authorization: Bearer %s\n' "$(cat $account/token)" |
+    curl --silent --show-error --fail --retry 5 --max-time 30 --cacert $account/ca.crt --header @- \
+      --get --request "$method" "$@" "https://$host:$KUBERNETES_SERVICE_PORT/api/v1/$path"
+}
+
+# pods METHOD LABEL_SELECTOR FIELD_SELECTOR
+pods() {
+  api "$1" "namespaces/$(cat $account/namespace)/pods" \
+    --data-urlencode "labelSelector=$2" --data-urlencode "fieldSelector=$3"
+}
+
+# await_no_pods LABEL_SELECTOR FIELD_SELECTOR
+# Fails if some are left after ten minutes.
+await_no_pods() {
+  for _ in $(seq 600); do
+    if pods GET "$1" "$2" | jq --exit-status '.items == []' >/dev/null; then return; fi
+    sleep 1
+  done
+  return 1
+}
+
+# describe_rack MACHINE LABEL
+# Prints the machine's label as a line of a node's settings file, or nothing if it has none.
+describe_rack() {
+  machine=$(api GET "nodes/$1")
+  printf '%s' "$machine" | jq --raw-output --arg name "$2" '.metadata.labels[$name] // empty | "rack = \(tojson)"'
+}
+
+# replace_pod MACHINE LABEL_SELECTOR
+# Returns once the pod has gone, if there was one. Its DaemonSet then starts another.
+replace_pod() {
+  pods DELETE "$2" "spec.nodeName=$1" >/dev/null
+  await_no_pods "$2" "spec.nodeName=$1"
+}

@@ -1,0 +1,112 @@
+{{/* Each of the first five takes (list $ "COMPONENT"). */}}
+
+{{- define "kvtarn.name" -}}
+{{ printf "%s-%s" (index . 0).Release.Name (index . 1) }}
+{{- end }}
+
+{{- define "kvtarn.labels" -}}
+app.kubernetes.io/name: kvtarn
+app.kubernetes.io/instance: {{ (index . 0).Release.Name | quote }}
+app.kubernetes.io/component: {{ index . 1 }}
+{{- end }}
+
+{{- define "kvtarn.metadata" -}}
+name: {{ include "kvtarn.name" . }}
+namespace: {{ (index . 0).Release.Namespace | quote }}
+labels: {{- include "kvtarn.labels" . | nindent 2 }}
+{{- end }}
+
+{{/* What follows a pod's name in its host name. */}}
+{{- define "kvtarn.domain" -}}
+{{ include "kvtarn.name" . }}.{{ (index . 0).Release.Namespace }}.svc
+{{- end }}
+
+{{/* For a StatefulSet whose pods must be on different machines, and of which one at a time may be evicted. */}}
+{{- define "kvtarn.spread" -}}
+affinity:
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: kubernetes.io/hostname
+        labelSelector:
+          matchLabels: {{- include "kvtarn.labels" . | nindent 12 }}
+{{- with index (index . 0).Values (index . 1) }}
+nodeSelector: {{ toJson .nodeSelector }}
+tolerations: {{ toJson .tolerations }}
+{{- end }}
+{{- end }}
+
+{{- define "kvtarn.disruptionBudget" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {{- include "kvtarn.metadata" . | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "kvtarn.labels" . | nindent 6 }}
+{{- end }}
+
+{{/* The rest take $. */}}
+
+{{- define "kvtarn.image" -}}
+{{ required "set image.repository to where you have pushed the image" .Values.image.repository }}:
+{{- .Values.image.tag | default .Chart.AppVersion }}
+{{- end }}
+
+{{- define "kvtarn.pod" -}}
+enableServiceLinks: false
+{{- with .Values.image.pullSecrets }}
+imagePullSecrets:
+  {{- range . }}
+  - name: {{ quote . }}
+  {{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "kvtarn.container" -}}
+image: {{ include "kvtarn.image" . | quote }}
+securityContext:
+  runAsNonRoot: true
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/* Whoever reaches one of these servers learns the rest, so more servers do not restart every node. */}}
+{{- define "kvtarn.address" -}}
+{{- $meta := list . "meta" }}
+{{- range $i := until (min 3 .Values.meta.servers | int) }}
+{{- if $i }},{{ end }}{{ include "kvtarn.name" $meta }}-{{ $i }}.{{ include "kvtarn.domain" $meta }}:7001
+{{- end }}
+{{- end }}
+
+{{/* A volume with one key of the Secret, as the file `token`. It takes (list $ "KEY"). */}}
+{{- define "kvtarn.tokenVolume" -}}
+- name: token
+  secret:
+    secretName: {{ (index . 0).Values.tokenSecret | quote }}
+    items: [{key: {{ index . 1 }}, path: token}]
+{{- end }}
+
+{{/* Variables for a map of settings. Helm would print a large whole number as 1e+06, and JSON does not. */}}
+{{- define "kvtarn.settings" -}}
+{{- range $name, $value := . }}
+- name: KVTARN_{{ $name | upper | replace "-" "_" }}
+  value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}
+{{- end }}
+{{- end }}
+
+{{/* What both kinds of server have. While one starts, it is healthy but not ready. */}}
+{{- define "kvtarn.serverChecks" -}}
+readinessProbe:
+  httpGet: {path: /readyz, port: http}
+  periodSeconds: 2
+  timeoutSeconds: 5
+livenessProbe:
+  httpGet: {path: /healthz, port: http}
+  timeoutSeconds: 5
+# Whoever deletes or evicts the pod, it first waits up to a minute until the pool can spare it.
+lifecycle:
+  preStop:
+    exec:
+      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s || true']
+{{- end }}

@@ -1,0 +1,94 @@
+{{/* The pod of a storage node. It is apart from node.yaml so that its digest can tell old pods from new. */}}
+{{- define "kvtarn.nodePod" -}}
+{{- $folders := list }}
+{{- range $i, $_ := .Values.node.ssdFolders }}{{ $folders = printf "/mnt/ssd-%d" $i | append $folders }}{{ end }}
+{{- include "kvtarn.pod" . }}
+serviceAccountName: {{ include "kvtarn.name" (list . "node") }}
+nodeSelector: {{ toJson .Values.node.nodeSelector }}
+tolerations: {{ toJson .Values.node.tolerations }}
+# Payload should not pay for an overlay network.
+hostNetwork: true
+dnsPolicy: ClusterFirstWithHostNet
+# A minute to wait for the pool, and two to move its memory to where the next pod will find it.
+terminationGracePeriodSeconds: 180
+initContainers:
+  # A pod cannot see its machine's labels without asking. And the kubelet makes a missing folder root's own.
+  - name: prepare
+    image: {{ include "kvtarn.image" . | quote }}
+    securityContext:
+      runAsUser: 0
+      allowPrivilegeEscalation: false
+      capabilities: {drop: [ALL], add: [CHOWN]}
+    command:
+      - sh
+      - -c
+      - |
+        . /scripts/api.sh
+        describe_rack "$MACHINE" {{ squote .Values.node.rackLabel }} >/etc/kvtarn-machine/node.toml
+        {{- range $folders }}
+        chown 65534:65534 {{ . }}
+        {{- end }}
+    env:
+      - name: MACHINE
+        valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+    volumeMounts:
+      - {name: scripts, mountPath: /scripts}
+      - {name: machine, mountPath: /etc/kvtarn-machine}
+      {{- range $folders }}
+      - {name: {{ base . }}, mountPath: {{ . }}}
+      {{- end }}
+containers:
+  - name: node
+    {{- include "kvtarn.container" . | nindent 4 }}
+    command: [kvtarn, node, --config=/etc/kvtarn-machine/node.toml]
+    env:
+      - name: HOST_IP
+        valueFrom: {fieldRef: {fieldPath: status.hostIP}}
+      - name: KVTARN_NAME
+        valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+      - {name: KVTARN_LISTEN, value: "$(HOST_IP):{{ .Values.node.port }}"}
+      - {name: KVTARN_HTTP, value: "$(HOST_IP):{{ add1 .Values.node.port }}"}
+      - {name: KVTARN_ADDRESS, value: {{ include "kvtarn.address" . | quote }}}
+      - {name: KVTARN_TOKEN_FILE, value: /etc/kvtarn/token}
+      - {name: KVTARN_MEMORY, value: {{ quote .Values.node.memory }}}
+      - {name: KVTARN_MEMORY_DIR, value: {{ include "kvtarn.memoryFolder" . }}}
+      {{- if $folders }}
+      - {name: KVTARN_SSD, value: {{ quote .Values.node.ssd }}}
+      - {name: KVTARN_DIR, value: {{ join "," $folders | quote }}}
+      {{- end }}
+      {{- include "kvtarn.settings" .Values.node.settings | indent 6 }}
+    ports:
+      - {name: pool, containerPort: {{ .Values.node.port }}}
+      - {name: http, containerPort: {{ add1 .Values.node.port }}}
+    {{- include "kvtarn.serverChecks" . | nindent 4 }}
+    resources: {{ toJson .Values.node.resources }}
+    volumeMounts:
+      - {name: token, mountPath: /etc/kvtarn, readOnly: true}
+      - {name: machine, mountPath: /etc/kvtarn-machine, readOnly: true}
+      - {name: shm, mountPath: /dev/shm}
+      {{- range $folders }}
+      - {name: {{ base . }}, mountPath: {{ . }}}
+      {{- end }}
+volumes:
+  {{- include "kvtarn.tokenVolume" (list . "token") | nindent 2 }}
+  - name: scripts
+    configMap: {name: {{ include "kvtarn.name" (list . "scripts") }}}
+  - name: machine
+    emptyDir: {}
+  - name: shm
+    hostPath: {path: /dev/shm, type: Directory}
+  {{- range $i, $path := .Values.node.ssdFolders }}
+  - name: ssd-{{ $i }}
+    hostPath: {path: {{ quote $path }}, type: DirectoryOrCreate}
+  {{- end }}
+{{- end }}
+
+{{/* Where, in the machine's own /dev/shm, a node's memory waits for its next pod. */}}
+{{- define "kvtarn.memoryFolder" -}}
+/dev/shm/kvtarn-memory-{{ .Release.Namespace }}-{{ .Release.Name }}
+{{- end }}
+
+{{/* Its first letter keeps YAML from taking it for a number. */}}
+{{- define "kvtarn.nodeDigest" -}}
+d{{ include "kvtarn.nodePod" . | sha256sum | trunc 15 }}
+{{- end }}

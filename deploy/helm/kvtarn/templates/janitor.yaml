@@ -1,0 +1,46 @@
+{{- $janitor := list . "janitor" }}
+# An idle pod beside each node, which does what the node's own cannot.
+# - It is replaced before the roll, so every machine has the new image by the time that its node stops.
+# - A node that stops leaves its memory in /dev/shm, for its next pod. If none comes, this gives the memory back:
+#   after five minutes, or just before it ends itself, as when the chart is uninstalled.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {{- include "kvtarn.metadata" $janitor | nindent 2 }}
+spec:
+  selector:
+    matchLabels: {{- include "kvtarn.labels" $janitor | nindent 6 }}
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: 100%}
+  template:
+    metadata:
+      labels:
+        {{- include "kvtarn.labels" $janitor | nindent 8 }}
+        kvtarn/digest: {{ include "kvtarn.nodeDigest" . }}
+    spec:
+      {{- include "kvtarn.pod" . | nindent 6 }}
+      nodeSelector: {{ toJson .Values.node.nodeSelector }}
+      tolerations: {{ toJson .Values.node.tolerations }}
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 240
+      containers:
+        - name: janitor
+          {{- include "kvtarn.container" . | nindent 10 }}
+          command:
+            - sh
+            - -c
+            - |
+              # A node that was told to stop at the same moment has begun to within 70 s.
+              trap 'sleep 70; kvtarn release-memory --after 30s "$FOLDER"; exit' TERM
+              while true; do
+                { kvtarn release-memory --after 5m "$FOLDER"; sleep 60; } &
+                wait
+              done
+          env:
+            - {name: FOLDER, value: {{ include "kvtarn.memoryFolder" . }}}
+          resources:
+            requests: {cpu: 1m, memory: 16Mi}
+          volumeMounts:
+            - {name: shm, mountPath: /dev/shm}
+      volumes:
+        - name: shm
+          hostPath: {path: /dev/shm, type: Directory}

@@ -1,0 +1,74 @@
+# docs/kubernetes.md is the guide.
+
+image:
+  # Where you have pushed the image of deploy/Dockerfile. Required.
+  repository: ""
+  # By default, the chart's appVersion.
+  tag: ""
+  pullSecrets: []
+
+# A Secret of yours with three keys: `token` for the servers, `monitor-token` for Prometheus and for rolling
+# restarts, and `engine-token` for the example engine.
+tokenSecret: kvtarn
+
+etcd:
+  # The client URLs of an etcd cluster of your own. With none, the chart runs three members.
+  urls: []
+  # For your own, if its URLs are https: a Secret with ca.crt, tls.crt and tls.key.
+  tlsSecret: ""
+  # For the chart's. With no class, the cluster's default is used.
+  storageClass: ""
+  nodeSelector: {}
+  tolerations: []
+
+meta:
+  # Before you lower this, run `kvtarn retire` on the servers with the highest numbers.
+  servers: 3
+  # Any of docs/settings.md, such as {shards: 128}.
+  settings: {}
+  resources:
+    requests: {cpu: "4", memory: 8Gi}
+  nodeSelector: {}
+  tolerations: []
+
+node:
+  # Every machine that matches runs a storage node.
+  nodeSelector: {kvtarn/node: "true"}
+  tolerations:
+    - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
+  # The label of a machine that names its rack. Machines that lack it are restarted one at a time.
+  rackLabel: kvtarn/rack
+  memory: 96GB
+  # The size of the SSD tier, and the folders of the machine that hold it, one on each drive. With no folders,
+  # a node has memory alone.
+  ssd: 2TB
+  ssdFolders: [/var/lib/kvtarn]
+  # On the machine's own network. HTTP uses the next port.
+  port: 7101
+  # Any of docs/settings.md, such as {max-rate: 5GB}.
+  settings: {}
+  # Allow a few percent more memory than the node is given above.
+  resources:
+    requests: {cpu: "2", memory: 100G}
+    limits: {memory: 100G}
+
+monitoring:
+  # A PodMonitor and the alerts for the Prometheus Operator, which must be installed, and the dashboard for
+  # Grafana's sidecar.
+  enabled: false
+  # Whatever your Prometheus selects them by, such as {release: prometheus}.
+  labels: {}
+
+# An example: vLLM's own image, with kvtarn's client copied in beside it.
+engine:
+  enabled: false
+  image: vllm/vllm-openai:v0.32.0
+  replicas: 2
+  # Both are required. The revision names the weights: change it whenever they change.
+  model: ""
+  revision: ""
+  tenant: default
+  # More arguments for `vllm serve`.
+  arguments: []
+  resources:
+    limits: {nvidia.com/gpu: 1}
