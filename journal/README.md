@@ -59,4 +59,6 @@ If you read only three, read the first of each of the first three tables.
 |---|---|
 | [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
+| [packaging](packaging.md) | How does one wheel fit every engine's Python, and keep out of the way of its libraries? |
+| [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |
 | [new-user](new-user.md) | What went wrong for someone who followed the guides on a bare machine? |

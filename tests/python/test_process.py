@@ -15,7 +15,15 @@ from harness import PATIENCE_S, all_paused, is_running, wait_until
 
 def start(script: str, *arguments: str) -> subprocess.Popen:
     prelude = "import os, signal, sys, threading, time, kvtarn\n"
-    command = [sys.executable, "-u", "-c", prelude + textwrap.dedent(script), *arguments]
+    # From 3.12 on, Python itself warns of any fork beside threads.
+    command = [
+        sys.executable,
+        "-u",
+        "-Wignore:This process:DeprecationWarning",
+        "-c",
+        prelude + textwrap.dedent(script),
+        *arguments,
+    ]
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 
