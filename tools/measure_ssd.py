@@ -100,7 +100,8 @@ def capped(_) -> None:
             fleet = ["--scale=1", f"--link={link_gbit_per_s}", "--memory=24MB", "--ssd=400MB", "--replicas=1"]
             load = ["--load=0.75", f"--disk-rate={disk_bytes_per_s:.0f}", "--requests", f"{folder}/table"]
             run("bench", "replay", trace.name, *fleet, *load, timeout=600)
-            rows = [row for row in csv.DictReader(Path(folder, "table").open()) if int(row["restored"]) > 0]
+            table = csv.DictReader(Path(folder, "table").read_text().splitlines())
+            rows = [row for row in table if int(row["restored"]) > 0]
         disks_ms = [1e3 * int(row["restored_bytes"]) / (8 * disk_bytes_per_s) for row in rows]
         shares = [
             round(max(disk_ms, float(row["link_limit_ms"])) / float(row["wait_ms"]), 2)
