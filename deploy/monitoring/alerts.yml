@@ -103,7 +103,7 @@ groups:
           summary: A node is far slower than the others, and is being avoided. `kvtarn status` names it; check its link.
 
       - alert: KvtarnSsdFailed
-        expr: kvtarn_node_ssd_failed == 1
+        expr: kvtarn_node_ssd_failed > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is running without its SSD. Its log says why."

@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include <csignal>
 
 #include "base/log.h"
@@ -45,12 +47,30 @@ void AddReleaseCommand(Command& kvtarn) {
   release.Run([&flags] { return node::MemoryImage::Release(flags.folder, flags.after); });
 }
 
+absl::Status AddFolders(std::vector<std::string>& folders, const std::string& list) {
+  const auto place = [](const std::string& folder) {
+    std::error_code error;  // A drive that has failed is no reason not to start.
+    const std::filesystem::path path = std::filesystem::weakly_canonical(folder, error);
+    return (error ? std::filesystem::path(folder) : path) / "";
+  };
+  for (const std::string& folder : std::vector<std::string>(absl::StrSplit(list, ','))) {
+    if (folder.empty()) return absl::InvalidArgumentError("expected a folder");
+    if (std::ranges::count(folders, place(folder), place) > 0)
+      return absl::InvalidArgumentError(folder + " is given twice");
+    if (folders.size() == node::kMaxDrives)
+      return absl::InvalidArgumentError(absl::StrCat("expected at most ", node::kMaxDrives, " folders"));
+    folders.push_back(folder);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RunNode(NodeFlags& flags) {
   auto meta_servers = net::ParseAddressList(flags.meta_servers);
   if (!meta_servers.ok()) return meta_servers.status();
-  if (flags.options.ssd_bytes > 0 && flags.options.ssd_folder.empty()) {
+  if (flags.options.ssd_bytes > 0 && flags.options.ssd_folders.empty()) {
     return absl::InvalidArgumentError("--ssd needs --dir, a folder on that disk");
   }
+  if (flags.options.ssd_bytes == 0) flags.options.ssd_folders.clear();
   if (flags.admission == "first-come") flags.options.ssd_policy.admission = node::Admission::kFirstCome;
   if (!flags.options.memory_folder.empty()) {
     const absl::Status usable = node::MemoryImage::RoomIn(flags.options.memory_folder).status();
@@ -92,8 +112,10 @@ void AddNodeCommand(Command& kvtarn) {
       .Shown("DIR");
   node.AddSize("--max-rate", flags.options.max_bytes_per_s,
                "The most that it sends, and receives, in a second; 0 is no cap");
-  node.AddSize("--ssd", flags.options.ssd_bytes, "How much SSD to donate; it is preallocated");
-  node.Add("--dir", flags.options.ssd_folder, "A folder on the SSD, for this node alone").Shown("DIR");
+  node.AddSize("--ssd", flags.options.ssd_bytes,
+               "How much SSD to donate, split evenly between the folders; it is preallocated");
+  node.AddCustom({"--dir", "A folder on each SSD, for this node alone; may be repeated", "DIR[,...]", "",
+                  std::bind_front(AddFolders, std::ref(flags.options.ssd_folders))});
   node.Add("--ssd-writes-per-day", flags.options.ssd_policy.drive_writes_per_day,
            "The write budget, in multiples of --ssd; 0 is no limit");
   node.AddChoice("--ssd-admission", flags.admission, "Which objects a tight write budget is spent on",

@@ -91,8 +91,9 @@ std::vector<std::string> Problems(const Survey& survey) {
   name(Naming(survey.nodes, [&](const auto& n) { return !n.up() && !n.draining() && !unanswering(n); }),
        "absent. Replicas there cannot be read.");
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
-  name(Naming(survey.nodes,
-              [](const auto& n) { return n.up() && (n.stats().ssd_ailing() || n.stats().ssd_failed()); }),
+  name(Naming(
+           survey.nodes,
+           [](const auto& n) { return n.up() && (n.stats().ssd_drives_ailing() || n.stats().ssd_failed()); }),
        "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");

@@ -51,8 +51,9 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
   out.Counter("ssd_demotions_skipped", "Replicas evicted from memory because the SSD was behind.",
               stats.ssd_demotions_skipped());
   out.Counter("ssd_reads_shed", "Reads refused because the SSD was behind.", stats.ssd_reads_shed());
-  out.Gauge("ssd_ailing", "1 if its SSD lags, gives errors or has failed in use.", stats.ssd_ailing());
-  out.Gauge("ssd_failed", "1 if it was given an SSD and has had to go on without.", stats.ssd_failed());
+  out.Gauge("ssd_ailing", "How many of its SSDs lag, give errors or have failed in use.",
+            stats.ssd_drives_ailing());
+  out.Gauge("ssd_failed", "How many of its SSDs it has had to do without.", stats.ssd_failed());
 }
 
 }  // namespace

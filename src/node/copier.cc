@@ -121,8 +121,9 @@ void Copier::ChangeTier(Copy& copy) {
   }
   copy.on_disk = true;
   Replica& replica = copy.reservation->replica();
-  ssd_.store().Copy(*source, replica,
-                    [this, id = replica.id](Instant now, bool copied) { TierChanged(now, id, copied); });
+  ssd_.store((source->tier == wire::SSD ? *source : replica).drive)
+      .Copy(*source, replica,
+            [this, id = replica.id](Instant now, bool copied) { TierChanged(now, id, copied); });
 }
 
 void Copier::TierChanged(Instant now, ReplicaId id, bool copied) {

@@ -74,7 +74,7 @@ class Evictor {
   void SetDemoting(Proposal& proposal, uint64_t bytes);
   void SetAside(const Replica& replica, Instant until) { aside_.emplace(until, replica.id); }
   uint64_t FootprintOf(const Replica& replica) const {
-    return table_.space(replica.tier).Footprint(replica.object.piece_bytes());
+    return table_.space(replica.tier, replica.drive).Footprint(replica.object.piece_bytes());
   }
   // Returns whether there was one.
   bool EndProposal(ReplicaId id);

@@ -13,14 +13,14 @@ uint64_t Headroom::WantedBytes() const {
   if (drainer_.draining()) return 0;
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
-  return std::max(usual, ssd_.store().usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
+  return std::max(usual, ssd_.usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
 }
 
 Shortfall Headroom::Measure() {
   free_bytes_ = memory_.free_bytes();
   waiting_bytes_ = writers_.waiting_bytes();
   Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, WantedBytes());
-  if (!ssd_.store().takes_writes()) return shortfall;
+  if (!ssd_.takes_writes()) return shortfall;
   shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
   shortfall.await_demotions = !ssd_.behind();
   if (ssd_.behind()) return shortfall;

@@ -25,10 +25,11 @@ Reservation::State Reservation::state() const {
 
 std::unique_ptr<Reservation> Intake::Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
                                            ReservationEvents events) {
-  const uint64_t footprint = table_.space(tier_).Footprint(object.piece_bytes());
+  const uint64_t footprint = table_.space(tier_, drive_).Footprint(object.piece_bytes());
   if (id == ReplicaId{} || !object.HasValidSize()) return nullptr;
-  if (line_.size() >= kLongestLine || footprint > table_.space(tier_).capacity_bytes()) return nullptr;
-  Replica* replica = table_.Add(id, object, tier_);
+  if (line_.size() >= kLongestLine || footprint > table_.space(tier_, drive_).capacity_bytes())
+    return nullptr;
+  Replica* replica = table_.Add(id, object, tier_, drive_);
   if (replica == nullptr) return nullptr;
 
   auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(events), now);
@@ -93,7 +94,7 @@ void Intake::End(Reservation& reservation) {
 
 void Intake::LeaveLine(Reservation& reservation) {
   line_.erase(reservation.place_in_line_);
-  waiting_bytes_ -= table_.space(tier_).Footprint(reservation.replica().object.piece_bytes());
+  waiting_bytes_ -= table_.space(tier_, drive_).Footprint(reservation.replica().object.piece_bytes());
 }
 
 }  // namespace kvtarn::node

@@ -51,8 +51,8 @@ class Reservation {
 
 class Intake {
  public:
-  Intake(ReplicaTable& table, wire::Tier tier, const Timing& timing)
-      : table_(table), tier_(tier), timing_(timing) {}
+  Intake(ReplicaTable& table, wire::Tier tier, const Timing& timing, DriveId drive = {})
+      : table_(table), tier_(tier), drive_(drive), timing_(timing) {}
 
   // Null if the id is taken, the object can never fit, or too much is waiting already.
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
@@ -78,6 +78,7 @@ class Intake {
 
   ReplicaTable& table_;
   wire::Tier tier_;
+  DriveId drive_;
   Timing timing_;
   absl::btree_map<ReplicaId, Reservation*> reservations_;
   absl::btree_map<std::pair<Urgency, uint64_t>, Reservation*> line_;

@@ -17,12 +17,19 @@ enum class ReplicaState : uint8_t {
   kFreeing,    // Gone, but for its pins.
 };
 
+// One of a node's SSDs, counting from zero.
+enum class DriveId : uint8_t {};
+inline constexpr size_t kMaxDrives = 64;
+
 struct Replica {
+  bool IsOn(DriveId which) const { return tier == wire::SSD && drive == which; }
+
   ReplicaId id{};
   Object object;
   Checksum payload_sum;  // Set once any byte is readable.
   wire::Tier tier = wire::MEMORY;
-  Extents extents;  // In its tier.
+  DriveId drive{};  // If it is on SSD.
+  Extents extents;  // In memory, or on that drive.
   // The replica in the other tier that this one was copied from or to. It may have gone since.
   ReplicaId twin{};
 

@@ -19,12 +19,12 @@ bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
 
 }  // namespace
 
-TableLimits LimitsFor(uint64_t memory_bytes, bool has_ssd) {
+TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
   const auto records = [&](uint64_t per_thousand, uint64_t mebibytes) {
     return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
   };
-  const uint64_t most_granules = has_ssd ? records(15, 6) : records(25, 48);
-  return {std::bit_ceil(memory_bytes / most_granules + 1), has_ssd ? records(10, 38) : 0};
+  const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
+  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) / drives : 0};
 }
 
 Pin::~Pin() {
@@ -45,22 +45,27 @@ Pieces Pin::bytes(uint64_t offset, uint64_t length) const& {
 ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits)
     : memory_(memory),
       allocator_(memory.size(), limits.granule_bytes),
-      most_ssd_replicas_(limits.ssd_replicas) {}
+      drives_(limits.drives),
+      replicas_per_drive_(limits.replicas_per_drive) {
+  KVTARN_CHECK(limits.drives <= kMaxDrives);
+}
 
-Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier) {
+Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, DriveId drive) {
+  KVTARN_CHECK(tier == wire::MEMORY || Raw(drive) < drives_.size());
   auto& slot = replicas_[id];
   if (slot) return nullptr;
   slot = std::make_unique<Replica>();
   slot->id = id;
   slot->object = object;
   slot->tier = tier;
+  slot->drive = drive;
   by_shard_[ShardIndexOf(object.key)].emplace(object.key.high, id);
   return slot.get();
 }
 
 bool ReplicaTable::Reserve(Replica& replica) {
   KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
-  if (replica.tier == wire::SSD && ssd_replicas_ >= most_ssd_replicas_) return false;
+  if (replica.tier == wire::SSD && drive(replica.drive).replicas >= replicas_per_drive_) return false;
   auto extents = SpaceOf(replica).Allocate(replica.object.piece_bytes());
   if (!extents) return false;
   CountOnSsd(replica, 1);
@@ -95,14 +100,15 @@ void ReplicaTable::Drop(Replica& replica) {
 }
 
 void ReplicaTable::SetUnchecked(Replica& replica, bool unchecked) {
-  KVTARN_CHECK(!unchecked || replica.state != ReplicaState::kFreeing);
+  if (unchecked == replica.unchecked) return;
+  KVTARN_CHECK(replica.tier == wire::SSD && (!unchecked || replica.state != ReplicaState::kFreeing));
   const int64_t change = unchecked - std::exchange(replica.unchecked, unchecked);
-  unchecked_replicas_ += change;
-  unchecked_bytes_ += change * replica.object.piece_bytes();
+  drives_[Raw(replica.drive)].unchecked_replicas += change;
+  drives_[Raw(replica.drive)].unchecked_bytes += change * replica.object.piece_bytes();
 }
 
 void ReplicaTable::Erase(Replica& replica) {
-  if (replica.catalogued) return erasable_.push_back(replica.id);
+  if (replica.catalogued) return drives_[Raw(replica.drive)].erasable.push_back(replica.id);
   SetUnchecked(replica, false);
   if (replica.exposed && !KVTARN_MUTANT("lent_pages_reused")) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
@@ -113,16 +119,17 @@ void ReplicaTable::Erase(Replica& replica) {
 }
 
 Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& object,
-                               const Checksum& payload_sum, const Extents& extents) {
+                               const Checksum& payload_sum, const Extents& extents, DriveId drive) {
   const bool on_ssd = tier == wire::SSD;
-  ExtentAllocator& space = on_ssd ? ssd_ : allocator_;
+  ExtentAllocator& space = on_ssd ? drives_[Raw(drive)].space : allocator_;
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
   if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
-      (on_ssd && ssd_replicas_ >= most_ssd_replicas_) || replicas_.contains(id) || !space.Claim(extents)) {
+      (on_ssd && drives_[Raw(drive)].replicas >= replicas_per_drive_) || replicas_.contains(id) ||
+      !space.Claim(extents)) {
     return nullptr;
   }
-  Replica& replica = *Add(id, object, tier);
+  Replica& replica = *Add(id, object, tier, drive);
   replica.payload_sum = payload_sum;
   replica.extents = extents;
   replica.state = ReplicaState::kPublished;
@@ -132,24 +139,26 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   return &replica;
 }
 
-void ReplicaTable::Uncatalogued(ReplicaId id) {
+void ReplicaTable::Uncatalogued(DriveId drive, ReplicaId id) {
   const auto it = replicas_.find(id);
-  if (it == replicas_.end()) return;  // It was never restored, or has been abandoned.
+  // It was never restored from this drive, or has been abandoned.
+  if (it == replicas_.end() || !it->second->IsOn(drive)) return;
   Replica& replica = *it->second;
   KVTARN_CHECK(replica.state == ReplicaState::kFreeing && replica.pins == 0);
   replica.catalogued = false;
   Erase(replica);
 }
 
-void ReplicaTable::AbandonCatalogue() {
+void ReplicaTable::AbandonCatalogue(DriveId drive) {
   std::vector<Replica*> gone;
   for (const auto& [id, replica] : replicas_) {
+    if (!replica->IsOn(drive)) continue;
     replica->catalogued = false;
     SetUnchecked(*replica, false);
     if (replica->state == ReplicaState::kFreeing && replica->pins == 0) gone.push_back(replica.get());
   }
   for (Replica* replica : gone) Erase(*replica);
-  erasable_.clear();
+  drives_[Raw(drive)].erasable.clear();
 }
 
 bool ReplicaTable::Lingers(ReplicaId id) const {
@@ -159,14 +168,16 @@ bool ReplicaTable::Lingers(ReplicaId id) const {
 
 void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
   if (replica.tier != wire::SSD) return;
-  ssd_replicas_ += count;
-  ssd_bytes_ += count * ssd_.Footprint(replica.object.piece_bytes());
+  Drive& drive = drives_[Raw(replica.drive)];
+  drive.replicas += count;
+  drive.bytes += count * drive.space.Footprint(replica.object.piece_bytes());
 }
 
-uint64_t ReplicaTable::SsdCapacity() const {
-  if (ssd_replicas_ < most_ssd_replicas_ / 2 + 1) return ssd_.capacity_bytes();
-  return std::min(ssd_.capacity_bytes(),
-                  std::max(ssd_bytes_, ssd_bytes_ / ssd_replicas_ * most_ssd_replicas_));
+uint64_t ReplicaTable::CapacityOf(DriveId id) const {
+  const Drive& of = drive(id);
+  if (of.replicas < replicas_per_drive_ / 2 + 1) return of.space.capacity_bytes();
+  return std::min(of.space.capacity_bytes(),
+                  std::max(of.bytes, of.bytes / of.replicas * replicas_per_drive_));
 }
 
 Replica* ReplicaTable::Find(ReplicaId id) const {

@@ -41,36 +41,51 @@ class [[nodiscard]] Pin {
 // memory tier keeps to its share by the size of its granule, a power of two, and the SSD by counting.
 struct TableLimits {
   uint64_t granule_bytes = 1;
-  uint64_t ssd_replicas = 0;
+  size_t drives = 0;
+  uint64_t replicas_per_drive = 0;
 };
-TableLimits LimitsFor(uint64_t memory_bytes, bool has_ssd);
+TableLimits LimitsFor(uint64_t memory_bytes, size_t drives);
 
 class ReplicaTable {
  public:
+  // What the table knows of one SSD.
+  struct Drive {
+    ExtentAllocator space{0, 1};
+    uint64_t replicas = 0;  // That have space, and have not been dropped.
+    uint64_t bytes = 0;     // Their footprint.
+    uint64_t unchecked_replicas = 0;
+    uint64_t unchecked_bytes = 0;
+    std::vector<ReplicaId> erasable;
+  };
+
   ReplicaTable(std::span<std::byte> memory, TableLimits limits);
 
   // A new record, waiting for space. Null if the id is taken.
-  Replica* Add(ReplicaId id, const Object& object, wire::Tier tier);
+  Replica* Add(ReplicaId id, const Object& object, wire::Tier tier, DriveId drive = {});
   // False if there is no room.
   bool Reserve(Replica& replica);
   void Seal(Replica& replica, const Checksum& payload_sum);
   void Publish(Replica& replica);
   // A published replica from before a restart. Null if it makes no sense, or there is no room for it.
   Replica* Restore(wire::Tier tier, ReplicaId id, const Object& object, const Checksum& payload_sum,
-                   const Extents& extents);
+                   const Extents& extents, DriveId drive = {});
   // The record is gone at once, unless it is pinned or catalogued.
   void Drop(Replica& replica);
-  // A replica that is dropped stays unchecked for as long as a restart could bring it back.
+  // For a replica on SSD. One that is dropped stays unchecked for as long as a restart could bring it back.
   void SetUnchecked(Replica& replica, bool unchecked);
 
-  // The SSD. A catalogued replica keeps its space until its entry has been erased too, or a crash could leave
-  // an entry that points at another object's bytes.
-  void OpenSsd(uint64_t capacity_bytes, uint64_t granule_bytes) { ssd_ = {capacity_bytes, granule_bytes}; }
+  // The SSDs. A catalogued replica keeps its space until its entry has been erased too, or a crash could
+  // leave an entry that points at another object's bytes.
+  void OpenDrive(DriveId drive, uint64_t capacity_bytes, uint64_t granule_bytes) {
+    drives_[Raw(drive)].space = {capacity_bytes, granule_bytes};
+  }
   // Dropped replicas that only their entries still hold. Call Uncatalogued for each.
-  std::vector<ReplicaId> TakeErasable() { return std::exchange(erasable_, {}); }
-  void Uncatalogued(ReplicaId id);
-  // The SSD has failed: no entry will be erased, and none of its space used again.
-  void AbandonCatalogue();
+  std::vector<ReplicaId> TakeErasable(DriveId drive) {
+    return std::exchange(drives_[Raw(drive)].erasable, {});
+  }
+  void Uncatalogued(DriveId drive, ReplicaId id);
+  // The drive has failed: no entry will be erased, and none of its space used again.
+  void AbandonCatalogue(DriveId drive);
   // Whether the replica has been dropped, but a restart could still bring it back.
   bool Lingers(ReplicaId id) const;
 
@@ -88,14 +103,14 @@ class ReplicaTable {
   // Called once, before InShard.
   void SetShardCount(uint32_t shard_count);
 
-  const ExtentAllocator& space(wire::Tier tier) const { return tier == wire::SSD ? ssd_ : allocator_; }
+  const ExtentAllocator& space(wire::Tier tier, DriveId drive) const {
+    return tier == wire::SSD ? drives_[Raw(drive)].space : allocator_;
+  }
   const ExtentAllocator& memory() const { return allocator_; }
-  // What the SSD can hold of objects like its present ones: less than its size, if the records run out first.
-  uint64_t SsdCapacity() const;
-  uint64_t ssd_bytes() const { return ssd_bytes_; }  // Without the replicas that have been dropped.
+  const Drive& drive(DriveId id) const { return drives_[Raw(id)]; }
+  // What a drive can hold of objects like its present ones: less than its size, if the records run out first.
+  uint64_t CapacityOf(DriveId drive) const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
-  uint64_t unchecked_replicas() const { return unchecked_replicas_; }
-  uint64_t unchecked_bytes() const { return unchecked_bytes_; }
   uint64_t size() const { return replicas_.size(); }
 
  private:
@@ -107,7 +122,9 @@ class ReplicaTable {
   size_t ShardIndexOf(const Key& key) const {
     return Raw(ShardOf(key, static_cast<uint32_t>(by_shard_.size())));
   }
-  ExtentAllocator& SpaceOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_ : allocator_; }
+  ExtentAllocator& SpaceOf(const Replica& replica) {
+    return replica.tier == wire::SSD ? drives_[Raw(replica.drive)].space : allocator_;
+  }
   void CountOnSsd(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
@@ -117,14 +134,8 @@ class ReplicaTable {
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
   std::vector<ShardIndex> by_shard_{1};
   uint64_t reserved_bytes_ = 0;
-  uint64_t unchecked_replicas_ = 0;
-  uint64_t unchecked_bytes_ = 0;
-
-  ExtentAllocator ssd_{0, 1};
-  uint64_t most_ssd_replicas_;
-  uint64_t ssd_replicas_ = 0;  // That have space, and have not been dropped.
-  uint64_t ssd_bytes_ = 0;     // Their footprint.
-  std::vector<ReplicaId> erasable_;
+  std::vector<Drive> drives_;
+  uint64_t replicas_per_drive_;
 };
 
 }  // namespace kvtarn::node

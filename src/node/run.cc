@@ -22,14 +22,15 @@ constexpr size_t kConnectionsToOtherNodes = 256;
 constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
 constexpr Duration kTimeToFinishTransfers = 3s;
 
-// None if the node has no SSD, or a bad one. A folder that is in use is an error.
-absl::StatusOr<std::optional<Folder>> LockSsdFolder(const NodeOptions& options) {
-  if (options.ssd_bytes == 0) return std::nullopt;
-  absl::StatusOr<Folder> folder = Folder::Lock(options.ssd_folder);
-  if (folder.ok()) return *std::move(folder);
-  if (absl::IsFailedPrecondition(folder.status())) return folder.status();
-  LogSsdFailure(folder.status());
-  return std::nullopt;
+// Leaves out those on bad drives. A folder that is in use is an error.
+absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
+  std::vector<Folder> folders;
+  for (const std::string& path : options.ssd_folders) {
+    absl::StatusOr<Folder> folder = Folder::Lock(path);
+    if (absl::IsFailedPrecondition(folder.status())) return folder.status();
+    folder.ok() ? folders.push_back(*std::move(folder)) : LogSsdFailure(path, folder.status());
+  }
+  return folders;
 }
 
 net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
@@ -43,7 +44,7 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
 }
 
 // Maps the node's memory, and fills it with what the last process kept, if anything.
-absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, bool has_ssd,
+absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, size_t drives,
                                                   KeptMemory& kept) {
   absl::StatusOr<MemoryImage> image = MemoryImage::Open(options.memory_folder);
   if (absl::IsFailedPrecondition(image.status())) return image.status();
@@ -55,7 +56,7 @@ absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, bo
   absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options.memory_bytes);
   KVTARN_TRY(arena.status());
 
-  const uint64_t granule_bytes = LimitsFor(options.memory_bytes, has_ssd).granule_bytes;
+  const uint64_t granule_bytes = LimitsFor(options.memory_bytes, drives).granule_bytes;
   if (image.ok()) kept = std::move(*image).Load(options.name, (*arena)->bytes(), granule_bytes);
   const Extent last = kept.replicas.empty() ? Extent{} : kept.replicas.back().entry.extents.back();
   (*arena)->TouchFrom(last.offset + last.length);
@@ -69,7 +70,7 @@ absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, bo
 }
 
 // Serves until `wait_for_stop` returns. `kept` is what `memory` holds at the start, and then at the end.
-absl::Status Serve(const NodeOptions& options, std::optional<Folder> folder, std::span<std::byte> memory,
+absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std::span<std::byte> memory,
                    KeptMemory& kept, net::Fd listener, net::Window<wire::NodeStatus>& window,
                    const std::function<void()>& wait_for_stop) {
   // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
@@ -95,8 +96,12 @@ absl::Status Serve(const NodeOptions& options, std::optional<Folder> folder, std
       kill(getpid(), SIGTERM);
     });
   };
-  std::unique_ptr<FileDisk> disk;
-  if (folder) disk = std::make_unique<FileDisk>(*std::move(folder), options.ssd_bytes, post, refused);
+  std::deque<FileDisk> drives;
+  std::vector<Disk*> disks;
+  for (Folder& folder : folders) {
+    disks.push_back(&drives.emplace_back(std::move(folder), options.ssd_bytes / options.ssd_folders.size(),
+                                         post, refused));
+  }
   SocketMover mover(loop, workers, link, options.identity, kConnectionsToOtherNodes);
   SharedNode node({.name = options.name,
                    .address = options.address,
@@ -104,9 +109,9 @@ absl::Status Serve(const NodeOptions& options, std::optional<Folder> folder, std
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
                    .ssd = options.ssd_policy,
-                   .ssd_failed_at_start = options.ssd_bytes > 0 && !disk,
+                   .drives_failed_at_start = static_cast<uint32_t>(options.ssd_folders.size() - disks.size()),
                    .seed = FreshSeed()},
-                  memory, loop, mover, disk.get());
+                  memory, loop, mover, disks);
   shared = &node;
   node.With([&](StorageNode& logic, Instant) {
     logic.table().OnExposedSpaceFreed(Arena::ReplacePages);
@@ -126,10 +131,12 @@ absl::Status Serve(const NodeOptions& options, std::optional<Folder> folder, std
   loop.Stop();
   actor.join();
   workers.Stop();
-  const wire::NodeStats last =
-      node.With([](StorageNode& logic, Instant now) { return logic.Status(now).stats(); });
-  if (last.ssd_bytes() > 0 && !last.ssd_ailing() && last.unchecked_replicas() == 0) disk->VouchForContents();
-  kept = node.With([](StorageNode& logic, Instant now) { return logic.KeepMemory(now); });
+  node.With([&](StorageNode& logic, Instant now) {
+    for (size_t i = 0; i < drives.size(); ++i) {
+      if (logic.drive(i).sound()) drives[i].VouchForContents();
+    }
+    kept = logic.KeepMemory(now);
+  });
   return refusal;
 }
 
@@ -140,10 +147,10 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   // Left to itself, malloc raises this, and then keeps what the catalogue and other passing lists took.
   mallopt(M_MMAP_THRESHOLD, 256 << 10);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
-  auto folder = LockSsdFolder(options);
-  KVTARN_TRY(folder.status());
+  auto folders = LockSsdFolders(options);
+  KVTARN_TRY(folders.status());
   KeptMemory kept;
-  const auto arena = TakeMemory(options, folder->has_value(), kept);
+  const auto arena = TakeMemory(options, folders->size(), kept);
   KVTARN_TRY(arena.status());
 
   std::optional<MemoryImage> image;
@@ -156,8 +163,8 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
       KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
     }
   };
-  const absl::Status status =
-      Serve(options, *std::move(folder), (*arena)->bytes(), kept, std::move(listener), window, wait_for_stop);
+  const absl::Status status = Serve(options, *std::move(folders), (*arena)->bytes(), kept,
+                                    std::move(listener), window, wait_for_stop);
   // Only now, with every connection closed, so that no peer waits for the node while it copies.
   if (image && !kept.replicas.empty()) hooks.on_keeping_memory();
   if (image) std::move(*image).Save(options.name, std::move(kept), (*arena)->bytes(), options.keep_memory);

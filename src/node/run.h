@@ -24,9 +24,9 @@ struct NodeOptions {
   // Where its memory waits for the next start, and for how long. Zero keeps none.
   std::string memory_folder;
   Duration keep_memory = 2min;
-  uint64_t max_bytes_per_s = 0;  // Each way. Zero means no cap.
-  uint64_t ssd_bytes = 0;
-  std::string ssd_folder;
+  uint64_t max_bytes_per_s = 0;          // Each way. Zero means no cap.
+  uint64_t ssd_bytes = 0;                // In all. It is split evenly between the folders.
+  std::vector<std::string> ssd_folders;  // One on each drive.
   SsdPolicy ssd_policy;
   int threads = 0;  // That move bytes. Zero picks by the number of cores.
 };

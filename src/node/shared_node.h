@@ -24,8 +24,12 @@ class SharedNode final : public Actor, private Mover {
   template <typename Handle>
   using Held = std::unique_ptr<Handle, Release>;
 
-  SharedNode(NodeConfig config, std::span<std::byte> memory, net::ActorLoop& loop, Mover& mover, Disk* disk)
-      : address_(config.address), loop_(loop), mover_(mover), node_(std::move(config), memory, *this, disk) {}
+  SharedNode(NodeConfig config, std::span<std::byte> memory, net::ActorLoop& loop, Mover& mover,
+             const std::vector<Disk*>& disks)
+      : address_(config.address),
+        loop_(loop),
+        mover_(mover),
+        node_(std::move(config), memory, *this, disks) {}
 
   const Address& address() const { return address_; }
 

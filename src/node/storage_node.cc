@@ -10,20 +10,22 @@ constexpr size_t kMostUnreportedFrees = 256;
 
 }  // namespace
 
-StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk)
+StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover,
+                         const std::vector<Disk*>& disks)
     : config_(std::move(config)),
       random_(config_.seed),
       incarnation_(random_.NewId<Incarnation>()),
       leaders_(config_.meta_servers, config_.timing, random_),
-      table_(memory, LimitsFor(memory.size(), disk != nullptr)),
+      table_(memory, LimitsFor(memory.size(), disks.size())),
       attachments_(table_, outbox()),
       intake_(table_, wire::MEMORY, config_.timing),
       inquiries_(table_, attachments_, config_.timing),
       relays_(table_, config_.timing),
       evictor_(table_, attachments_, config_.timing,
                [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
-      ssd_(table_, attachments_, evictor_, disk, config_.ssd, config_.timing,
-           {.checked = std::bind_front(&StorageNode::Rechecked, this), .failed = [this] { SsdFailed(); }}),
+      ssd_(table_, attachments_, evictor_, disks, config_.ssd, config_.timing,
+           {.checked = std::bind_front(&StorageNode::Rechecked, this),
+            .failed = std::bind_front(&StorageNode::DriveFailed, this)}),
       drainer_(table_, attachments_, config_.timing),
       headroom_(table_.memory(), intake_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
@@ -60,7 +62,7 @@ void StorageNode::Join(Instant now, PoolId pool) {
   } else if (!kept.replicas.empty()) {
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
   }
-  ssd_.store().Open(pool);
+  ssd_.Open(pool);
 }
 
 KeptMemory StorageNode::KeepMemory(Instant now) const {
@@ -83,7 +85,7 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
 }
 
 void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
-  if (Incarnation{request.incarnation()} != incarnation_ || ssd_.store().opening()) return;
+  if (Incarnation{request.incarnation()} != incarnation_ || ssd_.opening()) return;
   if (!attachments_.OnInventoryRequest(from, request)) return;
   // The old attachment's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
@@ -123,7 +125,7 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   } else if (verdict.outcome() == wire::Verdict::RECHECK) {
     const bool checkable = replica != nullptr && replica->state >= ReplicaState::kSealed && !replica->damaged;
     if (!checkable) return ReportOn(key, id);
-    replica->tier == wire::SSD ? ssd_.store().Recheck(id) : rechecker_.Add(id);
+    replica->tier == wire::SSD ? ssd_.store(replica->drive).Recheck(id) : rechecker_.Add(id);
   }
 }
 
@@ -139,10 +141,11 @@ void StorageNode::Free(Replica& replica) {
 }
 
 // A new incarnation makes every leader take a new inventory, and so forget what is no longer in it.
-void StorageNode::SsdFailed() {
+void StorageNode::DriveFailed(DriveId drive) {
   for (Replica* replica = table_.FirstAfter(ReplicaId{}); replica != nullptr;) {
     const ReplicaId id = replica->id;
-    if (replica->tier == wire::SSD) Free(*replica);
+    if (replica->IsOn(drive) || (replica->tier == wire::SSD && KVTARN_MUTANT("one_drive_takes_all")))
+      Free(*replica);
     replica = table_.FirstAfter(id);
   }
   incarnation_ = random_.NewId<Incarnation>();
@@ -189,7 +192,7 @@ Instant StorageNode::Poll(Instant now) {
     intake_.Tick(now);
     inquiries_.Tick(now);
     ssd_.Tick(now, intake_);
-    evictor_.Tick(now, ssd_.store().takes_writes());
+    evictor_.Tick(now, ssd_.prompt());
     relays_.Tick(now);
   }
   const Instant ssd_due = ssd_.Poll(now, drainer_.draining());
@@ -236,7 +239,7 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
   }
   if (replica->tier == wire::MEMORY)
     return ReadMemory(Pin(table_, *replica), request.offset(), request.length());
-  return ssd_.store().Read(*replica, request.offset(), request.length(), wake);
+  return ssd_.store(replica->drive).Read(*replica, request.offset(), request.length(), wake);
 }
 
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
@@ -306,10 +309,8 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_reserved_bytes(table_.reserved_bytes());
   stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received());
   stats.set_replicas(table_.size());
-  stats.set_unchecked_replicas(table_.unchecked_replicas());
-  stats.set_unchecked_bytes(table_.unchecked_bytes());
   stats.set_eviction_age_us(evictor_.ReportedAge(now, stats.memory_used_bytes(), stats.memory_bytes()));
-  stats.set_ssd_failed(config_.ssd_failed_at_start);
+  stats.set_ssd_failed(config_.drives_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
   stats.set_transfers(static_cast<uint32_t>(intake_.size()));

@@ -27,15 +27,16 @@ struct NodeConfig {
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
   SsdPolicy ssd;
-  bool ssd_failed_at_start = false;  // It then has no disk.
+  uint32_t drives_failed_at_start = 0;  // They are not among its disks.
   Timing timing;
   uint64_t seed = 0;
 };
 
 class StorageNode final : public Actor {
  public:
-  // `disk` is null for a node without an SSD.
-  StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover, Disk* disk = nullptr);
+  // One disk for each of its SSDs.
+  StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover,
+              const std::vector<Disk*>& disks = {});
 
   void Receive(Instant now, const Address& connection, const wire::Message& message) override;
   void Disconnected(Instant now, const Address& peer) override;
@@ -66,6 +67,7 @@ class StorageNode final : public Actor {
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
 
+  const SsdStore& drive(size_t index) const { return ssd_.store(static_cast<DriveId>(index)); }
   // For the shell, which says how to replace pages, and for tests, which check what is stored and damage it.
   ReplicaTable& table() { return table_; }
 
@@ -78,9 +80,13 @@ class StorageNode final : public Actor {
   void Rechecked(Instant now, Replica& replica, bool sound);
   void ReportOn(const Key& key, ReplicaId id);
   void ReportFreed();
-  void SsdFailed();
-  Intake& IntakeOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.intake() : intake_; }
-  Evictor& EvictorOf(const Replica& replica) { return replica.tier == wire::SSD ? ssd_.evictor() : evictor_; }
+  void DriveFailed(DriveId drive);
+  Intake& IntakeOf(const Replica& replica) {
+    return replica.tier == wire::SSD ? ssd_.intake(replica.drive) : intake_;
+  }
+  Evictor& EvictorOf(const Replica& replica) {
+    return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
+  }
   void SendHeartbeats(Instant now);
   wire::NodeStats Stats(Instant now) const;
 

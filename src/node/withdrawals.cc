@@ -20,10 +20,10 @@ void Withdrawals::Begin(Instant now, const Address& from, const wire::Withdrawal
 void Withdrawals::Withdraw(Instant now, Replica& replica) {
   if (replica.state < ReplicaState::kSealed) {
     KVTARN_REACHED("write_ended_by_withdrawal");
-    return (replica.tier == wire::SSD ? ssd_.intake() : intake_).Cancel(replica);
+    return (replica.tier == wire::SSD ? ssd_.intake(replica.drive) : intake_).Cancel(replica);
   }
   if (!std::exchange(replica.withdrawn, true)) inquiries_.Add(now, replica.id);
-  if (replica.catalogued) ssd_.store().Withdraw(replica.id);
+  if (replica.catalogued) ssd_.store(replica.drive).Withdraw(replica.id);
 }
 
 void Withdrawals::Poll() {

@@ -43,6 +43,10 @@ class Cluster:
     def disk(self, name: str) -> Path:
         return self.folder / "disks" / name
 
+    def drives(self, name: str) -> list[Path]:
+        """A node's SSDs. Some nodes have one, and some two."""
+        return [self.disk(name) / f"drive-{i}" for i in range(1 + NODES.index(name) % 2)]
+
     def kept_memory(self, name: str) -> Path:
         return self.disk(name).with_suffix(".memory")
 
@@ -158,7 +162,8 @@ class Cluster:
             settings |= {"listen": f"{host}:7101", "memory": self.shape.memory, "threads": 2}
             settings["memory-dir"] = self.kept_memory(name)
             if self.shape.ssd:
-                settings |= {"ssd": self.shape.ssd, "dir": self.disk(name), "ssd-writes-per-day": 0}
+                drives = ",".join(map(str, self.drives(name)))
+                settings |= {"ssd": self.shape.ssd, "dir": drives, "ssd-writes-per-day": 0}
             return [BINARY, "node", *_flags(settings)]
         settings |= {"out": self.folder, "prompts": self.shape.prompts_per_s}
         if name == AUDITOR:

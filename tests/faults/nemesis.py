@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from cluster import CLIENTS, ETCDS, METAS, NODES, SERVERS, Cluster
@@ -161,13 +162,18 @@ class _Lane:
             self._cluster.end(SIGKILL, names[0])
             self._cluster.replace_etcd(names[0])
 
+    def _drive(self, node: str) -> Path:
+        drive = self._dice.choice(self._cluster.drives(node))
+        drive.mkdir(exist_ok=True)  # The node may have yet to make it.
+        return drive
+
     def _wipe(self, names: list[str]) -> None:
         with self._down("wipe", names[:1]):
-            shutil.rmtree(self._cluster.disk(names[0]))
+            shutil.rmtree(self._drive(names[0]))
 
     def _rewind(self, names: list[str]) -> None:
         """The disk goes back to an image that was taken while the node ran."""
-        disk = self._cluster.disk(names[0])
+        disk = self._drive(names[0])
         image = disk.with_suffix(".image")
         with self._fault("pause", names[:1]):
             self._cluster.send_signal(SIGSTOP, names[0])
@@ -183,7 +189,7 @@ class _Lane:
 
         The damage counts as a fault only until `kvtarn status` has nothing more to say against the node.
         """
-        disk = self._cluster.disk(names[0])
+        disk = self._drive(names[0])
         image = disk.with_suffix(".image")
         old = self._dice.choice(["segment*", "segment*", "catalogue*"])
         image.mkdir()
@@ -204,7 +210,7 @@ class _Lane:
 
     def _rot(self, names: list[str]) -> None:
         """Changes a byte in every few hundred kilobytes of the largest file."""
-        path = max(self._cluster.disk(names[0]).iterdir(), key=lambda path: path.stat().st_size, default=None)
+        path = max(self._drive(names[0]).iterdir(), key=lambda path: path.stat().st_size, default=None)
         if not path:
             return
         with self._fault("rot", names[:1]), open(path, "r+b", buffering=0) as file:

@@ -175,7 +175,7 @@ class LoneNode {
   NoMover mover_;
   node::FakeDisk disk_{8192};
   // It gives up at once on a relay that never comes, and on space that nobody frees.
-  node::SharedNode node_{{.timing = {.claim_term = 1ms, .resend = 1ms}}, memory_, loop_, mover_, &disk_};
+  node::SharedNode node_{{.timing = {.claim_term = 1ms, .resend = 1ms}}, memory_, loop_, mover_, {&disk_}};
 };
 
 }  // namespace

@@ -39,6 +39,7 @@ struct ReplicaFacts {
   Process* node = nullptr;  // Null for one that no leader has ordered.
   bool held = false;        // Sealed, and still there.
   bool on_ssd = false;
+  size_t drive = 0;             // Which of its node's, if so.
   bool offerable = false;       // While it is held: an inventory would list it.
   Time confirmed_at = kNotYet;  // When its node learned that it is published.
   Time freed_at = kNotYet;

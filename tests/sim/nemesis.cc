@@ -111,7 +111,7 @@ void Nemesis::Start() {
 void Nemesis::Plan() {
   Later(dice_.Between(0s, 2 * gap_), [this] {
     keep_ = dice_.Pick(kBaits);
-    if (dice_.Chance(0.5)) dice_.Pick(world_.nodes).disk().TakeImage();
+    if (dice_.Chance(0.5)) std::ranges::for_each(dice_.Pick(world_.nodes).disks(), &SimDisk::TakeImage);
     if (dice_.Chance(0.5)) {
       Strike(Anyone());
     } else if (dice_.Chance(0.8)) {
@@ -163,8 +163,9 @@ void Nemesis::Crash(Process& victim) {
   Stop(victim, Length());
   auto* node = dynamic_cast<NodeHost*>(&victim);
   if (node == nullptr || world_.settings.ssd_bytes == 0 || dice_.Chance(0.4)) return;
-  if (dice_.Chance(1.0 / 3)) return node->disk().Tear();
-  dice_.Chance(0.3) ? node->disk().Wipe() : node->disk().RollBack(/*bytes_too=*/dice_.Chance(0.6));
+  SimDisk& disk = dice_.Pick(node->disks());
+  if (dice_.Chance(1.0 / 3)) return disk.Tear();
+  dice_.Chance(0.3) ? disk.Wipe() : disk.RollBack(/*bytes_too=*/dice_.Chance(0.6));
 }
 
 void Nemesis::Pause(Process& victim) {
@@ -394,7 +395,7 @@ void Nemesis::Damage(Process&) {
 void Nemesis::Sicken(Process&) {
   NodeHost& node = dice_.Pick(world_.nodes);
   if (node.up() && world_.settings.ssd_bytes > 0)
-    node.disk().Sicken(0.05 + dice_.random().Fraction(), dice_.Chance(0.4));
+    dice_.Pick(node.disks()).Sicken(0.05 + dice_.random().Fraction(), dice_.Chance(0.4));
 }
 
 void Nemesis::Crawl(Process&) {

@@ -15,7 +15,10 @@ void NoteState(const node::Replica& replica, ReplicaFacts& facts, Time now) {
 }  // namespace
 
 NodeHost::NodeHost(Stage& stage, const Address& address)
-    : Process(stage.scheduler, stage.network, address), stage_(stage), memory_(stage.settings.memory_bytes) {}
+    : Process(stage.scheduler, stage.network, address), stage_(stage), memory_(stage.settings.memory_bytes) {
+  while (stage.settings.ssd_bytes > 0 && disks_.size() < stage.settings.drives)
+    disks_.emplace_back(stage, *this);
+}
 
 Actor& NodeHost::Boot() {
   const std::vector<std::byte> before = std::exchange(memory_, std::vector(memory_.size(), std::byte{0xee}));
@@ -34,7 +37,9 @@ Actor& NodeHost::Boot() {
   config.ssd.drive_writes_per_day = stage_.settings.drive_writes_per_day;
   config.ssd.scrub_period = stage_.settings.scrub_period;
   config.ssd.lone_puts = stage_.settings.lone_puts;
-  node_.emplace(config, memory_, mover_, stage_.settings.ssd_bytes > 0 ? &disk_ : nullptr);
+  std::vector<node::Disk*> disks;
+  for (SimDisk& disk : disks_) disks.push_back(&disk);
+  node_.emplace(config, memory_, mover_, disks);
   node_->RestoreMemory(std::exchange(image_, {}));
   return *node_;
 }
@@ -54,9 +59,8 @@ void NodeHost::Terminate() {
     const node::Pin pin(node_->table(), *node_->table().Find(replica->id));
     return PayloadSum(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != kept.entry.payload_sum;
   });
-  if (const wire::NodeStats last = Stats();
-      last.ssd_bytes() > 0 && !last.ssd_ailing() && last.unchecked_replicas() == 0) {
-    disk_.MarkClean();
+  for (size_t drive = 0; drive < disks_.size(); ++drive) {
+    if (node_->drive(drive).sound()) disks_[drive].MarkClean();
   }
   terminating_ = true;
   Kill();
@@ -74,9 +78,11 @@ void NodeHost::ShrinkKeptMemory(double share) {
 void NodeHost::Destroy() {
   while (!serving.empty()) serving.back()->HangUp();
   mover_.Abandon();
-  if (disk_.sick() && Stats().ssd_failed()) disk_.MarkStale();
+  for (size_t drive = 0; drive < disks_.size(); ++drive) {
+    if (HasGivenUp(drive)) disks_[drive].MarkStale();
+    disks_[drive].Cure();
+  }
   node_.reset();
-  disk_.Cure();
   for (ReplicaFacts* replica : std::exchange(held_, {})) {
     replica->held = false;
     replica->lost |= !replica->on_ssd && std::ranges::count(owed_, replica) == 0;
@@ -90,14 +96,14 @@ void NodeHost::AfterTurn() {
   std::erase_if(held_, [&](ReplicaFacts* facts) {
     const node::Replica* replica = table.Find(facts->id);
     facts->held = replica != nullptr && replica->state >= node::ReplicaState::kSealed;
-    if (!facts->held && !(facts->on_ssd && HasGivenUpItsDisk())) stage_.leases.Freed(*facts);
+    if (!facts->held && !(facts->on_ssd && HasGivenUp(facts->drive))) stage_.leases.Freed(*facts);
     if (facts->held) NoteState(*replica, *facts, scheduler_.now());
     return !facts->held;
   });
   if (held_.size() != table.size()) NoteNewReplicas();
 
   const auto torn =
-      std::ranges::find_if(held_, [&](auto* facts) { return facts->torn && disk_.Corrupts(facts->id); });
+      std::ranges::find_if(held_, [&](auto* facts) { return facts->torn && IsCorrupt(*facts); });
   if (torn != held_.end() && Stats().unchecked_replicas() == 0) {
     scheduler_.Fail("unchecked", name(), " doubts nothing, and holds torn replica ", Raw((*torn)->id));
   }
@@ -112,7 +118,8 @@ void NodeHost::NoteNewReplicas() {
     facts.held = true;
     facts.freed_at = kNotYet;  // A disk can bring one back.
     facts.on_ssd = replica->tier == wire::SSD;
-    facts.lost |= facts.on_ssd && disk_.sick();
+    facts.drive = Raw(replica->drive);
+    facts.lost |= facts.on_ssd && disks_[facts.drive].sick();
     NoteState(*replica, facts, scheduler_.now());
     held_.push_back(&facts);
     std::erase(owed_, &facts);
@@ -134,7 +141,7 @@ bool NodeHost::Tidy() {
 }
 
 bool NodeHost::Scrubbed() {
-  const auto corrupt = [&](const ReplicaFacts* facts) { return facts->on_ssd && disk_.Corrupts(facts->id); };
+  const auto corrupt = [&](const ReplicaFacts* facts) { return IsCorrupt(*facts); };
   return Stats().unchecked_replicas() == 0 &&
          (stage_.settings.scrub_period > 1h || std::ranges::none_of(held_, corrupt));
 }
@@ -162,7 +169,7 @@ void NodeHost::Damage(ReplicaFacts& facts) {
   if (replica == nullptr || facts.lost) return;
   scheduler_.Trace(name(), " damages replica ", Raw(facts.id));
   facts.lost = facts.object->garbled = true;
-  if (facts.on_ssd) return disk_.Damage(facts.id);
+  if (facts.on_ssd) return disks_[facts.drive].Damage(facts.id);
   const node::Pin pin(node_->table(), *replica);
   pin.bytes(scheduler_.random().Below(replica->object.piece_bytes()), 1).front()[0] ^= std::byte{0x10};
 }

@@ -12,7 +12,7 @@ class NodeHost final : public Process {
   NodeHost(Stage& stage, const Address& address);
 
   node::StorageNode& node() { return *node_; }
-  SimDisk& disk() { return disk_; }
+  std::deque<SimDisk>& disks() { return disks_; }
   wire::NodeStats Stats() const { return node_->Status(Now()).stats(); }
   const std::vector<ReplicaFacts*>& held() const { return held_; }
   // Whether all of its used space belongs to published replicas that nobody is using.
@@ -45,12 +45,13 @@ class NodeHost final : public Process {
   void AfterTurn() override;
   void NoteNewReplicas();
   // Its replicas there are then lost, not freed: their space is never used again.
-  bool HasGivenUpItsDisk() const { return disk_.sick() && Stats().ssd_failed(); }
+  bool HasGivenUp(size_t drive) const { return disks_[drive].sick() && node_->drive(drive).failed(); }
+  bool IsCorrupt(const ReplicaFacts& facts) { return facts.on_ssd && disks_[facts.drive].Corrupts(facts.id); }
 
   Stage& stage_;
   std::vector<std::byte> memory_;
   SimMover mover_{stage_, *this};
-  SimDisk disk_{stage_, *this};
+  std::deque<SimDisk> disks_;  // None if it has no SSD.
   std::optional<node::StorageNode> node_;
   node::KeptMemory image_;  // Between a Terminate and the next start. Its bytes stay in `memory_`.
   // The replicas that a Terminate must bring back, by the simulator's own judgement, until they are held

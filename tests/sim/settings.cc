@@ -58,6 +58,7 @@ Settings Settings::Draw(uint64_t seed) {
   if (dice.Chance(0.5)) settings.lone_puts = 0;  // So few clients would hardly ever leave a disk behind.
   if (dice.Chance(0.3)) settings.scrub_period = dice.Between(500ms, 2s);
   if (dice.Chance(0.5)) settings.unscheduled_bytes = 0;  // Or objects this small would never wait for a turn.
+  if (dice.Chance(0.4)) settings.drives = dice.Between(2, 3);
   return settings;
 }
 
@@ -67,8 +68,8 @@ std::string Settings::RackOf(size_t process_index) const {
 
 std::string Settings::Describe() const {
   const auto ms = [](Duration duration) { return duration / 1ms; };
-  return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", ssd_bytes, " bytes in ",
-                      racks, " racks, ", clients, " clients, ", shards, " shards, ", replicas,
+  return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", drives, "x", ssd_bytes,
+                      " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", replicas,
                       " replicas; in ms: max_lease ", ms(timing.max_lease), ", grace ", ms(timing.grace),
                       ", claim_term ", ms(timing.claim_term), ", node_absent ", ms(timing.node_absent),
                       ", copy_silence ", ms(timing.copy_silence), ", resend ", ms(timing.resend));

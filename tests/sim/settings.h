@@ -21,7 +21,8 @@ struct Settings {
   uint32_t least_piece_bytes = 100;  // of at least this length.
   uint32_t object_bytes = 1000;      // The largest.
   uint64_t memory_bytes = 8000;      // Of each node.
-  uint64_t ssd_bytes = 0;
+  uint64_t ssd_bytes = 0;            // Of each of its drives.
+  uint32_t drives = 1;
   Duration scrub_period = 7 * 24h;
   Duration disk_latency = 2ms;  // At most.
   double drive_writes_per_day = 0;

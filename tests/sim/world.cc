@@ -49,7 +49,7 @@ void World::Heal() {
     process->Start();
   }
   for (NodeHost& node : nodes) {
-    if (node.disk().sick()) node.Kill();  // Its disk is replaced.
+    if (std::ranges::any_of(node.disks(), &SimDisk::sick)) node.Kill();  // Its disk is replaced.
     node.Start();
     node.SetDraining(false);
     node.step_bytes = UINT32_MAX;

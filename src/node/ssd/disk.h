@@ -51,6 +51,9 @@ class Disk {
 
   virtual ~Disk() = default;
 
+  // For the log, from which an operator must be able to tell which drive to replace.
+  virtual std::string name() const { return ""; }
+
   // Comes first. Reads the catalogue and no payload.
   virtual void Open(PoolId pool, Opened opened) = 0;
 

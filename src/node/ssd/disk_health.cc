@@ -54,8 +54,8 @@ void DiskHealth::Tick(Instant now) {
   wary_until_ = awake_ + kWaryTerms * timing_.claim_term;
 }
 
-void LogSsdFailure(const absl::Status& why) {
-  KVTARN_LOG(kError, "SSD has failed; going on from memory until the node is restarted",
+void LogSsdFailure(const std::string& folder, const absl::Status& why) {
+  KVTARN_LOG(kError, "SSD has failed; going on without it until the node is restarted", {"folder", folder},
              {"error", std::string(why.message())});
 }
 

@@ -49,6 +49,6 @@ class DiskHealth {
   absl::Status failure_;
 };
 
-void LogSsdFailure(const absl::Status& why);
+void LogSsdFailure(const std::string& folder, const absl::Status& why);
 
 }  // namespace kvtarn::node

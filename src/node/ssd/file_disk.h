@@ -26,6 +26,7 @@ class FileDisk final : public Disk {
   // The logic has stopped, and had nothing unchecked. The next Open will then say that it was closed cleanly.
   void VouchForContents() { vouched_for_ = true; }
 
+  std::string name() const override { return folder_.path().string(); }
   void Open(PoolId pool, Opened opened) override;
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
   void Load(CatalogueEntry entry, Pieces into, Done done) override;

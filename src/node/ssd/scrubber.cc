@@ -22,7 +22,8 @@ void Scrubber::Restored(Replica& replica, bool trusted) {
 
 void Scrubber::DoubtAll() {
   KVTARN_REACHED("whole_disk_doubted");
-  for (Replica* replica = FirstOnSsdAfter({}); replica != nullptr; replica = FirstOnSsdAfter(replica->id)) {
+  for (Replica* replica = FirstOnDriveAfter({}); replica != nullptr;
+       replica = FirstOnDriveAfter(replica->id)) {
     if (!replica->unchecked) Doubt(*replica);
   }
 }
@@ -71,9 +72,10 @@ Replica* Scrubber::NextDoubted() {
 // replicas is finer than the node's ticks, so what falls due between two ticks is made up for.
 Replica* Scrubber::NextInRound(Instant now) {
   if (round_due_ == kNever) round_due_ = now + period_ / kRoundsDelay;
-  if (now < round_due_ || table_.ssd_bytes() == 0 || KVTARN_MUTANT("no_routine_scrub")) return nullptr;
-  Replica* replica = FirstOnSsdAfter(round_at_);
-  if (replica == nullptr) replica = FirstOnSsdAfter({});
+  if (now < round_due_ || table_.drive(drive_).bytes == 0 || KVTARN_MUTANT("no_routine_scrub"))
+    return nullptr;
+  Replica* replica = FirstOnDriveAfter(round_at_);
+  if (replica == nullptr) replica = FirstOnDriveAfter({});
   if (replica == nullptr) return nullptr;
   round_at_ = replica->id;
   round_due_ = std::max(round_due_, now - kLongestCheck) + ShareOfPeriod(replica->object.piece_bytes());
@@ -81,15 +83,15 @@ Replica* Scrubber::NextInRound(Instant now) {
 }
 
 Duration Scrubber::ShareOfPeriod(uint64_t bytes) const {
-  const ExtentAllocator& space = table_.space(wire::SSD);
+  const ExtentAllocator& space = table_.drive(drive_).space;
   const double share =
       static_cast<double>(space.Footprint(bytes)) / static_cast<double>(space.capacity_bytes());
   return std::chrono::duration_cast<Duration>(period_ * share);
 }
 
-Replica* Scrubber::FirstOnSsdAfter(ReplicaId id) const {
+Replica* Scrubber::FirstOnDriveAfter(ReplicaId id) const {
   Replica* replica = table_.FirstAfter(id);
-  while (replica != nullptr && (replica->tier != wire::SSD || replica->state < ReplicaState::kSealed)) {
+  while (replica != nullptr && (!replica->IsOn(drive_) || replica->state < ReplicaState::kSealed)) {
     replica = table_.FirstAfter(replica->id);
   }
   return replica;

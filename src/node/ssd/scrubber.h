@@ -23,7 +23,8 @@ class Scrubber {
   // One that took longer counts as this long. Most likely the whole process was paused.
   static constexpr Duration kLongestCheck = 1s;
 
-  Scrubber(ReplicaTable& table, Duration period) : table_(table), period_(period) {}
+  Scrubber(ReplicaTable& table, DriveId drive, Duration period)
+      : table_(table), drive_(drive), period_(period) {}
 
   // For each replica found at start-up, newest first. It is doubted unless the disk was closed cleanly.
   void Restored(Replica& replica, bool trusted);
@@ -43,9 +44,10 @@ class Scrubber {
   Replica* NextDoubted();
   Replica* NextInRound(Instant now);
   Duration ShareOfPeriod(uint64_t bytes) const;
-  Replica* FirstOnSsdAfter(ReplicaId id) const;
+  Replica* FirstOnDriveAfter(ReplicaId id) const;
 
   ReplicaTable& table_;
+  DriveId drive_;
   Duration period_;
 
   std::deque<ReplicaId> doubted_;  // May name replicas that have since gone, or been verified by a copy.

@@ -17,7 +17,7 @@ class SsdStore::SsdReading final : public Reading {
       : store_(store),
         name_(store.reads_opened_++),
         pin_(store.table_, replica),
-        read_(store.disk_->Read(replica.id, replica.extents, offset, length, wake)),
+        read_(store.disk_.Read(replica.id, replica.extents, offset, length, wake)),
         bytes_left_(length) {
     store_.readers_.emplace(name_, wake);
   }
@@ -52,20 +52,19 @@ class SsdStore::SsdReading final : public Reading {
   Instant waiting_since_ = kNever;
 };
 
-SsdStore::SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Duration scrub_period,
-                   Events events)
+SsdStore::SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing& timing,
+                   Duration scrub_period, Events events)
     : table_(table),
+      drive_(drive),
       disk_(disk),
       timing_(timing),
       events_(std::move(events)),
-      state_(disk != nullptr ? State::kOpening : State::kAbsent),
       health_(timing),
       read_queue_(timing),
-      scrubber_(table, scrub_period) {}
+      scrubber_(table, drive, scrub_period) {}
 
 void SsdStore::Open(PoolId pool) {
-  if (!opening()) return;
-  disk_->Open(pool, [this, operation = health_.Begin()](Instant now, absl::StatusOr<DiskContents> contents) {
+  disk_.Open(pool, [this, operation = health_.Begin()](Instant now, absl::StatusOr<DiskContents> contents) {
     health_.End(operation, DiskHealth::Kind::kRead, absl::OkStatus());
     if (opening()) Opened(now, std::move(contents));
   });
@@ -74,19 +73,20 @@ void SsdStore::Open(PoolId pool) {
 void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
   if (!contents.ok()) return Fail(contents.status());
   state_ = State::kOpen;
-  table_.OpenSsd(contents->capacity_bytes, kSectorBytes);
+  table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
   // Newest first, since of two entries that claim one sector it is the newer that is right.
   uint64_t rejected = 0;
   Instant used = now;
   for (auto entry = contents->entries.rbegin(); entry != contents->entries.rend(); ++entry) {
-    if (Replica* replica =
-            table_.Restore(wire::SSD, entry->replica, entry->object, entry->payload_sum, entry->extents)) {
+    if (Replica* replica = table_.Restore(wire::SSD, entry->replica, entry->object, entry->payload_sum,
+                                          entry->extents, drive_)) {
       replica->last_used = replica->rank = used -= 1us;
       scrubber_.Restored(*replica, contents->closed_cleanly);
       events_.restored(*replica);
     } else {
       ++rejected;
-      if (table_.Find(entry->replica) == nullptr) Erase(entry->replica);
+      const Replica* same = table_.Find(entry->replica);
+      if (same == nullptr || !same->IsOn(drive_)) Erase(entry->replica);
     }
   }
   // Replicas that were kept in memory remember their twins, which the catalogue does not.
@@ -98,9 +98,10 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
     KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap, make no sense or are too many",
                {"entries", rejected});
   }
-  if (table_.unchecked_replicas() > 0) {
+  if (table_.drive(drive_).unchecked_replicas > 0) {
     KVTARN_LOG(kInfo, "SSD was not closed cleanly; checking its replicas in the background",
-               {"replicas", table_.unchecked_replicas()}, {"bytes", table_.unchecked_bytes()});
+               {"replicas", table_.drive(drive_).unchecked_replicas},
+               {"bytes", table_.drive(drive_).unchecked_bytes});
   }
 }
 
@@ -110,11 +111,11 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_->Store({to.id, to.object, from.payload_sum, to.extents}, AsConst(in_memory.bytes(0, size)),
-                 std::move(done));
-  } else {
-    disk_->Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
+    disk_.Store({to.id, to.object, from.payload_sum, to.extents}, AsConst(in_memory.bytes(0, size)),
                 std::move(done));
+  } else {
+    disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
+               std::move(done));
   }
 }
 
@@ -164,21 +165,21 @@ void SsdStore::Verified(Replica& replica, bool sound) {
 }
 
 void SsdStore::Check(Replica& replica, bool scrubs) {
-  disk_->Load({replica.id, replica.object, replica.payload_sum, replica.extents}, {},
-              Begin({.from = Pin(table_, replica), .scrubs = scrubs}));
+  disk_.Load({replica.id, replica.object, replica.payload_sum, replica.extents}, {},
+             Begin({.from = Pin(table_, replica), .scrubs = scrubs}));
 }
 
 void SsdStore::Erase(ReplicaId id) {
-  if (KVTARN_MUTANT("ssd_entry_outlives_space")) return table_.Uncatalogued(id);
-  disk_->Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
+  if (KVTARN_MUTANT("ssd_entry_outlives_space")) return table_.Uncatalogued(drive_, id);
+  disk_.Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
-    status.ok() ? table_.Uncatalogued(id) : erase_again_.push_back(id);
+    status.ok() ? table_.Uncatalogued(drive_, id) : erase_again_.push_back(id);
   });
 }
 
 void SsdStore::Withdraw(ReplicaId id) {
   if (!withdrawing_.insert(id).second) return;
-  disk_->Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
+  disk_.Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
     withdrawing_.erase(id);
     // One that has been dropped meanwhile has an erasure of its own to wait for.
@@ -188,7 +189,7 @@ void SsdStore::Withdraw(ReplicaId id) {
 }
 
 Instant SsdStore::Poll(Instant now) {
-  for (const ReplicaId id : table_.TakeErasable()) Erase(id);
+  for (const ReplicaId id : table_.TakeErasable(drive_)) Erase(id);
 
   while (usable() && checks_ < kMostChecks && !to_check_.empty()) {
     Replica* replica = table_.Find(to_check_.extract(to_check_.begin()).value());
@@ -204,7 +205,7 @@ Instant SsdStore::Poll(Instant now) {
 
 void SsdStore::Tick(Instant now) {
   read_queue_.Tick(now);
-  if (state_ != State::kAbsent) {
+  if (state_ != State::kFailed) {
     health_.Tick(now);
     if (!health_.failure().ok()) Fail(health_.failure());
   }
@@ -216,9 +217,9 @@ void SsdStore::Tick(Instant now) {
 
 void SsdStore::Fail(const absl::Status& why) {
   KVTARN_REACHED("disk_failed");
-  LogSsdFailure(why);
-  table_.AbandonCatalogue();
-  if (std::exchange(state_, State::kAbsent) == State::kOpen) events_.failed();
+  LogSsdFailure(disk_.name(), why);
+  table_.AbandonCatalogue(drive_);
+  if (std::exchange(state_, State::kFailed) == State::kOpen) events_.failed(drive_);
 }
 
 size_t SsdStore::CountStranded() const {

@@ -1,4 +1,4 @@
-// The replicas on a node's SSD: brings them back after a restart, moves and verifies their bytes, and
+// The replicas on one SSD: brings them back after a restart, moves and verifies their bytes, and
 // retires their catalogue entries. It decides nothing about what belongs there; ssd_tier.h does.
 //
 // An entry is durable before its replica is sealed, so whatever a leader has published survives a crash.
@@ -24,22 +24,24 @@ class SsdStore {
     std::function<void(Replica& replica)> restored;
     // A replica, in either tier, has been read in full.
     std::function<void(Instant now, Replica& replica, bool sound)> checked;
-    // Every SSD replica is lost, and must be dropped.
-    std::function<void()> failed;
+    // Every replica on the drive is lost, and must be dropped.
+    std::function<void(DriveId drive)> failed;
   };
   using Copied = std::function<void(Instant now, bool copied)>;
 
-  // `disk` is null for a node without one.
-  SsdStore(ReplicaTable& table, Disk* disk, const Timing& timing, Duration scrub_period, Events events);
+  SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing& timing, Duration scrub_period,
+           Events events);
 
   void Open(PoolId pool);
   // Until this is false, no inventory would be complete.
   bool opening() const { return state_ == State::kOpening; }
   bool usable() const { return state_ == State::kOpen; }
-  bool failed() const { return disk_ != nullptr && state_ == State::kAbsent; }
+  bool failed() const { return state_ == State::kFailed; }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
-  // Whether there is a disk that takes no writes through a fault of its own, for now or for good.
-  bool ailing() const { return usable() ? health_.ailing() : disk_ != nullptr && !opening(); }
+  // Whether the disk takes no writes through a fault of its own, for now or for good.
+  bool ailing() const { return usable() ? health_.ailing() : failed(); }
+  // Whether the next process could trust all that the catalogue lists, if this one ended now.
+  bool sound() const { return usable() && !ailing() && table_.drive(drive_).unchecked_replicas == 0; }
   // The dropped replicas that a failed disk has not let go of, and may never.
   size_t CountStranded() const;
   Duration longest_wait() const { return health_.longest_wait(); }
@@ -63,7 +65,7 @@ class SsdStore {
 
  private:
   class SsdReading;
-  enum class State { kAbsent, kOpening, kOpen };
+  enum class State { kOpening, kOpen, kFailed };
 
   struct Work {
     Pin from;
@@ -81,10 +83,11 @@ class SsdStore {
   void Fail(const absl::Status& why);
 
   ReplicaTable& table_;
-  Disk* disk_;
+  DriveId drive_;
+  Disk& disk_;
   Timing timing_;
   Events events_;
-  State state_;
+  State state_ = State::kOpening;
   DiskHealth health_;
   ReadQueue read_queue_;
   Scrubber scrubber_;

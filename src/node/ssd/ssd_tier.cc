@@ -16,17 +16,54 @@ SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
 
 }  // namespace
 
-SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor, Disk* disk,
-                 SsdPolicy policy, const Timing& timing, SsdStore::Events events)
+SsdTier::Drive::Drive(ReplicaTable& table, Attachments& attachments, DriveId drive_id, Disk& disk,
+                      const SsdPolicy& policy, const Timing& timing, SsdStore::Events events)
+    : id(drive_id),
+      intake(table, wire::SSD, timing, id),
+      evictor(table, attachments, timing),
+      store(table, id, disk, timing, policy.scrub_period, RestoringInto(evictor, std::move(events))) {}
+
+SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor,
+                 std::span<Disk* const> disks, SsdPolicy policy, const Timing& timing,
+                 const SsdStore::Events& events)
     : table_(table),
       memory_evictor_(memory_evictor),
       policy_(policy),
       timing_(timing),
-      store_(table, disk, timing, policy.scrub_period, RestoringInto(evictor_, std::move(events))),
-      intake_(table, wire::SSD, timing),
-      evictor_(table, attachments, timing),
       promoter_(table, attachments, timing),
-      pace_(timing) {}
+      pace_(timing) {
+  for (Disk* disk : disks) {
+    drives_.emplace_back(table, attachments, static_cast<DriveId>(drives_.size()), *disk, policy, timing,
+                         events);
+  }
+}
+
+void SsdTier::Open(PoolId pool) {
+  for (Drive& drive : drives_) drive.store.Open(pool);
+}
+
+bool SsdTier::Any(bool (SsdStore::*is)() const) const {
+  return std::ranges::any_of(drives_, is, &Drive::store);
+}
+
+bool SsdTier::Ailing() const { return Any(&SsdStore::ailing) && !takes_writes(); }
+
+bool SsdTier::prompt() const {
+  const auto stalls = [](const Drive& drive) { return drive.store.usable() && !drive.store.takes_writes(); };
+  return takes_writes() && std::ranges::none_of(drives_, stalls);
+}
+
+// By the key's hash. That spreads a prompt's chunks, and so the reads of one restore, over all the drives,
+// and it wears them evenly. And a demotion is reserved on the drive whose budget admitted it.
+std::optional<DriveId> SsdTier::DriveFor(const Object& object) const {
+  absl::InlinedVector<DriveId, 8> able;
+  for (const Drive& drive : drives_) {
+    const ExtentAllocator& space = table_.drive(drive.id).space;
+    if (drive.store.takes_writes() && space.Footprint(object.piece_bytes()) <= space.capacity_bytes())
+      able.push_back(drive.id);
+  }
+  return able.empty() ? std::nullopt : std::optional(able[object.key.low % able.size()]);
+}
 
 wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now) {
   const wire::Eviction::Demotion wish = Affordable(replica, now);
@@ -44,9 +81,13 @@ wire::Eviction::Demotion SsdTier::InTime(const Replica& replica, wire::Eviction:
 }
 
 bool SsdTier::Busy(int times) const {
+  // One drive that lags is passed over, and must not keep the others from being used.
+  const auto slow = [&](const Drive& drive) {
+    return (drive.store.takes_writes() || !takes_writes()) &&
+           drive.store.longest_wait() > times * timing_.claim_term / 4;
+  };
   return memory_evictor_.demoting_bytes() >= times * DemotionWindow() / 2 ||
-         memory_evictor_.demotions() >= times * kMostPromptDemotions ||
-         store_.longest_wait() > times * timing_.claim_term / 4;
+         memory_evictor_.demotions() >= times * kMostPromptDemotions || std::ranges::any_of(drives_, slow);
 }
 
 uint64_t SsdTier::DemotionWindow() const {
@@ -55,11 +96,12 @@ uint64_t SsdTier::DemotionWindow() const {
 
 wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now) const {
   if (replica.withdrawn) return wire::Eviction::NONE;
-  if (store_.ailing() || replica.damaged) return wire::Eviction::UNABLE;
+  if (Ailing() || replica.damaged) return wire::Eviction::UNABLE;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
   if (replica.found_no_ssd_space) return wire::Eviction::NONE;
-  if (!Takes(replica.object.piece_bytes())) return wire::Eviction::NONE;
-  const WriteBudget budget = Budget(now);
+  const std::optional<DriveId> drive = DriveFor(replica.object);
+  if (!drive) return wire::Eviction::NONE;
+  const WriteBudget budget = Budget(*drive, now);
   if (budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
   KVTARN_REACHED("demotion_not_admitted");
   return budget.CanFollow(now) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
@@ -67,12 +109,14 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
 
 std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Replica& source) {
   const Object& object = source.object;
-  if (!Takes(object.piece_bytes()) || !Budget(now).CanFollow(now)) return nullptr;
-  auto reservation = intake_.Begin(now, id, object, Urgency::kBackground, {});
+  const std::optional<DriveId> chosen = DriveFor(object);
+  if (!chosen || !Budget(*chosen, now).CanFollow(now)) return nullptr;
+  Drive& drive = drives_[Raw(*chosen)];
+  auto reservation = drive.intake.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
-  const uint64_t bytes = table_.space(wire::SSD).Footprint(object.piece_bytes());
-  budget_ = Budget(now);
-  budget_->Spend(bytes, now);
+  const uint64_t bytes = table_.drive(drive.id).space.Footprint(object.piece_bytes());
+  drive.budget = Budget(drive.id, now);
+  drive.budget->Spend(bytes, now);
   bytes_written_ += bytes;
   memory_evictor_.Demoting(source);
   return reservation;
@@ -80,8 +124,7 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
 
 bool SsdTier::TakesRepair(uint64_t size_bytes) const {
   const ExtentAllocator& memory = table_.memory();
-  return !store_.ailing() ||
-         memory.free_bytes() >= memory.Footprint(size_bytes) + memory.capacity_bytes() / 16;
+  return !Ailing() || memory.free_bytes() >= memory.Footprint(size_bytes) + memory.capacity_bytes() / 16;
 }
 
 void SsdTier::Published(Replica& replica, Instant now) {
@@ -93,15 +136,16 @@ void SsdTier::Published(Replica& replica, Instant now) {
   }
   if (replica.tier == wire::SSD) {
     pace_.Wrote();
-    evictor_.Published(replica, source != nullptr ? source->last_used : now);
+    evictor(replica.drive).Published(replica, source != nullptr ? source->last_used : now);
     if (source != nullptr) memory_evictor_.Demoted(*source, now);
     return;
   }
 
   memory_evictor_.Published(replica, now);
-  if (replica.cold && Takes(replica.object.piece_bytes())) memory_evictor_.Shun(replica);
+  if (replica.cold && DriveFor(replica.object)) memory_evictor_.Shun(replica);
   // Keeping the spare saves writing it again, and costs its space. Only scarce writes make that worth it.
-  if (source != nullptr && Budget(now).IsAmple(now) && !behind()) evictor_.Shun(*source);
+  if (source != nullptr && Budget(source->drive, now).IsAmple(now) && !behind())
+    evictor(source->drive).Shun(*source);
 }
 
 void SsdTier::Freeing(const Replica& replica) {
@@ -112,7 +156,7 @@ void SsdTier::Freeing(const Replica& replica) {
   }
   if (twin == nullptr || twin->tier != wire::SSD) return;
   twin->depth = replica.depth;
-  evictor_.Used(*twin, replica.last_used);
+  evictor(twin->drive).Used(*twin, replica.last_used);
 }
 
 void SsdTier::ReadBegins(Replica& replica, Instant now) {
@@ -131,53 +175,66 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
   // A restore may read a chunk in several ranges at once, which are worth nothing without one another.
   const bool sibling = read.length() < replica.object.piece_bytes() && replica.pins > 0 &&
                        replica.pins < ReadQueue::kLoneReads;
-  return !sibling && store_.read_queue().Sheds(FromMicros(read.waited_us()));
+  return !sibling && store(replica.drive).read_queue().Sheds(FromMicros(read.waited_us()));
 }
 
 Instant SsdTier::Poll(Instant now, bool draining) {
-  const Instant store_due = store_.Poll(now);
-  if (!store_.usable()) return kNever;
-  intake_.Grant(now);
-  if (!draining) promoter_.Poll(now);
-  // Replicas that have been dropped count as room, which they will be once their entries are erased.
-  const uint64_t capacity = table_.SsdCapacity();
-  const Shortfall shortfall =
-      ShortfallOf(capacity - table_.ssd_bytes(), intake_.waiting_bytes(), draining ? 0 : capacity / 64);
-  return std::min(store_due, evictor_.Poll(now, shortfall));
+  Instant next = kNever;
+  for (Drive& drive : drives_) {
+    next = std::min(next, drive.store.Poll(now));
+    if (!drive.store.usable()) continue;
+    drive.intake.Grant(now);
+    // Replicas that have been dropped count as room, which they will be once their entries are erased.
+    const uint64_t capacity = table_.CapacityOf(drive.id);
+    const uint64_t room = capacity - table_.drive(drive.id).bytes;
+    const uint64_t headroom = draining ? 0 : capacity / 64;
+    next = std::min(next, drive.evictor.Poll(now, ShortfallOf(room, drive.intake.waiting_bytes(), headroom)));
+  }
+  if (usable() && !draining) promoter_.Poll(now);
+  return next;
 }
 
 void SsdTier::Tick(Instant now, const Intake& writers) {
   const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
   pace_.Tick(now, crowded, Busy(1));
-  store_.Tick(now);
-  intake_.Tick(now);
-  evictor_.Tick(now);
+  for (Drive& drive : drives_) {
+    drive.store.Tick(now);
+    drive.intake.Tick(now);
+    drive.evictor.Tick(now);
+  }
 }
 
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
-  if (store_.failed()) stats.set_ssd_failed(1);
-  stats.set_replicas(stats.replicas() - store_.CountStranded());  // Or a drain would never end.
-  stats.set_ssd_ailing(store_.ailing());
+  stats.set_ssd_ailing(Ailing());
   stats.set_ssd_demotions_skipped(demotions_skipped_);
-  stats.set_ssd_reads_shed(store_.read_queue().reads_shed());
-  stats.set_ssd_bytes_scrubbed(store_.bytes_scrubbed());
-  if (!store_.usable()) return;
-  stats.set_ssd_behind(behind() || store_.read_queue().behind());
-  stats.set_ssd_bytes(table_.space(wire::SSD).capacity_bytes());
-  stats.set_ssd_used_bytes(table_.ssd_bytes());
   stats.set_ssd_bytes_written(bytes_written_);
-  // An object leaves the node from its SSD, unless that lags: then it should be sent no more than it must.
-  if (!store_.takes_writes()) return;
-  stats.set_eviction_age_us(evictor_.ReportedAge(now, table_.ssd_bytes(), table_.SsdCapacity()));
+  uint64_t writable = 0, ages_us = 0;
+  for (const Drive& drive : drives_) {
+    const SsdStore& store = drive.store;
+    const ReplicaTable::Drive& held = table_.drive(drive.id);
+    stats.set_ssd_failed(stats.ssd_failed() + store.failed());
+    stats.set_ssd_drives_ailing(stats.ssd_drives_ailing() + store.ailing());
+    stats.set_replicas(stats.replicas() - store.CountStranded());  // Or a drain would never end.
+    stats.set_ssd_reads_shed(stats.ssd_reads_shed() + store.read_queue().reads_shed());
+    stats.set_ssd_bytes_scrubbed(stats.ssd_bytes_scrubbed() + store.bytes_scrubbed());
+    if (!store.usable()) continue;
+    stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
+    stats.set_ssd_bytes(stats.ssd_bytes() + held.space.capacity_bytes());
+    stats.set_ssd_used_bytes(stats.ssd_used_bytes() + held.bytes);
+    stats.set_unchecked_replicas(stats.unchecked_replicas() + held.unchecked_replicas);
+    stats.set_unchecked_bytes(stats.unchecked_bytes() + held.unchecked_bytes);
+    if (!store.takes_writes()) continue;
+    ++writable;
+    ages_us += drive.evictor.ReportedAge(now, held.bytes, table_.CapacityOf(drive.id));
+  }
+  // An object leaves the node from an SSD, unless all of them lag: then it should be sent no more than it
+  // must.
+  if (writable > 0) stats.set_eviction_age_us((ages_us + writable - 1) / writable);
 }
 
-bool SsdTier::Takes(uint64_t size_bytes) const {
-  const ExtentAllocator& space = table_.space(wire::SSD);
-  return store_.takes_writes() && space.Footprint(size_bytes) <= space.capacity_bytes();
-}
-
-WriteBudget SsdTier::Budget(Instant now) const {
-  return budget_ ? *budget_ : WriteBudget(policy_, table_.space(wire::SSD).capacity_bytes(), now);
+WriteBudget SsdTier::Budget(DriveId drive, Instant now) const {
+  const std::optional<WriteBudget>& budget = drives_[Raw(drive)].budget;
+  return budget ? *budget : WriteBudget(policy_, table_.drive(drive).space.capacity_bytes(), now);
 }
 
 }  // namespace kvtarn::node

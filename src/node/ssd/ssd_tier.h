@@ -3,8 +3,12 @@
 // The tiers are exclusive, so the pool holds as much as both together. A replica that must leave memory is
 // demoted, and is then evicted from memory as a spare. One on SSD is promoted when it is read so often that
 // it would have stayed in memory, and then the one on SSD is the spare.
+//
+// The tier may have several drives. Each has its own space, catalogue, order of eviction, write budget and
+// health, and a replica lies wholly on one. So a drive that fails takes only its own replicas with it.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "node/evictor.h"
@@ -16,17 +20,26 @@
 
 namespace kvtarn::node {
 
-// With no disk, or one that has failed, it holds nothing and admits nothing.
+// With no drive, or none that has not failed, it holds nothing and admits nothing.
 class SsdTier {
  public:
   // The tier fills in `events.restored`.
-  SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor, Disk* disk,
-          SsdPolicy policy, const Timing& timing, SsdStore::Events events);
+  SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor,
+          std::span<Disk* const> disks, SsdPolicy policy, const Timing& timing,
+          const SsdStore::Events& events);
 
-  SsdStore& store() { return store_; }
-  const SsdStore& store() const { return store_; }
-  Intake& intake() { return intake_; }
-  Evictor& evictor() { return evictor_; }
+  void Open(PoolId pool);
+  // Whether that is so of any drive.
+  bool opening() const { return Any(&SsdStore::opening); }
+  bool usable() const { return Any(&SsdStore::usable); }
+  bool takes_writes() const { return Any(&SsdStore::takes_writes); }
+  // Whether the demotions under way can be expected to end soon: no drive in use is lagging or resting.
+  bool prompt() const;
+
+  SsdStore& store(DriveId drive) { return drives_[Raw(drive)].store; }
+  const SsdStore& store(DriveId drive) const { return drives_[Raw(drive)].store; }
+  Intake& intake(DriveId drive) { return drives_[Raw(drive)].intake; }
+  Evictor& evictor(DriveId drive) { return drives_[Raw(drive)].evictor; }
 
   // For a replica in memory that is being proposed for eviction.
   wire::Eviction::Demotion DemotionOf(Replica& replica, Instant now);
@@ -57,23 +70,35 @@ class SsdTier {
   void FillStats(Instant now, wire::NodeStats& stats) const;
 
  private:
-  bool Takes(uint64_t size_bytes) const;
+  struct Drive {
+    Drive(ReplicaTable& table, Attachments& attachments, DriveId drive_id, Disk& disk,
+          const SsdPolicy& policy, const Timing& timing, SsdStore::Events events);
+
+    const DriveId id;
+    Intake intake;
+    Evictor evictor;
+    SsdStore store;
+    std::optional<WriteBudget> budget;  // From the first write on.
+  };
+
+  bool Any(bool (SsdStore::*is)() const) const;
+  // Whether there are drives, and none takes writes, through a fault of their own.
+  bool Ailing() const;
+  // The drive to which the object would be demoted just now, if any would take it.
+  std::optional<DriveId> DriveFor(const Object& object) const;
   // Whether the demotions under way come to this many times what the disk can do promptly.
   bool Busy(int times) const;
   wire::Eviction::Demotion Affordable(const Replica& replica, Instant now) const;
   wire::Eviction::Demotion InTime(const Replica& replica, wire::Eviction::Demotion wish) const;
-  WriteBudget Budget(Instant now) const;
+  WriteBudget Budget(DriveId drive, Instant now) const;
 
   ReplicaTable& table_;
   Evictor& memory_evictor_;
   SsdPolicy policy_;
   Timing timing_;
-  SsdStore store_;
-  Intake intake_;
-  Evictor evictor_;
+  std::deque<Drive> drives_;
   Promoter promoter_;
   WritePace pace_;
-  std::optional<WriteBudget> budget_;  // From the first write on.
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };

@@ -35,8 +35,8 @@ class NodeTest : public testing::Test {
   static constexpr uint32_t kQuarter = kMemoryBytes / 4;
 
   // A node with a disk stays unattached until the test has opened that.
-  explicit NodeTest(Disk* disk = nullptr)
-      : node_({.name = "node", .address = "node:1", .meta_servers = {"even:1"}}, memory_, mover_, disk) {
+  explicit NodeTest(const std::vector<Disk*>& disks = {})
+      : node_({.name = "node", .address = "node:1", .meta_servers = {"even:1"}}, memory_, mover_, disks) {
     Deliver(0, MapOf(1));
     incarnation_ = sent_.heartbeat().incarnation();
     for (const uint32_t shard : {0, 1}) {

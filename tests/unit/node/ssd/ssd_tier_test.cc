@@ -18,7 +18,7 @@ struct WithDisk {
 class SsdStartTest : public WithDisk, public NodeTest {
  protected:
   explicit SsdStartTest(uint64_t ssd_bytes = 2 * kSlotBytes)
-      : WithDisk{FakeDisk(ssd_bytes)}, NodeTest(&disk_) {}
+      : WithDisk{FakeDisk(ssd_bytes)}, NodeTest({&disk_}) {}
 
   void Crank() {
     disk_.Finish(now_);
