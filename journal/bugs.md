@@ -330,6 +330,15 @@ no cluster test used a token.
   that asserted the clear.
 - **Refused saves failed good loads.** Three in a row counted as a silent pool, and stopped lookups and loads. Only reads count now.
   *Missed by* the tests, in which saves and loads only ever failed together.
+- **Several commands were silent or wrong about what they had done.** *Found by* using them as an operator would. Each now has a test
+  in `test_tenants.py`, `test_launch.py`, `test_etcd.py` or `test_bad_input.py`.
+  - `clear` exited 0 without a word for a misspelt namespace, and for a pattern, which it took for a name.
+  - `explain` said of an adapter's cached key that it "was never published", since there was no way to type a binary key.
+  - `retire NODE --dead` exited 0 and told nobody, so `status` went on complaining of the node for an hour.
+  - A node that was drained and stopped counted as absent in the alert on absent nodes.
+  - A misspelt command was called an unexpected argument.
+  - After the loss of every etcd disk, `up` announced a new pool and then failed, since the nodes refused the old pool's SSD folders. The
+    guide said that they start empty. The test of that case had no SSD.
 
 ## Tests and benchmarks
 

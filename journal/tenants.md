@@ -33,3 +33,23 @@ tenants. That needs no table, and is fair, because one swap meets every request 
 | Count only readers that really read. | Reading is cheap too. |
 | Let a tenant's copies take only free memory. | A pool is meant to be full, so there would be no fan-out. |
 | **A thirty-second of each node for each tenant.** | 3 GB of a 96 GB node, or six prompts of 512 MB. On a very small node a narrow token gets little fan-out. |
+
+## Where names come from
+
+Listing namespaces, clearing a prefix and charging a tenant all need names, and a key carries only a 64-bit digest of one.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Give half of the digest to the tenant. | Rights are checked by that digest. Two searches of 2^32 would forge one, where one of 2^64 is needed now. |
+| Add the tenant's digest to every key. | 8 bytes more in every message, on every node and in the SSD's catalogue, and still no names. |
+| Put names in the pool's record. | The first Put of a namespace would wait for etcd, and every failover would carry up to a megabyte. |
+| Log them in each shard. | Exact across a failover, but lost when every metadata server restarts, and kept 64 times. |
+| **Take the name from the connection's Hello, and save it in etcd afterwards.** | No message changes. For a moment after a failover, or if etcd has lost it, a namespace has objects and no name. |
+
+The last looked unsafe for a Clear of a prefix, which cannot reach a namespace whose name is unknown. It is safe because every client
+states its namespace before its first request, so the name is known by the time that anybody could read. It did need generations to be
+ordered rather than equal: a namespace that is not yet known to be under a cleared prefix must not lose the objects that were stored after
+the Clear. A test deletes the saved names, restarts every server, and reads both kinds.
+
+The first draft let a narrow token use a namespace whose name ended in `*`. Servers took that for a pattern and did not record it, so its
+objects would have been outside every count and every Clear of the tenant. Such a connection can now touch no key.

@@ -31,6 +31,7 @@ int main(int argc, char** argv) {
   AddLaunchCommands(kvtarn);
   AddStatusCommand(kvtarn);
   AddObjectCommands(kvtarn);
+  AddNamespaceCommands(kvtarn);
   AddAdminCommands(kvtarn);
   AddRollCommand(kvtarn);
   AddMetaCommand(kvtarn);

@@ -32,7 +32,7 @@ groups:
           summary: No metadata server reaches etcd. No shard can fail over, so the loss of one metadata server stops the pool.
 
       - alert: KvtarnManyNodesAbsent
-        expr: max by (pool) (kvtarn_meta_nodes{state="up"}) / max by (pool) (sum without (state) (kvtarn_meta_nodes)) < 0.9
+        expr: max by (pool) (kvtarn_meta_nodes{state="up"}) / max by (pool) (sum without (state) (kvtarn_meta_nodes{state!="drained"})) < 0.9
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -5,6 +5,8 @@
 // begins with the prefix. A '*' anywhere else is an ordinary character, and no name ends in one.
 #pragma once
 
+#include <absl/strings/escaping.h>
+
 #include <string>
 #include <string_view>
 
@@ -30,5 +32,9 @@ inline std::string_view TenantOf(std::string_view name) { return name.substr(0, 
 inline std::string TenantPattern(std::string_view pattern) {
   return TenantOf(pattern) == pattern ? std::string(pattern) : std::string(TenantOf(pattern)) + "/*";
 }
+
+// A name may be any bytes. This is safe for a terminal and for a label of a metric, and no two names share
+// one.
+inline std::string Printable(std::string_view name) { return absl::CHexEscape({name.data(), name.size()}); }
 
 }  // namespace kvtarn

@@ -5,12 +5,14 @@
 #include <thread>
 
 #include "base/status.h"
+#include "base/timing.h"
 #include "base/units.h"
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/table.h"
 #include "launch/local_pool.h"
 #include "launch/survey.h"
+#include "launch/usage.h"
 #include "meta/control/gateway.h"
 #include "meta/control/recovery.h"
 #include "net/ask.h"
@@ -27,8 +29,8 @@ constexpr Duration kPollInterval = 100ms;
 
 struct AdminFlags {
   PoolFlags pool;
-  std::string name;  // Of the key or the server.
-  std::string name_space = "default";
+  std::string name;  // Of the server.
+  KeyFlags key;
   Duration stall = 1min;
   bool cancel = false;
   bool dead = false;
@@ -62,24 +64,42 @@ absl::Status CountDown(const AdminFlags& flags, const std::string& noun,
                    "; they need other servers with room. The pool keeps trying: see `kvtarn status`"));
 }
 
+// What the user may have meant, if the leader knows nothing of the key.
+std::string Hint(const AdminFlags& flags, const net::Identity& identity) {
+  const KeyFlags& key = flags.key;
+  if (!key.hex && key.bytes.size() >= 16 && IsHex(key.bytes))
+    return "If this is a binary key in hexadecimal, as an engine's adapter logs them, add --hex.\n";
+  const auto listing = launch::ListNamespaces(flags.pool.address, identity, key.name_space, 1s);
+  if (!listing.ok() || !listing->omission.empty() ||
+      (!listing->namespaces.empty() && listing->namespaces[0].objects() > 0))
+    return "";
+  return absl::StrCat("The namespace '", key.name_space,
+                      "' holds nothing at all. `kvtarn namespaces` lists those that do.\n");
+}
+
+// It asks only what a tenant's token may ask.
 absl::Status Explain(AdminFlags& flags) {
-  const absl::StatusOr<Survey> survey = Look(flags);
-  KVTARN_TRY(survey.status());
-  const Key key = HashKey(flags.name_space, flags.name).key;
-  const uint32_t shard = Raw(ShardOf(key, survey->shards));
-  const std::string& leader = survey->map.shards(shard).leader();
-  const auto server = std::ranges::find(survey->meta, leader, &Survey::Meta::address);
+  KVTARN_TRY(Resolve(flags.key));
+  KVTARN_TRY(Resolve(flags.pool));
+  net::Identity identity = flags.pool.identity();
+  identity.name_space = flags.key.name_space;
+  const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(flags.pool.address, identity, 1s);
+  KVTARN_TRY(map.status());
+  const Key key = HashKey(flags.key.name_space, flags.key.bytes).key;
+  const uint32_t shard = Raw(ShardOf(key, map->shards_size()));
+  const std::string& leader = map->shards(shard).leader();
+  const auto server = std::ranges::find(map->servers(), leader, &wire::ShardMap::Server::address);
   wire::Message question;
   ToWire(key, question.mutable_explain()->mutable_key());
   const wire::Message answer =
-      net::AskMeta(leader, flags.pool.identity(), question, kAskPatience).value_or(wire::Message());
-  if (!answer.has_explanation() || server == survey->meta.end()) {
+      net::AskMeta(leader, identity, question, kAskPatience).value_or(wire::Message());
+  if (!answer.has_explanation() || server == map->servers().end()) {
     return absl::UnavailableError(absl::StrCat("it misses: no leader answers for its shard, ", shard));
   }
 
   const wire::Explanation& found = answer.explanation();
-  std::vector<std::vector<std::string>> rows = {{"  digest", ToString(key)},
-                                                {"  shard", absl::StrCat(shard, ", led by ", server->name)}};
+  std::vector<std::vector<std::string>> rows = {
+      {"  digest", ToString(key)}, {"  shard", absl::StrCat(shard, ", led by ", server->name())}};
   if (found.replicas_size() > 0) {
     const Duration lease = FromMicros(found.leased_for_us());
     const Duration idle = FromMicros(found.idle_us());
@@ -101,6 +121,7 @@ absl::Status Explain(AdminFlags& flags) {
     if (replica.node_up()) pieces_up.insert(object.PieceOf(id));
   }
   absl::PrintF("%s\n%s", found.summary(), FormatTable(rows));
+  if (found.replicas().empty()) absl::PrintF("%s", Hint(flags, identity));
   return pieces_up.size() >= object.data_pieces ? absl::OkStatus() : absl::NotFoundError("");
 }
 
@@ -124,6 +145,18 @@ absl::Status Drain(AdminFlags& flags, const Survey& survey) {
     if (!answer.ok() || !answer->has_node_status()) return std::nullopt;
     return answer->node_status().stats().replicas();
   }));
+  // An empty node is drained before its next heartbeat. If it were stopped then, it would be taken for a
+  // failure.
+  const auto unaware = [&](const Survey::Meta& server) {
+    return std::ranges::any_of(server.status.nodes(), [&](const auto& each) {
+      return each.name() == flags.name && each.up() && !each.draining();
+    });
+  };
+  for (const Instant until = Now() + kAskPatience; Now() < until;
+       std::this_thread::sleep_for(kPollInterval)) {
+    const absl::StatusOr<Survey> heard = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
+    if (!heard.ok() || std::ranges::none_of(heard->meta, unaware)) break;
+  }
   absl::PrintF("%s is empty, and can be stopped\n", flags.name);
   return absl::OkStatus();
 }
@@ -160,11 +193,32 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   return absl::OkStatus();
 }
 
-// There is nothing to tell the pool, which gives up a silent node by itself. But whoever mistyped the name of
-// a metadata server must not be left to believe that it is fenced.
-absl::Status CheckDeadNode(const AdminFlags& flags, const Survey& survey) {
-  const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
-  if (node != survey.nodes.end()) return node->up() ? NotDead(flags.name) : absl::OkStatus();
+// A node that was paused or cut off a moment ago still counts as heard, so a refusal is not final at once.
+absl::Status TellNodeIsDead(const AdminFlags& flags, const Address& server) {
+  wire::Message order;
+  order.mutable_retire()->set_dead_node(flags.name);
+  for (const Instant until = Now() + 2 * Timing().node_absent;; std::this_thread::sleep_for(kPollInterval)) {
+    const absl::StatusOr<wire::Message> answer =
+        net::AskMeta(server, flags.pool.identity(), order, kAskPatience);
+    KVTARN_TRY(answer.status());
+    const std::string& refusal = answer->meta_status().refusal();
+    if (refusal.empty()) return absl::OkStatus();
+    if (Now() >= until) return absl::InvalidArgumentError(refusal);
+  }
+}
+
+// Whoever mistyped the name of a metadata server must not be left to believe that it is fenced.
+absl::Status RetireDeadNode(const AdminFlags& flags, const Survey& survey) {
+  if (const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
+      node != survey.nodes.end()) {
+    if (node->up()) return NotDead(flags.name);
+    for (const Survey::Meta& server : survey.meta) {
+      if (server.up) KVTARN_TRY(TellNodeIsDead(flags, server.address));
+    }
+    absl::PrintF("%s is retired. What it held is copied again from the other nodes, if they have it.\n",
+                 flags.name);
+    return absl::OkStatus();
+  }
   if (!flags.pool.dir.empty()) {  // The pool may have forgotten it, and pool.json not.
     launch::PoolFile local = launch::LoadPoolFile(flags.pool.dir).value_or(launch::PoolFile());
     const launch::Process* process = local.Find(flags.name);
@@ -181,7 +235,7 @@ absl::Status Retire(AdminFlags& flags) {
   if (server != survey->meta.end()) {
     KVTARN_TRY(RetireMeta(flags, *survey, *server));
   } else {
-    KVTARN_TRY(flags.dead ? CheckDeadNode(flags, *survey) : Drain(flags, *survey));
+    KVTARN_TRY(flags.dead ? RetireDeadNode(flags, *survey) : Drain(flags, *survey));
   }
   if (flags.pool.dir.empty()) return absl::OkStatus();
   KVTARN_TRY(launch::RemoveServer(flags.pool.dir, flags.name));
@@ -214,7 +268,7 @@ void AddExplain(Command& kvtarn) {
   explain.Footer("Exits 1 if the key would miss. It takes no lease, and does not count as a use.");
   auto& flags = explain.Keep<AdminFlags>();
   AddPoolFlags(explain, flags.pool);
-  AddKey(explain, flags.name, flags.name_space);
+  AddKey(explain, flags.key);
   explain.Run([&flags] { return Explain(flags); });
 }
 

@@ -74,6 +74,10 @@ class Parser {
       title += " " + app->get_name();
     }
     Command& command = *commands_.at(app);
+    if (const std::vector<std::string> rest = app->remaining();
+        !command.body_ && !rest.empty() && !rest.front().starts_with("-")) {
+      status = absl::InvalidArgumentError(absl::StrCat("unknown command '", rest.front(), "'\nSee --help."));
+    }
     if (status.ok() && !command.body_) {
       std::fputs(app_.help().c_str(), stderr);
       return 2;

@@ -11,6 +11,7 @@ void AddLaunchCommands(Command& kvtarn);
 // Using and looking after any pool.
 void AddStatusCommand(Command& kvtarn);
 void AddObjectCommands(Command& kvtarn);
+void AddNamespaceCommands(Command& kvtarn);
 void AddAdminCommands(Command& kvtarn);
 void AddRollCommand(Command& kvtarn);
 

@@ -1,4 +1,4 @@
-// put, get, remove and clear: the client, from a shell.
+// put, get and remove: the client, from a shell.
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
@@ -17,7 +17,7 @@ namespace {
 struct ObjectFlags {
   PoolFlags pool;
   ClientOptions client = {.threads = 2};
-  std::string key;
+  KeyFlags key;
   std::string file = "-";
 };
 
@@ -25,7 +25,7 @@ absl::Status Put(Client& client, const ObjectFlags& flags) {
   const absl::StatusOr<std::string> data =
       ReadFile(flags.file == "-" ? "/dev/stdin" : flags.file, kMaxObjectBytes);
   KVTARN_TRY(data.status());
-  const PutResult result = client.Put(flags.key, std::as_bytes(std::span(*data)));
+  const PutResult result = client.Put(flags.key.bytes, std::as_bytes(std::span(*data)));
   absl::PrintF("%s\n", std::string(ToString(result)));
   switch (result) {
     case PutResult::kStored:
@@ -58,7 +58,7 @@ absl::Status Get(Client& client, const ObjectFlags& flags) {
     return std::span(data);
   };
   const auto done = std::make_shared<std::promise<StopReason>>();
-  client.GetAsync(flags.key, allocate,
+  client.GetAsync(flags.key.bytes, allocate,
                   [done](const ReadResult& result) { done->set_value(result.stopped_by); });
   const StopReason reason = done->get_future().get();
   if (reason == StopReason::kNone) return WriteOut(flags.file, data);
@@ -67,20 +67,19 @@ absl::Status Get(Client& client, const ObjectFlags& flags) {
   return absl::UnavailableError(absl::StrCat(std::string(ToString(reason)), "; see `kvtarn status`"));
 }
 
-absl::Status Confirmed(bool confirmed) {
-  if (confirmed) return absl::OkStatus();
+absl::Status Remove(Client& client, const ObjectFlags& flags) {
+  if (client.Remove(flags.key.bytes)) return absl::OkStatus();
   return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");
 }
-
-absl::Status Remove(Client& client, const ObjectFlags& flags) { return Confirmed(client.Remove(flags.key)); }
-absl::Status Clear(Client& client, const ObjectFlags&) { return Confirmed(client.Clear()); }
 
 ObjectFlags& RunWithClient(Command& command, absl::Status (*body)(Client&, const ObjectFlags&)) {
   auto& flags = command.Keep<ObjectFlags>();
   AddPoolFlags(command, flags.pool);
   command.Add("--timeout", flags.client.timeout, "Give up after this long");
   command.Run([&flags, body] {
+    KVTARN_TRY(Resolve(flags.key));
     KVTARN_TRY(Resolve(flags.pool));
+    flags.client.name_space = flags.key.name_space;
     flags.client.address = flags.pool.address;
     flags.client.token = flags.pool.token;
     flags.client.tls_dir = flags.pool.tls_dir;
@@ -98,7 +97,7 @@ void AddObjectCommands(Command& kvtarn) {
       "Prints stored or exists, and exits 0; or refused or unknown, and exits 3. A key's bytes never "
       "change.");
   ObjectFlags& put_flags = RunWithClient(put, Put);
-  AddKey(put, put_flags.key, put_flags.client.name_space);
+  AddKey(put, put_flags.key);
   put.Add("FILE", put_flags.file, "1 byte to 256 MiB; - is standard input").Required();
   put.Add("--replicas", put_flags.client.replicas, "Whole copies of it; 0 is the pool's default", 0,
           kMaxReplicas);
@@ -107,16 +106,13 @@ void AddObjectCommands(Command& kvtarn) {
   get.Footer(
       "Exits 1 on a miss, and 3 if the pool could not say. It writes nothing that has not been verified.");
   ObjectFlags& get_flags = RunWithClient(get, Get);
-  AddKey(get, get_flags.key, get_flags.client.name_space);
+  AddKey(get, get_flags.key);
   get.Add("--output", get_flags.file, "Write to this file instead").Shown("FILE");
 
   Command& remove = kvtarn.Subcommand("remove", "Remove one key");
   remove.Footer("A node that is absent meanwhile may bring the key back. Nothing undoes `kvtarn clear`.");
   ObjectFlags& remove_flags = RunWithClient(remove, Remove);
-  AddKey(remove, remove_flags.key, remove_flags.client.name_space);
-
-  Command& clear = kvtarn.Subcommand("clear", "Remove everything in a namespace, for good");
-  clear.Add("NAMESPACE", RunWithClient(clear, Clear).client.name_space, "Its name").Required();
+  AddKey(remove, remove_flags.key);
 }
 
 }  // namespace kvtarn::cli

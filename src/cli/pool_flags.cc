@@ -3,7 +3,9 @@
 #include <absl/strings/ascii.h>
 
 #include "base/files.h"
+#include "base/namespaces.h"
 #include "base/status.h"
+#include "kvtarn/limits.h"
 #include "launch/pool_file.h"
 #include "net/socket.h"
 
@@ -74,9 +76,25 @@ void AddPoolFlags(Command& command, PoolFlags& flags) {
   AddTlsFlag(command, flags.tls_dir);
 }
 
-void AddKey(Command& command, std::string& key, std::string& name_space) {
-  command.Add("KEY", key, "Up to 512 bytes").Required();
-  command.Add("--namespace", name_space, "The key's namespace").Shown("NAME");
+void AddKey(Command& command, KeyFlags& key) {
+  command.Add("KEY", key.bytes, "Up to 512 bytes").Required();
+  command.Add("--hex", key.hex, "KEY is in hexadecimal, as for the binary keys that engines' adapters make");
+  command.Add("--namespace", key.name_space, "The key's namespace").Shown("NAME");
+}
+
+absl::Status Resolve(KeyFlags& key) {
+  if (key.name_space.empty() || key.name_space.size() > kMaxKeyBytes || IsPrefixPattern(key.name_space))
+    return absl::InvalidArgumentError("--namespace takes one name, of 1 to 512 bytes, and not a pattern");
+  if (key.hex && !IsHex(key.bytes))
+    return absl::InvalidArgumentError("with --hex, KEY must be two hexadecimal digits for each byte");
+  if (key.hex) key.bytes = absl::HexStringToBytes(key.bytes);
+  if (key.bytes.empty() || key.bytes.size() > kMaxKeyBytes)
+    return absl::InvalidArgumentError(absl::StrCat("a key is 1 to ", kMaxKeyBytes, " bytes long"));
+  return absl::OkStatus();
+}
+
+bool IsHex(const std::string& text) {
+  return text.size() % 2 == 0 && std::ranges::all_of(text, absl::ascii_isxdigit);
 }
 
 absl::Status Resolve(PoolFlags& flags) {

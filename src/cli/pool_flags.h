@@ -37,8 +37,16 @@ struct PoolFlags {
 // --dir, --address, and the flags of the token and of TLS.
 void AddPoolFlags(Command& command, PoolFlags& flags);
 
-// KEY and --namespace.
-void AddKey(Command& command, std::string& key, std::string& name_space);
+struct KeyFlags {
+  std::string bytes;  // Until it is resolved, as it was typed.
+  bool hex = false;
+  std::string name_space = "default";
+};
+
+// KEY, --hex and --namespace.
+void AddKey(Command& command, KeyFlags& key);
+absl::Status Resolve(KeyFlags& key);
+bool IsHex(const std::string& text);
 
 // Fills in `address` from the folder, if one was named, and the credentials too unless they were given.
 absl::Status Resolve(PoolFlags& flags);

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/namespaces.h"
 #include "base/object.h"
 #include "base/token.h"
 #include "client/client_thread.h"
@@ -26,6 +27,7 @@ client::Settings Checked(const ClientOptions& options) {
   Require(seeds.ok(), seeds.status().message());
   Require(!options.name_space.empty() && options.name_space.size() <= kMaxKeyBytes, "a namespace is 1 to ",
           kMaxKeyBytes, " bytes long");
+  Require(!IsPrefixPattern(options.name_space), "a namespace cannot end in *, which makes it a pattern");
   Require(options.replicas >= 0 && options.replicas <= kMaxReplicas, "replicas must be from 1 to ",
           kMaxReplicas);
   Require(options.timeout > 0s, "the timeout must be positive");

@@ -135,6 +135,13 @@ absl::Status RestoreQuorum(Launcher& launcher) {
   if (ranked->empty()) {
     launcher.Say("Every etcd disk is empty, so this is a new pool, with nothing in it.");
     KVTARN_TRY(launcher.Stop(launcher.All(Role::kNode), 0s));
+    // What is on their SSDs belongs to a pool that no longer exists, and they would refuse to start on it.
+    for (const Process* node : launcher.All(Role::kNode)) {
+      std::error_code ignored;  // The node will say what is left.
+      for (const fs::directory_entry& file : fs::directory_iterator(node->dir, ignored)) {
+        if (file.path().filename() != "log") fs::remove_all(file, ignored);
+      }
+    }
     return Bootstrap(launcher);
   }
   launcher.Say("Recovering etcd from its newest disk. The pool takes Puts once its old leases have run out.");

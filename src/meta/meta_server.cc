@@ -1,6 +1,7 @@
 #include "meta/meta_server.h"
 
 #include "base/log.h"
+#include "meta/tenants/namespaces.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -21,6 +22,8 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd)
                                     outbox());
                     if (config.no_fan_out) shards_->DisableFanOut();
                     if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
+                    for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
+                      Greeted(peer, name_space.first, name_space.second);
                     return *shards_;
                   }) {}
 
@@ -43,16 +46,31 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     *outbox().To(from).mutable_map() = map();
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
-  if (message.has_retire()) {
-    const std::string refusal = replicator_.Retire(from, message.retire());
+  if (message.has_retire()) Retire(now, from, message.retire());
+}
+
+void MetaServer::Retire(Instant now, const Address& from, const wire::Retire& request) {
+  if (request.dead_node().empty()) {
+    const std::string refusal = replicator_.Retire(from, request);
     if (!refusal.empty()) outbox().To(from).mutable_meta_status()->set_refusal(refusal);
+  } else if (shards_->RetireNode(request.dead_node())) {
+    *outbox().To(from).mutable_meta_status() = Status(now);
+  } else {
+    outbox().To(from).mutable_meta_status()->set_refusal(request.dead_node() +
+                                                         " is not dead: its heartbeats still arrive");
   }
+}
+
+void MetaServer::Greeted(const Address& peer, NamespaceId id, const std::string& name) {
+  if (shards_) return shards_->namespaces().Connected(peer, id, name);
+  early_clients_[peer] = {id, name};
 }
 
 void MetaServer::Disconnected(Instant now, const Address& peer) {
   if (outcome()) return;
   replicator_.Disconnected(now, peer);
   detoured_at_.erase(peer);
+  early_clients_.erase(peer);
   if (shards_) shards_->Disconnected(now, peer);
 }
 

@@ -12,6 +12,7 @@ class MetaServer : public Actor {
   MetaServer(const MetaConfig& config, Random& random, Etcd& etcd);
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Greeted(const Address& peer, NamespaceId id, const std::string& name) override;
   void Disconnected(Instant now, const Address& peer) override;
   void Overwhelmed(size_t frames) override;
   Instant Poll(Instant now) override;
@@ -25,12 +26,17 @@ class MetaServer : public Actor {
   const PoolRecord& record() const { return replicator_.record(); }
   std::string Unready() const { return replicator_.Unready(); }
   wire::MetaStatus Status(Instant now) const;
+  // Null until it has joined the pool.
+  Namespaces* namespaces() { return shards_ ? &shards_->namespaces() : nullptr; }
 
  private:
+  void Retire(Instant now, const Address& from, const wire::Retire& request);
   void Redirect();
   const wire::ShardMap& map();
 
   std::optional<Shards> shards_;  // From enrolment on.
+  // Until then: the clients that have connected, and their namespaces.
+  absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   Replicator replicator_;
   wire::ShardMap map_;
   uint64_t redirected_in_ = 0;  // A version of the record.

@@ -2,6 +2,9 @@
 // nothing of backups or etcd. Both sides live in one actor, on one thread.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -20,6 +23,21 @@ enum class Succession {
   kInherited,  // It was an in-sync copy.
   kRebuilt,    // Every copy was lost, so it is empty and must serve a grace period (R10).
 };
+
+// Where the Clears of one namespace, or of one prefix, have got to (control/clears.h).
+struct Generations {
+  Generation generation{};      // Of new tickets.
+  Generation cleared_before{};  // Objects of earlier generations are void. Never beyond `generation`.
+
+  // All generations come from one series, so those of a namespace and of its prefixes can be compared.
+  void Raise(const Generations& other) {
+    generation = std::max(generation, other.generation);
+    cleared_before = std::max(cleared_before, other.cleared_before);
+  }
+  bool operator==(const Generations&) const = default;
+};
+
+using ClearedPrefixes = absl::btree_map<std::string, Generations>;  // By pattern.
 
 // The index, as replication drives it.
 class Replicated {
@@ -65,10 +83,12 @@ class ShardLog {
   // One way of being congested: a round has been open for longer than a failover takes.
   virtual bool Stuck(ShardId shard) const = 0;
 
-  // These two are from a reading of etcd that is no older than this server's latest StartLeading, nor than
+  // These three are from a reading of etcd that is no older than this server's latest StartLeading, nor than
   // any step of a Clear that has been answered while it led. The first is the generation for new tickets.
   virtual Generation CurrentGeneration(NamespaceId name_space) const = 0;
   virtual bool IsCleared(NamespaceId name_space, Generation generation) const = 0;
+  // The first two know nothing of these, which go by names (tenants/namespaces.h).
+  virtual const ClearedPrefixes& cleared_prefixes() const = 0;
   // Grows whenever any generation changes.
   virtual uint64_t generations_version() const = 0;
 };

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "meta/control/gateway_etcd.h"
 #include "meta/meta_server.h"
+#include "meta/tenants/saved_names.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
 
@@ -46,14 +47,19 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   GatewayEtcd etcd(options.etcd, loop);
   Random random(FreshSeed());
   MetaServer server(options.config, random, etcd);
+  SavedNames saved_names(options.etcd);
+  const auto exchange_names = [&](Instant now) {
+    if (Namespaces* namespaces = server.namespaces()) saved_names.Serve(now, *namespaces);
+  };
   loop.Serve(std::move(listener), options.socket_threads);
   const auto open = window.Open(loop, {.unready = [&](Instant) { return server.Unready(); },
                                        .status = [&](Instant now) { return server.Status(now); }});
 
   auto running = std::async(std::launch::async, [&] { loop.Run(server); });
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {
-    stopping = stopping || await_stop(250ms);
+    stopping = stopping || await_stop(100ms);
     loop.Post([&, stopping](Instant now) {
+      exchange_names(now);
       if (server.outcome()) return loop.Stop();
       if (stopping) server.Stop(now);
     });

@@ -49,6 +49,13 @@ void Shards::Receive(Instant now, const Address& from, const wire::Message& mess
   if (message.has_heartbeat()) Hear(from, message.heartbeat());
   if (!message.node().empty()) ReceiveFromNode(message);
   ReceiveFromClient(from, message);
+  if (message.has_namespaces_request()) {
+    wire::NamespacesAnswer& answer = *commons_->outbox.To(from).mutable_namespaces_answer();
+    answer.Clear();
+    answer.set_led_shards(
+        std::ranges::count_if(leaders_, [](const auto& leader) { return leader != nullptr; }));
+    commons_->namespaces.List(now, message.namespaces_request(), answer);
+  }
 }
 
 void Shards::Prefetch(const wire::Message& message) const {
@@ -168,6 +175,7 @@ void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {
 void Shards::Disconnected(Instant, const Address& peer) {
   commons_->fleet.Disconnected(peer);
   commons_->misdirected.erase(peer);
+  commons_->namespaces.Disconnected(peer);
 }
 
 absl::btree_set<Address> Shards::TakeMisdirected() { return std::exchange(commons_->misdirected, {}); }
@@ -184,7 +192,7 @@ Instant Shards::Poll(Instant now) {
   const std::vector<NodeId> gone = commons_->fleet.Tick(now);
   for (const NodeId node : gone) commons_->placement.Forget(node);
   if (tick) commons_->stragglers.Tick(now);
-  const uint64_t generations = commons_->log.generations_version();
+  const uint64_t generations = commons_->namespaces.clears_version();
   const bool wake_all = std::exchange(generations_version_, generations) != generations || tick;
 
   Instant next = commons_->fleet.next_tick();
@@ -236,11 +244,21 @@ void Shards::SendWithdrawals() {
 
 uint32_t Shards::nodes_heard() const { return commons_->fleet.heard(); }
 
+Namespaces& Shards::namespaces() { return commons_->namespaces; }
+
+bool Shards::RetireNode(const std::string& name) {
+  const std::optional<NodeId> id = commons_->fleet.Find(name);
+  if (!id) return true;
+  Node& node = commons_->fleet[*id];
+  return node.retired = !node.reachable();
+}
+
 void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   commons_->now = now;
   commons_->unapplied.Flush();
   commons_->fleet.Report(status);
   commons_->counters.Report(status);
+  commons_->namespaces.ReportTenants(status);
   status.set_default_replicas(commons_->default_replicas);
   for (const auto& [replicas, when] : commons_->unplaced) {
     if (now - when < 1min) status.set_refused_replicas(replicas);

@@ -15,6 +15,7 @@
 namespace kvtarn::meta {
 
 class Index;
+class Namespaces;
 struct Commons;
 struct Leader;
 
@@ -30,8 +31,8 @@ class Shards : public Replicated {
   // For tests, whose objects are tiny.
   void SetLeastPieceBytes(uint32_t bytes);
 
-  // Acts on the items of clients and nodes, heartbeats included, and on Explain. Ignores the rest. A client's
-  // request for a shard that this server does not lead is deferred.
+  // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
+  // Ignores the rest. A client's request for a shard that this server does not lead is deferred.
   void Receive(Instant now, const Address& from, const wire::Message& message);
   void Disconnected(Instant now, const Address& peer);
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
@@ -40,6 +41,9 @@ class Shards : public Replicated {
   // The clients that have been deferred for want of a leader here, since the last call.
   absl::btree_set<Address> TakeMisdirected();
   uint32_t nodes_heard() const;
+  Namespaces& namespaces();
+  // Stops reporting a node that has died. Returns false if it is still heard.
+  bool RetireNode(const std::string& name);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
   void FillStatus(Instant now, wire::MetaStatus& status) const;
 

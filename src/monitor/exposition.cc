@@ -7,6 +7,7 @@
 #include <fstream>
 #include <limits>
 
+#include "net/rejections.h"
 #include "wire/histogram.h"
 
 namespace kvtarn::monitor {
@@ -27,6 +28,12 @@ double ResidentBytes() {
 Exposition::Exposition(std::string prefix) {
   AddProcess();
   prefix_ = std::move(prefix);
+  const auto count = [](const std::atomic<uint64_t>& counter) { return static_cast<double>(counter); };
+  Counter("rejected_credentials",
+          "Callers turned away: for their token, for a request beyond it, or at this port.", "at",
+          {{"connection", count(net::rejections.connections)},
+           {"request", count(net::rejections.requests)},
+           {"http", count(net::rejections.http)}});
 }
 
 // Under the names that every Prometheus client gives them.
@@ -59,9 +66,10 @@ void Exposition::Gauge(const std::string& name, const std::string& help, const s
 void Exposition::Add(MetricType type, const std::string& name, const std::string& help,
                      const std::string& label, const std::vector<Case>& cases) {
   families_.push_back({prefix_ + name, help, type});
-  for (const auto& [label_value, value] : cases) {
+  for (const auto& [label_value, value, reason] : cases) {
     prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
     if (!label.empty()) metric.label = {{label, label_value}};
+    if (!reason.empty()) metric.label.push_back({"reason", reason});
     (type == MetricType::Counter ? metric.counter.value : metric.gauge.value) = value;
   }
 }

@@ -17,6 +17,7 @@ class Exposition {
   struct Case {
     std::string label_value;
     double value;
+    std::string reason{};  // A second label, of that name, unless it is empty.
   };
 
   // Every name gets `prefix`, and a counter's also "_total". It starts with the metrics of this process.

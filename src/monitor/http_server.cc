@@ -8,6 +8,7 @@
 #include "net/accept.h"
 #include "net/clock.h"
 #include "net/handshake.h"
+#include "net/rejections.h"
 
 namespace kvtarn::monitor {
 namespace {
@@ -132,6 +133,8 @@ class HttpServer::Impl {
     if (route.open) return std::nullopt;
     const std::vector<std::string> tokens = identity_.Tokens();
     if (tokens.empty() || MayMonitor(tokens, request->bearer_token)) return std::nullopt;
+    // A browser always asks for the page without a token first.
+    if (request->path != "/") ++net::rejections.http;
     return route.refusal;
   }
 

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "base/namespaces.h"
 #include "monitor/exposition.h"
 #include "monitor/metrics.h"
 
@@ -107,8 +108,10 @@ void AddReplicas(const wire::MetaStatus& status, Counters& counters, Exposition&
 
 void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
   const double up = std::ranges::count_if(status.nodes(), &wire::NodeStatus::up);
-  out.Gauge("nodes", "Nodes as this server hears them. One that is absent is counted for an hour.", "state",
-            {{"up", up}, {"absent", status.nodes_size() - up}});
+  const double drained =
+      std::ranges::count_if(status.nodes(), [](const auto& node) { return !node.up() && node.draining(); });
+  out.Gauge("nodes", "Nodes as this server hears them. One that has left is counted for an hour.", "state",
+            {{"up", up}, {"absent", status.nodes_size() - up - drained}, {"drained", drained}});
   out.Gauge("detoured_callers", "Clients and nodes that reach this server only through another.",
             counters.Take("detoured_callers"));
   out.Gauge("slow_nodes", "Nodes that it steers clients away from.",
@@ -117,6 +120,35 @@ void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& ou
               counters.Take("slow_transfers"));
   out.Counter("attachment_events", "Attachments of a node to a shard.", "event",
               counters.TakeAll("attachments_"));
+}
+
+void AddTenants(const wire::MetaStatus& status, Exposition& out) {
+  const auto each = [&](auto count) {
+    std::vector<Exposition::Case> cases;
+    for (const wire::Usage& tenant : status.tenants())
+      cases.push_back({Printable(tenant.name()), static_cast<double>((tenant.*count)())});
+    return cases;
+  };
+  using wire::Usage;
+  out.Gauge("tenant_objects", "A tenant's objects in the shards that it leads.", "tenant",
+            each(&Usage::objects));
+  out.Gauge("tenant_stored_bytes", "The space that they take, with all their replicas.", "tenant",
+            each(&Usage::stored_bytes));
+  out.Counter("tenant_hits", "A tenant's lookups that granted a lease.", "tenant", each(&Usage::hits));
+  std::vector<Exposition::Case> misses;
+  for (const auto& [reason, count] : {std::pair("unknown", &Usage::misses_unknown),
+                                      {"writing", &Usage::misses_writing},
+                                      {"absent", &Usage::misses_absent},
+                                      {"rebuilding", &Usage::misses_rebuilding}}) {
+    for (const Exposition::Case& tenant : each(count))
+      misses.push_back({tenant.label_value, tenant.value, reason});
+  }
+  out.Counter("tenant_misses", "A tenant's lookups that found nothing to read.", "tenant", misses);
+  out.Counter("tenant_evictions", "A tenant's objects that were evicted.", "tenant", each(&Usage::evictions));
+  out.Counter("tenant_eviction_age_seconds", "How long they had been idle, summed.", "tenant",
+              each(&Usage::eviction_age_s));
+  out.Gauge("unlisted_tenants", "Tenants beyond the 1,024 largest, which have no series.",
+            status.unlisted_tenants());
 }
 
 }  // namespace
@@ -129,6 +161,7 @@ std::string Metrics(const wire::MetaStatus& status) {
   AddPuts(counters, out);
   AddReplicas(status, counters, out);
   AddNodes(status, counters, out);
+  AddTenants(status, out);
   out.Counter("other_events", "Counters that have no metric of their own.", "event", counters.TakeAll(""));
   return out.ToText();
 }

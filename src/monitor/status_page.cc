@@ -2,7 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/namespaces.h"
 #include "launch/problems.h"
+#include "launch/usage.h"
 #include "wire/histogram.h"
 
 namespace kvtarn::monitor {
@@ -10,6 +12,8 @@ namespace {
 
 using Json = nlohmann::json;
 using launch::Survey;
+
+constexpr size_t kMaxShownTenants = 20;
 
 const char* StateOf(const Survey& survey, bool troubled) {
   if (survey.unserved_shards() == survey.shards) return "down";
@@ -54,6 +58,18 @@ Json NodeJson(const wire::NodeStatus& node) {
           {"received", stats.payload_bytes_received()}};
 }
 
+Json TenantJson(const wire::Usage& tenant) {
+  return {{"name", Printable(tenant.name())},
+          {"objects", tenant.objects()},
+          {"stored_bytes", tenant.stored_bytes()},
+          {"hits", tenant.hits()},
+          {"misses",
+           {tenant.misses_unknown(), tenant.misses_writing(), tenant.misses_absent(),
+            tenant.misses_rebuilding()}},
+          {"evictions", tenant.evictions()},
+          {"eviction_age_s", tenant.eviction_age_s()}};
+}
+
 // An absent node's last report stays in the sum, so that the sum does not fall.
 std::vector<uint64_t> ReadLatency(const Survey& survey) {
   std::vector<uint64_t> sum(kBucketBounds.size() + 1);
@@ -88,6 +104,11 @@ std::string StatusJson(const Survey& survey, const std::string& server, Instant 
   for (const Duration bound : kBucketBounds) json["bucket_bounds_us"].push_back(ToMicros(bound));
   for (const Survey::Meta& meta : survey.meta) json["meta"].push_back(MetaJson(meta));
   for (const wire::NodeStatus& node : survey.nodes) json["nodes"].push_back(NodeJson(node));
+  const std::vector<wire::Usage> tenants = launch::TenantsOf(survey);
+  json["tenant_count"] = tenants.size();
+  json["tenants"] = Json::array();
+  for (size_t i = 0; i < std::min(tenants.size(), kMaxShownTenants); ++i)
+    json["tenants"].push_back(TenantJson(tenants[i]));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

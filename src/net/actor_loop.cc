@@ -14,6 +14,7 @@
 #include "net/admission.h"
 #include "net/clock.h"
 #include "net/forward.h"
+#include "net/rejections.h"
 #include "net/thread.h"
 #include "wire/frame.h"
 
@@ -175,14 +176,18 @@ class ActorLoop::Impl {
 
   void Receive(Instant now, const Inbox::Arrival& arrival) {
     Line& line = *arrival.line;
+    // Its end may overtake its frames.
+    if (!std::exchange(line.known, true)) {
+      lines_[line.peer] = arrival.line;
+      if (!line.rights.name().empty())
+        actor_->Greeted(line.peer, line.rights.name_space(), line.rights.name());
+    }
     if (arrival.ended) {
-      line.known = true;
       lines_.erase(line.peer);
       admitted_by_.erase(line.peer);
       return actor_->Disconnected(now, line.peer);
     }
     if (line.hung_up) return;
-    if (!std::exchange(line.known, true)) lines_[line.peer] = arrival.line;
 
     google::protobuf::Arena arena(parsing_space_.get(), kParsingBytes);
     wire::Message& batch = *google::protobuf::Arena::CreateMessage<wire::Message>(&arena);
@@ -190,6 +195,7 @@ class ActorLoop::Impl {
       KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
     } else if (!line.rights.Screen(batch)) {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+      ++rejections.requests;
     } else {
       batch.set_agreed_version(line.agreed_version);
       return actor_->Receive(now, line.peer, batch);

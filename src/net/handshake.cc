@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "kvtarn/limits.h"
+#include "net/rejections.h"
 #include "wire/outbox.h"
 #include "wire/version.h"
 
@@ -162,6 +163,7 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire
   stream.set_agreed_version(welcome.version());
   welcome.set_rejection(ObjectionTo(hello, !tokens.empty()));
   if (!tokens.empty()) welcome.set_nonce(RandomSecret());
+  if (!tokens.empty() && hello.nonce().empty()) ++rejections.connections;
   const bool welcomed = co_await SendVerdict(stream, welcome, welcome.rejection());
   if (!welcomed) co_return std::nullopt;
   if (tokens.empty()) co_return Rights(Scope(), hello.name_space(), "");
@@ -171,6 +173,7 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire
   if (!proved) co_return std::nullopt;
   wire::Proof reply;
   const std::optional<Rights> rights = Judge(stream, tokens, hello, welcome, proof, reply);
+  if (!rights) ++rejections.connections;
   const bool admitted = co_await SendVerdict(stream, reply, reply.rejection());
   if (!admitted) co_return std::nullopt;
   co_return rights;

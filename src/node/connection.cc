@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "net/handshake.h"
+#include "net/rejections.h"
 #include "peer/trial.h"
 #include "wire/frame.h"
 
@@ -68,6 +69,7 @@ net::Task<void> Connection::Serve() {
 net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   if (!rights_.Allows(request, node_.address(), [this] { return identity_.Tokens(); })) {
     KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+    ++net::rejections.requests;
     co_return false;
   }
   if (request.has_read()) co_return co_await ServeRead(request.read());

@@ -5,6 +5,7 @@
 // sockets, and the simulator runs the same objects on a network that it makes up.
 #pragma once
 
+#include "base/ids.h"
 #include "base/time.h"
 #include "wire/outbox.h"
 
@@ -16,6 +17,9 @@ class Actor {
 
   // `now` is read after the message arrived. The message is well formed, but its values may be anything.
   virtual void Receive(Instant now, const Address& from, const wire::Message& message) = 0;
+
+  // A caller has named this namespace in its Hello. It comes before the caller's first message.
+  virtual void Greeted(const Address& /*peer*/, NamespaceId /*id*/, const std::string& /*name*/) {}
 
   // A connection to or from `peer` failed. It is only a hint: a peer can also fall silent without one.
   virtual void Disconnected(Instant now, const Address& peer) = 0;

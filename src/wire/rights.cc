@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/key.h"
+#include "base/namespaces.h"
 
 namespace kvtarn {
 namespace {
@@ -25,6 +26,7 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
 Rights::Rights(Scope scope, std::string name_space, std::string pool_token)
     : scope_(std::move(scope)),
       name_space_(HashNamespace(name_space)),
+      name_(IsPrefixPattern(name_space) ? "" : name_space),
       tenant_(scope_.TenantFor(name_space)),
       tenant_digest_(Raw(HashNamespace(tenant_))),
       pool_token_(std::move(pool_token)) {}
@@ -38,7 +40,25 @@ bool Rights::RevokedBy(const std::vector<std::string>& pool_tokens) const {
 }
 
 bool Rights::MayUse(const wire::Key& key, Level needed) const {
-  return scope_.level >= needed && NamespaceId{key.name_space()} == name_space_;
+  return scope_.level >= needed && !name_.empty() && NamespaceId{key.name_space()} == name_space_;
+}
+
+bool Rights::MayClear(const wire::ClearNamespace& clear) const {
+  if (scope_.level < Level::kWrite) return false;
+  if (clear.pattern().empty()) return !name_.empty() && NamespaceId{clear.name_space()} == name_space_;
+  // It is charged to this connection's tenant, so it must lie within that.
+  return scope_.Covers(clear.pattern()) && Covers(tenant_, clear.pattern());
+}
+
+void Rights::Narrow(wire::NamespacesRequest& request) const {
+  const std::string asked = request.patterns().empty() ? "*" : request.patterns(0);
+  const bool sees_all = unlimited() || monitors();
+  request.Clear();
+  if (!sees_all) request.set_tenant(tenant_.empty() ? "*" : tenant_);
+  if (sees_all || scope_.Covers(asked)) return request.add_patterns(asked);
+  for (const std::string& own : scope_.name_spaces) {
+    if (Covers(asked, own)) request.add_patterns(own);
+  }
 }
 
 void Rights::MarkTenant(wire::Message& batch) const {
@@ -53,6 +73,7 @@ void Rights::MarkTenant(wire::Message& batch) const {
 // Kinds of item that are not named here, today's or tomorrow's, need the pool's token.
 bool Rights::Screen(wire::Message& batch) const {
   MarkTenant(batch);
+  if (batch.has_namespaces_request()) Narrow(*batch.mutable_namespaces_request());
   if (unlimited()) return true;
   const auto all = [&](const auto& items, Level needed) {
     return std::ranges::all_of(items, [&](const auto& item) { return MayUse(item.key(), needed); });
@@ -62,6 +83,7 @@ bool Rights::Screen(wire::Message& batch) const {
       case wire::Message::kMapRequestFieldNumber:
       case wire::Message::kPingFieldNumber:
       case wire::Message::kDetouredFieldNumber:
+      case wire::Message::kNamespacesRequestFieldNumber:
         return true;
       case wire::Message::kStatusRequestFieldNumber:
         return scope_.level == Level::kMonitor;
@@ -85,9 +107,7 @@ bool Rights::Screen(wire::Message& batch) const {
         return std::ranges::all_of(batch.publishes(),
                                    [&](auto& each) { return MayUse(each.object().key(), Level::kWrite); });
       case wire::Message::kClearsFieldNumber:
-        return scope_.level == Level::kWrite && std::ranges::all_of(batch.clears(), [&](auto& each) {
-                 return NamespaceId{each.name_space()} == name_space_;
-               });
+        return std::ranges::all_of(batch.clears(), [&](auto& each) { return MayClear(each); });
       default:
         return false;
     }

@@ -21,11 +21,15 @@ class Rights {
   bool monitors() const { return scope_.level == Scope::Level::kMonitor; }
   // The token that the peer proved, if the pool has one.
   std::string Token() const;
+  NamespaceId name_space() const { return name_space_; }
+  // Of that namespace. Empty if the peer named none, or a pattern; then a narrow token can touch no key.
+  const std::string& name() const { return name_; }
   // Whether the token behind these rights is no longer among the pool's.
   bool RevokedBy(const std::vector<std::string>& pool_tokens) const;
 
   // A reader's complaints are softened to requests for a recheck, so that it cannot evict anything. Requests
-  // of which a tenant gets only a share are marked with the peer's tenant, whatever it wrote there itself.
+  // of which a tenant gets only a share are marked with the peer's tenant, whatever it wrote there itself. A
+  // listing is narrowed to what the token covers.
   bool Screen(wire::Message& batch) const;
   // A write needs a ticket for this very `node`. During a rotation its proof may be under any of the tokens.
   bool Allows(const wire::NodeMessage& request, std::string_view node,
@@ -36,10 +40,13 @@ class Rights {
 
  private:
   void MarkTenant(wire::Message& batch) const;
+  void Narrow(wire::NamespacesRequest& request) const;
+  bool MayClear(const wire::ClearNamespace& clear) const;
   bool MayUse(const wire::Key& key, Scope::Level needed) const;
 
   Scope scope_;
   NamespaceId name_space_{};
+  std::string name_;
   std::string tenant_;
   uint64_t tenant_digest_ = 0;
   std::string pool_token_;

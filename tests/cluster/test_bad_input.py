@@ -190,3 +190,8 @@ def test_bad_frames_harm_nothing(pool):
         for _ in range(200):
             exchange(server.listen, frame(VERSION) + frame(random_fields(draw)))
     assert not missing(client, objects)
+
+
+def test_an_unknown_command_is_called_unknown():
+    for words in (["stauts"], ["stauts", "--dir", "pool"], ["bench", "stauts"]):
+        assert "unknown command 'stauts'" in run(*words, code=2).stderr

@@ -2,26 +2,16 @@
 
 import base64
 import contextlib
-import json
 import shutil
 import subprocess
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import KIB, missing, run, save, scrape, wait_until, wire
+from harness import KIB, free_address, missing, run, save, scrape, wait_until, wire
+from harness.etcd import call
 
 KEY = base64.b64encode(b"a write that was acknowledged").decode()
-
-
-def call(member, path: str, **request) -> dict:
-    def attempt():
-        with contextlib.suppress(OSError):
-            url = f"http://{member.listen}/v3/{path}"
-            return json.load(urllib.request.urlopen(url, json.dumps(request).encode(), timeout=2))
-
-    return wait_until(attempt, f"{member.name} to answer {path}")
 
 
 def has_the_write(member) -> bool:
@@ -215,7 +205,8 @@ def test_recovery_from_the_one_disk_that_is_left(make_pool):
 
 
 def test_with_no_disk_left_it_is_a_new_pool(make_pool):
-    pool = make_pool(nodes=2)
+    pool = make_pool(nodes=2, ssd="16MiB")
+    outsider = pool.add_node("outsider", "--ssd=16MiB", folder=(folder := pool.dir / "outsider" / "data"))
     client = pool.client()
     objects = save(client, "key", 10, KIB)
     pool.kill(*pool.names("etcd"))
@@ -224,3 +215,15 @@ def test_with_no_disk_left_it_is_a_new_pool(make_pool):
     assert "new pool" in pool.run("up", "--detach").stderr
     assert missing(client, objects) == list(objects)
     assert not missing(client, save(client, "key", 10, KIB))
+
+    # A node that `up` does not look after behaves as docs/operations.md says.
+    log = pool.dir / "outsider" / "log"
+    wait_until(
+        lambda: "of another pool; restart this node" in log.read_text(), "the node to say why it is idle"
+    )
+    outsider.kill()
+    outsider.wait()
+    again = ["--name=outsider", f"--listen={free_address()}", f"--address={pool.address}", "--memory=64MiB"]
+    assert "belongs to another pool" in run("node", *again, "--ssd=16MiB", f"--dir={folder}", code=3).stderr
+    shutil.rmtree(folder)
+    pool.add_node("outsider", "--ssd=16MiB", folder=folder)

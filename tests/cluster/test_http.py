@@ -30,7 +30,7 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
         pool.run("token", "--write", "*").stdout.strip(),
         run("token", "--monitor", "--token", "another pool's").stdout.strip(),
     ]
-    pool.client(namespace="private-tenant").put("private-prompt", b"private-payload")
+    pool.client(namespace="shown-tenant/private-model").put("private-prompt", b"private-payload")
 
     seen = ""
     for server in pool.own_servers():
@@ -47,6 +47,8 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
                 seen += body
     seen += str(pool.logs())
     assert not [secret for secret in (TOKEN, monitor, "private-") if secret in seen]
+    # A tenant's name is for those who may monitor, and is still kept out of the logs.
+    assert "shown-tenant" in seen and "shown-tenant" not in str(pool.logs())
 
 
 def test_a_token_that_leaves_the_file_stops_working(make_pool):

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import KIB, is_running, missing, save, wait_until
+from harness import KIB, is_running, missing, run, save, scrape, wait_until
 
 
 def running(pool) -> list[str]:
@@ -209,6 +209,28 @@ def test_a_dead_metadata_server_is_retired(pool):
     pool.run("retire", "meta-a", "--dead")
     pool.wait_healthy()
     assert [server["name"] for server in pool.status()["meta"]] == ["meta-b", "meta-c"]
+
+
+def test_a_node_that_is_called_dead_or_was_drained_is_no_longer_a_problem(make_pool):
+    pool = make_pool(nodes=2)
+    dead, drained = pool.add_node("dead"), pool.add_node("drained")
+    elsewhere = ["--address", pool.address]  # So that the command has no pool.json to tidy instead.
+    run("drain", "drained", *elsewhere)
+    drained.kill()
+    dead.kill()
+    wait_until(
+        lambda: [problem[:12] for problem in pool.status()["problems"]] == ["dead: absent"], "a problem"
+    )
+    assert "is retired" in run("retire", "dead", "--dead", *elsewhere).stdout
+    assert not pool.status()["problems"]
+    for server in pool.servers("meta"):
+        series = scrape(server.http)
+        assert [series[f'kvtarn_meta_nodes{{state="{state}"}}'] for state in ("up", "absent", "drained")] == [
+            2,
+            0,
+            1,
+        ]
+    pool.add_node("dead")  # The name is free for a replacement.
 
 
 def test_only_a_server_that_exists_and_is_silent_can_be_called_dead(make_pool):

@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import KIB, MIB, Pool, missing, save, wait_until
+from harness import KIB, MIB, Pool, missing, run, save, wait_until
 from harness.wire import Line, ask, field, frame, key_field, namespace_id
 
 TOKEN = "the-pool-token-of-these-tests"
@@ -36,6 +36,11 @@ def test_a_tenant_that_clears_ever_more_namespaces_leaves_room_for_the_others(ma
     other = pool.client(namespace="search/model", token=pool.token("--write=search/*"))
     objects = save(other, "key", 3, KIB)
     assert other.clear() and missing(other, objects) == list(objects)
+
+    as_tenant = ["--address", pool.address, "--token", token]
+    assert "clearing a whole tenant" in run("clear", "chat/one-more", *as_tenant, code=3).stderr
+    run("clear", "chat/*", *as_tenant)
+    run("clear", "chat/one-more", *as_tenant)
 
 
 def test_a_tenant_that_clears_without_pause_is_paced_and_holds_nobody_up(make_pool):

@@ -3,7 +3,7 @@
 rule_files: [../../deploy/monitoring/alerts.yml]
 
 tests:
-  - name: a busy pool that has lost one node in twenty, and one leader once, raises nothing
+  - name: a busy pool that has lost one node in twenty, and one leader once, and had thirty drained, raises nothing
     interval: 1m
     input_series:
       - {series: 'up{job="kvtarn-meta", instance="a"}', values: 1x30 0x2 1x90}
@@ -18,6 +18,7 @@ tests:
       - {series: 'kvtarn_meta_etcd_reachable{instance="b"}', values: 1x120}
       - {series: 'kvtarn_meta_nodes{instance="b", state="up"}', values: 19x120}
       - {series: 'kvtarn_meta_nodes{instance="b", state="absent"}', values: 1x120}
+      - {series: 'kvtarn_meta_nodes{instance="b", state="drained"}', values: 30x120}
       - {series: 'kvtarn_meta_under_replicated_objects{instance="b"}', values: 9000-10x120}
       - {series: 'kvtarn_meta_made_copies_total{purpose="repair"}', values: 0+10x120}
       - {series: 'kvtarn_meta_deferred_requests_total{reason="misdirected"}', values: 0+600x120}

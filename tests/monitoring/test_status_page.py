@@ -55,6 +55,7 @@ def test_it_follows_a_pool_through_the_death_of_a_node(make_pool, page, tmp_path
     page.wait_for("#verdict", "healthy")
     page.wait_for("#figures dd", "30\n0 short")
     assert page.all("#map .node b") == pool.names("node")
+    assert page.all("#tenants td")[:2] == ["default", "30"]
 
     def read_three_and_miss_one():
         assert not missing(client, dict(list(objects.items())[:3])) and client.get("never put") is None

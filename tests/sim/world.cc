@@ -63,6 +63,7 @@ void World::Recover(const meta::PoolRecord& backup) {
   // Recovery may forget a Clear that the backup lacks, which is not what is being tested.
   meta::PoolRecord record = backup;
   record.namespaces = etcd.record().namespaces;
+  record.prefixes = etcd.record().prefixes;
   etcd.Overwrite(meta::Recovered(record, ++recoveries_ << 26));
 }
 

@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/namespaces.h"
 #include "base/probe.h"
+#include "kvtarn/limits.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -20,18 +22,41 @@ Duration PauseAfter(const PoolRecord& record) {
 bool IsFairShare(size_t taken, size_t free) { return taken < free / 16; }
 
 // About what an entry adds to the record.
-size_t SizeOf(const NamespaceRecord& entry) { return 24 + entry.tenant.size(); }
+size_t SizeOf(const std::string& tenant_or_pattern) { return 24 + tenant_or_pattern.size(); }
 
-bool HasRoomFor(const PoolRecord& record, const std::string& tenant, bool narrow) {
-  size_t all = 0, own = 0;
-  for (const auto& [id, entry] : record.namespaces) {
-    all += SizeOf(entry);
-    own += entry.tenant == tenant ? SizeOf(entry) : 0;
-  }
-  return all < kMaxClearedBytes && (!narrow || IsFairShare(own, kMaxClearedBytes - all));
+// An entry with a later generation stays: a Clear of it is under way, whose horizon this one does not reach.
+void DropEntriesWithin(const std::string& pattern, Generation horizon, PoolRecord& record) {
+  absl::erase_if(record.namespaces, [&](const auto& entry) {
+    return Covers(pattern, entry.second.tenant) && entry.second.generation <= horizon;
+  });
+  absl::erase_if(record.prefixes, [&](const auto& entry) {
+    return entry.first != pattern && Covers(pattern, entry.first) && entry.second.generation <= horizon;
+  });
 }
 
 }  // namespace
+
+const Generations* Clears::EntryOf(const Request& request, const PoolRecord& record) {
+  if (request.pattern.empty()) {
+    const auto found = record.namespaces.find(request.name_space);
+    return found == record.namespaces.end() ? nullptr : &found->second;
+  }
+  const auto found = record.prefixes.find(request.pattern);
+  return found == record.prefixes.end() ? nullptr : &found->second;
+}
+
+bool Clears::HasRoomFor(const Request& request, const PoolRecord& record) {
+  size_t all = 0, own = 0;
+  const auto count = [&](const std::string& tenant_or_pattern) {
+    all += SizeOf(tenant_or_pattern);
+    own += Covers(request.tenant, tenant_or_pattern) ? SizeOf(tenant_or_pattern) : 0;
+  };
+  for (const auto& [id, entry] : record.namespaces) count(entry.tenant);
+  for (const auto& [pattern, entry] : record.prefixes) count(pattern);
+  // Clearing the whole tenant is how its room is given back, so that is not refused for want of room.
+  if (request.pattern == request.tenant && !request.pattern.empty() && own > 0) return true;
+  return all < kMaxClearedBytes && (!request.narrow || IsFairShare(own, kMaxClearedBytes - all));
+}
 
 bool Clears::Receive(const Address& from, const wire::ClearNamespace& clear) {
   const bool first = clear.horizon() == 0;
@@ -39,11 +64,16 @@ bool Clears::Receive(const Address& from, const wire::ClearNamespace& clear) {
   Request request{.from = from,
                   .tag = clear.tag(),
                   .name_space = NamespaceId{clear.name_space()},
+                  .pattern = clear.pattern(),
                   .tenant = clear.tenant(),
                   .narrow = clear.narrow(),
                   .expiry = peers_.awake() + kHeldFor,
                   .first = first,
                   .horizon = horizon};
+  // Only a client that is not ours sends such a thing.
+  if (!request.pattern.empty() &&
+      (!IsPrefixPattern(request.pattern) || request.pattern.size() > kMaxKeyBytes))
+    return false;
   const auto repeated = [&](const Request& held) {
     return held.from == from && held.tag == request.tag && held.first == first;
   };
@@ -78,19 +108,19 @@ void Clears::Plan(PoolRecord& next) {
 }
 
 bool Clears::Apply(Request& request, PoolRecord& next) {
-  if (!next.namespaces.contains(request.name_space) && !HasRoomFor(next, request.tenant, request.narrow))
-    return false;
-  NamespaceRecord& entry =
-      next.namespaces.try_emplace(request.name_space, NamespaceRecord{.tenant = request.tenant})
-          .first->second;
+  if (EntryOf(request, next) == nullptr && !HasRoomFor(request, next)) return false;
+  if (!request.first && !request.pattern.empty()) DropEntriesWithin(request.pattern, request.horizon, next);
+  Generations& entry =
+      request.pattern.empty()
+          ? next.namespaces.try_emplace(request.name_space, NamespaceRecord{{}, request.tenant}).first->second
+          : next.prefixes[request.pattern];
   if (request.first) {
     if (next.clear_nonce == record_.clear_nonce) next.clear_nonce = random_.NewId<uint64_t>();
     request.nonce = next.clear_nonce;
     entry.generation = Generation{next.version + 1};
   } else {
-    entry.cleared_before = std::max(entry.cleared_before, request.horizon);
-    // This changes it only if etcd has been recovered, since the first request, from a disk that lacks it.
-    entry.generation = std::max(entry.generation, request.horizon);
+    // The generation changes only if its entry has gone since the first request, as by a recovery of etcd.
+    entry.Raise({request.horizon, request.horizon});
   }
   return true;
 }
@@ -106,16 +136,17 @@ bool Clears::Answer(Request& request) {
     wire::Done& answer = *outbox_.To(request.from).add_dones();
     answer.set_tag(request.tag);
     answer.set_refusal(absl::StrCat(request.narrow ? "this tenant has" : "the pool has",
-                                    " cleared too many different namespaces"));
+                                    " cleared too many different namespaces; clearing a whole tenant, as in "
+                                    "`kvtarn clear 'chat/*'`, gives its room back"));
     return true;
   }
   if (request.recorded_by == 0) {
-    const auto found = record_.namespaces.find(request.name_space);
-    if (found == record_.namespaces.end()) return false;
+    const Generations* entry = EntryOf(request, record_);
+    if (entry == nullptr) return false;
     if (request.first) {
       if (request.nonce == 0 || request.nonce != record_.clear_nonce) return false;
-      request.horizon = found->second.generation;
-    } else if (found->second.cleared_before < request.horizon) {
+      request.horizon = entry->generation;
+    } else if (entry->cleared_before < request.horizon) {
       return false;
     }
     request.recorded_by = record_.version;

@@ -18,6 +18,9 @@ namespace kvtarn::meta {
 // So a first request that arrives again only begins a generation that nobody needs, and a second takes the
 // same objects whenever, wherever and however often it arrives.
 //
+// A prefix is cleared in the same way, and has generations of its own. A namespace's are the greatest of all
+// that cover it. Once a prefix has been cleared, the entries within it say nothing more, and are dropped.
+//
 // The horizon must come from a swap that was made after the first request arrived. A generation that merely
 // looks new to this server may be old, if its record is out of date, and objects of it may have been stored
 // before the call began. So each swap carries a nonce, and only the server's own nonce counts.
@@ -50,6 +53,7 @@ class Clears {
     Address from;
     uint64_t tag;
     NamespaceId name_space;
+    std::string pattern;  // Of a prefix, or empty.
     std::string tenant;
     bool narrow;  // It came with a tenant's token.
     Duration expiry;
@@ -60,6 +64,9 @@ class Clears {
     bool refused = false;
   };
 
+  // The entry that the request is about, or null.
+  static const Generations* EntryOf(const Request& request, const PoolRecord& record);
+  static bool HasRoomFor(const Request& request, const PoolRecord& record);
   bool IsPaused(const Request& request) const;
   bool HasPlaceFor(const Request& request) const;
   // Returns false if the record has no room for it.

@@ -20,7 +20,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::string_view kKey = "kvtarn/pool";
 // A member forwards a write to its leader, and if that has just died the request hangs for seconds. A fresh
 // one gets through as soon as the election is over.
 constexpr Duration kHedgeAfter = 80ms;
@@ -166,16 +165,16 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
 // never does, and leaves no revision behind.
 absl::StatusOr<std::string> Gateway::Read(Duration timeout) { return Swap("?", "?", timeout); }
 
-absl::StatusOr<std::string> Gateway::Glance(Duration timeout) {
-  const auto answer = Post("/v3/kv/range", json{{"key", Base64(kKey)}}.dump(), timeout);
+absl::StatusOr<std::string> Gateway::Glance(Duration timeout, std::string_view path) {
+  const auto answer = Post("/v3/kv/range", json{{"key", Base64(path)}}.dump(), timeout);
   if (!answer.ok()) return answer;
   return ValueIn(json::parse(*answer, nullptr, false), "");
 }
 
 absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string_view desired,
-                                          Duration timeout) {
+                                          Duration timeout, std::string_view path) {
   // It compares values, which never repeat, and not revisions, which do once etcd has been restored.
-  const std::string key = Base64(kKey);
+  const std::string key = Base64(path);
   const json unchanged = expected.empty()
                              ? json{{"key", key}, {"target", "CREATE"}, {"create_revision", "0"}}
                              : json{{"key", key}, {"target", "VALUE"}, {"value", Base64(expected)}};

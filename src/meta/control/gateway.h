@@ -27,10 +27,12 @@ class Gateway {
   // whenever an attempt fails or is slow, so a request may take effect more than once.
   absl::StatusOr<std::string> Post(std::string_view path, const std::string& body, Duration timeout);
 
-  // The register that control/etcd.h describes.
+  // The register that control/etcd.h describes, or another key in the same way.
+  static constexpr std::string_view kPoolKey = "kvtarn/pool";
   absl::StatusOr<std::string> Read(Duration timeout);
-  absl::StatusOr<std::string> Glance(Duration timeout);
-  absl::StatusOr<std::string> Swap(std::string_view expected, std::string_view desired, Duration timeout);
+  absl::StatusOr<std::string> Glance(Duration timeout, std::string_view path = kPoolKey);
+  absl::StatusOr<std::string> Swap(std::string_view expected, std::string_view desired, Duration timeout,
+                                   std::string_view path = kPoolKey);
 
  private:
   class Race;

@@ -43,6 +43,12 @@ std::string Serialize(const PoolRecord& record) {
     out.set_cleared_before(Raw(name_space.cleared_before));
     out.set_tenant(name_space.tenant);
   }
+  for (const auto& [pattern, cleared] : record.prefixes) {
+    auto& out = *pool.add_prefixes();
+    out.set_pattern(pattern);
+    out.set_generation(Raw(cleared.generation));
+    out.set_cleared_before(Raw(cleared.cleared_before));
+  }
   pool.set_clear_nonce(record.clear_nonce);
   return pool.SerializeAsString() + record.unknown_fields;
 }
@@ -71,9 +77,11 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
     record.shards.push_back(std::move(shard));
   }
   for (const auto& in : pool.namespaces()) {
-    record.namespaces[NamespaceId{in.id()}] = {Generation{in.generation()}, Generation{in.cleared_before()},
+    record.namespaces[NamespaceId{in.id()}] = {{Generation{in.generation()}, Generation{in.cleared_before()}},
                                                in.tenant()};
   }
+  for (const auto& in : pool.prefixes())
+    record.prefixes[in.pattern()] = {Generation{in.generation()}, Generation{in.cleared_before()}};
   record.clear_nonce = pool.clear_nonce();
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "meta/replicated.h"
 #include "wire/actor.h"
 
 namespace kvtarn::meta {
@@ -50,10 +51,8 @@ struct ShardRecord {
   bool operator==(const ShardRecord&) const = default;
 };
 
-struct NamespaceRecord {
-  Generation generation{};      // Of new tickets.
-  Generation cleared_before{};  // Objects of earlier generations are void. Never beyond `generation`.
-  std::string tenant;           // Whose share of the record it takes, as a pattern that covers the namespace.
+struct NamespaceRecord : Generations {
+  std::string tenant;  // Whose share of the record it takes, as a pattern that covers the namespace.
 
   bool operator==(const NamespaceRecord&) const = default;
 };
@@ -65,6 +64,7 @@ struct PoolRecord {
   std::vector<ServerRecord> servers;
   std::vector<ShardRecord> shards;
   absl::btree_map<NamespaceId, NamespaceRecord> namespaces;  // Those that have been cleared.
+  ClearedPrefixes prefixes;
   // Drawn for each swap that begins generations, so that its proposer can tell that swap from any other.
   uint64_t clear_nonce = 0;
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are

@@ -131,7 +131,7 @@ void RecordTable::Erase(Position position) {
 void RecordTable::Fill(Position position, const Record& record) {
   Row& row = rows_[position];
   const Object& object = record.object;
-  row.space = spaces_.Join({object.key.name_space, object.generation, object.epoch});
+  row.space = spaces_.Join(object);
   row.wanted_replicas = object.wanted_replicas;
   row.id = object.id;
   row.checksum = object.checksum;
@@ -158,7 +158,9 @@ void RecordTable::Vacate(Row& row) {
   for (uint32_t extra = row.first_extra; extra != kNoExtra;) {
     extra = std::exchange(extras_[extra].next, std::exchange(vacant_extra_, extra));
   }
-  spaces_.Leave(row.space);
+  spaces_.Leave(row.space, Holdings::Of({.size_bytes = row.size_bytes,
+                                         .wanted_replicas = row.wanted_replicas,
+                                         .data_pieces = row.data_pieces}));
   row.wanted_replicas = 0;
 }
 

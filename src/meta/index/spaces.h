@@ -7,9 +7,28 @@
 #include <compare>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/object.h"
 
 namespace kvtarn::meta {
+
+// What some objects come to.
+struct Holdings {
+  uint64_t objects = 0;
+  uint64_t bytes = 0;         // Their own.
+  uint64_t stored_bytes = 0;  // With all the replicas that they want.
+
+  static Holdings Of(const Object& object) { return {1, object.size_bytes, object.stored_bytes()}; }
+  void operator+=(const Holdings& more) {
+    objects += more.objects;
+    bytes += more.bytes;
+    stored_bytes += more.stored_bytes;
+  }
+  void operator-=(const Holdings& less) {
+    objects -= less.objects;
+    bytes -= less.bytes;
+    stored_bytes -= less.stored_bytes;
+  }
+};
 
 class Spaces {
  public:
@@ -23,33 +42,32 @@ class Spaces {
 
   const Name& NameOf(uint32_t number) const { return spaces_[number].name; }
 
-  // Counts one more record in the space, and returns its number.
-  uint32_t Join(const Name& name) {
-    if (spaces_.empty() || spaces_[last_].records == 0 || spaces_[last_].name != name) last_ = NumberOf(name);
-    ++spaces_[last_].records;
+  // Counts one more record in the object's space, and returns its number.
+  uint32_t Join(const Object& object) {
+    const Name name{object.key.name_space, object.generation, object.epoch};
+    if (spaces_.empty() || spaces_[last_].holdings.objects == 0 || spaces_[last_].name != name)
+      last_ = NumberOf(name);
+    spaces_[last_].holdings += Holdings::Of(object);
     return last_;
   }
 
-  void Leave(uint32_t number) {
-    if (--spaces_[number].records > 0) return;
+  void Leave(uint32_t number, const Holdings& object) {
+    spaces_[number].holdings -= object;
+    if (spaces_[number].holdings.objects > 0) return;
     numbers_.erase(spaces_[number].name);
     unused_.push_back(number);
   }
 
-  // How many records are in the spaces that `counts` accepts.
-  template <typename Predicate>
-  uint64_t CountRecords(Predicate counts) const {
-    uint64_t records = 0;
-    for (const auto& [name, number] : numbers_) {
-      if (counts(name.name_space, name.generation)) records += spaces_[number].records;
-    }
-    return records;
+  // Calls `visit` with the name and the holdings of each.
+  template <typename Visit>
+  void ForEach(Visit visit) const {
+    for (const auto& [name, number] : numbers_) visit(name, spaces_[number].holdings);
   }
 
  private:
   struct Space {
     Name name;
-    uint32_t records = 0;
+    Holdings holdings;
   };
 
   uint32_t NumberOf(const Name& name) {

@@ -69,6 +69,7 @@ void Claims::Decide(const Key& key, Writer writer) {
   if (const auto live = claims_.find(key); live != claims_.end())
     return Wait(live->second, std::move(writer));
 
+  if (!tenure_.namespaces().HasRoomFor(key.name_space)) return refuse(counters.claims_refused_namespaces);
   std::optional<Ticket> ticket = claims_.size() < kMaxClaims ? Issue(key, writer) : std::nullopt;
   if (!ticket && PutOff(writer.caller)) return;
   if (!ticket) return refuse(counters.claims_refused_placement);

@@ -13,6 +13,7 @@
 #include "meta/leader/placement.h"
 #include "meta/leader/stragglers.h"
 #include "meta/replicated.h"
+#include "meta/tenants/namespaces.h"
 #include "wire/actor.h"
 
 namespace kvtarn::meta {
@@ -30,6 +31,7 @@ struct Commons {
   Fleet fleet{timing};
   Stragglers stragglers{fleet};
   Placement placement{fleet, random};
+  Namespaces namespaces{log};
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
   bool fan_out = true;

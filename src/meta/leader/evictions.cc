@@ -109,6 +109,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
   if (!alone && !lost && !IsFragment(record)) {
     ++counters.evictions;
     Observe(counters.eviction_age, proposal.idle);
+    leader.tenure.namespaces().ActivityOf(proposal.key.name_space).Evicted(proposal.idle);
   }
   leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes, proposal.replica);
 }

@@ -73,6 +73,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.address = heartbeat.address();
   node.rack = heartbeat.rack();
   node.draining = heartbeat.draining();
+  node.retired = false;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
   node.stats = heartbeat.stats();
   return Heard{*id, arrived};
@@ -154,7 +155,7 @@ void Fleet::Forget(NodeId id) {
 
 void Fleet::Report(wire::MetaStatus& status) const {
   for (const Node& node : nodes_) {
-    if (node.name.empty()) continue;
+    if (node.name.empty() || node.retired) continue;
     wire::NodeStatus& out = *status.add_nodes();
     out.set_name(node.name);
     out.set_address(node.address);

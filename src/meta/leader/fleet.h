@@ -37,6 +37,7 @@ struct alignas(64) Node {
   Presence presence = Presence::kAbsent;
   bool connected = false;
   bool draining = false;
+  bool retired = false;  // An operator has called it dead, and it has not spoken since.
   bool slow = false;     // This belongs to Stragglers.
   uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
   std::string address;   // Where it serves bytes.

@@ -84,18 +84,23 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   }
   auto& answer = tenure.Say<wire::LookupAnswer>(from);
   answer.set_tag(request.tag());
+  Activity& activity = tenure.namespaces().ActivityOf(key.name_space);
 
   if (!record && !tenure.rebuilding()) {
-    ++(leader.claims.Live(key) != nullptr ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
+    const bool writing = leader.claims.Live(key) != nullptr;
+    ++(writing ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
+    ++(writing ? activity.misses_writing : activity.misses_unknown);
     return answer.set_outcome(wire::LookupAnswer::MISS);
   }
   if (!record || candidates.size() < record->object.data_pieces) {
     KVTARN_REACHED("lookup_unavailable");
     ++(tenure.rebuilding() ? counters.lookup_misses_rebuilding : counters.lookup_misses_absent);
+    ++(tenure.rebuilding() ? activity.misses_rebuilding : activity.misses_absent);
     return answer.set_outcome(wire::LookupAnswer::UNAVAILABLE);
   }
 
   ++counters.lookup_hits;
+  ++activity.hits;
   const auto needed = std::span(candidates).first(record->object.data_pieces);
   counters.lookup_hits_on_ssd +=
       std::ranges::any_of(needed, [](const Candidate& each) { return each.replica->tier == Tier::kSsd; });

@@ -11,7 +11,7 @@ constexpr uint32_t kChangesPerStep = 64;
 }  // namespace
 
 bool Sweeper::HasWork() {
-  const uint64_t generations = tenure_.commons().log.generations_version();
+  const uint64_t generations = tenure_.namespaces().clears_version();
   const bool cleared = std::exchange(generations_seen_, generations) != generations && ClearedRecords() > 0;
   const bool lost = std::exchange(losses_seen_, attachments_.losses()) != attachments_.losses();
   pass_wanted_ |= cleared || lost;
@@ -37,9 +37,11 @@ void Sweeper::Step() {
 }
 
 uint64_t Sweeper::ClearedRecords() const {
-  return tenure_.index().records().spaces().CountRecords([&](NamespaceId name_space, Generation generation) {
-    return tenure_.commons().log.IsCleared(name_space, generation);
+  uint64_t records = 0;
+  tenure_.index().records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
+    if (tenure_.namespaces().IsCleared(name.name_space, name.generation)) records += holdings.objects;
   });
+  return records;
 }
 
 }  // namespace kvtarn::meta

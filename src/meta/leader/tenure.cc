@@ -7,6 +7,9 @@ namespace kvtarn::meta {
 
 Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession)
     : commons_(commons), index_(index), shard_(shard), epoch_(epoch) {
+  index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
+    namespaces().Add(name.name_space, name.generation, holdings);
+  });
   // A copy with no SetGrace entry was inherited from a leader that died before its first round. That leader
   // may have been rebuilding, so this one must.
   if (succession == Succession::kInherited && index.grace_until()) return;
@@ -15,10 +18,27 @@ Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succe
   Commit(SetHorizon{{.epoch = epoch}});  // What earlier leaders removed is forgotten.
 }
 
+Tenure::~Tenure() {
+  index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
+    namespaces().Subtract(name.name_space, name.generation, holdings);
+  });
+}
+
 void Tenure::Commit(const Entry& entry) {
   encoded_.clear();
   Encode(now(), entry, encoded_);
+  // A key's record is erased before it is given another object, so the counts change only with the number of
+  // records.
+  if (const auto* erase = std::get_if<EraseRecord>(&entry)) {
+    const Object object = index_.Find(erase->key).value().object;
+    namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(object));
+  }
+  const uint64_t records = index_.records().size();
   index_.Apply(now(), entry);
+  if (index_.records().size() > records) {
+    const Object& object = std::get<SetRecord>(entry).record.object;
+    namespaces().Add(object.key.name_space, object.generation, Holdings::Of(object));
+  }
   commons_.log.Append(shard_, encoded_);
 }
 

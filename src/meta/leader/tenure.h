@@ -20,6 +20,8 @@ struct Caller {
 class Tenure {
  public:
   Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession);
+  Tenure(const Tenure&) = delete;
+  ~Tenure();
 
   ShardId shard() const { return shard_; }
   Epoch epoch() const { return epoch_; }
@@ -28,14 +30,15 @@ class Tenure {
   Instant now() const { return commons_.now; }
   const Timing& timing() const { return commons_.timing; }
   Fleet& fleet() const { return commons_.fleet; }
+  Namespaces& namespaces() const { return commons_.namespaces; }
   Counters& counters() const { return commons_.counters; }
 
   // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
   bool rebuilding() const { return now() < *index_.grace_until(); }
 
-  Generation GenerationOf(NamespaceId name_space) const { return commons_.log.CurrentGeneration(name_space); }
+  Generation GenerationOf(NamespaceId name_space) const { return namespaces().CurrentGeneration(name_space); }
   bool IsCleared(const Object& object) const {
-    return commons_.log.IsCleared(object.key.name_space, object.generation);
+    return namespaces().IsCleared(object.key.name_space, object.generation);
   }
 
   // Applies the entry to this copy and logs it for the others.

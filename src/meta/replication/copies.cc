@@ -13,8 +13,9 @@ constexpr int kMaxSnapshots = 2;
 }  // namespace
 
 void Copies::FollowRecord(Instant now) {
-  if (namespaces_ != record_.namespaces) {
+  if (namespaces_ != record_.namespaces || prefixes_ != record_.prefixes) {
     namespaces_ = record_.namespaces;
+    prefixes_ = record_.prefixes;
     ++generations_version_;
   }
   for (uint32_t i = 0; i < copies_.size(); ++i) {

@@ -51,6 +51,7 @@ class Copies : public ShardLog {
   bool Stuck(ShardId shard) const override { return copies_[Raw(shard)].leader->Stuck(); }
   Generation CurrentGeneration(NamespaceId name_space) const override;
   bool IsCleared(NamespaceId name_space, Generation generation) const override;
+  const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return generations_version_; }
 
  private:
@@ -81,6 +82,7 @@ class Copies : public ShardLog {
   std::vector<Copy> copies_;
   std::vector<std::pair<Incarnation, wire::LogAck>> dismissals_;
   absl::btree_map<NamespaceId, NamespaceRecord> namespaces_;
+  ClearedPrefixes prefixes_;
   uint64_t generations_version_ = 0;
 };
 

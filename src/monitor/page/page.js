@@ -242,6 +242,19 @@ function showMap(pool) {
   update(byId("map"), byRack ? racks : [""], () => make("div", {}, make("h3"), make("div")), fillGroup);
 }
 
+// The counts are totals since the metadata servers started.
+function showTenants(pool) {
+  const shown = pool.tenants.length;
+  byId("tenant-count").textContent = shown < pool.tenant_count ? `the largest ${shown} of ${count(pool.tenant_count)}` : count(shown);
+  byId("tenants").replaceChildren(...pool.tenants.map((tenant) => {
+    const hitRate = ratio(tenant.hits, tenant.hits + sum(tenant.misses));
+    const age = ratio(tenant.eviction_age_s, tenant.evictions);
+    const cells = [tenant.name, count(tenant.objects), bytes(tenant.stored_bytes), count(tenant.hits), hitRate === null ? "–" : percent(hitRate),
+      ...tenant.misses.map(count), count(tenant.evictions), age === null ? "–" : duration(age * 1e6)];
+    return make("tr", {}, ...cells.map((cell) => make("td", {}, cell)));
+  }));
+}
+
 function showServers(pool) {
   byId("servers").replaceChildren(...pool.meta.map((server) => {
     const [tone, state] = !server.up ? ["bad", "not answering"] : server.etcd_reachable ? ["good", "up"] : ["warn", "without etcd"];
@@ -267,6 +280,7 @@ function accept(pool) {
   showHealth(pool);
   showPlots(samples);
   showMap(pool);
+  showTenants(pool);
   showServers(pool);
 }
 

@@ -96,6 +96,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool Stuck(ShardId) const override { return stuck_; }
   Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
   bool IsCleared(NamespaceId, Generation generation) const override { return Raw(generation) < generation_; }
+  const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return generation_; }
 
   std::unique_ptr<Shards> NewServer();
@@ -110,6 +111,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   uint64_t epoch_ = 0;
   uint64_t rounds_done_ = 0;
   uint64_t generation_ = 0;
+  ClearedPrefixes prefixes_;
   uint64_t next_writer_ = 1'000'000;
   Instant next_beat_{};
   Instant wake_{};

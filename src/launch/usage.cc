@@ -1,0 +1,132 @@
+#include "launch/usage.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <future>
+#include <map>
+#include <thread>
+
+#include "launch/problems.h"
+#include "net/ask.h"
+#include "net/clock.h"
+#include "net/socket.h"
+
+namespace kvtarn::launch {
+namespace {
+
+// Long enough for a handover, and for a new leader to read the names of its namespaces from etcd.
+constexpr Duration kSettling = 1500ms;
+constexpr Duration kRetakePause = 50ms;
+
+std::vector<absl::StatusOr<wire::Message>> AskAll(const std::vector<std::string>& addresses,
+                                                  const net::Identity& identity,
+                                                  const wire::Message& question, Duration patience) {
+  std::vector<std::future<absl::StatusOr<wire::Message>>> asking;
+  for (const std::string& address : addresses) {
+    asking.push_back(
+        std::async(std::launch::async, [&] { return net::AskMeta(address, identity, question, patience); }));
+  }
+  std::vector<absl::StatusOr<wire::Message>> answers;
+  for (auto& each : asking) answers.push_back(each.get());
+  return answers;
+}
+
+Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_t shards) {
+  Listing listing;
+  std::map<uint64_t, wire::Usage> by_id;
+  uint32_t led_shards = 0;
+  for (const absl::StatusOr<wire::Message>& message : answers) {
+    if (!message.ok() || message->namespaces_answer().busy()) continue;
+    const wire::NamespacesAnswer& answer = message->namespaces_answer();
+    led_shards += answer.led_shards();
+    if (answer.truncated())
+      listing.omission = "there are too many namespaces to list; give a narrower pattern";
+    // A token's patterns may overlap, and then a server lists a namespace twice.
+    std::set<uint64_t> seen;
+    for (const wire::Usage& usage : answer.namespaces()) {
+      if (!seen.insert(usage.id()).second) continue;
+      wire::Usage& total = by_id[usage.id()];
+      total += usage;
+      total.set_id(usage.id());
+      if (!usage.name().empty()) total.set_name(usage.name());
+    }
+  }
+  if (led_shards != shards) {
+    listing.omission = absl::StrCat("leaders answered for ", led_shards, " of ", Count(shards, "shard"),
+                                    ", so the counts are not exact; see `kvtarn status`");
+  }
+  for (auto& [id, usage] : by_id) {
+    if (usage.objects() + usage.hits() + MissesOf(usage) + usage.evictions() > 0)
+      listing.namespaces.push_back(std::move(usage));
+  }
+  std::ranges::stable_sort(listing.namespaces, {}, &wire::Usage::name);
+  return listing;
+}
+
+}  // namespace
+
+absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net::Identity& identity,
+                                         Duration patience) {
+  const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
+  if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
+  wire::Message question;
+  question.mutable_map_request();
+  absl::Status failure = absl::UnavailableError("the pool is down; see `kvtarn status`");
+  for (const std::string& seed : *seeds) {
+    const absl::StatusOr<wire::Message> answer = net::AskMeta(seed, identity, question, patience);
+    if (answer.ok() && answer->map().shards_size() > 0) return answer->map();
+    if (absl::IsPermissionDenied(answer.status())) failure = answer.status();
+  }
+  return failure;
+}
+
+absl::StatusOr<Listing> ListNamespaces(const std::string& addresses, const net::Identity& identity,
+                                       const std::string& pattern, Duration patience) {
+  const absl::StatusOr<wire::ShardMap> map = AskForMap(addresses, identity, patience);
+  if (!map.ok()) return map.status();
+  std::vector<std::string> servers;
+  for (const wire::ShardMap::Server& server : map->servers()) servers.push_back(server.address());
+  wire::Message question;
+  question.mutable_namespaces_request()->add_patterns(pattern);
+
+  for (const Instant settled = Now() + kSettling;; std::this_thread::sleep_for(kRetakePause)) {
+    const auto answers = AskAll(servers, identity, question, patience);
+    // Under a narrower pattern, such a server leaves out what it cannot name.
+    const auto lacks_names = [](const auto& answer) {
+      return answer.ok() && answer->namespaces_answer().finding_names();
+    };
+    Listing listing = AddUp(answers, map->shards_size());
+    if ((listing.omission.empty() && std::ranges::none_of(answers, lacks_names)) || Now() >= settled)
+      return listing;
+  }
+}
+
+std::vector<wire::Usage> TenantsOf(const Survey& survey) {
+  std::map<std::string, wire::Usage> by_name;
+  for (const Survey::Meta& server : survey.meta) {
+    for (const wire::Usage& usage : server.status.tenants()) by_name[usage.name()] += usage;
+  }
+  std::vector<wire::Usage> tenants;
+  for (auto& [name, usage] : by_name) tenants.emplace_back(std::move(usage)).set_name(name);
+  std::ranges::stable_sort(tenants, std::greater(), &wire::Usage::stored_bytes);
+  return tenants;
+}
+
+void operator+=(wire::Usage& total, const wire::Usage& more) {
+  total.set_objects(total.objects() + more.objects());
+  total.set_bytes(total.bytes() + more.bytes());
+  total.set_stored_bytes(total.stored_bytes() + more.stored_bytes());
+  total.set_hits(total.hits() + more.hits());
+  total.set_misses_unknown(total.misses_unknown() + more.misses_unknown());
+  total.set_misses_writing(total.misses_writing() + more.misses_writing());
+  total.set_misses_absent(total.misses_absent() + more.misses_absent());
+  total.set_misses_rebuilding(total.misses_rebuilding() + more.misses_rebuilding());
+  total.set_evictions(total.evictions() + more.evictions());
+  total.set_eviction_age_s(total.eviction_age_s() + more.eviction_age_s());
+}
+
+uint64_t MissesOf(const wire::Usage& usage) {
+  return usage.misses_unknown() + usage.misses_writing() + usage.misses_absent() + usage.misses_rebuilding();
+}
+
+}  // namespace kvtarn::launch

@@ -1,0 +1,33 @@
+// What namespaces or tenants hold and how they are used, added up over the metadata servers.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "launch/survey.h"
+
+namespace kvtarn::launch {
+
+// The metadata servers' map, from the first of these addresses to answer. Any token may ask for it.
+absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net::Identity& identity,
+                                         Duration patience);
+
+struct Listing {
+  std::vector<wire::Usage> namespaces;  // By name. Those whose names are unknown come first.
+  std::string omission;                 // What is left out and why, or nothing.
+};
+
+// The namespaces that match the pattern, as far as the token covers them.
+absl::StatusOr<Listing> ListNamespaces(const std::string& addresses, const net::Identity& identity,
+                                       const std::string& pattern, Duration patience);
+
+// The largest first.
+std::vector<wire::Usage> TenantsOf(const Survey& survey);
+
+// Adds every count. The name and the id stay as they are.
+void operator+=(wire::Usage& total, const wire::Usage& more);
+uint64_t MissesOf(const wire::Usage& usage);
+
+}  // namespace kvtarn::launch

@@ -1,0 +1,244 @@
+#include "meta/tenants/namespaces.h"
+
+#include "base/check.h"
+#include "base/namespaces.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxNamespacesOfTenant = 4096;
+constexpr size_t kMaxIdle = 4096;
+// Each is nine series in Prometheus.
+constexpr size_t kMaxReportedTenants = 1024;
+constexpr size_t kMaxListingBytes = 8 << 20;
+// About twenty times what it takes to list one, so that a tenant's listings get a twentieth of the server at
+// most.
+constexpr Duration kPausePerListed = 20us;
+
+constexpr Duration kFindingTakes = 1s;
+constexpr Duration kFindAgainAfter = 2s;
+constexpr Duration kSaveAgainAfter = 10min;
+
+void AddActivity(const Activity& activity, wire::Usage& usage) {
+  usage.set_hits(usage.hits() + activity.hits);
+  usage.set_misses_unknown(usage.misses_unknown() + activity.misses_unknown);
+  usage.set_misses_writing(usage.misses_writing() + activity.misses_writing);
+  usage.set_misses_absent(usage.misses_absent() + activity.misses_absent);
+  usage.set_misses_rebuilding(usage.misses_rebuilding() + activity.misses_rebuilding);
+  usage.set_evictions(usage.evictions() + activity.evictions);
+  usage.set_eviction_age_s(usage.eviction_age_s() + activity.eviction_age_s);
+}
+
+}  // namespace
+
+template <typename Visit>
+void Namespaces::ForEachMatch(std::string_view pattern, Visit visit) {
+  for (auto it = by_name_.lower_bound(PrefixOf(pattern)); it != by_name_.end() && Covers(pattern, it->first);
+       ++it) {
+    visit(*it->second);
+  }
+}
+
+// ---- Names ----
+
+Namespaces::Namespace* Namespaces::Find(NamespaceId id) {
+  const auto found = all_.find(id);
+  return found == all_.end() ? nullptr : &found->second;
+}
+
+Namespaces::Namespace& Namespaces::FindOrAdd(NamespaceId id) {
+  return all_.try_emplace(id, Namespace{.id = id}).first->second;
+}
+
+void Namespaces::Connected(const Address& peer, NamespaceId id, const std::string& name) {
+  if (clients_.contains(peer)) return;
+  Namespace& name_space = FindOrAdd(id);
+  SetName(name_space, name);
+  ++name_space.connections;
+  clients_[peer] = &name_space;
+}
+
+void Namespaces::Disconnected(const Address& peer) {
+  const auto client = clients_.extract(peer);
+  if (!client) return;
+  --client.mapped()->connections;
+  NoteIfIdle(*client.mapped());
+}
+
+void Namespaces::Found(NamespaceId id, const std::string& name) {
+  if (nameless_.contains(id)) SetName(*Find(id), name);
+}
+
+void Namespaces::SetName(Namespace& name_space, const std::string& name) {
+  if (name_space.tenant != nullptr) return;
+  FollowClears();
+  name_space.name = name;
+  KVTARN_CHECK(by_name_.emplace(name, &name_space).second);
+  name_space.tenant = &tenants_[std::string(TenantOf(name))];
+  ++name_space.tenant->namespaces;
+  for (const auto& [pattern, cleared] : prefixes_) {
+    if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared);
+  }
+  if (nameless_.erase(name_space.id) == 0) return;
+  ++name_space.tenant->with_objects;
+  unsaved_.insert(name_space.id);
+  names_found_cleared_ += name_space.by_prefix.cleared_before != Generation{};
+}
+
+void Namespaces::NoteIfIdle(Namespace& name_space) {
+  const auto is_idle = [](const Namespace& each) { return each.connections == 0 && each.held.empty(); };
+  if (!is_idle(name_space) || std::exchange(name_space.listed_idle, true)) return;
+  idle_.push_back(name_space.id);
+  if (idle_.size() <= kMaxIdle) return;
+  Namespace& earliest = *Find(idle_.front());
+  idle_.pop_front();
+  earliest.listed_idle = false;
+  if (is_idle(earliest)) Forget(earliest);
+}
+
+void Namespaces::Forget(Namespace& name_space) {
+  if (Tenant* tenant = name_space.tenant) {
+    AddActivity(name_space.activity, tenant->forgotten);
+    if (--tenant->namespaces == 0) tenants_.erase(tenants_.find(TenantOf(name_space.name)));
+    by_name_.erase(name_space.name);
+  }
+  all_.erase(NamespaceId(name_space.id));
+}
+
+Namespaces::Errands Namespaces::TakeErrands(Instant now) {
+  Errands errands;
+  if (now >= next_find_ && !nameless_.empty()) {
+    if (next_find_ == Instant{}) finding_until_ = now + kFindingTakes;
+    next_find_ = now + kFindAgainAfter;
+    errands.find.assign(nameless_.begin(), nameless_.end());
+  }
+  if (now >= next_save_) {
+    next_save_ = now + kSaveAgainAfter;
+    for (const auto& [name, name_space] : by_name_) {
+      if (!name_space->held.empty()) unsaved_.insert(name_space->id);
+    }
+  }
+  for (const NamespaceId id : std::exchange(unsaved_, {})) errands.save.push_back(Find(id)->name);
+  return errands;
+}
+
+// ---- Clears ----
+
+// A Clear of a prefix is rare and a lookup is not, so each namespace keeps the outcome of all that cover it.
+void Namespaces::FollowClears() {
+  if (std::exchange(followed_version_, log_.generations_version()) == log_.generations_version()) return;
+  if (prefixes_ == log_.cleared_prefixes()) return;
+  prefixes_ = log_.cleared_prefixes();
+  for (const auto& [name, name_space] : by_name_) name_space->by_prefix = {};
+  for (const auto& [pattern, cleared] : prefixes_)
+    ForEachMatch(pattern, [&](Namespace& name_space) { name_space.by_prefix.Raise(cleared); });
+}
+
+Generations Namespaces::ByPrefix(NamespaceId id) {
+  FollowClears();
+  const Namespace* name_space = prefixes_.empty() ? nullptr : Find(id);
+  return name_space == nullptr ? Generations{} : name_space->by_prefix;
+}
+
+Generation Namespaces::CurrentGeneration(NamespaceId id) {
+  return std::max(log_.CurrentGeneration(id), ByPrefix(id).generation);
+}
+
+bool Namespaces::IsCleared(NamespaceId id, Generation generation) {
+  return log_.IsCleared(id, generation) || generation < ByPrefix(id).cleared_before;
+}
+
+// ---- Counts ----
+
+void Namespaces::Add(NamespaceId id, Generation generation, const Holdings& holdings) {
+  Namespace& name_space = FindOrAdd(id);
+  auto& held = name_space.held;
+  if (held.empty() && name_space.tenant == nullptr) {
+    nameless_.insert(id);
+    next_find_ = {};
+  } else if (held.empty()) {
+    ++name_space.tenant->with_objects;
+    unsaved_.insert(id);
+  }
+  auto found = std::ranges::find_if(held, [&](const auto& each) { return each.first == generation; });
+  if (found == held.end()) found = held.insert(found, {generation, {}});
+  found->second += holdings;
+}
+
+void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings& holdings) {
+  Namespace& name_space = all_.at(id);
+  auto& held = name_space.held;
+  const auto found = std::ranges::find_if(held, [&](const auto& each) { return each.first == generation; });
+  KVTARN_CHECK(found != held.end());
+  found->second -= holdings;
+  if (found->second.objects == 0) held.erase(found);
+  if (!held.empty()) return;
+  if (name_space.tenant != nullptr) --name_space.tenant->with_objects;
+  nameless_.erase(id);
+  unsaved_.erase(id);
+  NoteIfIdle(name_space);
+}
+
+bool Namespaces::HasRoomFor(NamespaceId id) const {
+  const auto found = all_.find(id);
+  if (found == all_.end() || found->second.tenant == nullptr || !found->second.held.empty()) return true;
+  return found->second.tenant->with_objects < kMaxNamespacesOfTenant;
+}
+
+Activity& Namespaces::ActivityOf(NamespaceId id) {
+  Namespace* name_space = Find(id);
+  return name_space != nullptr ? name_space->activity : nobodys_;
+}
+
+void Namespaces::AddUsage(const Namespace& name_space, wire::Usage& usage) {
+  AddActivity(name_space.activity, usage);
+  for (const auto& [generation, holdings] : name_space.held) {
+    if (IsCleared(name_space.id, generation)) continue;
+    usage.set_objects(usage.objects() + holdings.objects);
+    usage.set_bytes(usage.bytes() + holdings.bytes);
+    usage.set_stored_bytes(usage.stored_bytes() + holdings.stored_bytes);
+  }
+}
+
+void Namespaces::List(Instant now, const wire::NamespacesRequest& request, wire::NamespacesAnswer& answer) {
+  absl::erase_if(listed_until_, [&](const auto& entry) { return entry.second <= now; });
+  if (listed_until_.contains(request.tenant())) return answer.set_busy(true);
+
+  answer.set_finding_names(!nameless_.empty() && (next_find_ == Instant{} || now < finding_until_));
+  size_t listing_bytes = 0;
+  const auto list = [&](const Namespace& name_space) {
+    listing_bytes += name_space.name.size() + 100;
+    if (listing_bytes > kMaxListingBytes) return answer.set_truncated(true);
+    wire::Usage& usage = *answer.add_namespaces();
+    usage.set_name(name_space.name);
+    usage.set_id(Raw(name_space.id));
+    AddUsage(name_space, usage);
+  };
+  for (const std::string& pattern : request.patterns()) {
+    ForEachMatch(pattern, list);
+    if (pattern != "*") continue;
+    for (const NamespaceId id : nameless_) list(*Find(id));
+  }
+  if (!request.tenant().empty())
+    listed_until_[request.tenant()] = now + kPausePerListed * answer.namespaces_size();
+}
+
+void Namespaces::ReportTenants(wire::MetaStatus& status) {
+  absl::flat_hash_map<const Tenant*, wire::Usage*> usage_of;
+  for (const auto& [name, tenant] : tenants_) {
+    wire::Usage& usage = *status.add_tenants() = tenant.forgotten;
+    usage.set_name(name);
+    usage_of[&tenant] = &usage;
+  }
+  for (const auto& [name, name_space] : by_name_) AddUsage(*name_space, *usage_of[name_space->tenant]);
+
+  auto& tenants = *status.mutable_tenants();
+  const int excess = tenants.size() - static_cast<int>(kMaxReportedTenants);
+  if (excess <= 0) return;
+  std::stable_sort(tenants.pointer_begin(), tenants.pointer_end(),
+                   [](const auto* a, const auto* b) { return a->stored_bytes() > b->stored_bytes(); });
+  tenants.DeleteSubrange(kMaxReportedTenants, excess);
+  status.set_unlisted_tenants(excess);
+}
+
+}  // namespace kvtarn::meta
