@@ -8,9 +8,13 @@ namespace {
 // Not the plain total of the sums, which would pass pieces in each other's places.
 Checksum SumOfSums(std::span<const Checksum> piece_sums) { return PayloadSum({std::as_bytes(piece_sums)}); }
 
-void XorInto(std::byte* __restrict into, std::span<const std::byte> bytes) {
-  const std::byte* __restrict from = bytes.data();
-  for (size_t i = 0; i < bytes.size(); ++i) into[i] ^= from[i];
+// A line at a time, spelled out: at -O2 the compiler leaves a plain loop to go byte by byte.
+void XorInto(std::byte* into, std::span<const std::byte> bytes) {
+  using Line = uint64_t __attribute__((vector_size(64), aligned(1), may_alias));
+  size_t at = 0;
+  for (; at + sizeof(Line) <= bytes.size(); at += sizeof(Line))
+    *reinterpret_cast<Line*>(into + at) ^= *reinterpret_cast<const Line*>(bytes.data() + at);
+  for (; at < bytes.size(); ++at) into[at] ^= bytes[at];
 }
 
 }  // namespace
