@@ -72,7 +72,8 @@ struct ClientOptions {
   std::string address;
   // Must name everything that changes the bytes of a key: model, revision, dtype, layout, rank, tenant.
   std::string name_space = "default";
-  // How many nodes hold each object that this client publishes. Zero means the pool's default.
+  // Whole copies of each object that this client publishes. Zero leaves it to the pool, which by default cuts
+  // objects into pieces with parity.
   int replicas = 0;
   std::chrono::nanoseconds timeout = std::chrono::seconds(5);
   // For a pool that has a token: that, or a narrower one. A file is better, as the client follows its

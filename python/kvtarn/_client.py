@@ -36,7 +36,7 @@ class Client:
         Args:
             address: HOST:PORT of one or more metadata servers, separated by commas.
             namespace: Must name everything that changes the bytes of a key. See namespace_for().
-            replicas: How many nodes hold each object that this client publishes. By default the pool decides.
+            replicas: Whole copies of each object that this client publishes. By default the pool decides.
             timeout: Seconds that a call may take.
             token: The pool's token, if it has one, or a narrower one.
             token_file: A file that holds it instead. The client follows its changes.

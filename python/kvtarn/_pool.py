@@ -98,12 +98,11 @@ def local_pool(
         nodes: How many storage nodes.
         memory: For each node: bytes, or a size with a unit.
         ssd: Likewise.
-        replicas: The pool's default; two unless there is only one node.
+        replicas: Whole copies of each object. By default an object outlives any one node, if there are several.
         token: If given, clients must present it.
     """
-    replicas = min(nodes, 2) if replicas is None else replicas
     flags = {"meta": meta, "nodes": nodes, "memory": memory, "ssd": ssd, "replicas": replicas}
-    return LocalPool([f"--{name}={value}" for name, value in flags.items()], token)
+    return LocalPool([f"--{name}={value}" for name, value in flags.items() if value is not None], token)
 
 
 def _stop(janitor: subprocess.Popen[bytes], owner: int) -> None:

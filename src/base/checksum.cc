@@ -16,7 +16,7 @@ struct PayloadSummer::PartialBlock {
 
 PayloadSummer::PayloadSummer(uint64_t offset, uint64_t length)
     : begin_(offset), end_(offset + length), block_begin_(offset) {
-  KVTARN_CHECK(offset % kBlockBytes == 0);
+  KVTARN_CHECK(offset % BlockBytes() == 0);
 }
 PayloadSummer::PayloadSummer(PayloadSummer&&) noexcept = default;
 PayloadSummer::~PayloadSummer() = default;
@@ -24,8 +24,8 @@ PayloadSummer::~PayloadSummer() = default;
 void PayloadSummer::Add(std::span<const std::byte> bytes) {
   KVTARN_CHECK(block_begin_ + partial_bytes_ + bytes.size() <= end_);
   while (!bytes.empty()) {
-    const uint64_t block_bytes = std::min(kBlockBytes, end_ - block_begin_);
-    const uint64_t seed = block_begin_ / kBlockBytes;
+    const uint64_t block_bytes = std::min(BlockBytes(), end_ - block_begin_);
+    const uint64_t seed = block_begin_ / BlockBytes();
     const auto part = bytes.first(std::min<uint64_t>(bytes.size(), block_bytes - partial_bytes_));
     bytes = bytes.subspan(part.size());
 

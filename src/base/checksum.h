@@ -16,6 +16,14 @@ namespace kvtarn {
 
 inline constexpr uint64_t kBlockBytes = 256 * 1024;
 
+// The same, for logic that the simulator runs. It shrinks the block, so that its tiny objects have several.
+#ifdef KVTARN_PROBES
+inline thread_local uint64_t simulated_block_bytes = kBlockBytes;
+inline uint64_t BlockBytes() { return simulated_block_bytes; }
+#else
+constexpr uint64_t BlockBytes() { return kBlockBytes; }
+#endif
+
 struct Checksum {
   uint64_t high = 0;
   uint64_t low = 0;

@@ -17,6 +17,17 @@ namespace kvtarn {
 // Stands for the zeros after the object. A reader, whose buffer has no room for them, has them land here.
 using Padding = std::array<std::byte, kMaxDataPieces - 1>;
 
+// Below this, the messages for one more piece cost more than the bytes that it saves.
+inline constexpr uint32_t kLeastPieceBytes = 256 << 10;
+
+// How many data pieces to cut an object into that is large enough for `most`, in a pool of so many nodes and
+// racks. Each piece and the parity need a rack of their own, and one node is left over to repair onto. One
+// data piece and its parity are two copies.
+constexpr uint32_t DataPiecesFor(uint32_t most, size_t nodes, size_t racks) {
+  return static_cast<uint32_t>(std::min({size_t{std::clamp(most, 1u, kMaxDataPieces)},
+                                         std::max<size_t>(racks, 2) - 1, std::max<size_t>(nodes, 3) - 2}));
+}
+
 // Where each of the object's data pieces lies, in `object` and then `padding`.
 template <typename Byte>
 std::vector<std::vector<std::span<Byte>>> CutInto(std::vector<std::span<Byte>> object, uint32_t data_pieces,

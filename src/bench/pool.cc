@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/parity.h"
 #include "base/status.h"
 #include "base/token.h"
 #include "bench/disk_cap.h"
@@ -166,6 +167,17 @@ uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter
   uint64_t total = 0;
   for (const wire::NodeStatus& node : survey.nodes) total += node.up() ? (node.stats().*counter)() : 0;
   return total;
+}
+
+double RedundancyOf(const launch::Survey& survey, uint32_t replicas, uint32_t size_bytes) {
+  for (const launch::Survey::Meta& server : survey.meta) {
+    if (replicas == 0) replicas = server.status.default_replicas();
+  }
+  if (replicas > 0) return replicas;
+  std::set<std::string> racks;
+  for (const wire::NodeStatus& node : survey.nodes)
+    racks.insert(node.rack().empty() ? node.name() : node.rack());
+  return 1 + 1.0 / DataPiecesFor(size_bytes / kLeastPieceBytes, survey.nodes.size(), racks.size());
 }
 
 uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name) {

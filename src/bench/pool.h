@@ -72,6 +72,10 @@ class Pool {
 // One of the nodes' counters, added up over those that are up: Total(survey, &NodeStats::reserved_bytes).
 uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const);
 
+// The bytes that the pool stores for each byte of an object of this size, in so many `replicas` or, for zero,
+// by default.
+double RedundancyOf(const launch::Survey& survey, uint32_t replicas, uint32_t size_bytes);
+
 // One of a metadata server's counters. Zero if it has none of that name.
 uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name);
 

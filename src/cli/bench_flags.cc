@@ -12,7 +12,8 @@ namespace kvtarn::cli {
 void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags) {
   AddPoolFlags(command, flags.named);
   launch::PoolSpec& spec = flags.spec;
-  command.Add("--replicas", spec.replicas, "How many nodes hold each chunk", 1, kMaxReplicas);
+  command.Add("--replicas", spec.replicas, "Whole copies of each chunk; 0 for the pool's default", 0,
+              kMaxReplicas);
   command.Add("--nodes", spec.nodes, "If no pool is named, one is started: its storage nodes", 1, 1000);
   command.Add("--meta", spec.meta, "Its metadata servers", 1, 64);
   command.AddSize("--memory", spec.memory_bytes, "The memory of each of its nodes", 1 << 20);

@@ -9,6 +9,7 @@
 #include <iostream>
 #include <thread>
 
+#include "base/parity.h"
 #include "base/status.h"
 #include "bench/replay/replay.h"
 #include "bench/replay/workload.h"
@@ -125,8 +126,13 @@ absl::Status Complete(ReplayFlags& flags) {
   return CompleteLoad(flags);
 }
 
-// The bytes that the pool holds for each byte stored.
-double Redundancy(const launch::PoolSpec& spec) { return spec.replicas; }
+// The bytes that the pool holds for each byte stored, in chunks large enough to be cut into pieces.
+double Redundancy(const ReplayFlags& flags) {
+  const launch::PoolSpec& spec = flags.pool.spec;
+  if (spec.replicas > 0) return spec.replicas;
+  const size_t racks = flags.nodes.racks > 0 ? flags.nodes.racks : spec.nodes;
+  return 1 + 1.0 / DataPiecesFor(kMaxDataPieces, spec.nodes, racks);
+}
 
 absl::StatusOr<bench::Trace> LoadTrace(const ReplayFlags& flags) {
   std::ifstream file(flags.trace);
@@ -154,7 +160,7 @@ void Shape(bench::Trace& trace, const ReplayFlags& flags, uint64_t capacity_byte
   if (trace.empty()) {
     // Where there are links, every redundancy meets the same traffic, so that its price shows.
     const double cache_bytes =
-        static_cast<double>(capacity_bytes) / (flags.servers() > 0 ? 1 : Redundancy(flags.pool.spec));
+        static_cast<double>(capacity_bytes) / (flags.servers() > 0 ? 1 : Redundancy(flags));
     trace = bench::Generate(bench::WorkloadsByName().at(flags.workload), flags.seed,
                             static_cast<uint64_t>(cache_bytes / flags.scale), bytes / flags.scale);
   }
@@ -179,7 +185,7 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_surge(flags.surge);
   setup.set_timeout_s(ToSeconds(flags.timeout));
   setup.set_start_at(flags.parts.start_at);
-  setup.set_redundancy(Redundancy(flags.pool.spec));
+  setup.set_redundancy(Redundancy(flags));
   setup.set_scale(flags.scale);
   setup.set_servers(flags.servers());
   setup.set_link_gbit_per_s(flags.link.gbit_per_s);

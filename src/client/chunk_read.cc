@@ -12,7 +12,7 @@ constexpr int kMaxFailures = 3;
 constexpr int kMaxRestarts = 4;
 constexpr int kMaxRedirections = 3;
 
-uint32_t BlocksIn(uint64_t bytes) { return static_cast<uint32_t>((bytes + kBlockBytes - 1) / kBlockBytes); }
+uint32_t BlocksIn(uint64_t bytes) { return static_cast<uint32_t>((bytes + BlockBytes() - 1) / BlockBytes()); }
 
 }  // namespace
 
@@ -183,7 +183,7 @@ bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
 // ---- Ranges ----
 
 uint64_t ChunkRead::BytesOf(const Range& range) const {
-  return std::min(range.blocks * kBlockBytes, object_->piece_bytes() - range.first_block * kBlockBytes);
+  return std::min(range.blocks * BlockBytes(), object_->piece_bytes() - range.first_block * BlockBytes());
 }
 
 void ChunkRead::Mark(const Range& range, uint32_t from_block, Block state) {
@@ -203,7 +203,7 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   ++ranges_out_;
 
   const Source& source = *FindSource(range.replica);
-  const uint64_t offset = range.first_block * kBlockBytes;
+  const uint64_t offset = range.first_block * BlockBytes();
   const uint64_t length = BytesOf(range);
   ReadPart part{.into = Slice(pieces_[range.piece].memory, offset, length)};
   if (source.piece != range.piece) {

@@ -17,7 +17,7 @@ struct PoolSpec {
   int nodes = 4;
   uint64_t memory_bytes = uint64_t{1} << 30;  // Of each node.
   uint64_t ssd_bytes = 0;
-  int replicas = 2;
+  int replicas = 0;  // Whole copies; zero for pieces with parity.
   std::string token;
   bool tls = false;
   // Where the first metadata servers listen, if not on loopback. It is for benchmarks, and is not kept.

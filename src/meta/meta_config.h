@@ -14,7 +14,7 @@ struct MetaConfig {
   Address address;  // Where the others reach it.
   // These count only for the server that creates the pool.
   uint32_t shards = 64;
-  uint32_t replicas = 2;  // Whole copies of each object; zero for pieces with parity.
+  uint32_t replicas = 0;  // Whole copies of each object; zero for pieces with parity.
   Timing timing;
   std::optional<uint32_t> least_piece_bytes = {};  // For the simulator, whose objects are tiny.
   bool no_fan_out = false;

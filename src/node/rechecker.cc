@@ -20,10 +20,10 @@ bool Rechecker::Step(Instant now) {
     if (!check_) check_.emplace(table_, *replica);
     PayloadSummer& summer = check_->summer;
     const uint64_t left = replica->object.piece_bytes() - summer.summed_bytes();
-    for (const auto piece : check_->pin.bytes(summer.summed_bytes(), std::min(left, kBlockBytes))) {
+    for (const auto piece : check_->pin.bytes(summer.summed_bytes(), std::min(left, BlockBytes()))) {
       summer.Add(piece);
     }
-    if (left > kBlockBytes) return true;
+    if (left > BlockBytes()) return true;
     checked_(now, *replica, summer.sum() == replica->payload_sum);
   }
   check_.reset();

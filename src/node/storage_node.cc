@@ -213,7 +213,7 @@ Instant StorageNode::Poll(Instant now) {
 std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake) {
   const Key key = FromWire(request.key());
   if (!attachments_.ServesReads(key)) return RefuseRead(wire::BUSY);
-  if (request.length() == 0 || request.offset() % kBlockBytes != 0) return RefuseRead(wire::NO_REPLICA);
+  if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
 
   Replica* replica = table_.Find(key, ReplicaId{request.replica()});
   if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});

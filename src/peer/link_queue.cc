@@ -13,7 +13,7 @@ namespace {
 // All the restores' turns together take the link this long, and two round trips. That bounds the queue that a
 // lookup's answer can meet in the network, and is how late a source can be without leaving the link idle.
 const Duration kWindow = FromMicros(Trial("WINDOW_US", 16000));
-constexpr uint64_t kLargestStepBytes = 16 << 20;
+constexpr uint64_t kLargestStepBlocks = 64;
 constexpr Duration kLongestStep = 50ms;
 // Until the link has been measured: 10 Gbit/s.
 constexpr uint64_t kAssumedBytesPerSecond = 1'250'000'000;
@@ -176,14 +176,14 @@ uint32_t LinkQueue::TurnsOf(Priority priority) const {
 Duration LinkQueue::StepTime() const {
   const Duration share = (kWindow + 2 * round_trip_.value_or(Duration::zero())) / kRestoreTurns;
   const uint64_t rate = BytesPerSecond();
-  const Duration one_block(rate == 0 ? 0 : kBlockBytes * 1'000'000'000 / rate);
+  const Duration one_block(rate == 0 ? 0 : BlockBytes() * 1'000'000'000 / rate);
   return std::min(std::max(share, one_block), kLongestStep);
 }
 
 uint64_t LinkQueue::StepBytes() const {
   const uint64_t rate = BytesPerSecond() == 0 ? kAssumedBytesPerSecond : BytesPerSecond();
-  const auto blocks = std::llround(static_cast<double>(rate) * ToSeconds(StepTime()) / kBlockBytes);
-  return std::clamp<uint64_t>(blocks * kBlockBytes, kBlockBytes, kLargestStepBytes);
+  const auto blocks = std::llround(static_cast<double>(rate) * ToSeconds(StepTime()) / BlockBytes());
+  return std::clamp<uint64_t>(blocks * BlockBytes(), BlockBytes(), kLargestStepBlocks * BlockBytes());
 }
 
 Duration LinkQueue::Lapse(Priority priority) const {

@@ -194,20 +194,20 @@ def test_a_write_needs_the_very_ticket(pool):
     key = key_field("ticketed", "ours")
     claim = f"claims {{ {key} attempt: 1 size_bytes: 8 }}"
     (answer,) = ask(pool.address, claim, **who)["claim_answers"]
-    ticket = {"key": key, "generation": 0} | answer["object"][0] | answer["targets"][0] | {"key": key}
+    ticket = {"generation": 0, "data_pieces": 0} | answer["object"][0] | answer["targets"][0] | {"key": key}
     other_node = next(node.listen for node in pool.servers("node") if node.listen != ticket["node"])
     payload_and_end = bytes(8) + frame(field(4, b""))
 
     def write(**changes: object) -> str:
         return (
             "write {{ object {{ {key} generation: {generation} id: {id} size_bytes: {size_bytes} "
-            "wanted_replicas: {wanted_replicas} epoch: {epoch} }} "
+            "wanted_replicas: {wanted_replicas} epoch: {epoch} data_pieces: {data_pieces} group: {group} }} "
             'target {{ node: "{node}" replica: {replica} proof: "{proof}" }} }}'
         ).format(**ticket | changes)
 
     forgeries = [{"proof": ""}, {"proof": "x" * 32}, {"key": key_field("other", "ours")}, {"key": VICTIM}]
     forgeries += [{"generation": 1}, {"id": 1}, {"size_bytes": 7}, {"wanted_replicas": 3}, {"replica": 1}]
-    forgeries += [{"epoch": 1 << 39}]
+    forgeries += [{"epoch": 1 << 39}, {"data_pieces": 2}, {"group": 1}]
     for changes in forgeries:
         assert outcome(ticket["node"], write(**changes), "NodeMessage", payload_and_end, **who) == b"", (
             changes

@@ -8,11 +8,6 @@ from harness import KIB, MIB, missing, payload, repeatedly, save, wait_until
 SIZE = 256 * KIB
 
 
-def wait_for_repair(pool) -> None:
-    wait_until(lambda: pool.status()["under_replicated"] > 0, "the loss to be noticed")
-    wait_until(lambda: pool.status()["under_replicated"] == 0, "the repair", timeout=120)
-
-
 def test_killing_a_node_under_load_loses_nothing_and_is_repaired(make_pool):
     pool = make_pool(memory="16MiB", ssd="512MiB")
     client = pool.client()
@@ -31,7 +26,7 @@ def test_killing_a_node_under_load_loses_nothing_and_is_repaired(make_pool):
     with repeatedly(write, write, read):
         wait_until(lambda: len(saved) > 450, "some writes")
         pool.kill("store-b")
-        wait_for_repair(pool)
+        pool.wait_for_repair()
     assert not missing(client, saved)
 
     pool.kill("store-c")  # Only true second replicas survive this.
@@ -51,7 +46,7 @@ def test_replicas_stay_in_different_racks_through_a_repair(make_pool):
 
     assert racks() == {"xy"}
     nodes["x1"].kill()
-    wait_for_repair(pool)
+    pool.wait_for_repair()
     assert racks() == {"xy"}
     assert not missing(pool.client(), objects)
 

@@ -53,7 +53,7 @@ def _keys(history: History, tally: Counter) -> list[Key]:
                 digest = histories.digest(call.namespace, name)
                 keys[call.namespace, name] = Key(
                     f"{call.namespace} {name} ({digest})",
-                    REPLICAS[call.namespace],
+                    REPLICAS[call.namespace] or 2,  # Pieces, like two copies, are lost only with two nodes.
                     clears[call.namespace],
                     drops[digest],
                     stores[digest],

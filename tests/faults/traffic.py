@@ -5,8 +5,9 @@ import math
 
 import numpy
 
-# Each namespace, and how many replicas its objects get. Only "brief" is cleared under load.
-REPLICAS = {"usual": 2, "single": 1, "brief": 3}
+# Each namespace, and how many whole copies its objects get: None for the pool's default, which is pieces with parity,
+# or two copies of a small object. Only "brief" is cleared under load.
+REPLICAS = {"usual": None, "single": 1, "brief": 3}
 SMALLEST = 8
 LARGEST = 6 << 20
 

@@ -89,6 +89,10 @@ class Pool:
         """Until it is ready, with every server up and no object short of a replica."""
         wait_until(lambda: not self.status()["problems"], "a healthy pool", timeout)
 
+    def wait_for_repair(self) -> None:
+        wait_until(lambda: self.status()["under_replicated"] > 0, "the loss to be noticed")
+        wait_until(lambda: self.status()["under_replicated"] == 0, "the repair", timeout=120)
+
     def client(self, **options):
         """A kvtarn.Client, patient enough for a busy machine. It is closed with the pool."""
         import kvtarn

@@ -5,8 +5,6 @@
 namespace kvtarn::sim {
 namespace {
 
-constexpr double kChanceOfPieces = 0;  // Until clients can read them.
-
 // Long periods are shorter than in production, so that a few seconds hold many of them. The only relations
 // kept are those without which a healthy pool could not work, or that base/timing.h demands.
 Timing DrawTiming(Scheduler& dice) {
@@ -34,15 +32,18 @@ Settings Settings::Draw(uint64_t seed) {
   Settings settings;
   constexpr std::array<uint32_t, 10> kMetas = {1, 2, 2, 3, 3, 3, 3, 3, 4, 5};
   settings.metas = dice.Pick(kMetas);
-  const bool pieces = dice.Chance(kChanceOfPieces);
+  const bool pieces = dice.Chance(0.5);
   settings.nodes =
       pieces && dice.Chance(0.9) ? dice.Between(4, dice.Chance(0.05) ? 12 : 7) : dice.Between(2, 5);
   settings.racks = dice.Chance(0.4) ? 0 : pieces ? dice.Between(2, 6) : 2;
   settings.clients = dice.Between(2, 4);
   settings.shards = dice.Between(1, dice.Chance(0.05) ? 12 : 3);
   settings.replicas = pieces ? 0 : dice.Between(1, std::min(settings.nodes, 3u));
-  // Only an object of several blocks can be striped, or resumed from another replica. Those runs are slow.
-  settings.object_bytes = dice.Chance(0.004) ? 3 * kBlockBytes : dice.Between(16, 3000);
+  settings.object_bytes = dice.Between(16, 3000);
+  // Only a replica of several blocks can be read in ranges, or resumed from another.
+  if (dice.Chance(0.8))
+    settings.block_bytes =
+        std::max<uint64_t>(2, settings.object_bytes / dice.Between(5, dice.Chance(0.3) ? 600 : 30));
   settings.memory_bytes = settings.object_bytes * dice.Between(10, pieces ? 20 : 60) / 10;
   // A Put is known by the first eight bytes of its first piece.
   settings.least_piece_bytes = std::max<uint32_t>(8, settings.object_bytes / dice.Between(3, 12));

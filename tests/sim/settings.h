@@ -1,6 +1,7 @@
 // The shape of one simulated pool. The defaults suit a scenario; a campaign draws everything from its seed.
 #pragma once
 
+#include "base/checksum.h"
 #include "base/timing.h"
 #include "peer/link_queue.h"
 #include "sim/scheduler.h"
@@ -20,8 +21,9 @@ struct Settings {
   uint32_t replicas = 2;             // Zero for pieces with parity,
   uint32_t least_piece_bytes = 100;  // of at least this length.
   uint32_t object_bytes = 1000;      // The largest.
-  uint64_t memory_bytes = 8000;      // Of each node.
-  uint64_t ssd_bytes = 0;            // Of each of its drives.
+  uint64_t block_bytes = kBlockBytes;
+  uint64_t memory_bytes = 8000;  // Of each node.
+  uint64_t ssd_bytes = 0;        // Of each of its drives.
   uint32_t drives = 1;
   Duration scrub_period = 7 * 24h;
   Duration disk_latency = 2ms;  // At most.

@@ -16,7 +16,7 @@ struct FanoutOptions {
   uint32_t readers = 900;  // Of all the parts together, as is the bystanders' rate.
   uint32_t chunks = 1;
   uint64_t chunk_bytes = 40'000'000;
-  int replicas = 2;
+  int replicas = 0;
   Duration window = 1s;  // The readers arrive evenly over this.
   Duration timeout = 60s;
   double other_reads_per_s = 100;

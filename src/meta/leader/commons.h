@@ -35,6 +35,9 @@ struct Commons {
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
   bool fan_out = true;
+  // For FanOut: until when the nodes of the groups that were read last would be busy sending them.
+  std::array<std::pair<GroupId, Instant>, 4096> group_demands{};
+  uint32_t shards_led = 0;
   // When a Put for so many whole copies last found too few nodes or racks.
   absl::btree_map<uint32_t, Instant> unplaced{};
   uint32_t repairs = 0;  // In progress.

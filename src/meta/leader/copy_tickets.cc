@@ -154,7 +154,11 @@ void CopyTickets::Renew(Tickets::iterator ticket) {
 bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
   std::optional<Record> record = removals_.Find(name.first);
   const Replica replica{name.second, target, ticket.tier};
-  if (!record || record->object.id != ticket.object || !attachments_.MayAdd(*record, replica)) {
+  const bool stale = record && record->object.id != ticket.object &&
+                     !(record->object.IsParity(replica.id) && KVTARN_MUTANT("stale_parity_published"));
+  // Readers have been told that a fragment is a miss, and only an inventory may take that back.
+  const bool fragment = record && IsFragment(*record) && !KVTARN_MUTANT("repair_revives_fragment");
+  if (!record || stale || fragment || !attachments_.MayAdd(*record, replica)) {
     KVTARN_REACHED("copy_of_unpublished_object");
     return false;
   }

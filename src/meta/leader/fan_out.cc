@@ -57,11 +57,14 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, wire::Loo
   auto found = hot_.find(object.id);
   Demand& demand = found != hot_.end() ? found->second.demand : demands_[object.key.low % demands_.size()];
   if (demand.object != object.id) {
-    if (demand.busy_until > tenure_.now()) return;
+    if (demand.busy_until > tenure_.now() ||
+        (demand.overlapping > 1 && demand.group_busy_until > tenure_.now()))
+      return;
     demand = {.object = object.id};
   }
   if (!object.has_parity()) Alternate(demand, record, answer);
-  const bool swamped = Count(demand, record) && tenure_.commons().fan_out;
+  const bool group_swamped = CountInGroup(demand, record);
+  const bool swamped = (Count(demand, record) || group_swamped) && tenure_.commons().fan_out;
   if (found == hot_.end()) {
     if (!swamped || hot_.size() >= kMaxHotObjects) return;
     KVTARN_REACHED("fan_out_began");
@@ -124,6 +127,27 @@ bool FanOut::Count(Demand& demand, const Record& record) {
   const Duration wait = std::max(demand.busy_until, now) - now;
   demand.busy_until = now + std::min(wait + share, tolerable + std::max(share, kMemory));
   return wait > tolerable;
+}
+
+bool FanOut::CountInGroup(Demand& demand, const Record& record) {
+  Commons& commons = tenure_.commons();
+  const Object& object = record.object;
+  const size_t width = Placement::WidthFor(object.wanted_replicas, commons.fleet.heard());
+  if (commons.fleet.heard() <= width) return false;  // There is nowhere to spread to.
+
+  const Instant now = tenure_.now();
+  auto& [group, busy_until] = commons.group_demands[Raw(object.group) / 2 % commons.group_demands.size()];
+  if (std::exchange(group, object.group) != object.group) busy_until = now;
+  const Node& node = attachments_.NodeOf(record.replicas.front().slot);
+  // This server sees only its own shards' share of the prompt's chunks.
+  const Duration share =
+      TimeToSend(node, object) * object.data_pieces * commons.shard_count / commons.shards_led / width;
+  const Duration wait = std::max(busy_until, now) - now;
+  busy_until = now + std::min(wait + share, TolerableWait(node) + kMemory);
+
+  demand.overlapping = now < std::exchange(demand.group_busy_until, busy_until) ? demand.overlapping + 1 : 1;
+  // A few readers are held back by their own links and not by the group's, however long the prompt.
+  return wait > TolerableWait(node) && demand.overlapping > width / 2;
 }
 
 // Readers whose transfers overlap take turns between the replicas, which chance alone does not ensure.

@@ -5,6 +5,9 @@
 // Each copy feeds two more, so they grow as a binary tree, and no link carries the object much over twice. An
 // object in pieces has such a tree for each piece that is read.
 //
+// A prompt lies on few nodes, so a long one can swamp them with readers too few for any one of its chunks to
+// notice. Demand is therefore counted for each placement group as well.
+//
 // The copies are not replicas. They are in no log, under no lease, and count for nothing but speed: a new
 // leader knows none of them, and their nodes drop them when the reading stops.
 #pragma once
@@ -35,6 +38,9 @@ class FanOut {
     ObjectId object;
     Instant busy_until;
     ReplicaId last_choice;
+    // How many readers have come, each while its group was still busy with the one before.
+    uint32_t overlapping;
+    Instant group_busy_until;
   };
   // A replica, or a copy.
   struct Source {
@@ -58,6 +64,8 @@ class FanOut {
 
   // Returns whether the replicas are swamped.
   bool Count(Demand& demand, const Record& record);
+  // Returns whether its placement group is, and by the object's own readers.
+  bool CountInGroup(Demand& demand, const Record& record);
   void Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const;
   void Send(Tree& tree, const Object& object, const wire::Lookup& request, wire::LookupAnswer& answer);
   void Refresh(Tree& tree, const Record& record) const;

@@ -20,13 +20,7 @@ constexpr double kOverfull = 2.0 / 3;
 // So that a node which is one large object behind does not get the next thousand small ones.
 constexpr uint32_t kLeastTurnBytes = 1 << 20;
 constexpr double kNeverEvicts = std::numeric_limits<double>::infinity();
-
-// More nodes give a restore more links to draw on, and a prompt more ways to be lost. So the better an object
-// is protected, the wider its group may be. A pool that is no larger than a group is not divided.
 constexpr size_t kWidest = 8;
-size_t WidthFor(size_t replicas, size_t candidates) {
-  return candidates <= kWidest ? kWidest : std::max(replicas, std::min(replicas + 4, kWidest));
-}
 
 // These two are the same on every server.
 uint64_t HashOf(const std::string& text) { return PayloadSum({std::as_bytes(std::span(text))}).low | 1; }
@@ -38,6 +32,12 @@ uint64_t Mix(uint64_t one, uint64_t other) {
 }
 
 }  // namespace
+
+// More nodes give a restore more links to draw on, and a prompt more ways to be lost. So the better an object
+// is protected, the wider its group may be. A pool that is no larger than a group is not divided.
+size_t Placement::WidthFor(size_t replicas, size_t nodes) {
+  return nodes <= kWidest ? kWidest : std::max(replicas, std::min(replicas + 4, kWidest));
+}
 
 void Placement::Hear(NodeId id) {
   if (Raw(id) >= members_.size()) members_.resize(Raw(id) + 1);
@@ -74,12 +74,11 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
 
     size_t replicas = most;
     if (copies == 0) {
-      // Each piece needs a rack of its own, and one node is left over to repair onto.
       size_t nodes = 0;
       for (auto id = ranking.nodes.begin(); id != ranking.nodes.end() && nodes <= most; ++id)
         nodes += fleet_[*id].takes_replicas();
-      replicas = std::max<size_t>(std::min({most, racks, nodes - 1}), 2);
-      layout.data_pieces = static_cast<uint32_t>(replicas - 1);
+      layout.data_pieces = DataPiecesFor(static_cast<uint32_t>(most - 1), nodes, racks);
+      replicas = layout.data_pieces + 1;
     }
     layout.nodes = TakeTurns(ranking, members, replicas, PieceBytes(size_bytes, layout.data_pieces));
     return true;

@@ -22,7 +22,7 @@
 #include <span>
 #include <vector>
 
-#include "base/object.h"
+#include "base/parity.h"
 #include "base/random.h"
 #include "meta/leader/fleet.h"
 
@@ -34,10 +34,10 @@ class Placement {
  public:
   using Filter = absl::FunctionRef<bool(NodeId)>;
 
-  // Below this, the messages for one more piece cost more than the bytes that it saves.
-  static constexpr uint32_t kLeastPieceBytes = 256 << 10;
-
   Placement(const Fleet& fleet, Random& random) : fleet_(fleet), random_(random) {}
+
+  // How many nodes make a group, for objects of so many replicas in a pool of so many nodes.
+  static size_t WidthFor(size_t replicas, size_t nodes);
 
   // After each of the node's heartbeats; and when it has gone.
   void Hear(NodeId node);

@@ -82,11 +82,13 @@ void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Re
     }
   }
   if (staying.size() == record.replicas.size()) return;
+  const bool was_fragment = IsFragment(record);
   record.replicas = std::move(staying);
-  if (!record.replicas.empty()) return tenure_.Commit(SetRecord{record});
-
   const Object& object = record.object;
-  tenure_.Commit(EraseRecord{object.key});
+  record.replicas.empty() ? tenure_.Commit(EraseRecord{object.key}) : tenure_.Commit(SetRecord{record});
+  // To its readers, an object has gone as soon as too few of its pieces are left.
+  if (was_fragment || CountPieces(record) >= object.data_pieces) return;
+
   KVTARN_LOG(kDebug, "object dropped", {"key", ToString(object.key)}, {"object", object.id},
              {"reason", NameOf(cause)});
   if (departures_.size() == kDeparturesRemembered) departures_.pop_back();

@@ -112,14 +112,18 @@ const Replica* Repairs::Crowded(const Record& record) const {
     const auto elsewhere = [&](const Replica& other) {
       return !placement.ShareRack(attachments_.NodeIdOf(other.slot), attachments_.NodeIdOf(replica.slot));
     };
-    const auto stands_in = [&](const Replica& other) {
-      return elsewhere(other) && object.PieceOf(other.id) == object.PieceOf(replica.id);
-    };
-    if (CountPieces(record, elsewhere) < object.data_pieces &&
-        std::ranges::none_of(record.replicas, stands_in))
+    if (CountPieces(record, elsewhere) < object.data_pieces && !IsInAnotherRackToo(record, replica))
       return &replica;
   }
   return nullptr;
+}
+
+bool Repairs::IsInAnotherRackToo(const Record& record, const Replica& replica) const {
+  return std::ranges::any_of(record.replicas, [&](const Replica& other) {
+    return record.object.PieceOf(other.id) == record.object.PieceOf(replica.id) &&
+           !tenure_.commons().placement.ShareRack(attachments_.NodeIdOf(other.slot),
+                                                  attachments_.NodeIdOf(replica.slot));
+  });
 }
 
 Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
@@ -161,12 +165,14 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   };
   if (std::ranges::any_of(sources, busy)) return false;
 
-  // The new replica is to be apart from those that stay. A piece that moves may stay in its own rack.
+  // The new replica is to be apart from those that stay. A piece that moves may stay in its own rack. One
+  // that is spread may join a piece that two racks have, since there may be no other rack to go to.
   NodeList staying;
   for (const Replica& replica : record->replicas) {
     const NodeId holder = attachments_.NodeIdOf(replica.slot);
-    const bool replaced = !spreading && moving != nullptr && replica.slot == moving->slot;
-    if (!fleet[holder].draining && !replaced) staying.push_back(holder);
+    const bool ignored =
+        spreading ? IsInAnotherRackToo(*record, replica) : moving != nullptr && replica.slot == moving->slot;
+    if (!fleet[holder].draining && !ignored) staying.push_back(holder);
   }
   Placement& placement = tenure_.commons().placement;
   const auto suits = [&](NodeId node) {

@@ -58,6 +58,8 @@ class Repairs {
   bool IsShort(const Record& record) const;
   // A replica whose rack holds too much of the object, if there is one.
   const Replica* Crowded(const Record& record) const;
+  // Whether its piece is.
+  bool IsInAnotherRackToo(const Record& record, const Replica& replica) const;
   // What to make a new replica from: in place of `moving`, or else of one that has been lost. Empty if too
   // little can be reached.
   Replicas SourcesFor(const Record& record, const Replica* moving) const;

@@ -7,6 +7,7 @@ namespace kvtarn::meta {
 
 Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession)
     : commons_(commons), index_(index), shard_(shard), epoch_(epoch) {
+  ++commons.shards_led;
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Add(name.name_space, name.generation, holdings);
   });
@@ -19,6 +20,7 @@ Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succe
 }
 
 Tenure::~Tenure() {
+  --commons_.shards_led;
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Subtract(name.name_space, name.generation, holdings);
   });

@@ -8,13 +8,14 @@ constexpr size_t kReplicasPerPage = 3;
 
 }  // namespace
 
-LeaderTest::LeaderTest() {
+LeaderTest::LeaderTest(uint32_t default_replicas) : default_replicas_(default_replicas) {
   leader_ = NewServer();
   Lead(Succession::kFirst);
 }
 
 std::unique_ptr<Shards> LeaderTest::NewServer() {
-  return std::make_unique<Shards>(1, 2, timing_, random_, static_cast<ShardLog&>(*this), outbox_);
+  return std::make_unique<Shards>(1, default_replicas_, timing_, random_, static_cast<ShardLog&>(*this),
+                                  outbox_);
 }
 
 void LeaderTest::Append(ShardId shard, std::string_view entries) {
@@ -195,6 +196,7 @@ wire::ClaimAnswer LeaderTest::Claim(uint64_t key, uint64_t writer, uint32_t repl
   claim.set_attempt(writer);
   claim.set_size_bytes(object_bytes_);
   claim.set_replicas(replicas);
+  claim.set_group(group_);
   claim.set_renewal(renewal);
   return *Send("writer-" + std::to_string(writer), message).claim_answers().rbegin();
 }

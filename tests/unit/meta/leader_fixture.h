@@ -35,7 +35,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     int withdrawals = 0;  // It answers them, and does nothing.
   };
 
-  LeaderTest();
+  explicit LeaderTest(uint32_t default_replicas = 2);
 
   void AddNodes(std::initializer_list<std::string> names);
   void Restart(const std::string& node, bool keeps_replicas);
@@ -81,6 +81,7 @@ class LeaderTest : public testing::Test, private ShardLog {
 
   Timing timing_;
   uint32_t object_bytes_ = 100;
+  uint32_t group_ = 0;  // That claims name.
   Instant now_ = Instant{} + 100s;
   std::map<std::string, PlayedNode> nodes_;
   std::map<Address, wire::Message> heard_;  // By clients, and not yet returned by Send.
@@ -105,6 +106,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   void Settle();
   void Play(const std::string& name, PlayedNode& node, const wire::Message& message);
 
+  const uint32_t default_replicas_;
   Random random_{1};
   Outbox outbox_;
   std::unique_ptr<Shards> backup_;

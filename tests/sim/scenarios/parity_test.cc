@@ -1,0 +1,202 @@
+// Objects in pieces with parity (R13).
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+constexpr uint32_t kParity = 4;
+constexpr Duration kUntilGone = Timing{}.node_absent + Timing{}.grace + 1s;
+
+class Parity : public Scenario {
+ protected:
+  // The latest Put's, if a node holds it.
+  ReplicaFacts* PieceOf(const Item& item, uint32_t piece) {
+    for (ReplicaFacts* replica : world().ledger.ObjectsOf(item.key.key).back()->replicas) {
+      if (replica->held && replica->piece() == piece) return replica;
+    }
+    return nullptr;
+  }
+  NodeHost& HolderOf(const Item& item, uint32_t piece) {
+    return static_cast<NodeHost&>(*PieceOf(item, piece)->node);
+  }
+
+  // Its bytes change, and so does the sum that its node keeps: as if the writer had sent them so.
+  void Falsify(ReplicaFacts& facts) {
+    auto& host = static_cast<NodeHost&>(*facts.node);
+    host.Damage(facts);
+    node::Replica& replica = *host.node().table().Find(facts.id);
+    const node::Pin pin(host.node().table(), replica);
+    replica.payload_sum = PayloadSum(AsConst(pin.bytes(0, replica.object.piece_bytes())));
+  }
+
+  bool AwaitRepair() {
+    return RunUntil([&] { return world().UnderReplicated() > 0; }) &&
+           world().Await(2 * kUntilGone, [&] { return world().UnderReplicated() == 0; });
+  }
+};
+
+TEST_F(Parity, OneNodeAfterAnotherDiesWithARepairBetween) {
+  Boot({.nodes = 10, .racks = 0, .replicas = 0, .object_bytes = 999});
+  const Item item = Saved();
+  for (uint32_t piece = 0; piece <= kParity; ++piece) {
+    HolderOf(item, piece).Kill();
+    EXPECT_EQ(Get(item), StopReason::kNone);
+    ASSERT_TRUE(AwaitRepair());
+  }
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Parity, AWholeRackLosesPower) {
+  Boot({.nodes = 10, .racks = 5, .replicas = 0});
+  std::vector<Item> items;
+  for (int i = 0; i < 20; ++i) items.push_back(Saved());
+  for (const size_t node : {0, 5}) world().nodes[node].CutPower();
+  for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
+  ASSERT_TRUE(AwaitRepair());
+  Saved();  // In the four racks that are left.
+  world().nodes[1].Kill();
+  for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Parity, RebuildHearsOnePieceTooFewUntilAfterItsGracePeriod) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost& late = HolderOf(item, 0);
+  HolderOf(item, 1).Kill();
+  late.Pause();
+  Restart(Metas());
+  RunFor(3s);
+  EXPECT_EQ(Get(item), StopReason::kUnavailable);
+  RunFor(2 * kUntilGone);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  late.Resume();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Parity, PieceOfAnEarlierPutReturnsWhileItsPlaceIsEmpty) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost& away = HolderOf(item, 0);
+  away.Pause();
+  HolderOf(item, 1).Kill();
+  RunFor(kUntilGone);
+  ASSERT_EQ(Put(item), PutResult::kStored);
+
+  Hold([](const Packet& packet) { return !packet.message->copy_orders().empty(); });
+  Restart({&HolderOf(item, 0)});
+  away.Resume();
+  RunFor(3s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  StopHolding();
+}
+
+TEST_F(Parity, RepairIsOvertakenByAnEvictionAndANewPut) {
+  Boot({.nodes = 12, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  Hold([](const Packet& packet) {
+    return std::ranges::count(packet.message->copy_progress(), wire::CopyProgress::SEALED,
+                              &wire::CopyProgress::state) > 0;
+  });
+  Restart({&HolderOf(item, kParity)});
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  NodeHost& repairer = HolderOf(item, kParity);
+
+  // Two more pieces go, which ends the object as an eviction would. Its successor keeps clear of the
+  // repairer.
+  Restart({&HolderOf(item, 0), &HolderOf(item, 1)});
+  repairer.SetDraining(true);
+  RunFor(100ms);
+  ASSERT_EQ(Put(item), PutResult::kStored);
+  HolderOf(item, kParity).Kill();
+  Release();
+  RunFor(10ms);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  EXPECT_TRUE(Reached("copy_of_unpublished_object"));
+}
+
+TEST_F(Parity, RepairEndsAfterItsObjectWasCalledAMiss) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  Hold([](const Packet& packet) {
+    return std::ranges::count(packet.message->copy_progress(), wire::CopyProgress::SEALED,
+                              &wire::CopyProgress::state) > 0;
+  });
+  Restart({&HolderOf(item, kParity)});
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  Restart({&HolderOf(item, 0)});
+  RunFor(100ms);
+  ASSERT_EQ(Get(item), StopReason::kMiss);
+  Release();
+  RunFor(10ms);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+}
+
+TEST_F(Parity, WrongParityBecomesNeitherBytesNorAPiece) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0});
+  for (const bool reader_first : {true, false}) {
+    const Item item = Saved();
+    Falsify(*PieceOf(item, kParity));
+    NodeHost& holder = HolderOf(item, 2);
+    holder.Kill();
+    if (reader_first) {
+      EXPECT_NE(Get(item), StopReason::kNone);
+    }
+    holder.Start();
+    RunFor(3s);
+    EXPECT_EQ(PieceOf(item, 2), nullptr);
+    EXPECT_EQ(Get(item), StopReason::kMiss);
+    EXPECT_EQ(Put(item), PutResult::kStored);
+  }
+  EXPECT_TRUE(Reached("rebuilt_piece_does_not_add_up"));
+}
+
+TEST_F(Parity, RottenPieceIsReadAroundAndRebuilt) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  ReplicaFacts& rotten = *PieceOf(item, 1);
+  HolderOf(item, 1).Damage(rotten);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  RunFor(3s);
+  EXPECT_FALSE(rotten.held);
+  HolderOf(item, 3).Kill();
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Parity, NodeIsDrainedWhileAnotherPieceIsAbsent) {
+  Boot({.nodes = 7, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost& leaving = HolderOf(item, 0);
+  HolderOf(item, 1).Kill();
+  leaving.SetDraining(true);
+  ASSERT_TRUE(world().Await(kUntilGone / 2, [&] { return leaving.held().empty(); }));
+  leaving.Kill();
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Parity, ManyPromptsBranchFromOneChunk) {
+  Boot({.nodes = 12, .racks = 0, .replicas = 0});
+  const Item head = Saved();
+  for (int prompt = 0; prompt < 6; ++prompt) {
+    const Item tail = NewItem();
+    client().Lookup({head, tail}, 1s, [](auto) {});
+    RunFor(100ms);
+    ASSERT_EQ(Put(tail), PutResult::kStored);
+  }
+  EXPECT_TRUE(Reached("shared_chunk_not_followed"));
+}
+
+TEST_F(Parity, CrowdIsRelayedThePiecesOfAnObjectThatHasLostOne) {
+  Boot({.nodes = 8, .racks = 0, .clients = 1, .replicas = 0, .link_bytes_per_s = 2000});
+  const Item item = Saved();
+  HolderOf(item, 2).Kill();
+  RunFor(2 * kTiming.node_absent);
+  int restored = 0;
+  for (int reader = 0; reader < 30; ++reader)
+    client().Restore({item}, 5s, [&](const ReadResult& result) { restored += result.count; });
+  EXPECT_TRUE(RunUntil([&] { return restored == 30; }));
+  EXPECT_TRUE(Reached("fan_out_began"));
+}
+
+}  // namespace
+}  // namespace kvtarn::sim

@@ -1,0 +1,299 @@
+// Objects in pieces, and prompts on few nodes: what a leader places, answers and repairs.
+#include <ranges>
+
+#include "unit/meta/leader_fixture.h"
+#include "wire/convert.h"
+
+namespace kvtarn::meta {
+namespace {
+
+using Targets = std::vector<wire::Target>;
+
+class PiecesTest : public LeaderTest {
+ protected:
+  PiecesTest() : LeaderTest(/*default_replicas=*/0) { object_bytes_ = 4 << 20; }
+
+  void MakePool(int nodes, int racks = 0) {
+    for (int i = 0; i < nodes; ++i)
+      nodes_[std::to_string(i)].rack = racks == 0 ? "" : std::to_string(i % racks);
+    AddNodes({});
+  }
+
+  void Lose(const std::string& node) {
+    nodes_[node].silent = true;
+    Pass(timing_.node_absent + timing_.grace + 3s);
+  }
+
+  std::set<std::string> RacksOf(const std::set<std::string>& nodes) {
+    std::set<std::string> racks;
+    for (const std::string& node : nodes) racks.insert(nodes_[node].rack);
+    return racks;
+  }
+
+  std::vector<uint32_t> PiecesNamed(uint64_t key) {
+    const wire::LookupAnswer answer = Lookup(key);
+    std::vector<uint32_t> pieces;
+    for (const auto& location : answer.locations())
+      pieces.push_back(FromWire(answer.object()).PieceOf(ReplicaId{location.replica()}));
+    return pieces;
+  }
+
+  // The nodes on which so many chunks of one group are placed.
+  std::set<std::string> NodesOfGroup(uint32_t group, int chunks, uint32_t replicas = 0) {
+    group_ = group;
+    std::set<std::string> nodes;
+    for (int i = 0; i < chunks; ++i) {
+      for (const wire::Target& target : Put(++last_key_, replicas)) nodes.insert(target.node());
+    }
+    return nodes;
+  }
+
+  uint32_t GroupAfter(uint64_t key, uint32_t proposal) {
+    wire::Message message;
+    wire::GroupRequest& request = *message.add_group_requests();
+    *request.mutable_key() = KeyOf(key);
+    request.set_proposal(proposal);
+    return Send("writer", message).group_answers().at(0).group();
+  }
+
+  // Returns how many of the chunks it is to read from fan-out copies.
+  int Restore(uint64_t first_key, int chunks, const std::string& local_node) {
+    wire::Message message;
+    for (int i = 0; i < chunks; ++i) {
+      wire::Lookup& lookup = *message.add_lookups();
+      *lookup.mutable_key() = KeyOf(first_key + i);
+      lookup.set_will_read(true);
+      lookup.set_local_node(local_node);
+    }
+    const wire::Message reply = Send("reader", message);
+    return static_cast<int>(
+        std::ranges::count_if(reply.lookup_answers(), [](const wire::LookupAnswer& answer) {
+          return std::ranges::any_of(answer.locations(), &wire::Location::relay);
+        }));
+  }
+
+  uint64_t last_key_ = 1000;
+};
+
+TEST_F(PiecesTest, TheNumberOfPiecesFollowsTheNodesAndLeavesOneToRepairOnto) {
+  constexpr std::pair<uint32_t, uint32_t> kPiecesAndReplicas[] = {{0, 0}, {1, 2}, {1, 2}, {2, 3},
+                                                                  {3, 4}, {4, 5}, {4, 5}};
+  for (int nodes = 1; nodes <= 7; ++nodes) {
+    MakePool(nodes);
+    const wire::ClaimAnswer ticket = Claim(nodes, 1);
+    const auto [pieces, replicas] = kPiecesAndReplicas[nodes - 1];
+    ASSERT_EQ(ticket.targets_size(), replicas) << nodes;
+    if (replicas > 0) {
+      EXPECT_EQ(FromWire(ticket.object()).data_pieces, pieces) << nodes;
+    }
+  }
+}
+
+TEST_F(PiecesTest, TheNumberOfPiecesFollowsTheRacksAndOneRackIsRefused) {
+  for (int racks = 1; racks <= 6; ++racks) {
+    MakePool(12, racks);
+    const wire::ClaimAnswer ticket = Claim(racks, 1);
+    std::set<std::string> used;
+    for (const wire::Target& target : ticket.targets()) used.insert(nodes_[target.node()].rack);
+    EXPECT_EQ(ticket.targets_size(), racks == 1 ? 0 : std::min(racks, 5));
+    EXPECT_EQ(used.size(), ticket.targets_size());
+  }
+}
+
+TEST_F(PiecesTest, SmallObjectsAndThoseAskedForWholeAreWholeCopies) {
+  MakePool(8);
+  EXPECT_EQ(Claim(1, 1, 3).object().data_pieces(), 0);
+  object_bytes_ = (512 << 10) - 1;
+  EXPECT_EQ(Claim(2, 1).object().data_pieces(), 0);
+  EXPECT_EQ(Claim(2, 1).targets_size(), 2);
+  ++object_bytes_;
+  EXPECT_EQ(Claim(3, 1).object().data_pieces(), 2);
+}
+
+TEST_F(PiecesTest, AWriterThatCannotReachSomeNodesGetsOthers) {
+  MakePool(32);
+  const std::set<std::string> group = NodesOfGroup(7, 20);
+  wire::Message message;
+  wire::Claim& claim = *message.add_claims();
+  claim.set_size_bytes(object_bytes_);
+  claim.set_group(7);
+  for (const std::string& node : group) claim.add_avoid_nodes(node);
+  const wire::ClaimAnswer ticket = Send("writer", message).claim_answers().at(0);
+  EXPECT_EQ(ticket.targets_size(), 5);
+  for (const wire::Target& target : ticket.targets()) EXPECT_FALSE(group.contains(target.node()));
+}
+
+TEST_F(PiecesTest, ALookupNamesTheDataFirstAndNeedsFourPiecesOfFive) {
+  MakePool(8);
+  const Targets pieces = Put(1);
+  EXPECT_EQ(PiecesNamed(1), (std::vector<uint32_t>{0, 1, 2, 3, 4}));
+
+  nodes_[pieces[1].node()].silent = true;
+  Pass(2 * timing_.node_absent);
+  EXPECT_EQ(PiecesNamed(1), (std::vector<uint32_t>{0, 2, 3, 4}));
+  EXPECT_EQ(Claim(1, 2).outcome(), wire::ClaimAnswer::EXISTS);
+
+  nodes_[pieces[4].node()].silent = true;
+  Pass(2 * timing_.node_absent);
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::UNAVAILABLE);
+  EXPECT_EQ(Claim(1, 2).outcome(), wire::ClaimAnswer::REFUSED);
+}
+
+TEST_F(PiecesTest, AnObjectThatHasLostTwoPiecesIsAMissAndMakesWayForANewPut) {
+  MakePool(8);
+  const Targets pieces = Put(1);
+  nodes_[pieces[0].node()].silent = true;
+  Lose(pieces[1].node());
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+  EXPECT_EQ(Status().leads(0).objects(), 0);
+  EXPECT_EQ(Status().leads(0).under_replicated(), 0);
+
+  Put(1);
+  for (const wire::Target& piece : pieces | std::views::drop(2)) EXPECT_FALSE(Holds(piece));
+  EXPECT_EQ(PiecesNamed(1).size(), 5);
+}
+
+TEST_F(PiecesTest, NodesThatReturnOneByOneAfterARebuildBringTheirObjectBack) {
+  MakePool(8);
+  const Targets pieces = Put(1);
+  for (const wire::Target& piece : pieces) nodes_[piece.node()].silent = true;
+  Rebuild();
+  for (size_t i = 0; i < 4; ++i) {
+    Pass(2 * timing_.grace);
+    EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+    Restart(pieces[i].node(), /*keeps_replicas=*/true);
+  }
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::HIT);
+}
+
+TEST_F(PiecesTest, ALostPieceIsRebuiltFromAllTheOthersWithinItsGroup) {
+  MakePool(32);
+  const std::set<std::string> group = NodesOfGroup(7, 40);
+  const std::string victim = *group.begin();
+  Lose(victim);
+  EXPECT_EQ(Status().leads(0).under_replicated(), 0);
+
+  std::set<std::string> holders;
+  for (uint64_t key = 1001; key <= last_key_; ++key) {
+    EXPECT_EQ(PiecesNamed(key).size(), 5);
+    holders.merge(Readable(key));
+  }
+  EXPECT_LE(holders.size(), 8);
+  for (const auto& [name, node] : nodes_) {
+    for (const wire::CopyOrder& order : node.orders) EXPECT_EQ(order.xor_with_size(), 3);
+  }
+}
+
+TEST_F(PiecesTest, TheMostReadAreRepairedFirst) {
+  MakePool(6);
+  std::vector<uint64_t> at_risk;
+  for (uint64_t key = 0; at_risk.size() < 40; ++key) {
+    if (std::ranges::count(Put(key), "0", &wire::Target::node) > 0) at_risk.push_back(key);
+  }
+  const uint64_t hottest = at_risk[30];
+  for (int read = 0; read < 8; ++read) Lookup(hottest);
+  Pass(1s);
+  for (const uint64_t key : at_risk) Lookup(key);
+  for (auto& [name, node] : nodes_) node.copies = false;
+  nodes_["0"].silent = true;
+
+  std::set<uint64_t> ordered;
+  while (ordered.empty()) {
+    Pass(100us);
+    for (const auto& [name, node] : nodes_) {
+      for (const wire::CopyOrder& order : node.orders) ordered.insert(order.object().key().low());
+    }
+  }
+  EXPECT_TRUE(ordered.contains(hottest));
+  EXPECT_LE(ordered.size(), 10);  // Two for each node at most.
+}
+
+TEST_F(PiecesTest, ARepairIntoASharedRackIsReportedAndMovedWhenTheRackReturns) {
+  MakePool(10, 5);
+  Put(1);
+  nodes_["5"].silent = true;
+  Lose("0");
+  EXPECT_EQ(Status().leads(0).under_replicated(), 0);
+  EXPECT_EQ(Status().leads(0).rack_exposed(), 1);
+
+  Restart("0", /*keeps_replicas=*/false);
+  Pass(5s);
+  EXPECT_EQ(Status().leads(0).rack_exposed(), 0);
+  EXPECT_EQ(nodes_["0"].published.size(), 1);
+}
+
+TEST_F(PiecesTest, ADrainedPieceIsCopiedAsItIsBeforeItGoes) {
+  MakePool(8);
+  const wire::Target piece = Put(1)[2];
+  nodes_[piece.node()].draining = true;
+  Pass(1s);
+  wire::Eviction leaving;
+  leaving.set_leaving(true);
+  EXPECT_EQ(Evict(1, piece, leaving).outcome(), wire::Verdict::KEEP);
+  Pass(1s);
+  EXPECT_EQ(Evict(1, piece, leaving).outcome(), wire::Verdict::FREE);
+  EXPECT_EQ(PiecesNamed(1), (std::vector<uint32_t>{0, 1, 2, 3, 4}));
+  for (const auto& [name, node] : nodes_) {
+    for (const wire::CopyOrder& order : node.orders) EXPECT_EQ(order.source().replica(), piece.replica());
+  }
+}
+
+TEST_F(PiecesTest, AllThePiecesAreEvictedTogether) {
+  MakePool(8);
+  const Targets pieces = Put(1);
+  EXPECT_EQ(Evict(1, pieces.back()).outcome(), wire::Verdict::FREE);
+  Pass(1s);
+  for (const wire::Target& piece : pieces) EXPECT_FALSE(Holds(piece));
+}
+
+TEST_F(PiecesTest, AGroupIsTheSameFewNodesAtEveryServerAndGroupsCoverThePoolEvenly) {
+  MakePool(200);
+  Pass(5s);
+  EXPECT_EQ(NodesOfGroup(9, 40, 1).size(), 5);
+  const std::set<std::string> before = NodesOfGroup(7, 40);
+  EXPECT_EQ(before.size(), 8);
+  FailOver();
+  EXPECT_EQ(NodesOfGroup(7, 40), before);
+
+  std::map<std::string, int> pieces;
+  for (group_ = 1; group_ <= 20'000; ++group_) {
+    const wire::ClaimAnswer ticket = Claim(++last_key_, 1);
+    for (const wire::Target& target : ticket.targets()) ++pieces[target.node()];
+  }
+  const auto [fewest, most] = std::ranges::minmax(pieces | std::views::values);
+  EXPECT_EQ(pieces.size(), 200);
+  EXPECT_GT(fewest, 500 * 0.8);
+  EXPECT_LT(most, 500 * 1.2);
+}
+
+TEST_F(PiecesTest, AConversationIsFollowedAndASystemPromptIsNot) {
+  MakePool(8);
+  group_ = 7;
+  Put(1);
+  EXPECT_EQ(GroupAfter(2, 0x101), 0x101);  // Unknown.
+  for (int repeat = 0; repeat < 10; ++repeat) EXPECT_EQ(GroupAfter(1, 0x101), 7);
+  EXPECT_EQ(GroupAfter(1, 0x201), 7);
+  EXPECT_EQ(GroupAfter(1, 0x301), 7);
+  for (uint32_t proposal = 0x401; proposal < 0x40000; proposal += 0x100)
+    ASSERT_EQ(GroupAfter(1, proposal), proposal);
+}
+
+TEST_F(PiecesTest, ALongPromptIsSpreadForReadersTooFewToSwampAnyOneChunk) {
+  MakePool(32);
+  object_bytes_ = 20'000'000;
+  NodesOfGroup(7, 64);
+  // One server reads it at the speed of its link, and then twenty a second do.
+  for (int reader = 0; reader < 10; ++reader) {
+    EXPECT_EQ(Restore(1001, 64, "0"), 0);
+    Pass(1s);
+  }
+  int relayed = 0;
+  for (int reader = 0; reader < 20; ++reader) {
+    relayed += Restore(1001, 64, std::to_string(reader));
+    Pass(50ms);
+  }
+  EXPECT_GT(relayed, 14 * 64);
+}
+
+}  // namespace
+}  // namespace kvtarn::meta
