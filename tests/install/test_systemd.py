@@ -27,6 +27,7 @@ def machine(make_root):
     cpack = ["cpack", "--config", BINARY.parent / "CPackConfig.cmake", "-B", root.folder / "root"]
     subprocess.run(cpack, check=True, capture_output=True)
     root.run("apt-get update -qq; apt-get install --yes ./kvtarn_*.deb; mkdir /etc/kvtarn")
+    (root.folder / "etc/hosts").write_text("127.0.0.1 localhost\n")
     for role, settings in SETTINGS.items():
         (root.folder / f"etc/kvtarn/{role}.toml").write_text(settings)
 
@@ -61,11 +62,16 @@ def machine(make_root):
             ]
             result = subprocess.run(enter, capture_output=True, text=True)
             if check and result.returncode != 0:
-                pytest.fail(result.stdout + result.stderr + run("journalctl -n 60 -u 'kvtarn*'", check=False))
+                pytest.fail(
+                    result.stdout + result.stderr + run("journalctl -n 60 -u 'kvtarn*' -u etcd", check=False)
+                )
             return result.stdout
 
         try:
-            wait_until(lambda: run("systemctl is-active etcd", check=False) == "active\n", "it to boot")
+            wait_until(
+                lambda: run("systemctl is-active basic.target", check=False) == "active\n", "it to boot"
+            )
+            run("systemctl start etcd")
             yield run
         finally:
             container.terminate()
