@@ -5,11 +5,15 @@ option(KVTARN_TESTS "Build the unit tests and the simulator" OFF)
 option(KVTARN_PYTHON "Build the Python package" OFF)
 option(KVTARN_PROBES "Compile in branch marks and deliberate bugs; never for production" OFF)
 set(KVTARN_SANITIZE "" CACHE STRING "A list for -fsanitize=")
+set(KVTARN_CLANG_TIDY "" CACHE FILEPATH "A clang-tidy to run on every source")
 
 include(cmake/compiler.cmake)
 include(cmake/libraries.cmake)
 include(cmake/parts.cmake)
 include(cmake/status_page.cmake)
+if(KVTARN_CLANG_TIDY)
+  include(cmake/tidy.cmake)
+endif()
 
 # The parts, from the bottom up. Each may use only those that it names.
 kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree

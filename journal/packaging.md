@@ -45,3 +45,21 @@ into the engine's own stock image. The chart runs etcd from it as well.
 
 They were nearly a fifth of the source in the program that a storage node runs. Now `kvtarn bench` replaces itself with `kvtarn-bench`, from the
 same folder. Each finds the other by its own name, so a copy of both runs from anywhere.
+
+## clang-tidy
+
+It comes from PyPI, at one version, so that Debian 12 and 13 find the same things. It runs beside the compiler in the preset `tidy`, so ninja
+knows which files a change can affect, and we keep no cache of our own. From nothing it takes ten minutes of processor time.
+
+A wide set of checks was tried first, on `src/` and the Python module. It made 137 findings, and **none was a bug.**
+
+| Findings | Check | Verdict |
+|--:|---|---|
+| 78 | A parameter passed by value, a `const` that prevents a move, a vector that was not reserved, and the like | Off. Nearly all were in start-up and error paths. |
+| 20 | Functions that are not thread-safe | Off. Most were `strerror`, which is safe in glibc, and `getenv`. |
+| 10 | A static's constructor may throw | Off. Only for want of memory. |
+| 9 | An assignment in a condition | Off, since it is our idiom for `if ((error = ...))`. The compiler's own warning is on, and found the one without parentheses. |
+| 20 | Others | Read one by one, and off where the code was right. |
+
+What stays on finds nothing today, and is there for tomorrow's mistakes: a use after a move, a dangling view, a sliced object, swapped
+arguments, and a coroutine that captures or that holds a lock while it waits. The tests' own C++ is left out, to save a third of the time.

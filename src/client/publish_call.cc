@@ -40,7 +40,8 @@ Instant PublishCall::Advance(Instant now) {
   // The chunks behind a hole are of no use to anybody.
   bool shed = false;
   for (size_t i = ended_puts_; i < puts_.size(); ++i) {
-    if (shed |= puts_[i].shed()) puts_[i].GiveUpIfUnsent();
+    shed |= puts_[i].shed();
+    if (shed) puts_[i].GiveUpIfUnsent();
   }
   while (streams_.size() < kStreams && StartStream(now)) {
   }
