@@ -48,7 +48,10 @@ def test_a_server_that_does_not_come_back_stops_it(pool):
 def test_a_service_manager_asks_about_its_server_by_the_settings_file(pool, tmp_path):
     def ask(settings: str, code: int) -> str:
         (tmp_path / "server.toml").write_text(settings)
-        result = run("status", "--may-restart-config", tmp_path / "server.toml", code=code)
+        # As the units do. The answer comes from heartbeats, so a yes may lag behind the pool's health.
+        wait = ["--wait=60s"] if code == 0 else []
+        result = run("status", "--may-restart-config", tmp_path / "server.toml", *wait, code=None)
+        assert result.returncode == code, result.stdout + result.stderr
         return result.stdout + result.stderr
 
     node, meta = (
