@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -58,7 +59,9 @@ class Podman:
 @pytest.fixture
 def podman(tmp_path):
     """Its Debian images are made from Debian's packages, so that no registry of images is needed."""
-    podman, base = Podman(tmp_path / "podman"), tmp_path / "debian.tar"
+    # Podman refuses a path as long as tmp_path.
+    store = Path(tempfile.mkdtemp(prefix="podman-"))
+    podman, base = Podman(store), tmp_path / "debian.tar"
     hook = f"--customize-hook=upload {AUTHORITIES} /etc/pip-authorities.crt"
     subprocess.run(["mmdebstrap", "--quiet", "--variant=minbase", hook, "bookworm", base], check=True)
     podman("import", "--change=ENV PIP_CERT=/etc/pip-authorities.crt", base, "docker.io/library/debian:12")
@@ -67,7 +70,7 @@ def podman(tmp_path):
     yield podman
     podman("rm", "--all", "--force")
     podman("rmi", "--all", "--force")
-    shutil.rmtree(tmp_path / "podman", ignore_errors=True)
+    shutil.rmtree(store, ignore_errors=True)
 
 
 def test_the_image_builds_and_runs_the_charts_pool(podman, tmp_path):
