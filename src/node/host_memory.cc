@@ -4,6 +4,8 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_split.h>
 
+#include <absl/strings/str_cat.h>
+
 #include <fstream>
 #include <optional>
 #include <vector>
