@@ -40,8 +40,8 @@ absl::StatusOr<Part> MergeParts(std::span<const Part> parts) {
     if (part.has_replay()) Merge(part.replay(), *whole.mutable_replay());
     if (part.has_storm()) whole.mutable_storm()->MergeFrom(part.storm());
   }
-  const bool incomplete = indexes.size() != parts.front().count();
-  if (indexes.size() != parts.size() || (incomplete && !whole.has_replay())) {
+  // A report says how many parts it lacks. But only a storm's first part knows what the nodes received.
+  if (indexes.size() != parts.size() || (whole.has_storm() && !indexes.contains(0))) {
     return absl::InvalidArgumentError(
         absl::StrCat("the run had ", parts.front().count(), " parts; give the record of each, once"));
   }

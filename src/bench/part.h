@@ -9,8 +9,8 @@
 
 namespace kvtarn::bench {
 
-// Fails unless these are the parts of one run, each once. A replay may lack some, since one machine in a
-// thousand may well be lost; its report then says that it is not valid.
+// Fails unless these are the parts of one run, each once. Some may be lacking, since one machine in a
+// thousand may well be lost; the report then says so.
 absl::StatusOr<Part> MergeParts(std::span<const Part> parts);
 
 struct Output {

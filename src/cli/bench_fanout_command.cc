@@ -16,6 +16,7 @@ struct FanoutFlags {
 
 absl::Status Fanout(FanoutFlags& flags) {
   KVTARN_TRY(Check(flags.parts, flags.pool));
+  flags.pool.only_meta = flags.parts.part > 0;
   const auto pool = OpenPool(flags.pool);
   KVTARN_TRY(pool.status());
 

@@ -278,7 +278,7 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
   } else if (flags.store == "sockets") {
     reference = StartReference(flags, tape);
     KVTARN_TRY(reference.status());
-    subject = {reference->Opener(spec.replicas), reference->servers()};
+    subject = {reference->Opener(spec.replicas, flags.link.gbit_per_s), reference->servers()};
   } else {
     started = bench::PluginServers::Start(flags.start, spec.nodes, spec.memory_bytes + spec.ssd_bytes,
                                           flags.replay.fleet);

@@ -18,6 +18,7 @@ struct StormFlags {
 
 absl::Status Storm(StormFlags& flags) {
   KVTARN_TRY(Check(flags.parts, flags.pool));
+  flags.pool.only_meta = flags.parts.part > 0;
   const auto pool = OpenPool(flags.pool);
   KVTARN_TRY(pool.status());
 

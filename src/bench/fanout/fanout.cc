@@ -2,8 +2,11 @@
 
 #include <absl/strings/str_cat.h>
 
+#include <mutex>
+#include <numeric>
 #include <thread>
 
+#include "base/parallel.h"
 #include "base/status.h"
 #include "bench/crew.h"
 #include "bench/fanout/buffers.h"
@@ -20,6 +23,7 @@ constexpr Duration kQuietSpell = 2s;
 constexpr int kLoneRuns = 3;
 // Enough that a slow read of the bystander's seldom holds up its next.
 constexpr int kBystanderLanes = 32;
+constexpr size_t kGatherers = 16;
 constexpr uint32_t kOtherChunks = 64;
 constexpr uint64_t kOtherChunkBytes = 1'000'000;
 constexpr uint64_t kTapeSpreadBytes = 8 << 20;
@@ -71,7 +75,7 @@ class Rush {
   absl::Status Prepare(Client& client, FanoutSamples& samples) const;
   std::string Read(const Member& member) const;
   FanoutSamples StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const;
-  absl::Status Gather(Client& client, FanoutSamples& samples) const;
+  size_t Gather(Client& client, FanoutSamples& samples) const;
 
   const Pool& pool_;
   const FanoutOptions& options_;
@@ -181,7 +185,8 @@ FanoutSamples Rush::StandBy(Client& client, int lane, Instant start, const std::
   }
 }
 
-absl::Status Rush::Gather(Client& client, FanoutSamples& samples) const {
+// Returns how many parts never reported.
+size_t Rush::Gather(Client& client, FanoutSamples& samples) const {
   const Instant deadline = Now() + options_.window + 2 * options_.timeout;
   if (options_.part != 0) {
     const std::string bytes = samples.SerializeAsString();
@@ -190,18 +195,23 @@ absl::Status Rush::Gather(Client& client, FanoutSamples& samples) const {
       if (result == PutResult::kStored || result == PutResult::kExists) break;
       std::this_thread::sleep_for(100ms);
     }
-    return absl::OkStatus();
+    return 0;
   }
-  for (uint32_t part = 1; part < std::min(options_.parts, options_.readers); ++part) {
-    auto bytes = client.Get(KeyOfPart(part));
-    for (; !bytes && Now() < deadline; bytes = client.Get(KeyOfPart(part))) std::this_thread::sleep_for(50ms);
-    FanoutSamples theirs;
-    if (!bytes || !theirs.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()))) {
-      return absl::DeadlineExceededError(absl::StrCat("part ", part, " never reported; is it running?"));
-    }
-    samples.MergeFrom(theirs);
-  }
-  return absl::OkStatus();
+  std::vector<uint32_t> unheard(std::min(options_.parts, options_.readers) - 1);
+  std::iota(unheard.begin(), unheard.end(), 1);
+  std::mutex mutex;
+  do {
+    std::vector<uint32_t> asked = std::exchange(unheard, {});
+    InParallel(asked.size(), kGatherers, [&](size_t i) {
+      const auto bytes = client.Get(KeyOfPart(asked[i]));
+      FanoutSamples theirs;
+      const bool heard = bytes && theirs.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
+      const std::lock_guard lock(mutex);
+      heard ? samples.MergeFrom(theirs) : unheard.push_back(asked[i]);
+    });
+    if (!unheard.empty()) std::this_thread::sleep_for(200ms);
+  } while (!unheard.empty() && Now() < deadline);
+  return unheard.size();
 }
 
 absl::StatusOr<Report> Rush::Run() {
@@ -240,11 +250,12 @@ absl::StatusOr<Report> Rush::Run() {
     if (!result || !samples.MergeFromString(*result)) return absl::AbortedError("a reader's process failed");
   }
 
-  KVTARN_TRY(Gather(*client, samples));
+  const size_t unheard_parts = Gather(*client, samples);
   Report report = Summarize(samples, hot_.bytes());
   report["buffers_here"] = buffers_;
   if (options_.fault) report["fault_struck"] = struck;
   if (options_.part != 0) return report;
+  report["unheard_parts"] = unheard_parts;
   AddPoolFigures(pool_, before, report);
   for (const std::string& key : hot_.keys) client->Remove(key);
   return report;

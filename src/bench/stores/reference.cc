@@ -16,8 +16,11 @@ namespace {
 constexpr int kStreams = 8;
 // With more servers than this, a connection is made when it is first needed: each costs its server a thread.
 constexpr size_t kMostConnectedAhead = 64;
-// Chunks are cut up, so that a short restore uses every stream.
-constexpr uint32_t kSliceBytes = 4 << 20;
+constexpr size_t kMostStandIns = 4;
+// Chunks are cut up, so that a short restore uses every stream, and does not wait long for a publish's.
+constexpr uint32_t kLongestSliceBytes = 4 << 20;
+constexpr uint32_t kShortestSliceBytes = 128 << 10;
+constexpr double kSliceSeconds = 0.004;
 
 // A read is answered with the bytes. A write is followed by them, and answered with one byte.
 struct Header {
@@ -32,9 +35,9 @@ void ServeConnection(net::Fd connection, const Tape& tape, std::span<std::byte> 
   const uint64_t tape_bytes = tape.bytes().size();
   for (Header header{}; ReceiveValue(socket, header);) {
     const uint32_t size = header.size_bytes;
-    if (size > kSliceBytes || size > tape_bytes || header.tape_offset > tape_bytes - size) return;
+    if (size > kLongestSliceBytes || size > tape_bytes || header.tape_offset > tape_bytes - size) return;
     if (header.writing) {
-      const uint64_t at = written_bytes.fetch_add(size) % (memory.size() - kSliceBytes);
+      const uint64_t at = written_bytes.fetch_add(size) % (memory.size() - kLongestSliceBytes);
       if (!ReceiveAll(socket, memory.subspan(at, size)) || !SendValue(socket, true)) return;
     } else if (!SendAll(socket, tape.bytes().subspan(header.tape_offset, size))) {
       return;
@@ -42,7 +45,7 @@ void ServeConnection(net::Fd connection, const Tape& tape, std::span<std::byte> 
   }
 }
 
-// Another part may be slower to start its server.
+// For connecting ahead: another part may be slower to start its server.
 net::Fd ConnectOnceUp(const std::string& server) {
   auto connection = Connect(server);
   for (int tries = 0; !connection.ok() && tries < 600; ++tries) {
@@ -54,12 +57,18 @@ net::Fd ConnectOnceUp(const std::string& server) {
 
 class ReferenceStore : public Store {
  public:
-  ReferenceStore(const Tape& tape, const std::vector<std::string>& servers, int replicas)
-      : tape_(tape), servers_(servers), replicas_(replicas), lanes_(kStreams) {
+  ReferenceStore(const Tape& tape, const std::vector<std::string>& servers, int replicas,
+                 uint32_t slice_bytes, uint32_t here)
+      : tape_(tape),
+        servers_(servers),
+        replicas_(replicas),
+        slice_bytes_(slice_bytes),
+        here_(here),
+        lanes_(kStreams) {
     for (int lane = 0; lane < kStreams; ++lane) {
       connections_[lane].resize(servers.size());
       for (size_t server = 0; server < servers.size() && servers.size() <= kMostConnectedAhead; ++server) {
-        Socket(lane, server);
+        connections_[lane][server] = ConnectOnceUp(servers[server]);
       }
     }
   }
@@ -85,9 +94,13 @@ class ReferenceStore : public Store {
   }
 
  private:
+  // Of a thousand machines, one may well be gone. Any other can stand in for it.
   int Socket(int lane, size_t server) {
     net::Fd& connection = connections_[lane][server];
-    if (connection.get() < 0) connection = ConnectOnceUp(servers_[server]);
+    for (size_t i = 0; connection.get() < 0 && i < kMostStandIns; ++i) {
+      if (auto made = Connect(servers_[(server + i) % servers_.size()]); made.ok())
+        connection = *std::move(made);
+    }
     return connection.get();
   }
 
@@ -104,9 +117,10 @@ class ReferenceStore : public Store {
 
   template <typename Byte>
   void AddSlices(uint64_t id, int replica, std::span<Byte> chunk, std::vector<Lanes::Job>& jobs) {
-    const size_t server = (id + replica) % connections_[0].size();
-    for (size_t at = 0; at < chunk.size(); at += kSliceBytes) {
-      const auto slice = chunk.subspan(at, std::min<size_t>(kSliceBytes, chunk.size() - at));
+    // Each reader of a chunk has another source, as if every hot chunk had been spread for free.
+    const size_t server = (id + here_ + replica) % servers_.size();
+    for (size_t at = 0; at < chunk.size(); at += slice_bytes_) {
+      const auto slice = chunk.subspan(at, std::min<size_t>(slice_bytes_, chunk.size() - at));
       jobs.push_back([this, server, slice, offset = tape_.OffsetOf(id) + at](int lane) {
         return Move(Socket(lane, server), offset, slice);
       });
@@ -116,6 +130,8 @@ class ReferenceStore : public Store {
   const Tape& tape_;
   const std::vector<std::string> servers_;
   const int replicas_;
+  const uint32_t slice_bytes_;
+  const uint32_t here_;
   std::vector<net::Fd> connections_[kStreams];
   Lanes lanes_;
 };
@@ -160,7 +176,7 @@ absl::Status Reference::Serve(const Tape& tape, const std::vector<net::Fd>& list
   crew_ =
       std::make_unique<Crew>(static_cast<int>(listeners.size()), [&](const Member& member) -> std::string {
         setsid();  // As a pool's servers do: the scheduler may share the cores out by session.
-        const Prefaulted memory(memory_bytes + kSliceBytes + 1);
+        const Prefaulted memory(memory_bytes + kLongestSliceBytes + 1);
         std::atomic<uint64_t> written_bytes = 0;
         member.AwaitStart();
         while (true) {
@@ -174,10 +190,15 @@ absl::Status Reference::Serve(const Tape& tape, const std::vector<net::Fd>& list
   return absl::OkStatus();
 }
 
-StoreOpener Reference::Opener(int replicas) const {
-  return [servers = addresses_, replicas](const Tape& tape, std::span<std::byte>, uint32_t) {
-    return std::make_unique<ReferenceStore>(tape, servers, replicas);
-  };
+StoreOpener Reference::Opener(int replicas, double link_gbit_per_s) const {
+  const double fitting_bytes =
+      link_gbit_per_s > 0 ? link_gbit_per_s * 1e9 / 8 * kSliceSeconds : kLongestSliceBytes;
+  const auto slice_bytes =
+      static_cast<uint32_t>(std::clamp<double>(fitting_bytes, kShortestSliceBytes, kLongestSliceBytes));
+  return
+      [servers = addresses_, replicas, slice_bytes](const Tape& tape, std::span<std::byte>, uint32_t server) {
+        return std::make_unique<ReferenceStore>(tape, servers, replicas, slice_bytes, server);
+      };
 }
 
 std::vector<Server> Reference::servers() const {

@@ -28,7 +28,8 @@ class Reference {
   static absl::StatusOr<Reference> StartOneOf(const Tape& tape, std::vector<std::string> addresses,
                                               size_t here, uint64_t memory_bytes);
 
-  StoreOpener Opener(int replicas) const;
+  // The rate is zero where there are no links.
+  StoreOpener Opener(int replicas, double link_gbit_per_s) const;
   std::vector<Server> servers() const;
 
  private:
