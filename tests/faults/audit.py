@@ -33,7 +33,7 @@ def status(binary: str, address: str) -> dict | None:
 class Audit:
     def __init__(self, options: argparse.Namespace) -> None:
         self._options = options
-        self._client = recorder.Recorder(options.address, options.name, options.out)
+        self._client = recorder.Recorder(options.address, options.name, options.out, options.movers)
 
     def note_fill(self) -> None:
         nodes = [node for node in (self._status() or {}).get("nodes", []) if node["up"]]

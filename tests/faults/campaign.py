@@ -14,34 +14,27 @@ from pathlib import Path
 
 import checker
 import network
-from cluster import AUDITOR, CLIENTS, NAMES, SERVERS, Cluster, Shape
+from cluster import AUDITOR, CLIENTS, SHAPES, Cluster
 from nemesis import Nemesis
 
-SHAPES = {
-    # It turns over in about the length of a lease, so eviction always presses on readers.
-    "memory": Shape(memory="48MiB", ssd="", prompts_per_s=30),
-    "ssd": Shape(memory="32MiB", ssd="96MiB", prompts_per_s=25),
-    # Nothing may be evicted, so every object must outlast the faults that spare one of its replicas.
-    "roomy": Shape(memory="512MiB", ssd="", prompts_per_s=2, full=False),
-}
-_ROOMY_S = 150  # For longer than this, the same number of prompts is spread more thinly.
 
-
-def run_pool(folder: Path, shape: Shape, seconds: float, seed: int, routed: bool, slow_links: bool) -> None:
-    if not shape.full and seconds > _ROOMY_S:
-        shape = Shape(shape.memory, shape.ssd, shape.prompts_per_s * _ROOMY_S / seconds, full=False)
-    cluster = Cluster(folder, shape, (network.Routed if routed else network.Loopback)(NAMES), seed)
-    nemesis = Nemesis(cluster, seed, slow_links)
+def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
+    shape = SHAPES[name].lasting(options.seconds)
+    seed = options.seed * len(SHAPES) + list(SHAPES).index(name)
+    names = [*shape.servers, *CLIENTS, AUDITOR]
+    net = network.Loopback(names) if options.no_namespaces else network.Routed(names)
+    cluster = Cluster(folder, shape, net, seed, last_release=options.last_release)
+    nemesis = Nemesis(cluster, seed, options.slow_links)
     try:
-        cluster.start(*SERVERS)
+        cluster.start(*shape.servers)
         cluster.wait_ready()
         cluster.start(*CLIENTS, AUDITOR)
         time.sleep(5)
-        nemesis.run(seconds)
+        nemesis.run(options.seconds)
         time.sleep(3)
         cluster.end(signal.SIGTERM, *CLIENTS)
         cluster.end(signal.SIGTERM, AUDITOR, timeout=600)
-        cluster.expect_running(*SERVERS)
+        cluster.expect_running(*shape.servers)
     finally:
         cluster.close()
 
@@ -55,10 +48,11 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
         f"--seconds={options.seconds}",
         f"--seed={options.seed}",
         *["--slow-links"] * options.slow_links,
+        *[f"--last-release={options.last_release}"] * bool(options.last_release),
     ]
     command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
     ran = subprocess.run([*command, f"--inside={folder}"]).returncode == 0
-    passed, page = checker.report(folder, skew=0, full=SHAPES[name].full)
+    passed, page = checker.report(folder, full=SHAPES[name].full)
     if ran and passed and not options.keep:
         shutil.rmtree(folder)
     else:
@@ -77,14 +71,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="fixes choices, not timing")
     parser.add_argument("--no-namespaces", action="store_true", help="use loopback, and cut nothing")
     parser.add_argument("--slow-links", action="store_true", help="also cap one node's link, or every link")
+    parser.add_argument("--last-release", type=Path, help="its built tree: also upgrade and roll back")
     parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     names = options.pool or list(SHAPES)
     if options.inside:
-        seed = options.seed * len(SHAPES) + list(SHAPES).index(names[0])
-        routed = not options.no_namespaces
-        run_pool(options.inside, SHAPES[names[0]], options.seconds, seed, routed, options.slow_links)
+        run_pool(options.inside, names[0], options)
         return
 
     routed = not options.no_namespaces and network.namespaces_are_allowed()

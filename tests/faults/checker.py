@@ -12,71 +12,38 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import history as histories
-from history import Call, History
-from keys import Key, KeyCheck, Violation
+from history import History
+from key import Key, keys_of
+from keys import KeyCheck, Violation
+from links import Links
 from outages import LOSES_MEMORY, NOTICED_S, Outages, stalled
-from traffic import REPLICAS
 
 LATE_S = 1  # How long after its deadline a call may be seen to end, by a Python thread on a busy machine.
 SETTLED_S = 20  # A node has heard of a publish by then, since no fault on its links lasts that long.
 AUDITS = {"a healthy pool", "no reserved space", "puts", "clears", "an empty pool"}
 FULL = 0.95
+MOST_SKEW_S = 0.1  # Clocks that are further apart would explain too much.
 SHOWN = 5
 
 
 def check(history: History, *, skew: float = 0, full: bool = True) -> tuple[list[Violation], Counter]:
     """Returns what was violated, and counts of what was tried."""
-    tally = Counter(f"faults: {fault.kind}" for fault in history.faults)
-    outages = Outages(history)
+    faults = {(fault.kind, fault.name or i) for i, fault in enumerate(history.faults)}
+    tally = Counter([f"faults: {kind}" for kind, _ in faults] + [f"calls: {c.kind}" for c in history.calls])
+    outages, keys = Outages(history), keys_of(history)
+    links = Links(history, keys, lambda name, call: checks[name].missing(call))
+    checks = {name: KeyCheck(key, outages, links, tally, skew=skew, full=full) for name, key in keys.items()}
     violations = [("crash", line) for line in history.crashes]
-    for key in _keys(history, tally):
+    violations += [("crash", f"{name} did not finish") for name, done in history.machines.items() if not done]
+    for name, key in keys.items():
+        tally.update(f"puts: {result}" for _, result in key.puts.values())
+        tally["hits"] += len(key.hits)
         violations += _kept(key, history, outages, tally, skew)
-        violations += KeyCheck(key, outages, tally, skew=skew, full=full).violations()
+        violations += checks[name].violations()
     violations += _deadlines(history, tally)
     violations += _replicas(history, outages, tally, skew)
     violations += [("liveness", f"no {a['audit']}: {a['trouble']}") for a in history.audits if a["trouble"]]
     return violations, tally
-
-
-def _keys(history: History, tally: Counter) -> list[Key]:
-    drops, stores, clears, keys = defaultdict(list), defaultdict(list), defaultdict(list), {}
-    for drop in history.drops:
-        drops[drop.digest].append(drop)
-    for store in history.stores:
-        stores[store.digest].append(store)
-    for call in history.calls:
-        tally[f"calls: {call.kind}"] += 1
-        if call.kind == "clear":
-            clears[call.namespace].append(call)
-        for i, name in enumerate(call.keys):
-            if (call.namespace, name) not in keys:
-                digest = histories.digest(call.namespace, name)
-                keys[call.namespace, name] = Key(
-                    f"{call.namespace} {name} ({digest})",
-                    REPLICAS[call.namespace] or 2,  # Pieces, like two copies, are lost only with two nodes.
-                    clears[call.namespace],
-                    drops[digest],
-                    stores[digest],
-                )
-            _file(call, i, keys[call.namespace, name], tally)
-    return list(keys.values())
-
-
-def _file(call: Call, i: int, key: Key, tally: Counter) -> None:
-    """Adds to a key what the call says of it."""
-    if call.kind == "publish":
-        result = call.results[i] if call.results else "unknown"
-        key.puts[call.writes[i]] = call, result
-        tally[f"puts: {result}"] += 1
-    elif call.kind == "remove":
-        key.removes.append(call)
-    elif call.results and call.results[i] is not None:
-        key.hits.append((call, call.results[i]))
-        tally["hits"] += 1
-    elif call.results and i == call.results.index(None):
-        key.misses.append((call, call.stopped_by))
-    elif call.results and call.past_gaps:
-        key.misses.append((call, None))
 
 
 def _deadlines(history: History, tally: Counter) -> Iterator[Violation]:
@@ -143,6 +110,8 @@ def gaps(history: History, tally: Counter, full: bool) -> Iterator[Violation]:
     for name in needed + ["misses of saved keys: evicted"] * full:
         if tally[name] < 10:
             yield "coverage", f"only {tally[name]} {name}"
+    if history.skew > MOST_SKEW_S:
+        yield "coverage", f"the clocks are known only to within {history.skew:.3f} s"
     if not history.faults:
         yield "coverage", "no faults"
     if full and max(history.fills, default=0) < FULL:
@@ -151,10 +120,10 @@ def gaps(history: History, tally: Counter, full: bool) -> Iterator[Violation]:
         yield "coverage", f"no audit of {name}"
 
 
-def report(folder: Path, *, skew: float, full: bool) -> tuple[bool, str]:
+def report(folder: Path, *, skew: float = 0, full: bool) -> tuple[bool, str]:
     """Whether the run passed, and a page that says so."""
     history = histories.read(folder)
-    violations, tally = check(history, skew=skew, full=full)
+    violations, tally = check(history, skew=skew + history.skew, full=full)
     violations += gaps(history, tally, full)
 
     groups = defaultdict(list)
@@ -162,6 +131,8 @@ def report(folder: Path, *, skew: float, full: bool) -> tuple[bool, str]:
         group, _, item = name.partition(": ")
         groups[group].append(f"{count} {item}".strip())
     groups["seconds until"] = [f"{audit['seconds']:.1f} {audit['audit']}" for audit in history.audits]
+    if history.machines:
+        groups["machines"] = [str(len(history.machines)), f"clocks within {history.skew * 1e3:.0f} ms"]
     if history.fills:
         groups["space in use"] = [
             f"{statistics.median(history.fills):.1%} median",
@@ -177,7 +148,7 @@ def report(folder: Path, *, skew: float, full: bool) -> tuple[bool, str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--skew", type=float, default=0, help="seconds by which the machines' clocks differ")
+    parser.add_argument("--skew", type=float, default=0, help="seconds between clocks that were not compared")
     parser.add_argument("--roomy", action="store_true", help="the pool never filled, so may not have evicted")
     options = parser.parse_args()
     passed, page = report(options.folder, skew=options.skew, full=not options.roomy)

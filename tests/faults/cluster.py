@@ -2,26 +2,29 @@
 
 import json
 import os
+import random
 import secrets
 import shutil
 import signal
 import subprocess
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import audit
 from harness import BINARY, wait_until
+from history import FaultLog, rack_of
 
 ETCDS = ["etcd-a", "etcd-b", "etcd-c"]
 METAS = ["meta-a", "meta-b", "meta-c"]
-NODES = ["store-a", "store-b", "store-c", "store-d", "store-e"]
+NODES = [f"store-{letter}" for letter in "abcde"]
 CLIENTS = ["client-a", "client-b", "client-c"]
 AUDITOR = "client-audit"
 SERVERS = ETCDS + METAS + NODES
-NAMES = [*SERVERS, *CLIENTS, AUDITOR]
 _HERE = Path(__file__).parent
+_ROOMY_S = 150
+_UPGRADED = 0.65  # The chance that a process starts again with the present code.
 
 
 @dataclass(frozen=True)
@@ -30,22 +33,73 @@ class Shape:
     ssd: str
     prompts_per_s: float
     full: bool = True
+    nodes_in_a_rack: int = 1  # There are five racks, which are labelled only if this is more than 1.
+    threads: int = 2  # That move bytes, in each node and client. 0 leaves that to them.
+
+    @property
+    def racks(self) -> list[list[str]]:
+        if self.nodes_in_a_rack == 1:
+            return [[name] for name in NODES]
+        return [[f"{name}{i + 1}" for i in range(self.nodes_in_a_rack)] for name in NODES]
+
+    @property
+    def nodes(self) -> list[str]:
+        return [name for rack in self.racks for name in rack]
+
+    @property
+    def servers(self) -> list[str]:
+        return ETCDS + METAS + self.nodes
+
+    def lasting(self, seconds: float) -> "Shape":
+        """In a long run, a pool that must not fill gets the same number of prompts, spread more thinly."""
+        if self.full or seconds <= _ROOMY_S:
+            return self
+        return replace(self, prompts_per_s=self.prompts_per_s * _ROOMY_S / seconds)
+
+
+SHAPES = {
+    # It turns over in about the length of a lease, so eviction always presses on readers.
+    "memory": Shape(memory="48MiB", ssd="", prompts_per_s=30),
+    "ssd": Shape(memory="32MiB", ssd="96MiB", prompts_per_s=25),
+    # Nothing may be evicted, so every object must outlast the faults that spare enough of its replicas.
+    "roomy": Shape(memory="512MiB", ssd="", prompts_per_s=2, full=False),
+    # The same, with nodes enough for the most pieces, racks that fail whole, and no setting tuned.
+    "racks": Shape(memory="256MiB", ssd="", prompts_per_s=2, full=False, nodes_in_a_rack=2, threads=0),
+}
 
 
 class Cluster:
-    def __init__(self, folder: Path, shape: Shape, network, seed: int) -> None:
+    """Evidence goes to `folder`. With a built tree of the `last_release`, every server and client begins with
+    that, and is upgraded or rolled back at random whenever it starts again.
+    """
+
+    def __init__(
+        self,
+        folder: Path,
+        shape: Shape,
+        network,
+        seed: int,
+        *,
+        disks: Path | None = None,
+        last_release: Path | None = None,
+    ) -> None:
         self.folder, self.shape, self.network = folder, shape, network
+        self.faults = FaultLog(folder)
+        self._disks = disks or folder / "disks"
         self._seed = seed
+        self._last_release = last_release
+        self._is_upgraded: dict[str, bool] = {}
+        self._release_dice = {name: random.Random(f"{seed}/{name}") for name in network.hosts}
         self._running: dict[str, subprocess.Popen] = {}
         self._address = ",".join(f"{network.hosts[name]}:7001" for name in METAS)
-        os.environ["KVTARN_TOKEN"] = secrets.token_hex(16)
+        os.environ["KVTARN_TOKEN"] = network.token or secrets.token_hex(16)
 
     def disk(self, name: str) -> Path:
-        return self.folder / "disks" / name
+        return self._disks / name
 
     def drives(self, name: str) -> list[Path]:
         """A node's SSDs. Some nodes have one, and some two."""
-        return [self.disk(name) / f"drive-{i}" for i in range(1 + NODES.index(name) % 2)]
+        return [self.disk(name) / f"drive-{i}" for i in range(1 + self.shape.nodes.index(name) % 2)]
 
     def kept_memory(self, name: str) -> Path:
         return self.disk(name).with_suffix(".memory")
@@ -54,9 +108,13 @@ class Cluster:
         for name in names:
             self.disk(name).mkdir(mode=0o700, parents=True, exist_ok=True)
             command = ["setpriv", "--pdeathsig=KILL"] * (not self.network.can_cut) + self.network.enter(name)
+            binary, environment = BINARY, dict(os.environ)
+            if self._runs_last_release(name):
+                binary = self._last_release / "build/release/kvtarn"
+                environment["PYTHONPATH"] = f"{binary.parent}/python:{environment.get('PYTHONPATH', '')}"
             with open(self.folder / f"{name}.log", "a") as log:
-                words = map(str, [*command, *self._command(name), *flags])
-                self._running[name] = subprocess.Popen(list(words), stdout=log, stderr=log)
+                words = map(str, [*command, *self._command(name, binary), *flags])
+                self._running[name] = subprocess.Popen(list(words), stdout=log, stderr=log, env=environment)
 
     def send_signal(self, number: int, *names: str) -> None:
         for name in names:
@@ -81,9 +139,8 @@ class Cluster:
     def wait_ready(self) -> None:
         def ready() -> bool:
             pool = audit.status(BINARY, self._address)
-            return (
-                pool and not pool["problems"] and len(pool["nodes"]) == len(NODES) and len(pool["meta"]) == 3
-            )
+            nodes = len(self.shape.nodes)
+            return pool and not pool["problems"] and len(pool["nodes"]) == nodes and len(pool["meta"]) == 3
 
         wait_until(ready, "a ready pool", 120)
 
@@ -128,12 +185,21 @@ class Cluster:
         for process in self._running.values():
             process.send_signal(signal.SIGKILL)
             process.wait()
-        shutil.rmtree(self.folder / "disks", ignore_errors=True)
+        shutil.rmtree(self._disks, ignore_errors=True)
+
+    def _runs_last_release(self, name: str) -> bool:
+        if not self._last_release or name in (*ETCDS, AUDITOR):
+            return False
+        upgraded = name in self._is_upgraded and self._release_dice[name].random() < _UPGRADED
+        if upgraded != self._is_upgraded.get(name, False):
+            self.faults.add("upgrade" if upgraded else "rollback", [name], time.time(), time.time())
+        self._is_upgraded[name] = upgraded
+        return not upgraded
 
     def _url(self, name: str, port: int) -> str:
         return f"http://{self.network.hosts[name]}:{port}"
 
-    def _command(self, name: str) -> list[object]:
+    def _command(self, name: str, binary: Path) -> list[object]:
         host = self.network.hosts[name]
         if name in ETCDS:
             settings = {
@@ -153,19 +219,22 @@ class Cluster:
         if name in METAS:
             etcd = ",".join(self._url(one, 2379) for one in ETCDS)
             return [
-                BINARY,
+                binary,
                 "meta",
                 *_flags({"name": name, "listen": f"{host}:7001", "etcd": etcd, "log-level": "debug"}),
             ]
         settings = {"name": name, "address": self._address}
-        if name in NODES:
-            settings |= {"listen": f"{host}:7101", "memory": self.shape.memory, "threads": 2}
-            settings["memory-dir"] = self.kept_memory(name)
+        if name in self.shape.nodes:
+            port = 7101 + self.shape.nodes.index(name)
+            settings |= {"listen": f"{host}:{port}", "memory": self.shape.memory}
+            settings |= {"memory-dir": self.kept_memory(name), "threads": self.shape.threads}
+            if self.shape.nodes_in_a_rack > 1:
+                settings["rack"] = rack_of(name)
             if self.shape.ssd:
                 drives = ",".join(map(str, self.drives(name)))
                 settings |= {"ssd": self.shape.ssd, "dir": drives, "ssd-writes-per-day": 0}
-            return [BINARY, "node", *_flags(settings)]
-        settings |= {"out": self.folder, "prompts": self.shape.prompts_per_s}
+            return [binary, "node", *_flags(settings)]
+        settings |= {"out": self.folder, "prompts": self.shape.prompts_per_s, "movers": self.shape.threads}
         if name == AUDITOR:
             return [sys.executable, _HERE / "audit.py", *_flags(settings | {"binary": BINARY})]
         return [sys.executable, _HERE / "load.py", *_flags(settings | {"seed": f"{self._seed}/{name}"})]

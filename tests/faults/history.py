@@ -3,19 +3,27 @@
 CLIENT.*.history   what a recorder saw
 *.faults           one line for each fault: {"kind": "kill", "targets": ["store-a"], "begin": 1, "end": 2}
 NAME.log           a server's standard error; a metadata server's at --log-level debug
+clock.offsets      how the clock of the files beside it differs from the others' (see clocks.py)
+machine.finished   machine.py did its whole part there
 """
 
+import contextlib
 import hashlib
 import json
 import math
 import re
+import secrets
 import struct
-from dataclasses import dataclass, field
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from pathlib import Path
 
+from clocks import Correction
+
 _OBJECT = r'time=(?P<time>\S+) .*msg="%s" key=(?P<digest>\w+) object=(?P<object>\w+)'
-_STORE = re.compile(_OBJECT % "object stored")
+_STORE = re.compile(_OBJECT % "object stored" + r" pieces=(?P<pieces>\d+) nodes=(?P<nodes>\S*)")
 _DROP = re.compile(
     _OBJECT % "(?:replica|object) dropped" + r" .*?(?:node=(?P<node>\S+) )?reason=(?P<reason>\w+)"
 )
@@ -69,26 +77,66 @@ class Drop:
 
 @dataclass(frozen=True, slots=True)
 class Store:
-    """A metadata server's word that it is telling a writer "stored". It may say so of one object twice."""
+    """A metadata server's word that it is telling a writer "stored". It may say so of one object twice.
+
+    The object was then on `nodes`, of which a reader needs as many as it has `pieces`.
+    """
 
     time: float
     digest: str
     object: str
+    pieces: int
+    nodes: frozenset[str]
 
 
 @dataclass(frozen=True, slots=True)
 class Fault:
-    """`kind` is kill, stop, pause, cut, link, slow, rot, or for a restart on another disk, wipe or rewind.
+    """`kind` is kill, power, stop, pause, cut, link, slow, rot; or, on another disk, wipe or rewind.
     A metadata server in a `strand` has lost clients or nodes, but none of its peers.
+    A node in a `split` has lost the clients and the other racks, but no metadata server.
     A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
+    The targets of a `slow` share one link, which carries `mbit_per_s` each way.
+    A `stall` is a pause that nobody intended. An `upgrade` or `rollback` says what a restart was for.
 
-    A target's name starts with its role: etcd, meta, store or client.
+    A target's name starts with its role: etcd, meta, store or client. Lines with one `name` are parts of one
+    fault.
     """
 
     kind: str
     targets: list[str]
     begin: float
     end: float
+    mbit_per_s: float | None = None
+    name: str | None = None
+
+
+class FaultLog:
+    """Writes a folder's faults. One that is under way has a file of its own, which outlasts the writer."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+
+    def add(self, kind: str, targets: list[str], begin: float, end: float, **more: object) -> None:
+        line = {"kind": kind, "targets": targets, "begin": begin, "end": end} | more
+        with open(self._folder / "nemesis.faults", "a") as log:
+            log.write(json.dumps(line) + "\n")
+
+    @contextlib.contextmanager
+    def during(self, kind: str, targets: list[str], **more: object):
+        fault = {"kind": kind, "targets": targets, "begin": time.time()} | more
+        (path := self._folder / f"{secrets.token_hex(8)}.begun").write_text(json.dumps(fault) + "\n")
+        try:
+            yield
+        finally:
+            self.add(end=time.time(), **fault)
+            path.unlink()
+
+    def take_unended(self) -> list[dict]:
+        paths = list(self._folder.glob("*.begun"))
+        faults = [fault for path in paths for fault in _lines(path)]
+        for path in paths:
+            path.unlink()
+        return faults
 
 
 @dataclass
@@ -102,6 +150,13 @@ class History:
     fills: list[float] = field(default_factory=list)
     crashes: list[str] = field(default_factory=list)
     nodes_with_ssd: set[str] = field(default_factory=set)
+    machines: dict[str, bool] = field(default_factory=dict)  # If there were several: whether each finished.
+    skew: float = 0  # How far their clocks may still differ, once corrected.
+
+
+def rack_of(node: str) -> str:
+    """store-a1 and store-a2 are labelled as one rack. store-a has no label, and so is a rack by itself."""
+    return node.rstrip("0123456789")
 
 
 def digest(namespace: str, key: str) -> str:
@@ -113,25 +168,35 @@ def digest(namespace: str, key: str) -> str:
 
 def read(folder: Path) -> History:
     history = History()
-    for path in sorted(folder.rglob("*.history")):
-        _read_recording(path, history)
-    for path in sorted(folder.rglob("*.faults")):
-        history.faults += [Fault(**line) for line in _lines(path)]
-    for path in sorted(folder.rglob("*.log")):
-        for line in path.read_text(errors="replace").splitlines():
-            if drop := _DROP.match(line):
-                history.drops.append(Drop(**_fields(drop)))
-            elif store := _STORE.match(line):
-                history.stores.append(Store(**_fields(store)))
-            elif 'msg="SSD is open"' in line:
-                history.nodes_with_ssd.add(path.stem)
-            elif _CRASH.search(line):
-                history.crashes.append(f"{path.stem}: {line}")
+    clocks = {path.parent: Correction(list(_lines(path))) for path in folder.rglob("clock.offsets")}
+    history.machines = {str(path): (path / "machine.finished").exists() for path in clocks}
+    history.skew = sum(sorted(clock.error for clock in clocks.values())[-2:])
+    for path in sorted(folder.rglob("*")):
+        reader = {".history": _read_recording, ".faults": _read_faults, ".log": _read_log}.get(path.suffix)
+        if reader:
+            reader(path, history, clocks.get(path.parent, float))
     return history
 
 
-def _fields(line: re.Match) -> dict:
-    return line.groupdict() | {"time": datetime.fromisoformat(line["time"]).timestamp()}
+def _read_faults(path: Path, history: History, corrected: Callable[[float], float]) -> None:
+    for fault in (Fault(**line) for line in _lines(path)):
+        history.faults.append(replace(fault, begin=corrected(fault.begin), end=corrected(fault.end)))
+
+
+def _read_log(path: Path, history: History, corrected: Callable[[float], float]) -> None:
+    def fields(line: re.Match) -> dict:
+        return line.groupdict() | {"time": corrected(datetime.fromisoformat(line["time"]).timestamp())}
+
+    for line in path.read_text(errors="replace").splitlines():
+        if drop := _DROP.match(line):
+            history.drops.append(Drop(**fields(drop)))
+        elif store := _STORE.match(line):
+            layout = {"pieces": int(store["pieces"]), "nodes": frozenset(store["nodes"].split(","))}
+            history.stores.append(Store(**fields(store) | layout))
+        elif 'msg="SSD is open"' in line:
+            history.nodes_with_ssd.add(path.stem)
+        elif _CRASH.search(line):
+            history.crashes.append(f"{path.stem}: {line}")
 
 
 def _lines(path: Path):
@@ -139,10 +204,11 @@ def _lines(path: Path):
         yield from (json.loads(line) for line in lines if line.endswith("\n"))
 
 
-def _read_recording(path: Path, history: History) -> None:
+def _read_recording(path: Path, history: History, corrected: Callable[[float], float]) -> None:
     history.processes.append(process := Process(path.name.partition(".")[0]))
     calls = {}
     for line in _lines(path):
+        line |= {name: corrected(line[name]) for name in ("begin", "end", "alive") if name in line}
         if "kind" in line:
             number = line.pop("id")
             calls[number] = Call(process, **line)
@@ -151,7 +217,7 @@ def _read_recording(path: Path, history: History) -> None:
             for name, value in line.items():
                 setattr(call, name, value)
         elif "stall" in line:
-            process.stalls.append(tuple(line["stall"]))
+            process.stalls.append(tuple(map(corrected, line["stall"])))
         elif "alive" in line:
             process.last_alive = line["alive"]
         elif "fill" in line:

@@ -4,33 +4,20 @@ import bisect
 import math
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from itertools import accumulate, combinations, pairwise
 
-from history import Call, Drop, Store
+from history import Call, rack_of
+from key import Key
+from links import Links
 from outages import GRACE_S, LOSES_MEMORY, Outages
 
 LEASE_S = 2
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
+_TOO_SLOW = ("timeout", "overloaded", None)
 
 Violation = tuple[str, str]
-
-
-@dataclass
-class Key:
-    """Everything that the run did with one key, and that the servers said of it."""
-
-    name: str
-    replicas: int
-    clears: list[Call]
-    drops: list[Drop]
-    stores: list[Store]
-    puts: dict[int, tuple[Call, str]] = field(default_factory=dict)
-    hits: list[tuple[Call, int | str | bool]] = field(default_factory=list)
-    misses: list[tuple[Call, str | None]] = field(default_factory=list)
-    removes: list[Call] = field(default_factory=list)
 
 
 class _Latest:
@@ -49,7 +36,10 @@ class _Latest:
 class KeyCheck:
     """`skew` is how far two clocks may disagree. Unless the pool is `full`, it has no reason to evict."""
 
-    def __init__(self, key: Key, outages: Outages, tally: Counter, *, skew: float, full: bool) -> None:
+    def __init__(
+        self, key: Key, outages: Outages, links: Links, tally: Counter, *, skew: float, full: bool
+    ) -> None:
+        self._links = links
         self._key, self._outages, self._tally, self._skew, self._full = key, outages, tally, skew, full
         stored = [(call, write) for write, (call, result) in key.puts.items() if result == "stored"]
         read = [(call, write) for call, write in key.hits if write is not True and write in key.puts]
@@ -64,7 +54,14 @@ class KeyCheck:
         self._leased = _Latest([call for call, write in key.hits if write is True])
 
     def violations(self) -> Iterator[Violation]:
-        for check in (self._bytes, self._sources, self._winners, self._successions, self._misses):
+        for check in (
+            self._bytes,
+            self._layouts,
+            self._sources,
+            self._winners,
+            self._successions,
+            self._misses,
+        ):
             for promise, text in check():
                 yield promise, f"{self._key.name}: {text}"
 
@@ -77,6 +74,16 @@ class KeyCheck:
                 yield "bytes", f"no Put of this key had sent the bytes returned by {call}"
             elif result in ("refused", "exists"):
                 yield "losers", f"{call}, returned the bytes of {put} and was told '{result}'"
+
+    def _layouts(self) -> Iterator[Violation]:
+        """ "Stored" needs enough nodes, in enough racks, though some may have failed during the Put."""
+        for store in self._key.stores:
+            nodes = store.nodes - {""} | self._key.left(store, store.time + self._skew)
+            wanted = self._key.copies or store.pieces + 1
+            racks = min(wanted, 2) if self._key.copies else wanted
+            if len(nodes) < wanted or len(set(map(rack_of, nodes))) < racks:
+                yield "stored", f"an object of {store.pieces} pieces was stored on {sorted(nodes)} alone"
+            self._tally[f"objects stored: in {store.pieces} + {wanted - store.pieces}"] += 1
 
     def _sources(self) -> Iterator[Violation]:
         """Whatever is seen was put, and has not been cleared or removed since."""
@@ -233,12 +240,19 @@ class KeyCheck:
         born = self._born(call.begin)
         rotten = self._outages.nodes_hit({"rot"}, born, call.end)
         rotten |= self._outages.nodes_hit({"torn"}, call.begin - self._skew, call.end + self._skew)
-        out = self._outages.nodes_out(call.begin - self._skew, call.end + self._skew) | rotten
+        out = self._outages.nodes_out_of_reach(call.begin - self._skew, call.end + self._skew) | rotten
         if reason == "corrupt" and not rotten:
             return None
-        if out and len(out | self._gone(born, call.end)) >= self._key.replicas:
-            return "every holder out"
+        if out and self._key.cannot_outlive(out | self._gone(born, call.end), call.end + self._skew):
+            return "too many holders out"
+        if reason in _TOO_SLOW and self._links.cannot_carry(call):
+            return "more than a link carries"
         return None
+
+    def missing(self, call: Call) -> set[str]:
+        """The nodes from which that call may have been unable to read it."""
+        out = self._outages.nodes_out_of_reach(call.begin - self._skew, call.end + self._skew)
+        return out | self._gone(self._born(call.begin), call.end)
 
     def _ending(self, begin: float, end: float, *witnesses: Call, leased: bool = False) -> str | None:
         """What may have ended, in that time, the object that one of the `witnesses` saw."""
@@ -259,13 +273,13 @@ class KeyCheck:
             return "evicted"
         born = self._born(begin)
         # That each replica was given up for a reason is checked apart, in checker.py.
-        if reasons & {"lost", "damaged"} and len(self._gone(born, end)) >= self._key.replicas:
+        if reasons & {"lost", "damaged"} and self._key.cannot_outlive(self._gone(born, end), end):
             return "lost"
         # A shard that is being rebuilt knows nothing of replicas that it never hears of, so it logs none.
         if (rebuilt := self._outages.first_rebuild(born, end)) is not None:
             harmed = self._outages.nodes_hit(LOSES_MEMORY, born, end)
             harmed |= self._outages.nodes_out(max(begin, rebuilt), end)
-            if harmed and len(harmed | self._gone(born, end)) >= self._key.replicas:
+            if harmed and self._key.cannot_outlive(harmed | self._gone(born, end), end):
                 return "lost in a rebuild"
         return None
 
@@ -276,11 +290,18 @@ class KeyCheck:
         return min((put.begin for put, _ in self._key.puts.values()), default=time) - self._skew
 
     def _gone(self, begin: float, end: float) -> set[str]:
-        """The nodes that gave up a replica in that time, whenever the leader noticed."""
+        """The nodes that gave up a replica in that time, whenever the leader noticed.
+
+        One that is evicted or moved must leave its object as safe as before, unless the whole object goes
+        with it. What is swept up after a loss did not cause that loss.
+        """
+        ends = [drop for drop in self._key.drops if not drop.node and drop.time <= end + self._skew]
+        ended = {drop.object for drop in ends if drop.reason not in ("lost", "damaged")}
         emptied = self._outages.nodes_hit(LOSES_MEMORY, begin, end)
         return {
             drop.node
             for drop in self._key.drops
             if drop.node and begin <= drop.time
+            if drop.reason in ("lost", "damaged") or drop.object in ended
             if drop.time <= end + self._skew or (drop.reason == "lost" and drop.node in emptied)
         }

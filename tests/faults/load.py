@@ -88,7 +88,7 @@ def main() -> None:
     parser.add_argument("--seed", default=None)
     options = parser.parse_args()
 
-    client = recorder.Recorder(options.address, options.name, options.out)
+    client = recorder.Recorder(options.address, options.name, options.out, options.movers)
     seeds = random.Random(options.seed)
     over = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: over.set())

@@ -1,6 +1,7 @@
 """An address for each process and, where namespaces are allowed, a router that can drop and slow packets."""
 
 import contextlib
+import json
 import os
 import random
 import subprocess
@@ -11,6 +12,7 @@ ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--
 if os.geteuid() != 0:
     ISOLATE.append("--map-root-user")
 ROUTER = "router"  # In a link: the process that made the network, and its children.
+_CAP = "tbf rate {}mbit burst 128k latency 100ms"
 _PREPARE = """
     mount -t tmpfs none /run
     ip link set lo up
@@ -32,7 +34,19 @@ def namespaces_are_allowed(*, firewall: bool = False) -> bool:
     return subprocess.run([*ISOLATE, "sh", "-ec", trial], capture_output=True).returncode == 0
 
 
-class Loopback:
+class _OneMachine:
+    """Each process has a host, and so a link, of its own."""
+
+    token = None
+
+    def here(self, names: list[str]) -> list[str]:
+        return names
+
+    def beside(self, names: list[str]) -> list[str]:
+        return names
+
+
+class Loopback(_OneMachine):
     can_cut = False
 
     def __init__(self, names: list[str]) -> None:
@@ -43,7 +57,7 @@ class Loopback:
         return []
 
 
-class Routed:
+class Routed(_OneMachine):
     """For a process that runs under ISOLATE. It is the router, and so can always reach every host."""
 
     can_cut = True
@@ -108,8 +122,81 @@ class Routed:
                     tc -n {name} qdisc {verb} dev eth0 root {queue}
                 """)
 
-        on_both_ends("add", f"tbf rate {mbit_per_s}mbit burst 128k latency 100ms")
+        on_both_ends("add", _CAP.format(mbit_per_s))
         try:
             yield
         finally:
             on_both_ends("del")
+
+
+class Machines:
+    """One of several real machines, as root. Each sees to its own end of every link."""
+
+    can_cut = True
+    _CHAIN = "kvtarn-faults"
+    _INBOUND = "kvtarn-in"  # A device through which what arrives is passed, since only senders have queues.
+
+    def __init__(self, hosts: dict[str, str], own: str, token: str) -> None:
+        self.hosts, self.token, self._own = hosts, token, own
+        self._others = set(hosts.values()) - {own}
+        route = subprocess.check_output(["ip", "-json", "route", "get", min(self._others)])
+        self._device = json.loads(route)[0]["dev"]
+
+    def __enter__(self) -> "Machines":
+        self.__exit__()
+        _shell(f"iptables -w -N {self._CHAIN}; iptables -w -I INPUT -j {self._CHAIN}")
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        undo = f"iptables -w -D INPUT -j {self._CHAIN}; iptables -w -F {self._CHAIN}"
+        subprocess.run(f"{undo}; iptables -w -X {self._CHAIN}", shell=True, capture_output=True)
+        self._uncap()
+
+    def enter(self, name: str) -> list[str]:
+        return []
+
+    def here(self, names: list[str]) -> list[str]:
+        """Those of them that run on this machine."""
+        return [name for name in names if self.hosts[name] == self._own]
+
+    def beside(self, names: list[str]) -> list[str]:
+        """These, and all that share a machine with one."""
+        return [name for name, host in self.hosts.items() if host in map(self.hosts.get, names)]
+
+    @contextlib.contextmanager
+    def dropping(self, links: list[tuple[str | None, str | None]]):
+        senders = set()
+        for sender, receiver in links:
+            if receiver is None or self.here([receiver]):
+                senders |= self._others & {self.hosts[sender]} if sender else self._others
+
+        def rules(verb: str) -> None:
+            _shell("\n".join(f"iptables -w {verb} {self._CHAIN} -s {host} -j DROP" for host in senders))
+
+        rules("-A")
+        try:
+            yield
+        finally:
+            rules("-D")
+
+    @contextlib.contextmanager
+    def capped(self, names: list[str], mbit_per_s: int):
+        """Caps this machine's link if any are named."""
+        if names:
+            _shell(f"""
+                ip link add {self._INBOUND} up type ifb
+                tc qdisc add dev {self._INBOUND} root {_CAP.format(mbit_per_s)}
+                tc qdisc add dev {self._device} root {_CAP.format(mbit_per_s)}
+                tc qdisc add dev {self._device} ingress
+                tc filter add dev {self._device} ingress u32 match u32 0 0 \
+                    action mirred egress redirect dev {self._INBOUND}
+            """)
+        try:
+            yield
+        finally:
+            self._uncap()
+
+    def _uncap(self) -> None:
+        if Path("/sys/class/net", self._INBOUND).exists():
+            undo = f"tc qdisc del dev {self._device} ingress; tc qdisc del dev {self._device} root"
+            subprocess.run(f"{undo}; ip link del {self._INBOUND}", shell=True, capture_output=True)

@@ -12,7 +12,9 @@ ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
-LOSES_MEMORY = {"kill", "stop", "wipe", "rewind"}
+LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
+# With these, the metadata servers go on hearing every process.
+HEARD = {"rot", "torn", "slow", "strand", "split", "upgrade", "rollback"}
 
 Span = tuple[float, float]
 
@@ -55,17 +57,16 @@ class Outages:
             for target in fault.targets:
                 self._faults[target].append(fault)
         self._out = {
-            name: _lingering(
-                [(f.begin, f.end) for f in faults if f.kind not in ("rot", "torn", "slow", "strand")]
-            )
+            name: _lingering([(f.begin, f.end) for f in faults if f.kind not in HEARD])
             for name, faults in self._faults.items()
         }
         self._nodes = [name for name in self._faults if name.startswith("store")]
 
         # A client that stalls with no fault upon it shows that the machine is starved, servers included.
+        # Where there are several machines, each writes down its own stalls as faults.
         starved = [
             stall
-            for process in history.processes
+            for process in ([] if history.machines else history.processes)
             for stall in process.stalls
             if not any(
                 f.kind == "pause" and overlaps([stall], f.begin, f.end)
@@ -122,6 +123,10 @@ class Outages:
 
     def nodes_out(self, begin: float, end: float) -> set[str]:
         return {node for node in self._nodes if overlaps(self._out[node], begin, end)}
+
+    def nodes_out_of_reach(self, begin: float, end: float) -> set[str]:
+        """Of clients. Such a node need not be absent, so this explains a failed read and nothing else."""
+        return self.nodes_out(begin, end) | self.nodes_hit({"split"}, begin - RETURN_S, end)
 
     def nodes_hit(self, kinds: set[str], begin: float, end: float) -> set[str]:
         return {

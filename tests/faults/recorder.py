@@ -25,15 +25,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--name", required=True, help="what the fault log calls this client: client-...")
     parser.add_argument("--out", required=True, type=Path, help="the folder for the history")
     parser.add_argument("--prompts", type=float, default=10, help="new prompts a second, in the whole pool")
+    parser.add_argument("--movers", type=int, default=2, help="a client's threads; 0 for its default")
 
 
 class Recorder:
     """Threads may share it. Each line goes straight to the file, so a kill loses none."""
 
-    def __init__(self, address: str, name: str, folder: Path) -> None:
+    def __init__(self, address: str, name: str, folder: Path, movers: int = 2) -> None:
         token = os.environ.get("KVTARN_TOKEN")
+        threads = {"threads": movers} if movers else {}
         self._clients = {
-            namespace: kvtarn.Client(address, namespace, replicas, token=token, threads=2)
+            namespace: kvtarn.Client(address, namespace, replicas, token=token, **threads)
             for namespace, replicas in REPLICAS.items()
         }
         path = folder / f"{name}.{secrets.token_hex(4)}.history"

@@ -11,24 +11,26 @@ METAS = ["meta-a", "meta-b", "meta-c"]
 
 
 class Story:
-    """A history of one key with two replicas. Write 1 is stored at time 0, and a call takes 0.1 s."""
+    """A history of one key. Write 1 is stored at time 0, on the nodes `on`, and a call takes 0.1 s."""
 
-    def __init__(self) -> None:
+    def __init__(self, on: str = "a b", pieces: int = 1, namespace: str = "usual", key: str = "k") -> None:
+        self._layout = pieces, frozenset(f"store-{name}" for name in on.split())
+        self._namespace, self._key, self._digest = namespace, key, digest(namespace, key)
         self.process = Process("client-a")
         self.history = History(processes=[self.process])
         self.put(0, 1)
 
     def call(self, kind: str, time: float, result: object, took: float = 0.1, timeout: float = 5, **more):
-        keys = [] if kind == "clear" else ["k"]
+        keys = [] if kind == "clear" else [self._key]
         self.history.calls.append(
-            Call(self.process, kind, "usual", keys, timeout, time, time + took, [result], **more)
+            Call(self.process, kind, self._namespace, keys, timeout, time, time + took, [result], **more)
         )
         return self
 
     def put(self, time: float, write: int, result: str = "stored", took: float = 0.1, logged: bool = True):
         """A leader stores it just before the call ends, as an object with the number of the write."""
         if result == "stored" and logged:
-            self.history.stores.append(Store(time + took - 0.01, digest("usual", "k"), str(write)))
+            self.history.stores.append(Store(time + took - 0.01, self._digest, str(write), *self._layout))
         if result in ("stored", "unknown"):
             self._latest = write
         return self.call("publish", time, result, took, writes=[write])
@@ -42,7 +44,7 @@ class Story:
     def drop(self, time: float, reason: str, *nodes: str | None, write: int | None = None):
         """None stands for the object, which is that of the latest Put so far unless `write` names another."""
         name = str(write or self._latest)
-        self.history.drops += [Drop(time, digest("usual", "k"), node, reason, name) for node in nodes]
+        self.history.drops += [Drop(time, self._digest, node, reason, name) for node in nodes]
         return self
 
     def evict(self, time: float, write: int | None = None):
@@ -54,6 +56,16 @@ class Story:
     def fault(self, kind: str, begin: float, end: float, *targets: str):
         self.history.faults.append(Fault(kind, list(targets), begin, end))
         return self
+
+    def slow(self, mbit_per_s: float, *hosts: str, until: float = 30):
+        self.history.faults += [Fault("slow", [host], 1, until, mbit_per_s) for host in hosts]
+        return self
+
+    def crowd(self, time: float, readers: int, took: float = 4, **more):
+        """So many reads at once, and one more that times out."""
+        for _ in range(readers):
+            self.hit(time, took=took, **more)
+        return self.miss(10, "timeout", took=5)
 
     def stall(self, begin: float, end: float):
         self.process.stalls.append((begin, end))
@@ -84,7 +96,41 @@ def torn() -> Story:
     return Story().fault("kill", 1, 2, "store-a").fault("torn", 1, 4, "store-a")
 
 
+def in_pieces(**more) -> Story:
+    return Story("a b c d e", pieces=4, **more)
+
+
+def in_racks() -> Story:
+    return Story("a1 b1 c1 d1 e1", pieces=4)
+
+
+def large(on: str = "a", namespace: str = "single", **more) -> Story:
+    """In 5 s, a link of 80 Mbit/s carries eight of it to readers, and not nine."""
+    key = next(key for key in map(str, range(9999)) if 4.9e6 < size_of(key) < 5.2e6)
+    return Story(on, namespace=namespace, key=key, **more)
+
+
 ALLOWED = {
+    "two pieces away": in_pieces().fault("pause", 1, 5, "store-a", "store-e").miss(3).hit(20),
+    "a piece lost and another away": in_pieces()
+    .fault("kill", 1, 2, "store-a")
+    .drop(3, "lost", "store-a")
+    .fault("cut", 10, 15, "store-b")
+    .miss(12),
+    "a moved piece and another away": in_pieces()
+    .drop(1, "drained", "store-a")
+    .fault("cut", 10, 15, "store-b", "store-f")
+    .miss(12),
+    "two racks away": in_racks().fault("cut", 1, 5, "store-a1", "store-b1").miss(3),
+    "both holders split off": Story().fault("split", 1, 9, "store-a", "store-b").miss(3, "unavailable"),
+    "more than the only holder's link carries": large().slow(80, "store-a").crowd(10, 8),
+    "more than it carries behind earlier reads": large().slow(80, "store-a").crowd(9, 10),
+    "more than the reader's link carries": large("a b", "usual").slow(80, "client-a").crowd(10, 8),
+    "more than the last holder's link carries": large("a b", "usual")
+    .fault("pause", 1, 30, "store-b")
+    .slow(80, "store-a")
+    .crowd(10, 8),
+    "more than both holders' links carry": large("a b", "usual").slow(80, "store-a", "store-b").crowd(10, 17),
     "a new replica that is lost in a stop": Story()
     .fault("stop", 0.05, 2, "store-a")
     .drop(2.5, "lost", "store-a"),
@@ -116,7 +162,11 @@ ALLOWED = {
     .call("remove", 2.05, True)
     .hit(3, 2),
     "both holders away": Story().fault("pause", 1, 5, "store-a", "store-b").miss(3).hit(20),
-    "the last holder away": Story().drop(1, "evicted", "store-a").fault("cut", 2, 5, "store-b").miss(4),
+    "the last holder away": Story()
+    .fault("kill", 1, 2, "store-a")
+    .drop(3, "lost", "store-a")
+    .fault("cut", 10, 15, "store-b")
+    .miss(12),
     "both holders killed": Story().fault("kill", 1, 2, "store-a", "store-b").lose(3).miss(30).put(31, 2),
     "both away beyond the grace": Story().fault("cut", 1, 20, "store-a", "store-b").lose(15).miss(30),
     "everything killed": Story().fault("kill", 1, 2, *METAS, "store-a", "store-b").miss(60),
@@ -128,6 +178,53 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "one piece away": ("saved", in_pieces().fault("kill", 1, 5, "store-e").miss(3, "unavailable")),
+    "one piece's loss takes the rest": (
+        "saved",
+        in_pieces()
+        .fault("kill", 1, 2, "store-a")
+        .drop(3, "lost", "store-a", None)
+        .drop(4, "evicted", "store-b", "store-c")
+        .miss(9),
+    ),
+    "one piece away, and a node that had none": (
+        "saved",
+        in_pieces().fault("pause", 1, 5, "store-a", "store-f").miss(3),
+    ),
+    "one piece away, after another was evicted": (
+        "saved",
+        in_pieces().drop(1, "evicted", "store-a").fault("cut", 2, 5, "store-b").miss(4),
+    ),
+    "one rack away": ("saved", in_racks().fault("cut", 1, 5, "store-a1", "store-a2").miss(3)),
+    "stored without its parity": ("stored", Story("a b c d", pieces=4)),
+    "stored with two pieces in one rack": ("stored", Story("a1 a2 b1 c1 d1", pieces=4)),
+    "stored with both copies in one rack": ("stored", Story("a1 a2", namespace="double")),
+    "one holder split off": ("saved", Story().fault("split", 1, 9, "store-a").miss(3, "unavailable")),
+    "a node given up for being split off": (
+        "replicas",
+        Story().fault("split", 1, 20, "store-a").drop(15, "lost", "store-a"),
+    ),
+    "no more than the only holder's link carries": ("saved", large().slow(80, "store-a").crowd(10, 7)),
+    "a crowd that the link has had time for": ("saved", large().slow(80, "store-a").crowd(7, 11)),
+    "a crowd on a link that is capped no longer": (
+        "saved",
+        large().slow(80, "store-a", until=9).crowd(10, 20),
+    ),
+    "a crowd at a slow node that does not hold it": ("saved", large().slow(80, "store-b").crowd(10, 20)),
+    "a crowd at a slow node, with another holder well": (
+        "saved",
+        large("a b", "usual").slow(80, "store-a").crowd(10, 20),
+    ),
+    "a crowd at a slow node, whose piece the parity can stand in for": (
+        "saved",
+        large("a b c d e", "usual", pieces=4).slow(80, "store-a").crowd(10, 99),
+    ),
+    "no more than both holders' links carry": (
+        "saved",
+        large("a b", "usual").slow(80, "store-a", "store-b").crowd(10, 15),
+    ),
+    "another reader's slow link": ("saved", large().slow(80, "client-b").crowd(10, 20)),
+    "a false miss on a crowded link": ("saved", large().slow(80, "store-a").crowd(10, 20).miss(10, took=5)),
     "an old replica that is lost in a stop": (
         "kept",
         Story().fault("stop", 40, 41, "store-a").drop(42, "lost", "store-a"),

@@ -5,9 +5,9 @@ import math
 
 import numpy
 
-# Each namespace, and how many whole copies its objects get: None for the pool's default, which is pieces with parity,
+# Each namespace, and how many whole copies its objects get. None is the pool's default: pieces with parity,
 # or two copies of a small object. Only "brief" is cleared under load.
-REPLICAS = {"usual": None, "single": 1, "brief": 3}
+REPLICAS = {"usual": None, "single": 1, "double": 2, "brief": 3}
 SMALLEST = 8
 LARGEST = 6 << 20
 
@@ -19,7 +19,7 @@ def _number(*parts: object) -> int:
 def prompt(number: int) -> tuple[str, list[str]]:
     """A namespace, and one to six keys."""
     draw = _number(number)
-    namespace = ("single", "brief", *["usual"] * 6)[draw % 8]
+    namespace = ("single", "double", "brief", *["usual"] * 5)[draw % 8]
     return namespace, [f"{number}/{chunk}" for chunk in range(1 + draw // 8 % 6)]
 
 

@@ -45,7 +45,8 @@ void Confirmations::Held(const Key& key, ReplicaId replica) {
   // This answer needs no round of its own: a node hears of a publish only after one, so the entry is on every
   // in-sync copy, and that stays true whoever leads.
   if (const std::optional<Caller>& writer = found->second.writer) {
-    KVTARN_LOG(kDebug, "object stored", {"key", ToString(key)}, {"object", found->second.object.id});
+    KVTARN_LOG(kDebug, "object stored", {"key", ToString(key)}, {"object", found->second.object.id},
+               {"pieces", found->second.object.data_pieces}, {"nodes", NodesOf(key)});
     wire::PublishAnswer& answer = *tenure_.commons().outbox.To(writer->peer).add_publish_answers();
     answer.set_tag(writer->tag);
     answer.set_outcome(wire::PublishAnswer::STORED);
@@ -89,6 +90,15 @@ void Confirmations::GiveUp(const Key& key) {
   KVTARN_REACHED("publish_unconfirmed");
   ++tenure_.counters().publishes_unconfirmed;
   tenure_.Answer<wire::PublishAnswer>(*awaited.mapped().writer).set_outcome(wire::PublishAnswer::UNCONFIRMED);
+}
+
+std::string Confirmations::NodesOf(const Key& key) const {
+  std::string names;
+  if (const std::optional<Record> record = tenure_.index().Find(key)) {
+    for (const Replica& replica : record->replicas)
+      absl::StrAppend(&names, names.empty() ? "" : ",", tenure_.index().attachment(replica.slot).node);
+  }
+  return names;
 }
 
 }  // namespace kvtarn::meta

@@ -41,6 +41,7 @@ class Confirmations {
 
   void Tell(const Key& key, Awaited& awaited);
   void GiveUp(const Key& key);
+  std::string NodesOf(const Key& key) const;  // For the log.
 
   Tenure& tenure_;
   Attachments& attachments_;

@@ -1,0 +1,89 @@
+"""Everything that a run did with one key, and that the servers said of it."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from history import Call, Drop, History, Store, digest, rack_of
+from traffic import REPLICAS, size_of
+
+
+@dataclass
+class Key:
+    name: str
+    size: int
+    copies: int | None  # None is the pool's default.
+    clears: list[Call]
+    drops: list[Drop]
+    stores: list[Store]
+    puts: dict[int, tuple[Call, str]] = field(default_factory=dict)
+    hits: list[tuple[Call, int | str | bool]] = field(default_factory=list)
+    misses: list[tuple[Call, str | None]] = field(default_factory=list)
+    removes: list[Call] = field(default_factory=list)
+
+    def is_beyond_redundancy(self, failed: set[str]) -> bool:
+        """N copies outlive any N - 1 nodes, and the default any one. Both outlive a rack, unless N is 1."""
+        nodes = self.copies or 2
+        return len(failed) >= nodes and len(set(map(rack_of, failed))) >= min(nodes, 2)
+
+    def layouts(self, time: float) -> list[Store] | None:
+        """Where each object that it can have held by then was stored. None if the logs may lack one."""
+        if any(result == "unknown" and call.begin <= time for call, result in self.puts.values()):
+            return None
+        return [store for store in self.stores if store.time <= time] or None
+
+    def cannot_outlive(self, failed: set[str], time: float) -> bool:
+        """Whether the failure of these nodes can have left too little of it.
+
+        They must be beyond its redundancy. So must those of the nodes that it was stored on which have
+        either failed, or given their replica up for any reason, perhaps to one that has failed since.
+        """
+        if not self.is_beyond_redundancy(failed):
+            return False
+        if (layouts := self.layouts(time)) is None:
+            return True
+        return any(
+            self.is_beyond_redundancy(failed & store.nodes | self.left(store, time)) for store in layouts
+        )
+
+    def left(self, store: Store, time: float) -> set[str]:
+        """The nodes that had given up a replica of that object by then."""
+        return {d.node for d in self.drops if d.node and d.object == store.object and d.time <= time}
+
+
+def keys_of(history: History) -> dict[tuple[str, str], Key]:
+    """By namespace and name."""
+    drops, stores, clears, keys = defaultdict(list), defaultdict(list), defaultdict(list), {}
+    for drop in history.drops:
+        drops[drop.digest].append(drop)
+    for store in history.stores:
+        stores[store.digest].append(store)
+    for call in history.calls:
+        if call.kind == "clear":
+            clears[call.namespace].append(call)
+        for i, name in enumerate(call.keys):
+            if (call.namespace, name) not in keys:
+                logged_as = digest(call.namespace, name)
+                keys[call.namespace, name] = Key(
+                    f"{call.namespace} {name} ({logged_as})",
+                    size_of(name),
+                    REPLICAS[call.namespace],
+                    clears[call.namespace],
+                    drops[logged_as],
+                    stores[logged_as],
+                )
+            _file(call, i, keys[call.namespace, name])
+    return keys
+
+
+def _file(call: Call, i: int, key: Key) -> None:
+    """Adds to a key what the call says of it."""
+    if call.kind == "publish":
+        key.puts[call.writes[i]] = call, call.results[i] if call.results else "unknown"
+    elif call.kind == "remove":
+        key.removes.append(call)
+    elif call.results and call.results[i] is not None:
+        key.hits.append((call, call.results[i]))
+    elif call.results and i == call.results.index(None):
+        key.misses.append((call, call.stopped_by))
+    elif call.results and call.past_gaps:
+        key.misses.append((call, None))
