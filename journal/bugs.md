@@ -340,6 +340,11 @@ no cluster test used a token.
   - After the loss of every etcd disk, `up` announced a new pool and then failed, since the nodes refused the old pool's SSD folders. The
     guide said that they start empty. The test of that case had no SSD.
 
+- **The vLLM connector did not import on vLLM 0.35 and later, and could not serve hybrid models.** Qwen3-Next died at start-up, and Gemma 3
+  lost three quarters of its own cache. *Missed by* a suite that ran one version and one model. It now runs two versions and six models.
+- **A prefill server answered before its saves had landed,** so half of the hand-offs to a decoding server were partial. `wait_for_saves`
+  now holds the answer. *Missed by* the tests, which always waited for the pool's count of objects before they asked again.
+
 ## Tests and benchmarks
 
 Here the system was right. [promises-check.md](promises-check.md#tests-that-their-authors-replaced) says whether each corrected

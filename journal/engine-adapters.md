@@ -24,8 +24,8 @@ operator to get a wrong answer by doing nothing.
 
 The first plan had vLLM's scheduler derive each rank's namespace from the configuration. Its CPU attention code showed that
 this is not enough: it picks its kernel, and with it the arrangement inside a block, by whether the processor has AMX, and the
-configuration does not say. Each worker now hashes its ranks, layers, backend and hardware into a tag, hands it to the scheduler
-in vLLM's own handshake, and the tag ends every key.
+configuration does not say. Each worker now describes its layers, backend and hardware to the scheduler
+in vLLM's own handshake, and that goes into the namespace.
 
 ### Everything, less what is known to be harmless
 
@@ -44,19 +44,12 @@ The price is misses that nobody expected, so each server logs what its namespace
 thought of keeping that record in the pool, but it would be evicted first, as nobody reads it, and a server that only loads may not write.
 A value with no form that is the same in every process, such as a function, makes the server share nothing, and says so.
 
-## vLLM: staging memory, not its blocks
+## vLLM and SGLang
 
-Reading straight into vLLM's blocks saves a copy on a CPU, and is impossible on a GPU, so the path that we can test would not be
-the one that a fleet runs. It also needs blocks held for a save through preemption, scratch space for a chunk that begins inside
-a shared block, and cleaning up after a failed load. Staging needs none of that. Its cost is a copy inside the step, which has
-not been measured on a GPU; if it shows, the next step is a second stream.
+[engines-first-token.md](engines-first-token.md) has the connector's design: hybrid models, the mover, and when not to load. We use
+vLLM's block hashes and not our own chunk keys, because they already cover adapters, images and salts.
 
-We use vLLM's block hashes and not our own chunk keys, because they already cover adapters, images and salts.
-
-## Refusing, not half supporting
-
-SGLang's side pools and vLLM's hybrid caches each need their own rules for what a hit is. The adapters list the exact classes
-that they know to hold all the state, and refuse the rest, subclasses included.
+The adapters list the exact classes that they know to hold all the state, and refuse the rest, subclasses included.
 
 ## Wrong guesses, and what failed
 

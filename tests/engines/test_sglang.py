@@ -8,14 +8,21 @@ from array import array
 import pytest
 import torch
 from harness import PATIENCE_S, all_paused, all_stopped, wait_until
+from prometheus_client import REGISTRY
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, PoolName
+from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle
+from sglang.srt.mem_cache.device_pool_info import IndexKeyBufferInfo, IndexKeyLayout, MambaStateBufferInfo
+from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, PoolHitPolicy, PoolName, PoolTransfer
+from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
+from sglang.srt.mem_cache.pool_host.dsa import DSAIndexerPoolHost
+from sglang.srt.mem_cache.pool_host.group import HostPoolGroup, PoolEntry
+from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import AsymmetricMHATokenToKVPoolHost, MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.mem_cache.storage import StorageBackendFactory
-from sglang.srt.runtime_context import SpawnRanks, publish
+from sglang.srt.runtime_context import SpawnRanks, get_context, publish
 from sglang.srt.server_args import ServerArgs
 
 PAGE = 16
@@ -24,10 +31,10 @@ TOKENS = 4096
 SIZES = {"pin_memory": False, "device_capacity_tokens": TOKENS, "start_layer": 0, "end_layer": LAYERS}
 
 
-def device_pool(kind: str = "mha", dtype: torch.dtype = torch.bfloat16, **options):
+def device_pool(kind: str = "mha", dtype: torch.dtype = torch.bfloat16, heads: int = 2, **options):
     if kind == "mla":
         return MLATokenToKVPool(TOKENS, PAGE, dtype, 64, 16, LAYERS, "cpu", False)
-    return MHATokenToKVPool(TOKENS, PAGE, dtype, 2, 64, LAYERS, "cpu", False, **options)
+    return MHATokenToKVPool(TOKENS, PAGE, dtype, heads, 64, LAYERS, "cpu", False, **options)
 
 
 def host_pool(device, layout: str = "page_first", cls=MHATokenToKVPoolHost):
@@ -155,14 +162,125 @@ def test_every_rank_reads_the_latent_state_that_one_rank_wrote(extra):
     assert backend(host, extra, tp_rank=1).exists("key")
 
 
+def test_a_server_whose_weights_change_stops_using_the_pool(extra):
+    storage = backend(host_pool(device_pool()), extra)
+    storage.batch_set_v1(["old"], slots([0]))
+    get_context().override("an update", weight_version="2")
+    assert not storage.exists("old")
+    assert storage.batch_set_v1(["new"], slots([0])) == storage.batch_get_v1(["old"], slots([0])) == [False]
+
+
+def test_servers_with_different_numbers_of_ranks_share_pages_that_are_laid_out_by_head(extra):
+    extra["kvtarn"]["head_shards"] = 4
+    halves = [host_pool(device_pool(heads=2), "page_head") for _ in range(2)]
+    for rank, half in enumerate(halves):
+        assert backend(half, extra, tp_rank=rank).batch_set_v1(["a", "b"], slots([0, 1])) == [True, True]
+    whole = host_pool(device_pool(heads=4), "page_head")
+    assert backend(whole, extra, tp_size=1).batch_get_v1(["a", "b"], slots([0, 1])) == [True, True]
+    expected = torch.cat([half.kv_buffer[:, :2] for half in halves], dim=2)  # [K or V, page, head, ...]
+    assert torch.equal(whole.kv_buffer[:, :2].view(torch.uint8), expected.view(torch.uint8))
+
+
+def test_hits_misses_bytes_and_waits_are_among_the_engines_metrics(extra):
+    def values() -> list[float]:
+        series = [("lookups_total", {"outcome": outcome}) for outcome in ("whole", "miss")]
+        series += [("bytes_total", {"direction": direction}) for direction in ("stored", "loaded")]
+        series += [("wait_seconds_count", {"call": "load"})]
+        return [REGISTRY.get_sample_value(f"sglang:kvtarn_{name}", labels) or 0 for name, labels in series]
+
+    storage, before = backend(host_pool(device_pool()), extra, enable_storage_metrics=True), values()
+    storage.batch_set_v1(["a", "b"], slots([0, 1]))
+    assert storage.exists("a") and not storage.exists("c")
+    storage.batch_get_v1(["a"], slots([2]))
+    page_bytes = 2 * LAYERS * PAGE * 2 * 64 * 2
+    assert [now - old for now, old in zip(values(), before, strict=True)] == [
+        1,
+        1,
+        2 * page_bytes,
+        page_bytes,
+        1,
+    ]
+    stats = storage.get_stats()
+    assert (stats.backup_pgs, stats.prefetch_pgs) == ([2], [1])
+
+
 def test_what_it_cannot_store_in_full_is_refused(extra):
     host = host_pool(device_pool())
-    with pytest.raises(ValueError, match="in full: it has a side pool, mamba"):
-        backend(host, extra).register_mem_host_pool_v2(host, PoolName.MAMBA)
-    with pytest.raises(ValueError, match="in full: it has a host pool of type Asymmetric"):
-        backend(host_pool(device_pool(v_head_dim=32), cls=AsymmetricMHATokenToKVPoolHost), extra)
+    novel = type("Novel", (MHATokenToKVPoolHost,), {})
+    with pytest.raises(ValueError, match="in full: it has a host pool of type Novel"):
+        backend(host, extra).register_mem_host_pool_v2(host_pool(device_pool(), cls=novel), PoolName.SWA)
+    with pytest.raises(ValueError, match="in full: it has a MambaPoolHost whose pages cannot be addressed"):
+        backend(host, extra).register_mem_host_pool_v2(mamba_pool(torch.zeros(9, 4)), PoolName.MAMBA)
     with pytest.raises(ValueError, match="interface_v1"):
         backend(host, extra | {"interface_v1": 0})
+
+
+def scrambled(pool):
+    for buffer in pool.get_hybrid_pool_buffer():
+        buffer.view(torch.uint8).random_()
+    return pool
+
+
+def mamba_pool(*other_state: torch.Tensor):
+    states = MambaStateBufferInfo(
+        temporal=torch.zeros(3, 9, 2, 16, 16),
+        conv=(torch.zeros(3, 9, 96, 3, dtype=torch.bfloat16),),
+        extra_checkpoint_buffers=other_state,
+    )
+    return scrambled(MambaPoolHost(states, 2, 0, device_capacity=8, pin_memory=False, layout="page_first"))
+
+
+def indexer_pool():
+    layout = IndexKeyLayout.PAGED_FP8_KEYS_WITH_SCALES
+    buffers = tuple(torch.zeros(TOKENS // PAGE, layout.page_bytes(PAGE), dtype=torch.uint8) for _ in range(2))
+    pool = DSAIndexerPoolHost(
+        IndexKeyBufferInfo(page_size=PAGE, buffers=buffers, compress_ratio=1, key_layout=layout),
+        layer_mapping={0: 0, 1: 1},
+        target_device_layer_num=2,
+        num_host_pages=2 * TOKENS // PAGE,
+        transfer_page_size=PAGE,
+        layout="page_first",
+        buffer_device="cpu",
+        dtype=torch.bfloat16,
+        pin_memory=False,
+    )
+    return scrambled(pool)
+
+
+def test_keys_and_values_of_unequal_size_come_back(extra):
+    source, target = (
+        host_pool(device_pool(v_head_dim=32), cls=AsymmetricMHATokenToKVPoolHost) for _ in range(2)
+    )
+    assert backend(source, extra).batch_set_v1(["a"], slots([0])) == [True]
+    assert backend(target, extra).batch_get_v1(["a"], slots([3])) == [True]
+    for out_of, into in zip(source.get_hybrid_pool_buffer(), target.get_hybrid_pool_buffer(), strict=True):
+        assert torch.equal(into[slots([3])].view(torch.uint8), out_of[slots([0])].view(torch.uint8))
+
+
+def test_beside_latent_attention_ranks_share_an_indexer_and_not_a_recurrent_state(extra):
+    ranks = [backend(host_pool(device_pool("mla")), extra, tp_rank=rank) for rank in range(2)]
+    for storage in ranks:
+        storage.register_mem_host_pool_v2(indexer_pool(), PoolName.INDEXER)
+        storage.register_mem_host_pool_v2(mamba_pool(), PoolName.MAMBA)
+    index = PoolTransfer(PoolName.INDEXER, slots([0]), keys=["a"])
+    state = PoolTransfer(
+        PoolName.MAMBA, torch.tensor([0]), keys=["a"], hit_policy=PoolHitPolicy.TRAILING_PAGES
+    )
+    ranks[0].batch_set_v1(["a"], slots([0]))
+    ranks[0].batch_set_v2([index, state])
+    assert [storage.batch_exists_v2(["a"], [index]).kv_hit_pages for storage in ranks] == [1, 1]
+    assert [storage.batch_exists_v2(["a"], [index, state]).kv_hit_pages for storage in ranks] == [1, 0]
+
+
+def test_a_hit_ends_only_where_a_whole_window_does(extra):
+    storage, keys = backend(host_pool(device_pool()), extra), [f"page {n}" for n in range(10)]
+    storage.register_mem_host_pool_v2(host_pool(device_pool()), PoolName.SWA)
+    storage.batch_set_v1(keys[:9], slots(range(9)))
+    stored = [0, 3, 4, 5, 7, 9]
+    storage.batch_set_v2([PoolTransfer(PoolName.SWA, slots(stored), keys=[keys[n] for n in stored])])
+    window = PoolTransfer(PoolName.SWA, keys=["any", "two"], hit_policy=PoolHitPolicy.TRAILING_PAGES)
+    result = storage.batch_exists_v2(keys, [window])
+    assert (result.kv_hit_pages, result.restorable_prefix_pages) == (6, [1, 5, 6])
 
 
 class Scheduler:
@@ -194,6 +312,63 @@ class Scheduler:
         return fetched
 
 
+class HybridScheduler:
+    """Likewise a HybridCacheController, for a model with a window, a recurrent state and an indexer at
+    once."""
+
+    WINDOW_PAGES = 3
+
+    def __init__(self, extra: dict) -> None:
+        device = device_pool()
+        self.pools = {
+            PoolName.KV: host_pool(device),
+            PoolName.SWA: host_pool(device_pool()),
+            PoolName.MAMBA: mamba_pool(),
+            PoolName.INDEXER: indexer_pool(),
+        }
+        entries = [
+            PoolEntry(name, pool, device, int, name == PoolName.KV) for name, pool in self.pools.items()
+        ]
+        allocator = PagedTokenToKVPoolAllocator(TOKENS, PAGE, torch.bfloat16, "cpu", device, False)
+        options = {"storage_backend": "dynamic", "model_name": "model", "storage_backend_extra_config": extra}
+        world = torch.distributed.group.WORLD
+        self.controller = HybridCacheController(
+            allocator, HostPoolGroup(entries), PAGE, world, threading.Event(), **options
+        )
+
+    def side_transfers(self, hashes: list[str]) -> list[PoolTransfer]:
+        trailing = {"hit_policy": PoolHitPolicy.TRAILING_PAGES}
+        return [
+            PoolTransfer(
+                PoolName.SWA, slots(range(self.WINDOW_PAGES)), keys=hashes[-self.WINDOW_PAGES :], **trailing
+            ),
+            PoolTransfer(PoolName.MAMBA, torch.tensor([1]), keys=hashes[-1:], **trailing),
+            PoolTransfer(PoolName.INDEXER, indices_from_pool=PoolName.KV),
+        ]
+
+    def back_up(self, tokens: array) -> int:
+        hashes = self.controller.get_hash_str(tokens, None, page_size=PAGE)
+        self.controller.write_storage(
+            torch.arange(len(tokens)), tokens, hashes, [], self.side_transfers(hashes)
+        )
+        return self.controller.ack_backup_queue.get(timeout=PATIENCE_S).completed_tokens
+
+    def prefetch(self, tokens: array) -> int:
+        sides = self.side_transfers(["not yet known"] * self.WINDOW_PAGES)
+        self.controller.prefetch(CacheRequestHandle("request", 0), tokens, extra_pools=sides)
+        operation = self.controller.prefetch_hit_queue.get(timeout=PATIENCE_S)
+        operation.host_indices = torch.arange(operation.storage_hit_count)
+        self.controller.prefetch_buffer.put(operation)
+        while not self.controller.ack_prefetch_queue.get(timeout=PATIENCE_S).completed_req:
+            pass
+        return operation.storage_hit_count
+
+    def state(self, pages: int) -> list:
+        counts = {PoolName.KV: pages, PoolName.INDEXER: pages, PoolName.SWA: self.WINDOW_PAGES}
+        recurrent = self.pools[PoolName.MAMBA].get_data_page(1).tolist()
+        return [recurrent, *(contents(self.pools[name], range(count)) for name, count in counts.items())]
+
+
 @pytest.fixture
 def new_scheduler(monkeypatch):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
@@ -201,8 +376,8 @@ def new_scheduler(monkeypatch):
     torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
     made = []
 
-    def make(extra: dict) -> Scheduler:
-        made.append(Scheduler(extra))
+    def make(extra: dict, cls=Scheduler):
+        made.append(cls(extra))
         return made[-1]
 
     yield make
@@ -217,6 +392,20 @@ def test_one_controller_prefetches_what_another_backed_up(new_scheduler, extra):
     assert first.back_up(prompt[: 150 * PAGE]) == 150 * PAGE
     assert second.prefetch(prompt) == 150 * PAGE
     assert contents(second.host, range(150)) == contents(first.host, range(150))
+
+
+def test_a_hybrid_controller_prefetches_every_pool_up_to_the_last_checkpoint(new_scheduler, extra):
+    first, second = (new_scheduler(extra, HybridScheduler) for _ in range(2))
+    prompt = array("q", range(200 * PAGE))
+    assert first.back_up(prompt[: 150 * PAGE]) == 150 * PAGE
+    assert (
+        second.controller.storage_backend.batch_exists(first.controller.get_hash_str(prompt, None, PAGE))
+        == 150
+    )
+    assert second.state(150) != first.state(150)
+    assert second.prefetch(prompt) == 150 * PAGE
+    assert second.state(150) == first.state(150)
+    assert second.prefetch(prompt[: 149 * PAGE]) == 0
 
 
 @pytest.mark.parametrize("outage", [all_paused, all_stopped])

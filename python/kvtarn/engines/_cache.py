@@ -1,5 +1,6 @@
 """What the adapters share: their settings, and a view of the pool in which every failure is a miss."""
 
+import collections
 import dataclasses
 import logging
 import os
@@ -10,8 +11,11 @@ from typing import Any, Self
 
 from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, ReadResult, Rejected
 from kvtarn._keys import check_tenant
+from kvtarn.engines._metrics import Tally
 
 log = logging.getLogger("kvtarn")
+
+_SUCCESSES = ("found", "stored", "exists")
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -86,18 +90,54 @@ class Transfer:
 
     call: Call[Any]
     size: int
-    _judge: Callable[[Call[Any]], list[bool]]
-    _result: list[bool] | None = None
+    _judge: Callable[["Transfer"], list[str]]
+    cancelled: bool = False
+    _outcomes: list[str] | None = None
 
     def done(self) -> bool:
         return self.call.done()
 
+    def cancel(self) -> None:
+        """On return the buffers are the caller's again."""
+        self.cancelled = True
+        self.call.cancel()
+
+    def outcomes(self) -> list[str]:
+        """Waits, and gives a word for each key: "found" or a StopReason for a read, a PutResult for a
+        save."""
+        if self._outcomes is None:
+            outcomes = self._judge(self)
+            self._outcomes = outcomes + ["unavailable"] * (self.size - len(outcomes))
+        return self._outcomes
+
     def result(self) -> list[bool]:
         """Waits, and says for each key whether it was found, loaded or saved."""
-        if self._result is None:
-            succeeded = self._judge(self.call)
-            self._result = succeeded + [False] * (self.size - len(succeeded))
-        return self._result
+        return [outcome in _SUCCESSES for outcome in self.outcomes()]
+
+    def stopped_by(self) -> str | None:
+        """Waits, and says why the first key that failed did."""
+        return next((outcome for outcome in self.outcomes() if outcome not in _SUCCESSES), None)
+
+    def count_load(self, tally: Tally, sizes: Sequence[int]) -> None:
+        tally.add("loads", self.stopped_by() or "whole")
+        tally.add("bytes", "loaded", sum(n for n, loaded in zip(sizes, self.result(), strict=True) if loaded))
+
+    def count_saves(self, tally: Tally, sizes: Sequence[int]) -> None:
+        outcomes = self.outcomes()
+        for outcome, count in collections.Counter(outcomes).items():
+            tally.add("saved_objects", outcome, count)
+        tally.add(
+            "bytes", "stored", sum(n for n, put in zip(sizes, outcomes, strict=True) if put == "stored")
+        )
+
+
+def check_version(engine: str, version: str, tested: Sequence[str]) -> None:
+    """Engines change the meaning of their interfaces from one minor release to the next, and say nothing."""
+    if ".".join(version.split(".")[:2]) not in tested and os.environ.get("KVTARN_TRUST_VERSION") != version:
+        raise ValueError(
+            f"kvtarn was tested with {engine} {' and '.join(tested)}, and this is {version}. Upgrade kvtarn; "
+            f"or, once `./dev test engines` passes with this version, set KVTARN_TRUST_VERSION={version}"
+        )
 
 
 def leading(succeeded: Sequence[bool]) -> int:
@@ -133,9 +173,12 @@ class Cache:
     def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], *, past_gaps: bool = False) -> Transfer:
         return self._start(self._client.start_restore, [keys, buffers], past_gaps=past_gaps)
 
-    def save(self, keys: Sequence[Key], buffers: Sequence[Buffer]) -> Transfer:
-        """A key that someone else saved first counts as saved."""
-        return self._start(self._client.start_publish, [keys, buffers], guarded=False)
+    def save(self, keys: Sequence[Key], buffers: Sequence[Buffer], prefix: Sequence[Key] = ()) -> Transfer:
+        """`prefix` is the keys before these in the prompt. A key that someone else saved first counts as
+        saved."""
+        return self._start(
+            self._client.start_publish, [keys, buffers], guarded=False, prefix=prefix[-MAX_KEYS_PER_CALL:]
+        )
 
     def decline_to_clear(self) -> None:
         """Engines ask to clear their store when they sleep, pause or change role. This one is the fleet's."""
@@ -166,17 +209,18 @@ class Cache:
         # A call for no keys ends at once, and reaches the engine by the usual route.
         return Transfer(self._client.start_lookup([], completions=self._completions), size, lambda _: [])
 
-    def _judge(self, call: Call[Any]) -> list[bool]:
+    def _judge(self, transfer: Transfer) -> list[str]:
         try:
-            result = call.result()
+            result = transfer.call.result()
         except Rejected as error:
             self._complain(error)
             return []
         if not isinstance(result, ReadResult):
-            return [put.cached for put in result]
+            return [put.value for put in result]
         answered = any(result.found) or result.stopped_by not in ("timeout", "unavailable")
-        self._breaker.record(answered, time.monotonic())
-        return result.found
+        if not transfer.cancelled:
+            self._breaker.record(answered, time.monotonic())
+        return ["found" if found else result.stopped_by or "miss" for found in result.found]
 
     def _complain(self, error: Exception) -> None:
         if type(error) not in self._complaints:

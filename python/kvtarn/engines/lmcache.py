@@ -5,12 +5,14 @@ import hashlib
 import importlib.metadata
 import itertools
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
 from kvtarn import Call, Completions
 from kvtarn.engines import _identity
 from kvtarn.engines._cache import Cache, Settings, Transfer
+from kvtarn.engines._metrics import Exported
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -18,6 +20,15 @@ class LMCacheSettings(Settings):
     # LMCache's keys name the model and the rank, and it tells a plug-in nothing else about the engine. So the
     # operator gives the engine's version and its whole command line, and any difference separates servers.
     engine: str
+
+
+@dataclasses.dataclass
+class _Batch:
+    number: int
+    call: str  # "lookup", "load" or "save".
+    sizes: list[int]
+    transfer: Transfer
+    began: float = dataclasses.field(default_factory=time.monotonic)
 
 
 class KvtarnConnector:
@@ -31,42 +42,51 @@ class KvtarnConnector:
         self._cache = Cache(settings, namespace, self._completions)
         self._lock = threading.Lock()
         self._ids = itertools.count()
-        self._batches: dict[Call[Any], tuple[int, Transfer, bool]] = {}
+        self._batches: dict[Call[Any], _Batch] = {}
+        self._tally = Exported("lmcache_kvtarn_")
 
     def event_fd(self) -> int:
         return self._completions.fileno()
 
     def submit_batch_exists(self, keys: list[str]) -> int:
-        # LMCache throws away the answers of a lookup that is not "ok", so a miss must not make it so.
-        return self._submit(lambda: self._cache.lookup(_short(keys)), always_ok=True)
+        return self._submit("lookup", [], lambda: self._cache.lookup(_short(keys)))
 
     def submit_batch_get(self, keys: list[str], buffers: list[memoryview]) -> int:
         # A batch interleaves ranks and groups, so it is not a prefix.
-        return self._submit(lambda: self._cache.load(_short(keys), buffers, past_gaps=True))
+        return self._submit("load", buffers, lambda: self._cache.load(_short(keys), buffers, past_gaps=True))
 
     def submit_batch_set(self, keys: list[str], buffers: list[memoryview]) -> int:
-        return self._submit(lambda: self._cache.save(_short(keys), buffers))
+        return self._submit("save", buffers, lambda: self._cache.save(_short(keys), buffers))
 
     def drain_completions(self) -> list[tuple[int, bool, str, list[bool]]]:
         """For each batch that has ended: its id, whether it is ok, why not, and the result for each key."""
         with self._lock:
             ended = [self._batches.pop(call) for call in self._completions.drain()]
         completions = []
-        for batch_id, transfer, always_ok in ended:
-            results = transfer.result()
-            ok = always_ok or all(results)
-            completions.append((batch_id, ok, "" if ok else f"{results.count(False)} keys failed", results))
+        for batch in ended:
+            self._count(batch)
+            # LMCache throws away the answers of a lookup that is not "ok", so a miss must not make it so.
+            failure = None if batch.call == "lookup" else batch.transfer.stopped_by()
+            completions.append((batch.number, failure is None, failure or "", batch.transfer.result()))
         return completions
 
     def close(self) -> None:
         self._cache.close()
 
-    def _submit(self, start: Callable[[], Transfer], *, always_ok: bool = False) -> int:
+    def _submit(self, call: str, buffers: list[memoryview], start: Callable[[], Transfer]) -> int:
         with self._lock:
-            transfer = start()
-            batch_id = next(self._ids)
-            self._batches[transfer.call] = (batch_id, transfer, always_ok)
-        return batch_id
+            batch = _Batch(next(self._ids), call, [buffer.nbytes for buffer in buffers], start())
+            self._batches[batch.transfer.call] = batch
+        return batch.number
+
+    def _count(self, batch: _Batch) -> None:
+        self._tally.add("wait_seconds", batch.call, time.monotonic() - batch.began)
+        if batch.call == "lookup":
+            self._tally.add("lookups", batch.transfer.stopped_by() or "whole")
+        elif batch.call == "load":
+            batch.transfer.count_load(self._tally, batch.sizes)
+        else:
+            batch.transfer.count_saves(self._tally, batch.sizes)
 
 
 def _short(keys: list[str]) -> list[bytes]:

@@ -1,46 +1,77 @@
 """What the scheduler and the workers tell each other."""
 
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
+    KVConnectorWorkerMetadata,
 )
 
-
-@dataclass(frozen=True)
-class Geometry:
-    """A chunk is a whole number of vLLM's blocks. Each worker stores its part of a chunk as one object."""
-
-    block_tokens: int
-    chunk_blocks: int
-    hash_tokens: int  # How many tokens each of a request's block hashes adds.
-
-    @property
-    def chunk_tokens(self) -> int:
-        return self.block_tokens * self.chunk_blocks
+from kvtarn.engines._paged import Chunk
 
 
 @dataclass
-class WorkerTag(KVConnectorHandshakeMetadata):
-    """Names a worker's part of the state. A key is a chunk's hash and then this."""
+class Share(KVConnectorHandshakeMetadata):
+    """A worker's share of the state, which it reports at start-up. The lists have an entry for each group."""
 
-    tag: bytes
+    # A key is a chunk's name and then a tag. Workers that hold the same state give it the same tags.
+    tags: list[list[bytes]]
+    block_bytes: list[int]
     facts: dict[str, str]
 
 
 @dataclass
-class Chunk:
-    hash: bytes
-    blocks: list[int]
-    # Which of the chunk's blocks comes first in `blocks`. A load may want only part of a chunk.
-    offset: int = 0
+class PlannedLoad:
+    request: str | None  # None for a probe.
+    chunks: list[Chunk]
+    recompute_s: float | None
+
+
+@dataclass
+class PlannedSave:
+    number: int
+    request: str
+    chunks: list[Chunk]
+    prefix: list[bytes]
+
+
+@dataclass
+class Prefill:
+    """The prompts' tokens in one step, and how many tokens came before each of them, on average."""
+
+    tokens: int
+    context: float
 
 
 @dataclass
 class Plan(KVConnectorMetadata):
-    """The transfers to start in one step: for each request, its chunks in prompt order."""
+    """What the workers do in one step."""
 
     namespace: str
-    loads: dict[str, list[Chunk]]
-    saves: list[list[Chunk]]
+    loads: list[PlannedLoad] = field(default_factory=list)
+    saves: list[PlannedSave] = field(default_factory=list)
+    # The requests whose saves must have ended before the step does.
+    awaited: set[str] = field(default_factory=set)
+    # The engine is short of blocks, so saves must not wait in theirs.
+    short_of_blocks: bool = False
+    prefill: Prefill | None = None  # If the step is to be timed.
+
+
+@dataclass
+class Report(KVConnectorWorkerMetadata):
+    """What the workers have done and measured since their last report."""
+
+    # For each save, how many workers have let go of its blocks.
+    released: Counter[int] = field(default_factory=Counter)
+    # For each load: the seconds for each byte, and whether the load was too slow to finish.
+    load_speeds: list[tuple[float, bool]] = field(default_factory=list)
+    step_times: list[tuple[Prefill, float]] = field(default_factory=list)
+
+    def aggregate(self, other: "Report") -> "Report":
+        return Report(
+            self.released + other.released,
+            self.load_speeds + other.load_speeds,
+            self.step_times + other.step_times,
+        )

@@ -1,0 +1,218 @@
+"""SGLang's calls. They come from its prefetch and backup threads, and may wait."""
+
+import dataclasses
+import threading
+import time
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+import sglang
+import torch
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorage,
+    HiCacheStorageConfig,
+    PoolHitPolicy,
+    PoolName,
+    PoolTransfer,
+    PoolTransferResult,
+)
+from sglang.srt.observability.metrics_collector import StorageMetrics
+from sglang.srt.runtime_context import get_context, get_model, get_serving
+
+from kvtarn import MAX_KEYS_PER_CALL
+from kvtarn.engines import _identity
+from kvtarn.engines._cache import Cache, Settings, Transfer, leading, log
+from kvtarn.engines._metrics import Exported
+from kvtarn.engines.sglang._pages import Pages, refuse
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class SGLangSettings(Settings):
+    """docs/sglang.md describes it."""
+
+    head_shards: int | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.head_shards is not None and (type(self.head_shards) is not int or self.head_shards < 1):
+            raise ValueError("kvtarn: head_shards must be a whole number, at least 1")
+
+
+class KvtarnStorage(HiCacheStorage):
+    """Moves pages straight between the pool and SGLang's host memory."""
+
+    rank_keyed_mha_drafts = True
+
+    def __init__(self, storage_config: HiCacheStorageConfig, _factory_arguments: Any = None) -> None:
+        extra = storage_config.extra_config or {}
+        if not extra.get("interface_v1"):
+            raise ValueError('kvtarn: add "interface_v1": 1 to --hicache-storage-backend-extra-config')
+        if storage_config.unified_suffixes or storage_config.unified_pool_plans:
+            raise ValueError("kvtarn: the unified key scheme is not supported")
+        self._config = storage_config
+        self._settings = SGLangSettings.parse(extra.get("kvtarn", {}))
+        self._pages: dict[str, Pages] = {}
+        self._cache: Cache | None = None
+        self._weights = _current_weights()
+        self._tally = Exported("sglang:kvtarn_")
+        self._stats_lock = threading.Lock()
+        self._stats = StorageMetrics()
+
+    def register_mem_pool_host(self, mem_pool_host: Any) -> None:
+        super().register_mem_pool_host(mem_pool_host)
+        self.register_mem_host_pool_v2(mem_pool_host, PoolName.KV)
+        self._cache = Cache(self._settings, self._namespace())
+
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        if host_pool_name == PoolName.KV and host_pool is not self.mem_pool_host:
+            refuse("two different pools of the name kv")
+        name = str(host_pool_name)
+        self._pages[name] = Pages(name, host_pool, self._config, self._settings.head_shards)
+
+    # Lookups.
+
+    def exists(self, key: str) -> bool:
+        return self.batch_exists([key]) == 1
+
+    def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
+        return self.batch_exists_v2(keys).kv_hit_pages
+
+    def batch_exists_v2(
+        self, keys: list[str], pool_transfers: list[PoolTransfer] | None = None, extra_info: Any = None
+    ) -> PoolTransferResult:
+        """The lengths of prefix, in pages, after which every pool has what it needs."""
+        transfers, began = pool_transfers or [], time.monotonic()
+        if self._weights_changed():
+            return PoolTransferResult(0, {}, [])
+        lookups = {}
+        for name in dict.fromkeys([PoolName.KV, *(transfer.name for transfer in transfers)]):
+            all_keys = self._pages[name].keys(keys)
+            batches = range(0, len(all_keys), MAX_KEYS_PER_CALL)
+            lookups[name] = [self._cache.lookup(all_keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
+        found = {
+            name: self._pages[name].by_page([key for lookup in some for key in lookup.result()])
+            for name, some in lookups.items()
+        }
+
+        hits = {PoolName.KV: leading(found[PoolName.KV])}
+        restorable = range(1, hits[PoolName.KV] + 1)
+        for transfer in transfers:
+            own = _restorable(transfer, found[transfer.name][: hits[PoolName.KV]])
+            hits[transfer.name] = max(own, default=0)
+            restorable = [pages for pages in restorable if pages in own]
+        hit = max(restorable, default=0)
+
+        outcomes = {outcome for some in lookups.values() for lookup in some for outcome in lookup.outcomes()}
+        reason = min(
+            outcomes - {"found", "miss"}, default="no_checkpoint" if hit < hits[PoolName.KV] else "miss"
+        )
+        self._tally.add("lookups", "whole" if hit == len(keys) else reason)
+        self._tally.add("wait_seconds", "lookup", time.monotonic() - began)
+        return PoolTransferResult(hit, hits, list(restorable))
+
+    # Loads and saves. The first version of the interface is for the main pool, and the second for the others.
+
+    def batch_get_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
+        return self.batch_get_v2([PoolTransfer(PoolName.KV, host_indices, keys=keys)])[PoolName.KV]
+
+    def batch_set_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
+        return self.batch_set_v2([PoolTransfer(PoolName.KV, host_indices, keys=keys)], extra_info)[
+            PoolName.KV
+        ]
+
+    def batch_get_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
+        return self._move(transfers, self._cache.load, "load")
+
+    def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
+        prefix = self._pages[PoolName.KV].keys(getattr(extra_info, "prefix_keys", None) or [])
+        return self._move(transfers, lambda keys, objects: self._cache.save(keys, objects, prefix), "save")
+
+    def _move(
+        self, transfers: list[PoolTransfer], start: Callable[..., Transfer], call: str
+    ) -> dict[str, list[bool]]:
+        results: dict[str, list[bool]] = {transfer.name: [] for transfer in transfers}
+        began, started = time.monotonic(), []
+        for transfer in filter(lambda transfer: transfer.keys, transfers):
+            pages = self._pages[transfer.name]
+            keys, objects = pages.keys(transfer.keys), pages.objects(transfer.host_indices)
+            if len(keys) != len(objects) or self._weights_changed():
+                results[transfer.name] += [False] * len(transfer.keys)
+            else:
+                started.append((transfer.name, pages, start(keys, objects)))
+
+        moved_pages = moved_bytes = 0
+        for name, pages, moving in started:
+            results[name] += (succeeded := pages.by_page(moving.result()))
+            count = moving.count_load if call == "load" else moving.count_saves
+            count(self._tally, [pages.object_bytes] * moving.size)
+            moved_pages += sum(succeeded)
+            moved_bytes += sum(moving.result()) * pages.object_bytes
+        seconds = time.monotonic() - began
+        self._tally.add("wait_seconds", call, seconds)
+        if self._config.enable_storage_metrics and moved_pages:
+            kind = "prefetch" if call == "load" else "backup"
+            with self._stats_lock:
+                getattr(self._stats, f"{kind}_pgs").append(moved_pages)
+                getattr(self._stats, f"{kind}_bandwidth").append(moved_bytes / (1 << 30) / seconds)
+        return results
+
+    def get_stats(self) -> StorageMetrics:
+        with self._stats_lock:
+            stats, self._stats = self._stats, StorageMetrics()
+        return stats
+
+    def clear(self) -> None:
+        self._cache.decline_to_clear()
+
+    def close(self) -> None:
+        if self._cache is not None:
+            self._cache.close()
+
+    def _copying_interface(self, *arguments: Any, **options: Any) -> NoReturn:
+        raise NotImplementedError("SGLang does not use these calls when interface_v1 is set")
+
+    get = set = batch_get = batch_set = _copying_interface
+
+    def _weights_changed(self) -> bool:
+        if self._weights is not None and self._weights != _current_weights():
+            log.error(
+                "kvtarn: the weights have changed, so the pool is not used. Restart with a new revision"
+            )
+            self._weights = None
+        return self._weights is None
+
+    def _namespace(self) -> str:
+        """SGLang's keys hash the tokens and little else."""
+        config, pool = self._config, self.mem_pool_host
+        server = get_context().resolved_server_args_dict()
+        settings = {
+            "version": sglang.__version__,
+            "args": {name: value for name, value in server.items() if value is not None},
+            "env": _identity.environment("SGLANG_", "SGL_"),
+            "rank": [config.pp_rank, config.attn_cp_rank, config.dcp_rank],
+            "ranks": [config.pp_size, config.attn_cp_size, config.dcp_size],
+            "layers": [pool.start_layer, pool.end_layer],
+            "pages": self._pages[PoolName.KV].description,
+        }
+        if server["load_format"] == "dummy":
+            settings["weights_seed"] = [server["random_seed"], config.tp_size]
+        facts = _identity.facts_of(settings, _identity.harmless(__package__, self._settings))
+        return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
+
+
+def _current_weights() -> tuple[Any, ...]:
+    return get_model().model_path, get_serving().weight_version
+
+
+def _restorable(transfer: PoolTransfer, found: list[bool]) -> set[int]:
+    """The lengths of prefix after which one pool has what it needs."""
+    if transfer.hit_policy == PoolHitPolicy.ALL_PAGES:
+        return set(range(1, leading(found) + 1))
+    if transfer.hit_policy != PoolHitPolicy.TRAILING_PAGES:
+        return set()
+    window, run, lengths = max(1, len(transfer.keys or ())), 0, set()
+    for length, page in enumerate(found, 1):
+        run = run + 1 if page else 0
+        if run >= min(window, length):
+            lengths.add(length)
+    return lengths

@@ -1,0 +1,196 @@
+"""vLLM makes one connector in its scheduler, which looks prompts up and plans transfers (_planner), and one
+in each worker, which carries them out (_worker). This class only routes vLLM's calls to those halves."""
+
+from typing import Any
+
+import torch
+from prometheus_client import Counter, Histogram
+from vllm.config import VllmConfig
+from vllm.distributed import get_pp_group, get_tp_group
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorRole,
+    KVConnectorTransferResults,
+    SupportsHMA,
+)
+from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks
+from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.kv_cache_interface import KVCacheConfig
+from vllm.v1.outputs import KVConnectorOutput
+from vllm.v1.request import Request
+
+from kvtarn.engines._cache import Cache
+from kvtarn.engines._metrics import Observations, Series, Tally
+from kvtarn.engines.vllm._layout import Layout, groups_of
+from kvtarn.engines.vllm._plan import Plan, Report, Share
+from kvtarn.engines.vllm._planner import Planner
+from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
+from kvtarn.engines.vllm._worker import Worker
+
+
+class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
+    def __init__(
+        self, vllm_config: VllmConfig, role: KVConnectorRole, kv_cache_config: KVCacheConfig
+    ) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        self._settings = VllmSettings.parse(self._kv_transfer_config.kv_connector_extra_config)
+        self._groups = groups_of(kv_cache_config)
+        check_supported(vllm_config, self._groups)
+        self._tally = Tally()
+        self._cache: Cache | None = None
+        self._worker: Worker | None = None
+
+    @property
+    def requires_kv_delivery(self) -> bool:
+        return False  # A save that is lost is only a later miss.
+
+    def shutdown(self) -> None:
+        for half in (self._cache, self._worker):
+            if half is not None:
+                half.close()
+
+    # In the scheduler.
+
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Share]) -> None:
+        shares = [share for _, share in sorted(metadata.items())]
+        manager, config = self._kv_cache_manager, self._kv_transfer_config
+        layout = Layout(
+            self._groups,
+            manager.coordinator.single_type_managers,
+            self._settings.chunk_tokens,
+            manager.block_pool.hash_block_size,
+        )
+        self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
+        roles = {"loads": config.is_kv_consumer, "saves": config.is_kv_producer}
+        self._planner = Planner(
+            self._settings, self._cache, self._tally, layout, shares, manager.block_pool, **roles
+        )
+
+    def on_new_request(self, request: Request) -> None:
+        self._planner.visit(request)
+
+    def get_num_new_matched_tokens(
+        self, request: Request, num_computed_tokens: int
+    ) -> tuple[int | None, bool]:
+        tokens = self._planner.tokens_to_load(request, num_computed_tokens)
+        return tokens, bool(tokens)
+
+    def update_state_after_alloc(
+        self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
+    ) -> None:
+        self._planner.admit(request, blocks.get_block_ids(), num_external_tokens)
+
+    def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Plan:
+        return self._planner.plan_step(scheduler_output)
+
+    def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
+        self._planner.hear(
+            connector_output.kv_connector_worker_meta or Report(),
+            connector_output.finished_recving or set(),
+            self._vllm_config.parallel_config.pipeline_parallel_size,
+        )
+
+    def has_pending_push_work(self) -> bool:
+        """Keeps an idle engine stepping, and a pause waiting, until the workers have let go of every
+        block."""
+        return self._planner.holds_blocks()
+
+    def request_finished(self, request: Request, block_ids: Any) -> tuple[bool, None]:
+        self._planner.forget(request)
+        return False, None
+
+    request_finished_all_groups = request_finished
+
+    def reset_cache(self) -> bool:
+        self._cache.decline_to_clear()
+        return True
+
+    # In each worker.
+
+    def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
+        self._worker = Worker(
+            self._settings,
+            self._vllm_config,
+            self._tally,
+            self._groups,
+            kv_caches,
+            blocks=self._kv_cache_config.num_blocks,
+            stage=get_pp_group().rank_in_group,
+            rank=get_tp_group().rank_in_group,
+        )
+
+    def get_handshake_metadata(self) -> Share:
+        return self._worker.share
+
+    def bind_connector_metadata(self, connector_metadata: Plan) -> None:
+        super().bind_connector_metadata(connector_metadata)
+        self._worker.begin_step(connector_metadata)
+
+    def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
+        """vLLM calls this after the step's forward pass. Loads began before it, to run alongside."""
+
+    def wait_for_layer_load(self, layer_name: str) -> None:
+        """A request runs only once its whole load has ended."""
+
+    def save_kv_layer(
+        self, layer_name: str, kv_layer: torch.Tensor, attn_metadata: Any, **kwargs: Any
+    ) -> None:
+        """An object holds all of a group's layers, so saves wait for the end of the step."""
+
+    def wait_for_save(self) -> None:
+        self._worker.end_step(self._get_connector_metadata())
+
+    def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
+        ended, failed = self._worker.take_loads()
+        return KVConnectorTransferResults(finished_recving=ended, failed_recving=failed)
+
+    def get_block_ids_with_load_errors(self) -> set[int]:
+        return self._worker.take_failed_blocks()
+
+    def build_connector_worker_meta(self) -> Report | None:
+        return self._worker.take_report()
+
+    # Metrics, from both halves.
+
+    def get_kv_connector_stats(self) -> KVConnectorStats | None:
+        observations = self._tally.take()
+        return _Stats(observations) if observations else None
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: Observations | None = None) -> KVConnectorStats:
+        # A copy, because vLLM's log adds to it what the Prometheus series must count only once.
+        return _Stats().aggregate(_Stats(data or {}))
+
+    @classmethod
+    def build_prom_metrics(cls, *arguments: Any) -> KVConnectorPromMetrics:
+        return _PromMetrics(*arguments)
+
+
+class _Stats(KVConnectorStats):
+    def reset(self) -> None:
+        self.data = {}
+
+    def is_empty(self) -> bool:
+        return not self.data
+
+    def aggregate(self, other: KVConnectorStats) -> KVConnectorStats:
+        for key, amounts in other.data.items():
+            self.data.setdefault(key, []).extend(amounts)
+        return self
+
+    def reduce(self) -> dict[str, float]:
+        """For vLLM's log: the totals, and the longest waits."""
+        return {
+            key: round(max(amounts), 4) if key.startswith("wait") else sum(amounts)
+            for key, amounts in sorted(self.data.items())
+        }
+
+
+class _PromMetrics(KVConnectorPromMetrics):
+    def __init__(self, config: VllmConfig, types: dict[type, type], labels: list[str], values: Any) -> None:
+        super().__init__(config, types, labels, values)
+        self._series = Series("vllm:kvtarn_", types[Counter], types[Histogram], labels)
+
+    def observe(self, transfer_stats_data: Observations, engine_idx: int = 0) -> None:
+        self._series.record(transfer_stats_data, *self.per_engine_labelvalues[engine_idx])

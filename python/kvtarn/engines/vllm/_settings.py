@@ -1,0 +1,69 @@
+"""Start-up: the connector's settings, the settings of vLLM that it refuses, and its namespace."""
+
+import dataclasses
+
+import vllm
+from vllm.config import VllmConfig
+
+from kvtarn.engines import _identity
+from kvtarn.engines._cache import Settings
+from kvtarn.engines.vllm._layout import Group, Keeps, Layout, refuse
+from kvtarn.engines.vllm._plan import Share
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class VllmSettings(Settings):
+    """docs/vllm.md describes each."""
+
+    chunk_tokens: int = 256
+    head_shards: int = 8
+    staging_mib: int = 1024
+    always_load: bool = False
+    wait_for_saves: bool = False
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        for name in ("chunk_tokens", "head_shards", "staging_mib"):
+            if type(getattr(self, name)) is not int or getattr(self, name) < 1:
+                raise ValueError(f"kvtarn: {name} must be a whole number, at least 1")
+        for name in ("always_load", "wait_for_saves"):
+            if type(getattr(self, name)) is not bool:
+                raise ValueError(f"kvtarn: {name} must be true or false")
+
+
+def check_supported(config: VllmConfig, groups: list[Group]) -> None:
+    if config.kv_transfer_config.kv_load_failure_policy != "recompute":
+        raise ValueError(
+            'kvtarn: add "kv_load_failure_policy": "recompute", or an eviction would fail a request'
+        )
+    if not config.cache_config.prefix_caching_hash_algo.startswith("sha256"):
+        raise ValueError("kvtarn: use --prefix-caching-hash-algo sha256; a collision would be a wrong answer")
+    if config.weight_transfer_config is not None:
+        raise ValueError("kvtarn: a server whose weights change in place would restore old weights' state")
+    cache, parallel = config.cache_config, config.parallel_config
+    keeps_states = cache.enable_prefix_caching and getattr(cache, "mamba_cache_mode", "align") == "align"
+    if any(group.keeps is Keeps.STATE for group in groups) and not keeps_states:
+        raise ValueError("kvtarn: add --enable-prefix-caching, or vLLM keeps no recurrent state to save")
+    if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
+        refuse("context parallelism")
+    if config.attention_config.use_non_causal:
+        refuse("attention that is not causal")
+
+
+def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:
+    everything = {field.name: getattr(config, field.name) for field in dataclasses.fields(config)} | {
+        "version": vllm.__version__,
+        "env": _identity.environment("VLLM_", "PYTHONHASHSEED"),
+        # The rest of its section is harmless. In 0.32 the CPU's own RoPE kernel gets latent attention wrong.
+        "custom_ops": set(config.compilation_config.custom_ops),
+        "chunk_tokens": layout.chunk_tokens,
+        "hash_tokens": layout.hash_tokens,
+        "groups": [f"{group.keeps.name} in blocks of {group.block_tokens}" for group in layout.groups],
+    }
+    if config.load_config.load_format == "dummy":
+        everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
+    facts = _identity.facts_of(everything, _identity.harmless(__package__, settings))
+    # However many workers there are, they make the same facts if they agree.
+    for name in {name for share in shares for name in share.facts}:
+        facts[f"workers.{name}"] = " | ".join(sorted({str(share.facts.get(name)) for share in shares}))
+    return _identity.namespace(settings, "vllm", config.model_config.model, facts)

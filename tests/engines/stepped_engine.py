@@ -1,0 +1,82 @@
+"""vLLM's engine inside this process, a step at a time, so that its steps can be counted and timed."""
+
+import contextlib
+import itertools
+import os
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from unittest import mock
+
+import vllm
+from vllm_server import ENVIRONMENT
+
+
+@dataclass
+class FirstToken:
+    steps: int
+    seconds: float
+    cached_tokens: int
+    token: int
+
+
+class SteppedEngine(contextlib.AbstractContextManager):
+    def __init__(self, model: Path, connector: dict | None, threads: int = 1, **options) -> None:
+        variables = {"OMP_NUM_THREADS": str(threads)}
+        options = {"max_model_len": 2048, "kv_cache_memory_bytes": 64 << 20, "dtype": "float32"} | options
+        arguments = vllm.EngineArgs(
+            model=str(model),
+            enforce_eager=True,
+            async_scheduling=False,
+            kv_transfer_config=connector and vllm.config.KVTransferConfig(**connector),
+            **options,
+        )
+        with mock.patch.dict(os.environ, {"VLLM_ENABLE_V1_MULTIPROCESSING": "0"} | ENVIRONMENT | variables):
+            self._engine = vllm.LLMEngine.from_engine_args(arguments)
+        self.scheduler = self._engine.engine_core.engine_core.scheduler
+        self._names = map(str, itertools.count())
+        self._steps = 0
+        self._added: dict[str, tuple[int, float]] = {}
+        self._answered: dict[str, FirstToken] = {}
+
+    def __exit__(self, *exception) -> None:
+        self._engine.engine_core.shutdown()
+
+    def add(self, prompt: list[int]) -> str:
+        name = next(self._names)
+        self._added[name] = (self._steps, time.perf_counter())
+        self._engine.add_request(
+            name, {"prompt_token_ids": prompt}, vllm.SamplingParams(temperature=0, max_tokens=1)
+        )
+        return name
+
+    def abort(self, name: str) -> None:
+        self._engine.abort_request([name])
+
+    def step(self) -> None:
+        outputs = self._engine.step()
+        self._steps += 1
+        for output in outputs:
+            steps, began = self._added.pop(output.request_id)
+            self._answered[output.request_id] = FirstToken(
+                self._steps - steps,
+                time.perf_counter() - began,
+                output.num_cached_tokens,
+                output.outputs[0].token_ids[0],
+            )
+        if not outputs:
+            time.sleep(0.001)  # As the server does.
+
+    def finish(self, name: str) -> FirstToken:
+        while name not in self._answered:
+            self.step()
+        return self._answered.pop(name)
+
+    def ask(self, prompt: list[int]) -> FirstToken:
+        return self.finish(self.add(prompt))
+
+    def forget(self) -> None:
+        """Runs until it is idle, and empties its own cache."""
+        while self.scheduler.has_requests():
+            self.step()
+        assert self._engine.reset_prefix_cache()
