@@ -161,6 +161,26 @@ def test_a_short_load_passes_long_ones_that_fill_the_ring(new_engine, valved):
     assert torch.equal(engine.contents(range(68, 200)), engine.contents([*range(64), *range(68)]))
 
 
+@pytest.mark.parametrize(("stall_s", "asking"), [(PATIENCE_S, {"short"}), (0.01, {"short", "long"})])
+def test_a_long_load_asks_for_nothing_before_a_shorter_one_has_or_has_stalled(
+    new_engine, valved, monkeypatch, stall_s, asking
+):
+    monkeypatch.setattr(Loader, "STALL_S", stall_s)
+    pool, valve = valved
+    engine = new_engine(pool=pool)
+    engine.save("long", range(100))
+    engine.save("short", range(32))
+    valve.hold(received=0)
+    engine.start_load("short", range(100, 132))
+    engine.start_load("long", range(132, 232))
+    wait_until(
+        lambda: len(engine.loader._loads) == 2 and len(engine.loader._reads) >= 2 * len(asking), "both began"
+    )
+    assert {read.load.request for read in engine.loader._reads} == asking
+    valve.release()
+    assert sorted(engine.loaded(2)) == [("long", "whole", 25), ("short", "whole", 8)]
+
+
 def test_a_load_that_falls_behind_recomputing_is_given_up(new_engine, valved):
     pool, valve = valved
     engine = new_engine(pool=pool)

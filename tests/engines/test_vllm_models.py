@@ -12,7 +12,7 @@ from vllm_server import CHUNK, Answer, Server, connector, new_prompt, running
 
 TP2 = "--tensor-parallel-size=2"
 # On a CPU, vLLM cannot compute latent attention in several steps, and its own RoPE kernel gets it wrong.
-MLA = (TP2, "--max-num-batched-tokens=2048", '--compilation-config={"custom_ops": ["none"]}')
+MLA = ("--max-num-batched-tokens=2048", '--compilation-config={"custom_ops": ["none"]}')
 # On a CPU, vLLM 0.32 forgets the block size that it chose, and then seldom stops where a state can be kept.
 BLOCKS = ("--block-size=384",)
 
@@ -39,7 +39,8 @@ CASES = {
     # Three chunks of 384 tokens, and one state for each of three groups.
     "qwen3_next": Case("qwen3_next", "bfloat16", 4, 3 * 2 + 3, 1152, BLOCKS, BLOCKS),
     # Both ranks hold all the state, and it is stored once.
-    "deepseek_on_two_ranks": Case("deepseek_v2", "float32", 1, 5, 1280, MLA, MLA),
+    "deepseek_on_two_ranks": Case("deepseek_v2", "float32", 1, 5, 1280, (*MLA, TP2), (*MLA, TP2)),
+    "deepseek_from_one_rank_to_two": Case("deepseek_v2", "float32", 1, 5, 1280, MLA, (*MLA, TP2)),
 }
 
 

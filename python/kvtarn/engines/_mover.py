@@ -85,6 +85,7 @@ class Load:
     asked: int = 0
     total_bytes: int = 0
     bytes_left: int = 0
+    advanced: float = 0  # When it last asked for a chunk, or placed one.
     served_s: float = 0  # How long it has been first in line.
     outcome: str | None = None  # "whole", or why not.
 
@@ -119,6 +120,7 @@ class Loader(_Thread[Load, LoadResult]):
     # would take, or some seconds if that is more, since even a fast pool may hesitate.
     LAG_SHARE = 0.05
     LAG_S = 0.1
+    STALL_S = 0.25
 
     def __init__(self, cache: Cache, ring: Ring, tally: Tally, patience_s: float) -> None:
         self._patience_s = patience_s
@@ -164,8 +166,8 @@ class Loader(_Thread[Load, LoadResult]):
         return (0, load.began) if self._clock - load.began > self._patience_s else (1, load.bytes_left)
 
     def _ask(self) -> None:
-        """A load has at most two calls of a quarter of the ring, so one that stalls leaves room for
-        others."""
+        """A load has at most two calls, of a quarter of the ring each, so one that stalls leaves room for
+        others. Unless it has stalled, those wait until it has asked for all that it needs."""
         free, batch = self._ring.free, max(1, self._ring.slots // 4)
         for load in sorted(self._loads, key=self._rank):
             while load.asked < len(load.chunks) and load.asked - load.placed <= batch:
@@ -180,6 +182,9 @@ class Loader(_Thread[Load, LoadResult]):
                     waiting.append((slot, len(keys)))
                 self._reads.append(_Read(load, self._cache.load(keys, buffers), waiting))
                 load.asked += len(chunks)
+                load.advanced = self._clock
+            if load.asked < len(load.chunks) and self._clock - load.advanced < self.STALL_S:
+                return
 
     def _place_next(self, load: Load) -> bool:
         read = next((read for read in self._reads if read.load is load), None)
@@ -195,6 +200,7 @@ class Loader(_Thread[Load, LoadResult]):
         if chunk.blocks:
             self._ring.empty(slot, chunk)
         load.placed += 1
+        load.advanced = self._clock
         load.bytes_left -= self._ring.size_of(chunk)
         self._arrived_bytes += self._ring.size_of(chunk)
         self._ring.free.append(read.waiting.popleft()[0])

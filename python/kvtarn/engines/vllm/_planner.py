@@ -37,6 +37,7 @@ class _Visit:
     asked: list[Part]
     lookups: list[Transfer]
     began: float = field(default_factory=time.monotonic)
+    waited_from: float | None = None  # When the scheduler first wanted the lookup's answer.
     # The parts that the pool has, or has been offered, for every worker. None until the lookup has ended.
     in_pool: set[Part] | None = None
     outcome: str = "miss"  # What ended the hit.
@@ -153,6 +154,7 @@ class Planner:
     def _is_answered(self, visit: _Visit) -> bool:
         if visit.in_pool is not None:
             return True
+        visit.waited_from = visit.waited_from or time.monotonic()
         for lookup in visit.lookups:
             lookup.call.wait_ready(1, visit.began + _LOOKUP_GRACE_S - time.monotonic())
             if not lookup.done():
@@ -162,7 +164,7 @@ class Planner:
         trouble = {outcome for lookup in visit.lookups for outcome in lookup.outcomes()} - {"found", "miss"}
         visit.outcome = min(trouble, default="miss")
         if visit.lookups:
-            self._tally.add("wait_seconds", "lookup", time.monotonic() - visit.began)
+            self._tally.add("wait_seconds", "lookup", time.monotonic() - visit.waited_from)
         return True
 
     def _find_hit(self, visit: _Visit) -> int:
