@@ -3,17 +3,18 @@
 import os
 from pathlib import Path
 
-from kvtarn.engines._paged import BlockGroup
+from kvtarn.engines._paged import Ring
 from kvtarn.engines.vllm import KvtarnConnector
 
 __all__ = ["KvtarnConnector"]
-_gather = BlockGroup.gather
+_fill = Ring.fill
 
 
-def _gather_badly(self, chunk, into):
-    _gather(self, chunk, into)
+def _fill_badly(self, slot, chunk):
+    _fill(self, slot, chunk)
     if Path(os.environ["DAMAGED_GROUP"]).read_text() == str(chunk.group):
-        into.fill_(0x40)  # About 3, as a float of any width.
+        for one in self.objects(chunk, slot):
+            one[:] = b"\x40" * len(one)  # About 3, as a float of any width.
 
 
-BlockGroup.gather = _gather_badly
+Ring.fill = _fill_badly

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +32,10 @@ class SteppedEngine(contextlib.AbstractContextManager):
             kv_transfer_config=connector and vllm.config.KVTransferConfig(**connector),
             **options,
         )
+        # vLLM 0.32 reads the __dict__ of everything in every module, which llvmlite's library takes for a
+        # symbol. Its own workers have not imported that by then, but another test in this process may have.
+        if llvmlite := sys.modules.get("llvmlite.binding.ffi"):
+            llvmlite.lib._fntab["__dict__"] = {}
         with mock.patch.dict(os.environ, {"VLLM_ENABLE_V1_MULTIPROCESSING": "0"} | ENVIRONMENT | variables):
             self._engine = vllm.LLMEngine.from_engine_args(arguments)
         self.scheduler = self._engine.engine_core.engine_core.scheduler

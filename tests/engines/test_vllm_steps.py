@@ -1,6 +1,8 @@
 """What the connector decides, step by step, and what it refuses."""
 
 import dataclasses
+import logging
+import re
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -10,7 +12,7 @@ import restore_prefix as example
 import tiny_models
 import torch
 from harness import all_paused, wait_until
-from kvtarn.engines._paged import BlockGroup, Chunk
+from kvtarn.engines._paged import BlockGroup, Chunk, Ring
 from kvtarn.engines.vllm._costs import Costs
 from kvtarn.engines.vllm._layout import groups_of
 from kvtarn.engines.vllm._worker import shards_of
@@ -81,6 +83,14 @@ class TestSteps:
         engine.forget()  # Which fails if any block is in use.
         assert not planner._visits and not planner._loading
 
+    def test_the_key_in_the_log_is_one_that_explain_knows(self, engine, planner, shared_pool, caplog):
+        with caplog.at_level(logging.DEBUG, "kvtarn"):
+            saved(engine, "explained")
+        (key,) = re.findall(r"the first key of request \S+ is (\w+)", caplog.text)
+        assert planner._cache.namespace.startswith("default/")
+        explained = shared_pool.run("explain", "--hex", key, "--namespace", planner._cache.namespace)
+        assert "It is published" in explained.stdout
+
 
 def test_the_first_load_does_not_count_unless_it_was_given_up():
     costs = Costs()
@@ -141,8 +151,9 @@ def test_a_sparse_indexer_is_stored_with_its_layer_and_once_for_all_ranks():
     layers = [torch.randint(99, (4, 1, 1, 64, spec.head_size)).to(spec.dtype) for spec in specs * 2]
     group = BlockGroup(layers, [b""])
     assert group.block_bytes == 2 * sum(spec.page_size_bytes for spec in specs)
-    group.gather(Chunk(b"", 0, 1, [0]), stored := torch.empty(group.block_bytes, dtype=torch.uint8))
-    group.scatter(Chunk(b"", 0, 1, [3]), stored)
+    ring = Ring([group], torch.device("cpu"), group.block_bytes, 0)
+    ring.fill(0, Chunk(b"", 0, 1, [0]))
+    ring.empty(0, Chunk(b"", 0, 1, [3]))
     assert all(torch.equal(layer[3], layer[0]) for layer in layers)
 
 
