@@ -1,10 +1,9 @@
 #include "node/host_memory.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_split.h>
-
-#include <absl/strings/str_cat.h>
 
 #include <fstream>
 #include <optional>
