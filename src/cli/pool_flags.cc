@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <boost/algorithm/hex.hpp>
+
 #include "base/files.h"
 #include "base/namespaces.h"
 #include "base/status.h"
@@ -87,7 +89,7 @@ absl::Status Resolve(KeyFlags& key) {
     return absl::InvalidArgumentError("--namespace takes one name, of 1 to 512 bytes, and not a pattern");
   if (key.hex && !IsHex(key.bytes))
     return absl::InvalidArgumentError("with --hex, KEY must be two hexadecimal digits for each byte");
-  if (key.hex) key.bytes = absl::HexStringToBytes(key.bytes);
+  if (key.hex) key.bytes = boost::algorithm::unhex(key.bytes);
   if (key.bytes.empty() || key.bytes.size() > kMaxKeyBytes)
     return absl::InvalidArgumentError(absl::StrCat("a key is 1 to ", kMaxKeyBytes, " bytes long"));
   return absl::OkStatus();
