@@ -33,12 +33,17 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
 
   if (cursor >> kPhaseShift <= kGhosts) {
     // The position is an id without its two lowest bits, so a few ghosts may be sent twice.
-    auto ghost = ghosts_.lower_bound(ReplicaId{position << 2});
-    for (; ghost != ghosts_.end() && room > 0; ++ghost, --room) {
-      Encode(now, SetGhost{ghost->first, ghost->second}, entries);
+    // They are those of the last second or so of evictions, and few enough to go through for each part.
+    std::vector<ReplicaId> unsent;
+    for (const auto& [replica, ghost] : ghosts_) {
+      if (replica >= ReplicaId{position << 2}) unsent.push_back(replica);
     }
-    if (ghost != ghosts_.end()) {
-      cursor = CursorAt(kGhosts, Raw(ghost->first) >> 2);
+    std::ranges::partial_sort(unsent, unsent.begin() + std::min<size_t>(room + 1, unsent.size()));
+    auto next = unsent.begin();
+    for (; next != unsent.end() && room > 0; ++next, --room)
+      Encode(now, SetGhost{*next, ghosts_.at(*next)}, entries);
+    if (next != unsent.end()) {
+      cursor = CursorAt(kGhosts, Raw(*next) >> 2);
       return true;
     }
     position = 0;

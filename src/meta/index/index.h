@@ -2,8 +2,8 @@
 // times on this server's clock.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <optional>
 #include <string>
@@ -41,7 +41,8 @@ class Index {
   // How many records list the attachment.
   uint32_t RecordsAt(Slot slot) const { return records_at_[Raw(slot)]; }
 
-  const absl::btree_map<ReplicaId, Ghost>& ghosts() const { return ghosts_; }
+  // In an order that differs from process to process.
+  const absl::flat_hash_map<ReplicaId, Ghost>& ghosts() const { return ghosts_; }
 
   // Nothing until a leader has logged it.
   std::optional<Instant> grace_until() const { return grace_until_; }
@@ -68,7 +69,7 @@ class Index {
   LeaseCensus census_;
   std::vector<Attachment> attachments_;
   std::vector<uint32_t> records_at_;
-  absl::btree_map<ReplicaId, Ghost> ghosts_;
+  absl::flat_hash_map<ReplicaId, Ghost> ghosts_;
   absl::btree_set<std::pair<Instant, ReplicaId>> fading_;  // The ghosts that are not condemned.
   std::optional<Instant> grace_until_;
   Birth horizon_;

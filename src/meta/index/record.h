@@ -30,7 +30,8 @@ struct Replica {
   bool operator==(const Replica&) const = default;
 };
 
-using Replicas = absl::InlinedVector<Replica, 6>;
+// Five pieces, each in both tiers, need no allocation.
+using Replicas = absl::InlinedVector<Replica, 10>;
 
 // Stands for "never" among a record's times.
 inline constexpr Instant kLongAgo = Instant{} - 24h * 365 * 20;

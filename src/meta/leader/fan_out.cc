@@ -20,6 +20,8 @@ constexpr uint64_t kMostBytesPerSecond = 625'000'000;
 constexpr Duration kMemory = 1s;
 constexpr int kChildrenPerSource = 2;
 constexpr size_t kMaxHotObjects = 4096;
+// A reader is sent to the least busy of so many sources. The next reader compares the next ones.
+constexpr size_t kSourcesCompared = 16;
 
 Duration TimeToSend(const Node& node, const Object& object) {
   const uint64_t measured = node.stats.link().bytes_per_s();
@@ -82,16 +84,18 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, wire::Loo
     if (!answer.locations(i).local())
       wanted.push_back(object.PieceOf(ReplicaId{answer.locations(i).replica()}));
   }
+  const std::optional<NodeId> local = tenure_.fleet().Find(request.local_node());
   for (const uint32_t piece : wanted) {
-    Refresh(trees[piece], record);
-    if (!trees[piece].sources.empty()) Send(trees[piece], object, request, answer);
+    Tree& tree = trees[piece];
+    tree.tenant = request.tenant();
+    tree.next_to_compare += kSourcesCompared;
+    if (!IsFreshFor(tree, record, local)) Refresh(tree, record);
+    if (!tree.sources.empty()) Send(tree, object, local, answer);
   }
 }
 
 // Puts the source that the reader is to use ahead of the other locations of its piece.
-void FanOut::Send(Tree& tree, const Object& object, const wire::Lookup& request, wire::LookupAnswer& answer) {
-  tree.tenant = request.tenant();
-  const std::optional<NodeId> local = tenure_.fleet().Find(request.local_node());
+void FanOut::Send(Tree& tree, const Object& object, std::optional<NodeId> local, wire::LookupAnswer& answer) {
   const std::optional<size_t> at_home = local ? SourceAt(tree, object, *local) : std::nullopt;
   const size_t chosen = at_home ? *at_home : SourceAnywhere(tree, object);
   Source& source = tree.sources[chosen];
@@ -162,6 +166,49 @@ void FanOut::Alternate(Demand& demand, const Record& record, wire::LookupAnswer&
   demand.last_choice = ReplicaId{answer.locations(0).replica()};
 }
 
+bool FanOut::IsUsable(const Source& source) const {
+  const Slot slot = source.replica.slot;
+  return attachments_.IsReachable(slot) && attachments_.IdOf(slot) == source.attachment;
+}
+
+uint64_t FanOut::SumOfReachable(const Record& record) const {
+  uint64_t sum = 0;
+  for (const Replica& replica : record.replicas)
+    sum += attachments_.IsReachable(replica.slot) ? Raw(replica.id) : 0;
+  return sum;
+}
+
+bool FanOut::IsFreshFor(Tree& tree, const Record& record, std::optional<NodeId> local) const {
+  const std::vector<Source>& sources = tree.sources;
+  if (sources.empty() || tree.replicas_seen != SumOfReachable(record)) return false;
+  if (const auto at_home = local ? tree.by_node.find(*local) : tree.by_node.end();
+      at_home != tree.by_node.end())
+    return IsUsable(sources[at_home->second]);
+
+  const bool has_room = tree.first_with_room < sources.size();
+  if (has_room && !IsUsable(sources[tree.first_with_room])) return false;
+  if (has_room && local && CanCopyTo(*local, record.object, tree.tenant)) return true;
+  for (size_t i = 0; i < std::min(kSourcesCompared, sources.size()); ++i) {
+    if (!IsUsable(sources[(tree.next_to_compare + i) % sources.size()])) return false;
+  }
+  return true;
+}
+
+void FanOut::Reindex(Tree& tree) const {
+  tree.by_node.clear();
+  for (uint32_t i = 0; i < tree.sources.size(); ++i)
+    tree.by_node.try_emplace(attachments_.NodeIdOf(tree.sources[i].replica.slot), i);
+  tree.first_with_room = 0;
+  SkipFullSources(tree);
+}
+
+void FanOut::SkipFullSources(Tree& tree) {
+  while (tree.first_with_room < tree.sources.size() &&
+         tree.sources[tree.first_with_room].children >= kChildrenPerSource) {
+    ++tree.first_with_room;
+  }
+}
+
 // Leaves the sources that can be read now: the best replica of each holder, and the copies.
 void FanOut::Refresh(Tree& tree, const Record& record) const {
   const auto is_best = [&](const Replica& replica) {
@@ -172,9 +219,7 @@ void FanOut::Refresh(Tree& tree, const Record& record) const {
            std::ranges::none_of(record.replicas, better);
   };
   std::erase_if(tree.sources, [&](const Source& source) {
-    const Slot slot = source.replica.slot;
-    return !attachments_.IsReachable(slot) || attachments_.IdOf(slot) != source.attachment ||
-           (!source.is_copy() && !is_best(source.replica));
+    return !IsUsable(source) || (!source.is_copy() && !is_best(source.replica));
   });
   for (const Replica& replica : record.replicas) {
     const auto is_it = [&](const Source& source) { return source.replica.id == replica.id; };
@@ -183,10 +228,12 @@ void FanOut::Refresh(Tree& tree, const Record& record) const {
     // It has a reader already, or there would be no tree.
     tree.sources.insert(tree.sources.begin(), {replica, attachments_.IdOf(replica.slot), {}, 1});
   }
+  tree.replicas_seen = SumOfReachable(record);
+  Reindex(tree);
 }
 
 // A copy never changes its source, so all below a failed one fail too. The fault may as well be its parent's.
-void FanOut::Prune(Tree& tree, ReplicaId failed) {
+void FanOut::Prune(Tree& tree, ReplicaId failed) const {
   const auto id_of = [](const Source& source) { return source.replica.id; };
   const auto top = std::ranges::find(tree.sources, failed, id_of);
   if (top == tree.sources.end()) return;
@@ -200,12 +247,11 @@ void FanOut::Prune(Tree& tree, ReplicaId failed) {
   std::erase_if(tree.sources, [&](const Source& source) {
     return source.is_copy() && (source.replica.id == parent || branch.contains(source.replica.id));
   });
+  Reindex(tree);
 }
 
 std::optional<size_t> FanOut::SourceAt(Tree& tree, const Object& object, NodeId local) {
-  for (size_t i = 0; i < tree.sources.size(); ++i) {
-    if (attachments_.NodeIdOf(tree.sources[i].replica.slot) == local) return i;
-  }
+  if (const auto found = tree.by_node.find(local); found != tree.by_node.end()) return found->second;
   return CanCopyTo(local, object, tree.tenant) ? std::optional(Grow(tree, object, local)) : std::nullopt;
 }
 
@@ -216,18 +262,18 @@ size_t FanOut::SourceAnywhere(Tree& tree, const Object& object) {
   Node& node = NodeOf(tree.sources[best]);
   const Duration excess = LoadOf(node, tenure_.now()) - std::max(kTolerableWait, TimeToSend(node, object));
   if (excess <= 0s) return best;
-  // No holder passes this test, being at least as busy as the best.
+
   const auto anywhere = static_cast<GroupId>(tenure_.commons().random.Next());
   const auto target = tenure_.commons().placement.Choose(object, anywhere, {}, [&](NodeId id) {
-    return 2 * LoadOf(tenure_.fleet()[id], tenure_.now()) < excess && CanCopyTo(id, object, tree.tenant);
+    return 2 * LoadOf(tenure_.fleet()[id], tenure_.now()) < excess && !tree.by_node.contains(id) &&
+           CanCopyTo(id, object, tree.tenant);
   });
   return target ? Grow(tree, object, *target) : best;
 }
 
 size_t FanOut::Grow(Tree& tree, const Object& object, NodeId target) {
-  const auto has_room = [](const Source& source) { return source.children < kChildrenPerSource; };
-  const auto roomy = std::ranges::find_if(tree.sources, has_room);
-  Source& parent = roomy != tree.sources.end() ? *roomy : tree.sources[LeastBusy(tree)];
+  const bool has_room = tree.first_with_room < tree.sources.size();
+  Source& parent = tree.sources[has_room ? tree.first_with_room : LeastBusy(tree)];
   ++parent.children;
   parent.used = tenure_.now();
   Charge(NodeOf(parent), object, tenure_.now());
@@ -243,12 +289,20 @@ size_t FanOut::Grow(Tree& tree, const Object& object, NodeId target) {
   ++tenure_.counters().fan_out_copies;
 
   tree.sources.push_back({copy, attachments_.IdOf(slot), parent.replica.id});
+  tree.by_node.try_emplace(target, tree.sources.size() - 1);
+  SkipFullSources(tree);
   return tree.sources.size() - 1;
 }
 
 size_t FanOut::LeastBusy(const Tree& tree) const {
-  const auto load = [&](const Source& source) { return LoadOf(NodeOf(source), tenure_.now()); };
-  return std::ranges::min_element(tree.sources, {}, load) - tree.sources.begin();
+  const size_t count = tree.sources.size();
+  const auto load = [&](size_t i) { return std::pair(LoadOf(NodeOf(tree.sources[i]), tenure_.now()), i); };
+  size_t best = tree.next_to_compare % count;
+  for (size_t i = 1; i < std::min(kSourcesCompared, count); ++i) {
+    const size_t rival = (tree.next_to_compare + i) % count;
+    if (load(rival) < load(best)) best = rival;
+  }
+  return best;
 }
 
 bool FanOut::CanCopyTo(NodeId id, const Object& object, uint64_t tenant) const {
@@ -269,8 +323,8 @@ Instant FanOut::Poll() {
   const Duration idle = tenure_.timing().fan_out_idle;
   for (auto it = hot_.begin(); it != hot_.end();) {
     for (Tree& tree : it->second.trees) {
-      std::erase_if(tree.sources,
-                    [&](const Source& source) { return source.is_copy() && now - source.used >= idle; });
+      const auto unused = [&](const Source& source) { return source.is_copy() && now - source.used >= idle; };
+      if (std::erase_if(tree.sources, unused) > 0) Reindex(tree);
     }
     // It outlasts its copies, since their readers may take long to find that one has failed.
     it = now - it->second.demand.busy_until >= tenure_.timing().max_lease ? hot_.erase(it) : std::next(it);

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <vector>
@@ -56,6 +57,12 @@ class FanOut {
     uint32_t piece = 0;
     std::vector<Source> sources;  // Each comes after its parent.
     uint64_t tenant = 0;          // Of its latest reader, who is charged for any copy that it causes.
+    // A tree may have a source on every node, so these spare a lookup from going through them all. Reindex
+    // makes the first two afresh.
+    absl::flat_hash_map<NodeId, uint32_t> by_node;
+    uint32_t first_with_room = 0;  // None before it can feed another copy.
+    uint32_t next_to_compare = 0;
+    uint64_t replicas_seen = 0;  // The sum of the ids of those that were reachable at the last Refresh.
   };
   struct HotObject {
     Demand demand;
@@ -67,9 +74,15 @@ class FanOut {
   // Returns whether its placement group is, and by the object's own readers.
   bool CountInGroup(Demand& demand, const Record& record);
   void Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const;
-  void Send(Tree& tree, const Object& object, const wire::Lookup& request, wire::LookupAnswer& answer);
+  void Send(Tree& tree, const Object& object, std::optional<NodeId> local, wire::LookupAnswer& answer);
   void Refresh(Tree& tree, const Record& record) const;
-  static void Prune(Tree& tree, ReplicaId failed);
+  void Prune(Tree& tree, ReplicaId failed) const;
+  void Reindex(Tree& tree) const;
+  static void SkipFullSources(Tree& tree);
+  bool IsUsable(const Source& source) const;
+  // Whether the sources that this reader may be given, or have its copy fed by, are as the tree believes.
+  bool IsFreshFor(Tree& tree, const Record& record, std::optional<NodeId> local) const;
+  uint64_t SumOfReachable(const Record& record) const;
 
   // Each returns an index into the tree's sources.
   std::optional<size_t> SourceAt(Tree& tree, const Object& object, NodeId local);

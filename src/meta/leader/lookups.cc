@@ -15,7 +15,7 @@ struct Candidate {
   bool local;
 };
 
-using Candidates = absl::InlinedVector<Candidate, 6>;
+using Candidates = absl::InlinedVector<Candidate, 10>;
 
 // The replicas to name, the best first: one from each node, since a reader that turns away from a node gains
 // nothing from its other tier, and of an object in pieces one of each piece.

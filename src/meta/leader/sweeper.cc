@@ -5,7 +5,7 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr uint32_t kRowsPerStep = 4'096;
+constexpr uint32_t kRowsPerStep = 1'024;
 constexpr uint32_t kChangesPerStep = 64;
 
 }  // namespace
