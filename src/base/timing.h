@@ -30,6 +30,12 @@ struct Timing {
   // longer than Guarded(max_lease).
   Duration grace = 12s;
 
+  // A node is unhurried if what leaves its memory has been idle for this long. A heartbeat's delay then costs
+  // it under a hundredth of its memory, so what is routine waits for the next one, and shares its frames:
+  // the node's evictions and changes of tier, and the leaders' FREEs. Writers likewise let their publishes
+  // wait for one another. A large pool's metadata servers could not take a frame for each.
+  Duration unhurried_age = 25s;
+
   // The copies of a shard hear from each other this often, and act after this much silence (R9), or up to
   // three times as much on a congested network.
   Duration copy_heartbeat = 30ms;

@@ -53,7 +53,7 @@ Instant PublishCall::Advance(Instant now) {
   Instant wake = streams_.empty() ? kNever : now + timing().resend / 2;
   wake = std::min(wake, search_.Poll(now));
   for (size_t i = ended_puts_; i < puts_.size(); ++i) {
-    wake = std::min(wake, puts_[i].Poll(now, advancing));
+    wake = std::min(wake, puts_[i].Poll(now, advancing, deadline() - timing().claim_term));
     if (i == ended_puts_ && puts_[i].result()) ++ended_puts_;
   }
 

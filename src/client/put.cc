@@ -33,7 +33,7 @@ Put::Put(Context& context, const HashedKey& key, uint32_t depth, const std::opti
       size_bytes_(SizeOf(bytes_)),
       wake_(std::move(wake)) {}
 
-Instant Put::Poll(Instant now, bool advancing) {
+Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
   if (phase_ == Phase::kResting) {
     if (!group_) return kNever;
     if (now < due_at_) return due_at_;
@@ -41,6 +41,10 @@ Instant Put::Poll(Instant now, bool advancing) {
     attempt_ = context_.random.Next() | 1;
     if (attempts_++ == 0) avoid_ = context_.nodes.Failed(now);
     AskForClaim(now, false);
+  }
+  if (phase_ == Phase::kSealed) {
+    if (advancing && now < std::min(due_at_, publish_by)) return std::min(due_at_, publish_by);
+    AskToPublish(now);
   }
   if (phase_ != Phase::kCopying || question_ != Tag{}) return kNever;
   if (now < due_at_) return due_at_;
@@ -89,6 +93,7 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
     StartOver(now);
   } else {
     due_at_ = now + repeat;
+    unhurried_ = answer.unhurried();
     if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return;
     object_ = answer.object();
     for (const wire::Target& target : answer.targets()) targets_.push_back({target});
@@ -139,7 +144,9 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
     }
   }
   ToWire(ChecksumOf(sums, key_.binding), object_.mutable_checksum());
-  AskToPublish(now);
+  if (!unhurried_ || question_ != Tag{}) return AskToPublish(now);
+  KVTARN_REACHED("publish_waits_for_its_call");
+  phase_ = Phase::kSealed;
 }
 
 void Put::AskToPublish(Instant now) {
@@ -193,7 +200,7 @@ void Put::GiveUpIfUnsent() {
 }
 
 void Put::DropAttempt() {
-  if (phase_ == Phase::kClaiming || phase_ == Phase::kCopying) {
+  if (phase_ == Phase::kClaiming || phase_ == Phase::kCopying || phase_ == Phase::kSealed) {
     wire::Abandon& abandon = *context_.questions.ToLeaderOf(key_.key).add_abandons();
     ToWire(key_.key, abandon.mutable_key());
     abandon.set_attempt(attempt_);

@@ -22,7 +22,10 @@ class Put {
       ConstPieces bytes, std::function<void()> wake);
 
   // Asks whatever is due. A claim is renewed only while `advancing`, so a stuck writer yields to a waiter.
-  Instant Poll(Instant now, bool advancing);
+  // While the call's other bytes advance, one that is sealed may wait for them, so that a leader gets the
+  // call's publishes in one frame and can confirm them in one to each node. It waits no longer than its claim
+  // would go unrenewed, and not past `publish_by`.
+  Instant Poll(Instant now, bool advancing, Instant publish_by);
   // Ends it as refused, or as unknown if a publish may have got through (R3).
   void GiveUp();
   void GiveUpIfUnsent();
@@ -42,7 +45,7 @@ class Put {
   std::optional<PutResult> result() const { return result_; }
 
  private:
-  enum class Phase { kResting, kClaiming, kCopying, kPublishing, kEnded };
+  enum class Phase { kResting, kClaiming, kCopying, kSealed, kPublishing, kEnded };
   struct Target {
     wire::Target target;
     bool taken = false;
@@ -69,6 +72,7 @@ class Put {
   Instant due_at_ = Instant::min();  // Of the next attempt, or of the claim's renewal.
   Tag question_{};
   int attempts_ = 0;
+  bool unhurried_ = false;  // As the leader last said.
   uint64_t attempt_ = 0;
   std::vector<Address> avoid_;
   bool turned_away_ = false;  // By a node whose line was too long.

@@ -69,6 +69,8 @@ void Shards::Prefetch(const wire::Message& message) const {
   add(message.lookups());
   add(message.claims());
   add(message.evictions());
+  add(message.copy_requests());
+  add(message.copy_progress());
   prefetcher.Finish();
 }
 
@@ -155,9 +157,26 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
   each(message.copy_requests(),
        [](Leader& leader, Slot slot, const wire::CopyRequest& item) { leader.copies.Request(slot, item); });
   each(message.evictions(), Evict);
+  if (message.has_heartbeat()) SendDueFrees(*node, message);
   each_in_scope(message.withdrawn(), [](Leader& leader, Slot slot, const wire::Withdrawal& item) {
     leader.withdrawals.Withdrawn(slot, item);
   });
+}
+
+// The holders of an object often propose it at about the same time, and one that has just done so has its
+// answer.
+void Shards::SendDueFrees(NodeId node, const wire::Message& message) {
+  auto& due = commons_->fleet[node].frees_due;
+  for (const auto& [shard, replica] : due) {
+    const auto& proposals = message.evictions();
+    const auto first_few =
+        std::ranges::subrange(proposals.begin(), proposals.begin() + std::min(proposals.size(), 64));
+    if (std::ranges::count(first_few, Raw(replica), &wire::Eviction::replica) > 0) continue;
+    Leader* leader = leaders_[Raw(shard)].get();
+    if (leader != nullptr && leader->tenure.Admits(Priority::kWorkUnderWay))
+      leader->removals.SendDueFree(node, replica);
+  }
+  due.clear();
 }
 
 void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {

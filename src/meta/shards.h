@@ -16,6 +16,7 @@ namespace kvtarn::meta {
 
 class Index;
 class Namespaces;
+enum class NodeId : uint32_t;
 struct Commons;
 struct Leader;
 
@@ -57,6 +58,7 @@ class Shards : public Replicated {
  private:
   void ReceiveFromClient(const Address& from, const wire::Message& message);
   void ReceiveFromNode(const wire::Message& message);
+  void SendDueFrees(NodeId node, const wire::Message& message);
   void Hear(const Address& from, const wire::Heartbeat& heartbeat);
   void Prefetch(const wire::Message& message) const;
   // The leader of the shard, about to be used; or null.

@@ -67,13 +67,13 @@ void Copier::Decline(Instant now, const wire::CopyOrder& order) {
   Report(order, wire::CopyProgress::FAILED);
 }
 
-void Copier::Poll(Instant now) {
+void Copier::Poll(Instant now, bool routine_waits) {
   for (auto it = copies_.begin(); it != copies_.end();) {
-    it = Step(now, it->second) ? std::next(it) : copies_.erase(it);
+    it = Step(now, it->second, routine_waits) ? std::next(it) : copies_.erase(it);
   }
 }
 
-bool Copier::Step(Instant now, Copy& copy) {
+bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
   const ReplicaId id{copy.order.replica()};
   if (!copy.reservation) {
     const Replica* replica = table_.Find(id);
@@ -82,7 +82,9 @@ bool Copier::Step(Instant now, Copy& copy) {
       inquiries_.Add(now, id);
       return false;
     }
-    if (now >= copy.next_report) {
+    if (routine_waits && copy.order.purpose() == wire::CopyOrder::CHANGE_TIER) {
+      KVTARN_REACHED("tier_change_waits_for_heartbeat");
+    } else if (now >= copy.next_report) {
       Report(copy.order, wire::CopyProgress::SEALED);
       copy.next_report = now + timing_.resend;
     }

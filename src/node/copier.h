@@ -33,7 +33,8 @@ class Copier {
   // For an order whose scope has been accepted.
   void Begin(Instant now, const wire::CopyOrder& order);
   void Decline(Instant now, const wire::CopyOrder& order);
-  void Poll(Instant now);
+  // While `routine_waits`, a change of tier that has been sealed is not yet reported.
+  void Poll(Instant now, bool routine_waits);
 
   uint64_t bytes_received() const { return bytes_received_; }
 
@@ -50,7 +51,7 @@ class Copier {
   };
 
   // Returns whether there is more to do.
-  bool Step(Instant now, Copy& copy);
+  bool Step(Instant now, Copy& copy, bool routine_waits);
   std::unique_ptr<Reservation> Reserve(Instant now, const wire::CopyOrder& order);
   Replica* LocalSource(const wire::CopyOrder& order) const;
   void ChangeTier(Copy& copy);

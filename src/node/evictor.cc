@@ -32,12 +32,6 @@ void Evictor::SetDemoting(Proposal& proposal, uint64_t bytes) {
   demoting_bytes_ += bytes - std::exchange(proposal.demoting_bytes, bytes);
 }
 
-void Evictor::Demoted(Replica& replica, Instant now) {
-  const auto it = proposals_.find(replica.id);
-  if (it == proposals_.end() || !attachments_.IsOpen(replica.object.key)) return;
-  Send(replica, it->second, now);
-}
-
 void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) {
   if (!EndProposal(replica.id)) return;
   silent_.erase(attachments_.LeaderOf(replica.object.key));
@@ -65,6 +59,13 @@ bool Evictor::EndProposal(ReplicaId id) {
 }
 
 Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
+  for (const ReplicaId id : std::exchange(demoted_, {})) {
+    const auto proposal = proposals_.find(id);
+    if (proposal == proposals_.end()) continue;
+    Replica& spare = *table_.Find(id);
+    if (attachments_.IsOpen(spare.object.key)) Send(spare, proposal->second, now);
+  }
+
   int steps = kMostStepsPerPoll;
   for (; !aside_.empty() && aside_.begin()->first <= now && steps > kMostStepsPerPoll / 2; --steps) {
     Replica* replica = table_.Find(aside_.begin()->second);

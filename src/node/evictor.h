@@ -40,8 +40,8 @@ class Evictor {
   void Shun(Replica& replica) { recency_.Shun(replica); }
   // The leader has answered its proposal with an order to demote it.
   void Demoting(const Replica& replica);
-  // Repeats its proposal at once, if it has one: it has become a spare.
-  void Demoted(Replica& replica, Instant now);
+  // It has become a spare. Its proposal is repeated at the end of this turn, unless it is freed first.
+  void Demoted(const Replica& replica) { demoted_.push_back(replica.id); }
   void Credit(Replica& replica) { recency_.Credit(replica); }
   void Used(Replica& replica, Instant now) { recency_.Used(replica, now); }
   void Kept(Replica& replica, const wire::Verdict& verdict, Instant now);
@@ -87,6 +87,7 @@ class Evictor {
   DemotionOf demotion_of_;
   Recency recency_;
   absl::btree_map<ReplicaId, Proposal> proposals_;
+  std::vector<ReplicaId> demoted_;
   uint64_t expected_bytes_ = 0;
   size_t demotions_ = 0;
   uint64_t demoting_bytes_ = 0;

@@ -16,10 +16,14 @@ uint64_t Headroom::WantedBytes() const {
   return std::max(usual, ssd_.usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
 }
 
-Shortfall Headroom::Measure() {
+bool Headroom::IsAmple() const {
+  return writers_.waiting_bytes() == 0 && memory_.free_bytes() >= WantedBytes() / 4 * 3;
+}
+
+Shortfall Headroom::Measure(bool only_needed) {
   free_bytes_ = memory_.free_bytes();
   waiting_bytes_ = writers_.waiting_bytes();
-  Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, WantedBytes());
+  Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, only_needed ? 0 : WantedBytes());
   if (!ssd_.takes_writes()) return shortfall;
   shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
   shortfall.await_demotions = !ssd_.behind();

@@ -16,7 +16,10 @@ class Headroom {
   Headroom(const ExtentAllocator& memory, const Intake& writers, const SsdTier& ssd, const Drainer& drainer)
       : memory_(memory), writers_(writers), ssd_(ssd), drainer_(drainer) {}
 
-  Shortfall Measure();
+  // With `only_needed`, none of it is to restore the headroom.
+  Shortfall Measure(bool only_needed);
+  // No writer waits, and three quarters of the headroom are left.
+  bool IsAmple() const;
   // Whether so much has changed since the last measure that eviction, or a writer, should not wait for a
   // tick.
   bool Outdated() const;

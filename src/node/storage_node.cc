@@ -114,10 +114,11 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
-    ReportOn(key, id);
+    const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
+    if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {
     if (replica != nullptr) Free(*replica);
-    freed_.emplace_back(key, id);
+    if (!verdict.needs_no_answer()) freed_.emplace_back(key, id);
     if (freed_.size() == kMostUnreportedFrees) ReportFreed();
   } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
     EvictorOf(*replica).Kept(*replica, verdict, now);
@@ -195,11 +196,13 @@ Instant StorageNode::Poll(Instant now) {
     evictor_.Tick(now, ssd_.prompt());
     relays_.Tick(now);
   }
-  const Instant ssd_due = ssd_.Poll(now, drainer_.draining());
-  copier_.Poll(now);
+  // What is routine waits for the next heartbeat, if the node can afford that.
+  const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
+  const Instant ssd_due = ssd_.Poll(now, drainer_.draining(), routine_waits);
+  copier_.Poll(now, routine_waits);
   withdrawals_.Poll();
   drainer_.Poll(now);
-  Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure())});
+  Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
   if (rechecker_.Step(now)) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
@@ -296,6 +299,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_map_version(leaders_.map().version());
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
+  heartbeat.set_unhurried(Unhurried(now));
   for (const ShardId shard : attachments_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
   for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
   ReportFreed();

@@ -87,6 +87,7 @@ class StorageNode final : public Actor {
   Evictor& EvictorOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
   }
+  bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
   void SendHeartbeats(Instant now);
   wire::NodeStats Stats(Instant now) const;
 

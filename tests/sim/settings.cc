@@ -22,6 +22,7 @@ Timing DrawTiming(Scheduler& dice) {
   timing.copy_silence = dice.Between(3 * timing.copy_heartbeat, 5 * timing.copy_heartbeat);
   timing.fan_out_idle = dice.Between(50ms, 400ms);
   timing.resend = dice.Between(40ms, 120ms);
+  if (dice.Chance(0.4)) timing.unhurried_age = dice.Between(0ms, 300ms);
   return timing;
 }
 

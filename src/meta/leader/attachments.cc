@@ -80,11 +80,12 @@ wire::Verdict& Attachments::TellVerdict(Slot slot, const Key& key, ReplicaId rep
   return verdict;
 }
 
-void Attachments::TellVerdict(Slot slot, const Object& object, ReplicaId replica,
-                              wire::Verdict::Outcome outcome) {
+wire::Verdict& Attachments::TellVerdict(Slot slot, const Object& object, ReplicaId replica,
+                                        wire::Verdict::Outcome outcome) {
   wire::Verdict& verdict = TellVerdict(slot, object.key, replica, wire::Verdict::PENDING);
   verdict.set_outcome(outcome);
   ToWire(object.checksum, verdict.mutable_checksum());
+  return verdict;
 }
 
 void Attachments::Set(Slot slot, NodeId node, const Attachment& attachment) {

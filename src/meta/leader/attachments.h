@@ -55,7 +55,8 @@ class Attachments {
   }
   wire::Verdict& TellVerdict(Slot slot, const Key& key, ReplicaId replica, wire::Verdict::Outcome outcome);
   // For PUBLISHED and RECHECK, either of which may be the first that the node hears of the object's checksum.
-  void TellVerdict(Slot slot, const Object& object, ReplicaId replica, wire::Verdict::Outcome outcome);
+  wire::Verdict& TellVerdict(Slot slot, const Object& object, ReplicaId replica,
+                             wire::Verdict::Outcome outcome);
 
  private:
   // Repeats what a lookup needs of the index's table, in a quarter of the cache lines.

@@ -155,6 +155,9 @@ void Claims::Grant(LiveClaim& claim, const Caller& caller) {
   lapses_.Set(claim.lapses_at, claim.ticket.object.key);
   wire::ClaimAnswer& answer = Answer(caller, wire::ClaimAnswer::GRANTED);
   ToWire(claim.ticket.object, answer.mutable_object());
+  answer.set_unhurried(std::ranges::all_of(claim.ticket.targets, [&](const Ticket::Target& target) {
+    return tenure_.fleet()[target.node].unhurried;
+  }));
   for (const Ticket::Target& target : claim.ticket.targets) {
     wire::Target& out = *answer.add_targets();
     out.set_node(tenure_.fleet()[target.node].address);

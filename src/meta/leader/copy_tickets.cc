@@ -12,7 +12,9 @@ constexpr size_t kMaxTickets = 32'768;
 }  // namespace
 
 CopyTickets::~CopyTickets() {
-  for (const auto& [name, ticket] : tickets_) CountRepair(ticket, -1);
+  for (const auto& [key, tickets] : tickets_) {
+    for (const CopyTicket& ticket : tickets) CountRepair(ticket, -1);
+  }
 }
 
 void CopyTickets::Order(const Object& object, const Replicas& sources, Slot target, Tier tier,
@@ -24,7 +26,8 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
     for (piece = 0; std::ranges::any_of(sources, is_it);) ++piece;
   }
   const ReplicaId replica = object.NewReplicaId(piece, tenure_.commons().random.Next());
-  CopyTicket ticket{.object = object.id,
+  CopyTicket ticket{.replica = replica,
+                    .object = object.id,
                     .target_node = attachments_.NodeIdOf(target),
                     .target_attachment = attachments_.IdOf(target),
                     .tier = tier,
@@ -32,9 +35,13 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
                     .ordered_at = tenure_.now()};
   for (const Replica& source : sources)
     ticket.sources.push_back({source, attachments_.NodeIdOf(source.slot)});
-  Renew(tickets_.emplace(Name{object.key, replica}, ticket).first);
+  std::vector<CopyTicket>& tickets = tickets_[object.key];
+  tickets.reserve(object.wanted_replicas);
+  tickets.push_back(ticket);
+  ++size_;
+  Renew({object.key, replica});
   CountRepair(ticket, +1);
-  Send(object, target, replica, ticket);
+  Send(object, target, ticket);
 }
 
 void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
@@ -54,49 +61,47 @@ void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
 }
 
 bool CopyTickets::ChangeTier(const Object& object, const Replica& source) {
-  const auto earlier = FindTicket(object.key, [&](const CopyTicket& ticket) {
+  const CopyTicket* earlier = Find(object.key, [&](const CopyTicket& ticket) {
     return ticket.Reads(source.id) && ticket.target_attachment == attachments_.IdOf(source.slot);
   });
-  if (earlier != tickets_.end()) {
-    Send(object, source.slot, earlier->first.second, earlier->second);
+  if (earlier != nullptr) {
+    Send(object, source.slot, *earlier);
     return true;
   }
-  if (tickets_.size() >= kMaxTickets) return false;
+  if (size_ >= kMaxTickets) return false;
   Order(object, {source}, source.slot, source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd,
         wire::CopyOrder::CHANGE_TIER);
   return true;
 }
 
 bool CopyTickets::IsDemoting(const Key& key) const {
-  return FindTicket(key, [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; }) !=
-         tickets_.end();
+  return Find(key, [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; }) != nullptr;
 }
 
 void CopyTickets::CondemnDemotions(const Key& key) {
   const auto demotes = [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; };
-  for (auto ticket = FindTicket(key, demotes); ticket != tickets_.end(); ticket = FindTicket(key, demotes)) {
+  while (const CopyTicket* ticket = Find(key, demotes)) {
     KVTARN_REACHED("removed_while_being_demoted");
-    removals_.Condemn(key, ticket->first.second, tenure_.fleet()[ticket->second.target_node].name,
-                      Cause::kRemoved);
+    removals_.Condemn(key, ticket->replica, tenure_.fleet()[ticket->target_node].name, Cause::kRemoved);
     // An inventory may bring the object back, and a condemned replica must not be published even then (R8).
     if (KVTARN_MUTANT("condemned_copy_published")) return;
-    End(tickets_.find(ticket->first));
+    End({key, ticket->replica});
   }
 }
 
 bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
   const Name name{FromWire(progress.key()), ReplicaId{progress.replica()}};
-  const auto ticket = tickets_.find(name);
-  if (ticket == tickets_.end()) return progress.state() == wire::CopyProgress::FAILED;
-  if (ticket->second.target_attachment != attachments_.IdOf(from)) return false;
+  const CopyTicket* ticket = Find(name);
+  if (ticket == nullptr) return progress.state() == wire::CopyProgress::FAILED;
+  if (ticket->target_attachment != attachments_.IdOf(from)) return false;
   switch (progress.state()) {
     case wire::CopyProgress::ADVANCING:
-      Renew(ticket);
+      Renew(name);
       return true;
     case wire::CopyProgress::SEALED:
-      return Publish(name, End(ticket), from);
+      return Publish(name, End(name), from);
     default:
-      Fail(name, End(ticket));
+      Fail(name, End(name));
       return true;
   }
 }
@@ -106,49 +111,53 @@ bool CopyTickets::IsSource(const Key& key, ReplicaId replica) const {
     const bool fresh = tenure_.now() - ticket.ordered_at < tenure_.timing().claim_term / 2;
     return ticket.Reads(replica) && (fresh || ticket.purpose != wire::CopyOrder::REPAIR);
   };
-  return FindTicket(key, needs) != tickets_.end();
+  return Find(key, needs) != nullptr;
 }
 
 bool CopyTickets::IsRepairing(const Key& key) const {
   const auto repairs = [](const CopyTicket& ticket) { return ticket.purpose == wire::CopyOrder::REPAIR; };
-  return FindTicket(key, repairs) != tickets_.end();
+  return Find(key, repairs) != nullptr;
 }
 
 Instant CopyTickets::Poll() {
   while (const std::optional<Name> name = lapses_.TakeDue(tenure_.now())) {
-    const auto ticket = tickets_.find(*name);
-    if (ticket == tickets_.end() || ticket->second.lapses_at > tenure_.now()) continue;
+    const CopyTicket* ticket = Find(*name);
+    if (ticket == nullptr || ticket->lapses_at > tenure_.now()) continue;
     KVTARN_REACHED("copy_ticket_lapsed");
     ++tenure_.counters().copies_failed;
-    End(ticket);
+    End(*name);
   }
   return lapses_.next();
 }
 
-CopyTickets::Tickets::const_iterator CopyTickets::FindTicket(
-    const Key& key, absl::FunctionRef<bool(const CopyTicket&)> matches) const {
-  for (auto ticket = tickets_.lower_bound({key, ReplicaId{}}); ticket != tickets_.end(); ++ticket) {
-    if (ticket->first.first != key) break;
-    if (matches(ticket->second)) return ticket;
-  }
-  return tickets_.end();
+const CopyTickets::CopyTicket* CopyTickets::Find(const Key& key,
+                                                 absl::FunctionRef<bool(const CopyTicket&)> matches) const {
+  const auto tickets = tickets_.find(key);
+  if (tickets == tickets_.end()) return nullptr;
+  const auto ticket = std::ranges::find_if(tickets->second, matches);
+  return ticket == tickets->second.end() ? nullptr : &*ticket;
 }
 
-void CopyTickets::Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket) {
+const CopyTickets::CopyTicket* CopyTickets::Find(const Name& name) const {
+  return Find(name.first, [&](const CopyTicket& ticket) { return ticket.replica == name.second; });
+}
+
+void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& ticket) {
   auto& order = attachments_.Tell<wire::CopyOrder>(target);
   ToWire(object, order.mutable_object());
   for (const Source& source : ticket.sources) {
     ToWire(source.replica, tenure_.fleet()[source.node].address,
            order.has_source() ? order.add_xor_with() : order.mutable_source());
   }
-  order.set_replica(Raw(replica));
+  order.set_replica(Raw(ticket.replica));
   order.set_tier(ToWire(ticket.tier));
   order.set_purpose(ticket.purpose);
 }
 
-void CopyTickets::Renew(Tickets::iterator ticket) {
-  ticket->second.lapses_at = tenure_.now() + tenure_.timing().claim_term;
-  lapses_.Set(ticket->second.lapses_at, ticket->first);
+void CopyTickets::Renew(const Name& name) {
+  CopyTicket& ticket = *std::ranges::find(tickets_.at(name.first), name.second, &CopyTicket::replica);
+  ticket.lapses_at = tenure_.now() + tenure_.timing().claim_term;
+  lapses_.Set(ticket.lapses_at, name);
 }
 
 bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
@@ -163,14 +172,28 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
     return false;
   }
   record->replicas.push_back(replica);
-  tenure_.Commit(SetRecord{*record});
   if (ticket.purpose == wire::CopyOrder::REPAIR) {
+    tenure_.Commit(SetRecord{*record});
     // A drain lets the source go next, which must wait until this node knows that it holds the object.
     ++tenure_.counters().repairs;
     confirmations_.Await(record->object, {replica}, std::nullopt);
+    return true;
+  }
+
+  ++tenure_.counters().tier_changes;
+  attachments_.TellVerdict(target, record->object, replica.id, wire::Verdict::PUBLISHED)
+      .set_needs_no_answer(true);
+  // A demotion answered a proposal to evict its source. If nothing has happened since that would make the
+  // leader decline that proposal, it is granted now, in the same entry and the same frame.
+  const ReplicaId source = ticket.sources.front().replica.id;
+  const bool still_cold = std::max(record->used_at, record->leased_until) < ticket.ordered_at;
+  if (ticket.tier == Tier::kSsd && still_cold && record->Find(source) != nullptr &&
+      !IsSource(name.first, source) && !confirmations_.IsAwaiting(name.first)) {
+    KVTARN_REACHED("demoted_replica_freed_at_once");
+    removals_.Drop(
+        *record, Cause::kEvicted, [&](const Replica& each) { return each.id == source; }, source);
   } else {
-    ++tenure_.counters().tier_changes;
-    attachments_.TellVerdict(target, record->object, replica.id, wire::Verdict::PUBLISHED);
+    tenure_.Commit(SetRecord{*record});
   }
   return true;
 }
@@ -188,9 +211,13 @@ void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
   }
 }
 
-CopyTickets::CopyTicket CopyTickets::End(Tickets::iterator ticket) {
-  const CopyTicket ended = ticket->second;
-  tickets_.erase(ticket);
+CopyTickets::CopyTicket CopyTickets::End(const Name& name) {
+  const auto tickets = tickets_.find(name.first);
+  const auto ticket = std::ranges::find(tickets->second, name.second, &CopyTicket::replica);
+  const CopyTicket ended = std::move(*ticket);
+  tickets->second.erase(ticket);
+  if (tickets->second.empty()) tickets_.erase(tickets);
+  --size_;
   CountRepair(ended, -1);
   return ended;
 }

@@ -5,7 +5,7 @@
 // IsSource.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "meta/leader/confirmations.h"
 #include "meta/leader/removals.h"
@@ -37,13 +37,13 @@ class CopyTickets {
   // Returns false if the replica is left with neither a ticket nor a verdict.
   bool Progress(Slot from, const wire::CopyProgress& progress);
 
-  bool HasTicket(const Key& key, ReplicaId replica) const { return tickets_.contains({key, replica}); }
+  bool HasTicket(const Key& key, ReplicaId replica) const { return Find({key, replica}) != nullptr; }
   // Whether a copy needs the replica to stay. A repair does only at first: after that it has either pinned
   // the source, or is waiting for space that the source of another repair may hold.
   bool IsSource(const Key& key, ReplicaId replica) const;
   bool IsDemoting(const Key& key) const;
   bool IsRepairing(const Key& key) const;
-  size_t size() const { return tickets_.size(); }
+  size_t size() const { return size_; }
   uint64_t repairs_ended() const { return repairs_ended_; }
   uint64_t repairs_under_way() const { return repairs_under_way_; }
 
@@ -55,6 +55,7 @@ class CopyTickets {
     NodeId node;
   };
   struct CopyTicket {
+    ReplicaId replica;  // The one to be.
     ObjectId object;
     absl::InlinedVector<Source, 1> sources;
     NodeId target_node;
@@ -64,27 +65,28 @@ class CopyTickets {
     Instant ordered_at;
     Instant lapses_at;
 
-    bool Reads(ReplicaId replica) const {
-      return std::ranges::any_of(sources, [&](const Source& source) { return source.replica.id == replica; });
+    bool Reads(ReplicaId id) const {
+      return std::ranges::any_of(sources, [&](const Source& source) { return source.replica.id == id; });
     }
   };
-  using Name = std::pair<Key, ReplicaId>;  // The replica is the one to be.
-  using Tickets = absl::btree_map<Name, CopyTicket>;
+  using Name = std::pair<Key, ReplicaId>;  // Of a ticket.
 
-  Tickets::const_iterator FindTicket(const Key& key,
-                                     absl::FunctionRef<bool(const CopyTicket&)> matches) const;
-  void Send(const Object& object, Slot target, ReplicaId replica, const CopyTicket& ticket);
-  void Renew(Tickets::iterator ticket);
+  // The pointer lasts until a ticket is made or ended.
+  const CopyTicket* Find(const Key& key, absl::FunctionRef<bool(const CopyTicket&)> matches) const;
+  const CopyTicket* Find(const Name& name) const;
+  void Send(const Object& object, Slot target, const CopyTicket& ticket);
+  void Renew(const Name& name);
   bool Publish(const Name& name, const CopyTicket& ticket, Slot target);
   void Fail(const Name& name, const CopyTicket& ticket);
-  CopyTicket End(Tickets::iterator ticket);
+  CopyTicket End(const Name& name);
   void CountRepair(const CopyTicket& ticket, int change);
 
   Tenure& tenure_;
   Attachments& attachments_;
   Removals& removals_;
   Confirmations& confirmations_;
-  Tickets tickets_;
+  absl::flat_hash_map<Key, std::vector<CopyTicket>> tickets_;  // No list is empty.
+  size_t size_ = 0;
   Timers<Name> lapses_;
   uint64_t repairs_ended_ = 0;
   uint64_t repairs_under_way_ = 0;

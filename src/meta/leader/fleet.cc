@@ -74,6 +74,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.rack = heartbeat.rack();
   node.draining = heartbeat.draining();
   node.retired = false;
+  node.unhurried = heartbeat.unhurried();
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
   node.stats = heartbeat.stats();
   return Heard{*id, arrived};

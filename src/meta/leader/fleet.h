@@ -38,6 +38,7 @@ struct alignas(64) Node {
   bool connected = false;
   bool draining = false;
   bool retired = false;  // An operator has called it dead, and it has not spoken since.
+  bool unhurried = false;
   bool slow = false;     // This belongs to Stragglers.
   uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
   std::string address;   // Where it serves bytes.
@@ -49,6 +50,8 @@ struct alignas(64) Node {
   Duration silence{};
   uint32_t unattached_shards = 0;
   wire::NodeStats stats;
+  // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
+  std::vector<std::pair<ShardId, ReplicaId>> frees_due;
   // These belong to FanOut.
   Duration hot_load{};
   Instant hot_load_at{};

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kDeparturesRemembered = 1024;
 constexpr size_t kMaxStranded = 4096;
 constexpr int kRemindersPerTurn = 64;
+constexpr size_t kMaxFreesDue = 256;  // For one node.
 
 uint64_t& CounterOf(Counters& counters, Cause cause) {
   switch (cause) {
@@ -110,10 +111,31 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
       tenure_.Commit(SetGhost{replica.id, {.key = key, .leased_until = record.leased_until}});
     }
   } else if (proposed && !leased) {
-    attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE);
+    attachments_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE).set_needs_no_answer(true);
+  } else if (cause == Cause::kEvicted && !leased && CanWaitForHeartbeat(replica.slot)) {
+    KVTARN_REACHED("free_waits_for_heartbeat");
+    EraseFreed();
+    tenure_.Commit(SetGhost{replica.id, {.key = key, .stays = Ghost::Until::kFreedOrNodeGone, .node = node}});
+    attachments_.NodeOf(replica.slot).frees_due.emplace_back(tenure_.shard(), replica.id);
+    // One heartbeat brings the node its FREE, and the next one confirms it.
+    lagging_.Set(tenure_.now() + 2 * tenure_.timing().node_heartbeat + tenure_.timing().verdict_wait,
+                 replica.id);
   } else {
     Condemn(key, replica.id, node, cause, leased ? record.leased_until : kLongAgo);
   }
+}
+
+bool Removals::CanWaitForHeartbeat(Slot slot) const {
+  return attachments_.IsReachable(slot) && attachments_.NodeOf(slot).unhurried &&
+         attachments_.NodeOf(slot).frees_due.size() < kMaxFreesDue;
+}
+
+void Removals::SendDueFree(NodeId node, ReplicaId replica) {
+  const auto ghost = tenure_.index().ghosts().find(replica);
+  const std::optional<Slot> slot = attachments_.OpenOf(node);
+  if (!slot || ghost == tenure_.index().ghosts().end() || !ghost->second.condemned()) return;
+  if (FreeAt(ghost->second) > tenure_.now()) return;
+  attachments_.TellVerdict(*slot, ghost->second.key, replica, wire::Verdict::FREE);
 }
 
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
@@ -127,21 +149,25 @@ void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& nod
   reminders_.emplace(FreeAt(replica), replica);  // An inventory may have opened it by the end of this turn.
 }
 
-void Removals::Freed(ReplicaId replica, const std::string& node) {
+bool Removals::Freed(ReplicaId replica, const std::string& node) {
   const auto ghost = tenure_.index().ghosts().find(replica);
-  if (ghost == tenure_.index().ghosts().end() || ghost->second.node != node) return;
-  if (FreeAt(replica) <= tenure_.now()) freed_.insert(replica);
+  if (ghost == tenure_.index().ghosts().end() || ghost->second.node != node) return false;
+  if (FreeAt(ghost->second) <= tenure_.now()) freed_.insert(replica);
+  return true;
 }
 
 void Removals::EraseFreed() {
   for (const ReplicaId replica : std::exchange(freed_, {})) tenure_.Commit(EraseGhost{replica});
 }
 
+Instant Removals::FreeAt(const Ghost& ghost) const {
+  return std::max(*tenure_.index().grace_until(), ghost.leased_until);
+}
+
 Instant Removals::FreeAt(ReplicaId replica) const {
   const Index& index = tenure_.index();
   const auto ghost = index.ghosts().find(replica);
-  return std::max(*index.grace_until(),
-                  ghost == index.ghosts().end() ? kLongAgo : ghost->second.leased_until);
+  return ghost == index.ghosts().end() ? *index.grace_until() : FreeAt(ghost->second);
 }
 
 std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
@@ -151,7 +177,7 @@ std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
 
 Instant Removals::Poll() {
   const Instant now = tenure_.now();
-  for (Timers<ReplicaId>* timers : {&repeats_, &stranded_}) {
+  for (Timers<ReplicaId>* timers : {&repeats_, &lagging_, &stranded_}) {
     while (const std::optional<ReplicaId> replica = timers->TakeDue(now)) {
       if (tenure_.index().ghosts().contains(*replica)) reminders_.emplace(now, *replica);
     }

@@ -40,8 +40,10 @@ class Removals {
   // Has a replica that is not in the index freed, as soon as that is safe.
   void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
                Instant leased_until = kLongAgo);
-  // Its node says that it does not have the replica.
-  void Freed(ReplicaId replica, const std::string& node);
+  // For an entry of the node's `frees_due`, when its heartbeat has come.
+  void SendDueFree(NodeId node, ReplicaId replica);
+  // Its node says that it does not have the replica. Returns whether it was condemned, and so is not listed.
+  bool Freed(ReplicaId replica, const std::string& node);
 
   // From when a replica that is not in the index is clear of every lease.
   Instant FreeAt(ReplicaId replica) const;
@@ -58,6 +60,8 @@ class Removals {
 
  private:
   void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
+  Instant FreeAt(const Ghost& ghost) const;
+  bool CanWaitForHeartbeat(Slot slot) const;
   std::optional<Slot> SlotOf(const std::string& node) const;
   // Says FREE if it can, and sets the next reminder.
   void Remind(ReplicaId replica);
@@ -68,6 +72,7 @@ class Removals {
   absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
   // These become reminders at the first Poll after their time, which the fleet's ticks bring soon enough.
   Timers<ReplicaId> repeats_;
+  Timers<ReplicaId> lagging_;   // Their first FREE waits for a heartbeat.
   Timers<ReplicaId> stranded_;  // Their nodes have been given up.
   // Ghosts whose nodes have confirmed. Erasing one is not worth a round, so it waits to share another's.
   absl::btree_set<ReplicaId> freed_;

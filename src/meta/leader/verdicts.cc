@@ -13,7 +13,7 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
   };
   const std::optional<Record> record = leader.removals.Find(key);
   if (record && record->Find(replica) != nullptr)
-    return leader.attachments.TellVerdict(from, record->object, replica, wire::Verdict::PUBLISHED);
+    return void(leader.attachments.TellVerdict(from, record->object, replica, wire::Verdict::PUBLISHED));
 
   const Ticket* ticket = leader.claims.Live(key);
   const bool claimed =
@@ -34,11 +34,11 @@ void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
 
   const bool damaged = report.state() == wire::ReplicaReport::DAMAGED;
   const std::string& node = leader.attachments.NodeOf(from).name;
+  if (!damaged && leader.removals.Freed(id, node)) return;
   std::optional<Record> record = leader.removals.Find(key);
   const Replica* replica = record ? record->Find(id) : nullptr;
-  if (replica == nullptr)
-    return damaged ? GiveVerdict(leader, from, key, id) : leader.removals.Freed(id, node);
-  if (replica->slot != from) return;
+  if (replica == nullptr && damaged) return GiveVerdict(leader, from, key, id);
+  if (replica == nullptr || replica->slot != from) return;
 
   KVTARN_REACHED("replica_reported_bad");
   KVTARN_LOG(kWarn, "a node has lost a replica", {"key", ToString(key)}, {"node", node},

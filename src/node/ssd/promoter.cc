@@ -4,7 +4,7 @@ namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostWaiting = 1024;
-constexpr size_t kWindowReplicas = 32;
+constexpr size_t kWindowReplicas = 64;
 constexpr uint64_t kWindowBytes = 32 << 20;
 
 }  // namespace
@@ -16,7 +16,9 @@ void Promoter::Add(ReplicaId id) {
 
 void Promoter::Poll(Instant now) {
   uint64_t window_bytes = Prune(now);
-  const uint64_t most_bytes = std::min(kWindowBytes, table_.memory().capacity_bytes() / 8);
+  // A large node asks only with its heartbeats, so its window must hold what is wanted between two of them.
+  const uint64_t capacity = table_.memory().capacity_bytes();
+  const uint64_t most_bytes = std::min(std::max(kWindowBytes, capacity / 256), capacity / 8);
   for (; !waiting_.empty() && asked_.size() < kWindowReplicas && window_bytes < most_bytes;
        waiting_.pop_front()) {
     const Replica* source = table_.Find(waiting_.front());

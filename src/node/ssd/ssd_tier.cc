@@ -137,7 +137,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
   if (replica.tier == wire::SSD) {
     pace_.Wrote();
     evictor(replica.drive).Published(replica, source != nullptr ? source->last_used : now);
-    if (source != nullptr) memory_evictor_.Demoted(*source, now);
+    if (source != nullptr) memory_evictor_.Demoted(*source);
     return;
   }
 
@@ -178,7 +178,7 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
   return !sibling && store(replica.drive).read_queue().Sheds(FromMicros(read.waited_us()));
 }
 
-Instant SsdTier::Poll(Instant now, bool draining) {
+Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits) {
   Instant next = kNever;
   for (Drive& drive : drives_) {
     next = std::min(next, drive.store.Poll(now));
@@ -187,10 +187,10 @@ Instant SsdTier::Poll(Instant now, bool draining) {
     // Replicas that have been dropped count as room, which they will be once their entries are erased.
     const uint64_t capacity = table_.CapacityOf(drive.id);
     const uint64_t room = capacity - table_.drive(drive.id).bytes;
-    const uint64_t headroom = draining ? 0 : capacity / 64;
+    const uint64_t headroom = draining ? 0 : capacity / (routine_waits ? 80 : 64);
     next = std::min(next, drive.evictor.Poll(now, ShortfallOf(room, drive.intake.waiting_bytes(), headroom)));
   }
-  if (usable() && !draining) promoter_.Poll(now);
+  if (usable() && !draining && !routine_waits) promoter_.Poll(now);
   return next;
 }
 

@@ -63,7 +63,8 @@ class SsdTier {
   bool Sheds(const Replica& replica, const wire::Read& read);
 
   // Returns when to call again.
-  Instant Poll(Instant now, bool draining);
+  // While `routine_waits` it asks for no promotion, and lets its headroom shrink a little.
+  Instant Poll(Instant now, bool draining, bool routine_waits);
   // `writers` is the queue for space in memory.
   void Tick(Instant now, const Intake& writers);
 

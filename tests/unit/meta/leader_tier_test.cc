@@ -44,11 +44,28 @@ class TierTest : public LeaderTest {
 
 TEST_F(TierTest, OneNodeDemotesAndTheOtherMatchesIt) {
   Propose("a", wire::Eviction::WANTED);
-  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY, wire::SSD));
-  Propose("a", wire::Eviction::NONE, true);
   EXPECT_THAT(TiersOf("a"), ElementsAre(wire::SSD));
   Propose("b", wire::Eviction::TO_MATCH);
-  EXPECT_THAT(TiersOf("b"), ElementsAre(wire::MEMORY, wire::SSD));
+  EXPECT_THAT(TiersOf("b"), ElementsAre(wire::SSD));
+}
+
+TEST_F(TierTest, WhatIsLeasedDuringItsDemotionStaysInMemoryUntilItIsProposedAgain) {
+  PlayedNode& node = nodes_["a"];
+  node.copies = false;
+  Propose("a", wire::Eviction::WANTED);
+  Lookup(1, 100ms);
+  wire::Message message;
+  auto& progress = About("a", 1, message.add_copy_progress());
+  progress.set_replica(node.orders.back().replica());
+  progress.set_state(wire::CopyProgress::SEALED);
+  SendFromNode("a", message);
+  EXPECT_EQ(node.verdicts.back().outcome(), wire::Verdict::PUBLISHED);
+  EXPECT_TRUE(node.published.contains(in_memory_["a"].replica()));
+
+  Pass(1200ms);
+  EXPECT_TRUE(node.published.contains(in_memory_["a"].replica()));
+  Propose("a", wire::Eviction::NONE, true);
+  EXPECT_FALSE(node.published.contains(in_memory_["a"].replica()));
 }
 
 TEST_F(TierTest, WithNothingToMatchBothReplicasGo) {
@@ -74,8 +91,12 @@ TEST_F(TierTest, ABadDiskCostsOnlyItsOwnReplica) {
 
 TEST_F(TierTest, ASpareOnSsdLeavesAHotObjectButOutlastsItsLease) {
   Propose("a", wire::Eviction::WANTED);
+  const uint64_t on_ssd = nodes_["a"].orders.back().replica();
+  wire::Message promote;
+  About("a", 1, promote.add_copy_requests()).set_source(on_ssd);
+  SendFromNode("a", promote);
   Lookup(1, 1s);
-  Propose("a", nodes_["a"].orders.back().replica(), wire::Eviction::NONE, true);
+  Propose("a", on_ssd, wire::Eviction::NONE, true);
   Pass(900ms);
   Lookup(1, 5s);
   EXPECT_THAT(TiersOf("a"), SizeIs(2));
