@@ -19,6 +19,7 @@ struct MetaBenchFlags {
 
 absl::Status Measure(MetaBenchFlags& flags) {
   bench::MetaBenchOptions& options = flags.options;
+  if (options.replicas > options.nodes) return absl::InvalidArgumentError("--replicas is more than --nodes");
   if (flags.kill_leader) options.faults.insert(options.faults.begin(), "kill");
   for (const std::string& fault : options.faults) {
     if (bench::StrikesServers(fault) || std::ranges::count(bench::kFleetFaults, fault) > 0) continue;
@@ -44,11 +45,14 @@ void AddBenchMetaCommand(Command& bench) {
   auto& flags = command.Keep<MetaBenchFlags>();
   bench::MetaBenchOptions& options = flags.options;
   command.Add("--objects", options.objects, "Objects in the pool", 1, 1'000'000'000);
+  command.Add("--replicas", options.replicas, "Whole copies of each, in place of pieces with parity", 0, 5);
   command.Add("--nodes", options.nodes, "Stand-in nodes, and as many clients", 2, 15'000);
   command.Add("--meta", options.meta, "Metadata servers", 1, 32);
   command.Add("--lookups", options.lookups_per_s, "Chunks restored a second; renewals come on top", 0, 1e8);
   command.Add("--puts", options.puts_per_s, "Puts a second, and hence evictions", 0, 1e7);
   command.Add("--object-bytes", options.object_bytes, "The size of each object", 1, 256 << 20);
+  command.Add("--node-memory-bytes", options.node_memory_bytes, "What each node says that it has", 1 << 20,
+              1e15);
   command.Add("--chunk-ms", options.chunk_ms, "How long an object's bytes take to move", 0.001, 1000);
   command.Add("--drive-writes-per-day", options.drive_writes_per_day,
               "The write budget of each node's 2 TB SSD; 0 for none", 0, 1e6);

@@ -14,7 +14,23 @@
 
 namespace kvtarn::bench {
 
+namespace {
+
 constexpr uint64_t kMostLossesShown = 10;
+// Of the first objects, so many in a row are in one placement group, which has so many nodes.
+constexpr uint32_t kGroupObjects = 32;
+constexpr uint32_t kGroupNodes = 8;
+
+// As the leaders would choose it, in a pool of this size (meta/leader/placement.h).
+Object ShapeOf(const MetaBenchOptions& options) {
+  const auto size_bytes = static_cast<uint32_t>(options.object_bytes);
+  if (options.replicas > 0) return {.size_bytes = size_bytes, .wanted_replicas = options.replicas};
+  const uint32_t pieces =
+      std::max(std::min({kMaxDataPieces, size_bytes / (256 << 10), options.nodes - 2}), 1U);
+  return {.size_bytes = size_bytes, .wanted_replicas = pieces + 1, .data_pieces = pieces};
+}
+
+}  // namespace
 
 using State = Ledger::Replica::State;
 
@@ -58,7 +74,7 @@ std::span<Item> Ledger::Map(uint64_t count) {
 Ledger::Ledger(const MetaBenchOptions& options)
     : objects_(options.objects),
       nodes_(options.nodes),
-      object_bytes_(static_cast<uint32_t>(options.object_bytes)),
+      shape_(ShapeOf(options)),
       origin_(Now()),
       header_(Map<Header>(1).data()),
       rows_(Map<Row>(std::min<uint64_t>(
@@ -82,12 +98,16 @@ ObjectNumber Ledger::Add() const {
   return object;
 }
 
-absl::InlinedVector<uint16_t, Ledger::kHolders> Ledger::FirstNodesOf(ObjectNumber object) const {
-  absl::InlinedVector<uint16_t, kHolders> holders;
-  for (uint64_t draw = Mix(~uint64_t{object}); holders.size() < kHolders; draw = Mix(draw)) {
-    const auto node = static_cast<uint16_t>(draw % nodes_);
-    if (std::ranges::none_of(holders, [&](uint16_t holder) { return holder % kRacks == node % kRacks; }))
-      holders.push_back(node);
+absl::InlinedVector<uint16_t, Ledger::kMostHolders> Ledger::FirstNodesOf(ObjectNumber object) const {
+  const uint64_t group = Mix(object / kGroupObjects);
+  const uint32_t racks = std::min(kRacks, nodes_);
+  absl::InlinedVector<uint16_t, kMostHolders> holders;
+  for (uint32_t i = 0; i < shape_.wanted_replicas; ++i) {
+    const uint32_t member = (object * shape_.wanted_replicas + i) % std::min(kGroupNodes, racks);
+    const uint32_t rack = (static_cast<uint32_t>(group >> 40) + member) % racks;
+    const uint32_t in_rack =
+        static_cast<uint32_t>(Mix(group + member)) % ((nodes_ - rack + kRacks - 1) / kRacks);
+    holders.push_back(static_cast<uint16_t>(rack + kRacks * in_rack));
   }
   return holders;
 }
@@ -103,13 +123,20 @@ void Ledger::Preload(uint32_t part, uint32_t parts) const {
     uint64_t ids = 0;
     const auto next_id = [&] { return Mix(++ids << 32 | object); };
     row.id = next_id();
-    for (const uint16_t node : FirstNodesOf(object)) {
-      row.Seal(next_id(), node, FirstTierOf(object))
-          ->state.store(State::kPublished, std::memory_order_relaxed);
+    row.group = object / kGroupObjects + 1;
+    const auto holders = FirstNodesOf(object);
+    for (uint32_t i = 0; i < holders.size(); ++i) {
+      Replica& replica = row.replicas[i];
+      replica.id = Raw(shape_.NewReplicaId(i % shape_.piece_count(), next_id()));
+      replica.node = holders[i];
+      replica.tier = FirstTierOf(object);
+      replica.state.store(State::kPublished, std::memory_order_relaxed);
     }
     row.flags.store(kStored, std::memory_order_relaxed);
   }
 }
+
+void Ledger::MapFirstObjects() const { madvise(rows_.data(), objects_ * sizeof(Row), MADV_POPULATE_READ); }
 
 Key Ledger::KeyOf(ObjectNumber object) {
   static const NamespaceId kNamespace = HashNamespace("bench");
@@ -120,8 +147,10 @@ void Ledger::Describe(ObjectNumber object, wire::Object* out) const {
   ToWire(KeyOf(object), out->mutable_key());
   out->set_epoch(rows_[object].epoch);
   out->set_id(rows_[object].id);
-  out->set_size_bytes(object_bytes_);
-  out->set_wanted_replicas(kHolders);
+  out->set_group(rows_[object].group);
+  out->set_size_bytes(shape_.size_bytes);
+  out->set_wanted_replicas(shape_.wanted_replicas);
+  if (shape_.has_parity()) out->set_data_pieces(shape_.data_pieces);
   ToWire(Checksum{Mix(rows_[object].id), ~rows_[object].id}, out->mutable_checksum());
 }
 

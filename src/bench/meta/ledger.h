@@ -11,7 +11,7 @@
 #include <span>
 #include <string>
 
-#include "base/key.h"
+#include "base/object.h"
 #include "bench/meta/options.h"
 #include "wire/actor.h"
 
@@ -44,8 +44,8 @@ class Mailbox {
 
 class Ledger {
  public:
-  // The nodes that hold each object.
-  static constexpr uint32_t kHolders = 2;
+  // Of one object.
+  static constexpr uint32_t kMostHolders = kMaxDataPieces + 1;
   // A node's rack is its number's remainder by this.
   static constexpr uint32_t kRacks = 40;
   // Numbered after the others. They are empty, and one joins for each loss of a node.
@@ -73,8 +73,9 @@ class Ledger {
   };
 
   struct Row {
-    uint64_t epoch;
     uint64_t id;
+    uint32_t epoch;
+    uint32_t group;
     std::atomic<uint16_t> flags;
     // Evictions sent, less those answered otherwise than by FREE. Any of the rest may have been granted,
     // though nothing is freed: a FREE can be lost in a failover.
@@ -83,7 +84,7 @@ class Ledger {
     std::atomic<Millis> asked_until;   // The same for every request sent, answered or not.
     std::atomic<Millis> read_at;       // Zero if no client has read it in this run.
     // Each holder's two tiers, and a copy on its way to another node.
-    Replica replicas[2 * kHolders + 1];
+    Replica replicas[2 * kMostHolders + 1];
 
     Replica* Find(uint64_t replica);
     Replica* Find(uint32_t node, wire::Tier tier);  // One that exists.
@@ -104,9 +105,14 @@ class Ledger {
   ObjectNumber size() const { return header_->size; }
   ObjectNumber Add() const;
 
+  // What every object has in common: its size, and how it is cut or copied.
+  const Object& shape() const { return shape_; }
   // Fills in one of `parts` shares of the first objects.
   void Preload(uint32_t part, uint32_t parts) const;
-  absl::InlinedVector<uint16_t, kHolders> FirstNodesOf(ObjectNumber object) const;
+  // So that this process takes no page fault when it first touches one of them.
+  void MapFirstObjects() const;
+  // In the order of their pieces. Neighbouring objects share a few nodes, as a prompt's chunks do.
+  absl::InlinedVector<uint16_t, kMostHolders> FirstNodesOf(ObjectNumber object) const;
   // The lower its number, the more an object is read. Memory holds the most read sixteenth, and the least
   // read, which stands for the latest Puts.
   wire::Tier FirstTierOf(ObjectNumber object) const;
@@ -155,7 +161,7 @@ class Ledger {
 
   const uint32_t objects_;
   const uint32_t nodes_;
-  const uint32_t object_bytes_;
+  const Object shape_;
   const Instant origin_;
   std::vector<std::span<std::byte>> mappings_;
   Header* header_;

@@ -50,11 +50,18 @@ std::map<std::string, uint64_t> MessagesReceived(const launch::Survey& survey) {
   return received;
 }
 
+double MostGained(const std::vector<double>& before, const std::vector<double>& after) {
+  double most = 0;
+  for (size_t i = 0; i < after.size(); ++i) most = std::max(most, after[i] - before[i]);
+  return most;
+}
+
 void Drive(const Member& member, const Part& part, bool plays_nodes) {
   net::RaiseFileLimit();
   prctl(PR_SET_TIMERSLACK, 1);  // The default makes every arrival 50 us late.
   if (plays_nodes) part.ledger.Preload(part.index, part.count);
   member.AwaitStart();
+  part.ledger.MapFirstObjects();
   const std::unique_ptr<Actor> actor = plays_nodes ? MakeStandInNodes(part) : MakeStandInClients(part);
   net::ActorLoop({.name_space = plays_nodes ? "" : "bench"}).Run(*actor);
 }
@@ -120,13 +127,13 @@ class MetaBench {
     const std::map<std::string, uint64_t> received_before = MessagesReceived(servers_.Survey());
     const Instant surveyed = Now();
     const std::vector<double> cpu_before = servers_.CpuSecondsOfEach();
+    const std::vector<double> drivers_before = DriversCpuSeconds();
     const GaugeReading before = Read();
     Pass(FromSeconds(options_.seconds), "measuring");
     const GaugeReading steady = Read().Since(before);
     const uint64_t live_leases = LiveLeases();
-    const std::vector<double> cpu_after = servers_.CpuSecondsOfEach();
-    double cores = 0;
-    for (size_t i = 0; i < cpu_after.size(); ++i) cores = std::max(cores, cpu_after[i] - cpu_before[i]);
+    const double cores = MostGained(cpu_before, servers_.CpuSecondsOfEach());
+    const double driver_cores = MostGained(drivers_before, DriversCpuSeconds());
 
     const launch::Survey survey = servers_.Survey();
     if (!survey.ready()) return absl::AbortedError("the metadata servers cannot carry this load here");
@@ -154,6 +161,7 @@ class MetaBench {
                {"evictions_declined_per_s", Figure(steady.Rate(kEvictionsDeclined))},
                {"rss_bytes_per_object", Figure(Ratio(rss_bytes, static_cast<double>(records(fullest))))},
                {"busiest_server_cores", Figure(cores / options_.seconds)},
+               {"busiest_driver_cores", Figure(driver_cores / options_.seconds)},
                {"live_leases", live_leases},
                {"failover_ms", 0},
                {"load_s", Figure(load_s_)},
@@ -310,6 +318,12 @@ class MetaBench {
   void NoteOverstay() {
     if (rebuilt_) return;
     for (const Gauges& gauges : gauges_) overstay_ = std::max<Millis>(overstay_, gauges.overstay);
+  }
+
+  std::vector<double> DriversCpuSeconds() const {
+    std::vector<double> seconds;
+    for (int i = 0; i < crew_->size(); ++i) seconds.push_back(CpuSeconds(crew_->pid(i)).value_or(0));
+    return seconds;
   }
 
   GaugeReading Read() const { return GaugeReading(gauges_, Now()); }

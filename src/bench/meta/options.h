@@ -8,12 +8,14 @@
 namespace kvtarn::bench {
 
 struct MetaBenchOptions {
-  uint32_t objects = 1'000'000;  // At the pool's default redundancy. An eighth of them are in memory.
-  uint32_t nodes = 100;          // Each is a client's machine too.
+  uint32_t objects = 1'000'000;  // An eighth of them are in memory.
+  uint32_t replicas = 0;  // Whole copies of each. Zero means the pool's default, which is pieces with parity.
+  uint32_t nodes = 100;   // Each is a client's machine too.
   int meta = 3;
   double lookups_per_s = 120'000;  // Chunks restored, a prompt at a time. Renewals come on top.
   double puts_per_s = 15'000;      // Each causes an eviction, since the nodes are full.
   uint64_t object_bytes = 22'000'000;
+  uint64_t node_memory_bytes = uint64_t{96} << 30;
   double chunk_ms = 500.0 / 32;     // How long one object's bytes take to move, between any two places.
   double drive_writes_per_day = 3;  // Of a 2 TB SSD in each node. Zero means no limit.
   double seconds = 10;

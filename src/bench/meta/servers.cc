@@ -12,7 +12,10 @@ absl::Status MetaServers::Start() {
   if (std::ranges::count(options_.faults, "cut") > 0) {
     KVTARN_TRY(EnterPrivateNetwork());
   }
-  launch::PoolSpec spec{.meta = options_.meta, .nodes = 0, .meta_flags = options_.meta_flags};
+  launch::PoolSpec spec{.meta = options_.meta,
+                        .nodes = 0,
+                        .replicas = static_cast<int>(options_.replicas),
+                        .meta_flags = options_.meta_flags};
   if (options_.all_leaders_on_one) {
     spec.meta = 1;
     spec.meta_flags.push_back("--keep-leaders");

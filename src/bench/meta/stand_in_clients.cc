@@ -54,6 +54,7 @@ class StandInClients : public Actor {
     each(message.lookup_answers(), std::bind_front(&StandInClients::LookedUp, this));
     each(message.claim_answers(), std::bind_front(&StandInClients::Claimed, this));
     each(message.publish_answers(), std::bind_front(&StandInClients::Published, this));
+    each(message.group_answers(), GotGroup);
     each(message.horizons(), GotHorizon);
     each(message.dones(), [](Instant, Batch&, Item& item, const wire::Done&) { return Done(item); });
     for (const wire::Deferral& deferral : message.deferrals()) {
@@ -88,14 +89,15 @@ class StandInClients : public Actor {
   enum class Kind {
     kRestore,
     kLongLeases,
-    kClaims,
+    kGroupRequest,
     kLeaseRenewals,
+    kClaims,
     kClaimRenewals,
     kPublishes,
     kRemove,
     kAudit,
   };
-  enum class Step : uint8_t { kLookup, kClaim, kRenewClaim, kPublish, kRemove, kDone };
+  enum class Step : uint8_t { kLookup, kAskGroup, kClaim, kRenewClaim, kPublish, kRemove, kDone };
 
   struct Item {
     ObjectNumber object;
@@ -105,7 +107,7 @@ class StandInClients : public Actor {
     bool succeeded = false;  // A lookup has hit, or a claim has been granted.
     bool on_ssd = false;     // The first replica that a lookup named.
     uint64_t sent_in_epoch = 0;
-    uint64_t seals[Ledger::kHolders] = {};  // The attachments, in the order of the row's replicas.
+    uint64_t seals[Ledger::kMostHolders] = {};  // The attachments, in the order of the row's replicas.
     std::optional<uint16_t> failed_node;
     std::optional<Birth> horizon;
   };
@@ -114,6 +116,7 @@ class StandInClients : public Actor {
     Kind kind;
     uint32_t machine;
     Instant scheduled;
+    uint32_t group = 0;
     Duration term{};
     Duration waited_before{};  // By the same Puts, for their claims.
     Duration unread_for{};     // A restore's prompt, if this is its first read in the run.
@@ -152,7 +155,7 @@ class StandInClients : public Actor {
     const std::pair<Kind, double> streams[] = {
         {Kind::kRestore, controls.load * options.lookups_per_s / kMeanPromptChunks},
         {Kind::kLongLeases, long_leases_per_s / kMaxPromptChunks},
-        {Kind::kClaims, controls.load * options.puts_per_s / kMeanPutChunks}};
+        {Kind::kGroupRequest, controls.load * options.puts_per_s / kMeanPutChunks}};
     Instant next = kNever;
     for (const auto& [kind, batches_per_s] : streams) {
       if (batches_per_s == 0) continue;
@@ -178,17 +181,17 @@ class StandInClients : public Actor {
       // Zipf's law: the rank's logarithm is uniform.
       const double prompts = options.objects / kMeanPromptChunks + 2;
       const double rank = std::floor(std::pow(prompts, random_.Fraction()));
-      look_up(static_cast<uint64_t>((rank - 1) * kMeanPromptChunks), 1 + random_.Below(kMaxPromptChunks),
-              timing_.restore_lease);
+      const uint64_t chunks = 1 + random_.Below(kMaxPromptChunks);
+      look_up(static_cast<uint64_t>((rank - 1) * kMeanPromptChunks), chunks, TermFor(chunks, 0s));
       const double restores_per_s = part_.controls.load * options.lookups_per_s / kMeanPromptChunks;
       batch.unread_for = Gap(restores_per_s / (rank * std::log(prompts)));
     } else if (kind == Kind::kLongLeases) {
       // From the middle onwards, clear of those being evicted. The drivers take turns.
       const uint64_t turn = long_lease_turn_++ * part_.count + part_.index;
       look_up(options.objects / 2 + turn * kMaxPromptChunks, kMaxPromptChunks, timing_.max_lease);
-    } else if (kind == Kind::kClaims) {
-      batch.items.resize(1 + random_.Below(kMaxPutChunks));
-      for (Item& item : batch.items) item = {ledger_.Add(), Step::kClaim};
+    } else if (kind == Kind::kGroupRequest) {
+      batch.group = static_cast<uint32_t>(random_.Next()) | 1;
+      batch.items.push_back({static_cast<ObjectNumber>(random_.Below(options.objects)), Step::kAskGroup});
     } else if (kind == Kind::kRemove) {
       batch.items.push_back({static_cast<ObjectNumber>(random_.Below(options.objects)), Step::kRemove});
       ledger_[batch.items[0].object].flags |= Ledger::kRemoved;
@@ -220,7 +223,7 @@ class StandInClients : public Actor {
 
   // A later batch of the same call.
   Batch& Schedule(const Batch& first, Kind kind, Instant due, std::span<const Item> items, Step step) {
-    Batch& batch = sequels_.emplace(due, Batch{kind, first.machine, due})->second;
+    Batch& batch = sequels_.emplace(due, Batch{kind, first.machine, due, first.group})->second;
     batch.items.assign(items.begin(), items.end());
     for (Item& item : batch.items) item.step = step;
     return batch;
@@ -255,6 +258,9 @@ class StandInClients : public Actor {
       case Kind::kLeaseRenewals:
         note(kLookupWait);
         break;
+      case Kind::kGroupRequest:
+        ClaimChunks(now, batch);
+        break;
       case Kind::kClaims:
         if (batch.failed) note(kPutWait);
         WriteChunks(now, batch);
@@ -283,29 +289,50 @@ class StandInClients : public Actor {
       const Duration unread_for = before == 0 ? batch.unread_for : now - ledger_.FromMillis(before);
       if (item.on_ssd && unread_for < part_.memory_age()) ledger_.rereads().Add({item.object, at});
     }
-    for (Duration term = batch.term, elapsed = term / 2;; elapsed += term / 2) {
-      const auto read = static_cast<size_t>(elapsed / part_.chunk_time());
+    // A client cannot foresee how others will slow it. One restore in five is late enough to renew.
+    const auto pace = std::chrono::duration_cast<Duration>(part_.chunk_time() * (0.5 + ToSeconds(Gap(2))));
+    for (Duration term = batch.term, elapsed = term * 2 / 3;; elapsed += term * 2 / 3) {
+      const auto read = static_cast<size_t>(elapsed / pace);
       if (read >= prefix.size()) return;
-      term = std::clamp(elapsed, timing_.restore_lease, 4 * timing_.restore_lease);
+      term = TermFor(prefix.size() - read, elapsed);
       Schedule(batch, Kind::kLeaseRenewals, now + elapsed, prefix.subspan(read), Step::kLookup).term = term;
     }
   }
 
-  // The chunks are written in order. Each is published when it is sealed, and claimed afresh until then.
+  // As in client/restore_call.cc.
+  Duration TermFor(uint64_t chunks, Duration elapsed) const {
+    const Duration expected = std::max(2 * static_cast<int>(chunks) * part_.chunk_time(), elapsed);
+    return std::clamp(expected, timing_.restore_lease, timing_.max_lease);
+  }
+
+  void ClaimChunks(Instant now, const Batch& batch) {
+    std::vector<Item> items(1 + random_.Below(kMaxPutChunks));
+    for (Item& item : items) item.object = ledger_.Add();
+    Schedule(batch, Kind::kClaims, now, items, Step::kClaim).waited_before = now - batch.scheduled;
+  }
+
+  // The chunks are written in order, and their claims are renewed until they are sealed. Each is then
+  // published: at once or, if the nodes are unhurried, with the last or when the next renewal is due.
   void WriteChunks(Instant now, Batch& batch) {
     std::erase_if(batch.items, [](const Item& item) { return !item.succeeded; });
+    const Object& shape = ledger_.shape();
+    const Duration each = part_.chunk_time() * shape.wanted_replicas / shape.data_pieces;
     const std::span<const Item> granted = batch.items;
-    const Duration each = Ledger::kHolders * part_.chunk_time();
-    for (size_t i = 0; i < granted.size(); ++i) {
-      Schedule(batch, Kind::kPublishes, now + static_cast<int>(i + 1) * each, granted.subspan(i, 1),
+    const Duration renewal = timing_.claim_term / 4;
+    const auto publish_at = [&](size_t i) {
+      const Duration sealed_at = static_cast<int>(i + 1) * each;
+      if (!part_.unhurried()) return sealed_at;
+      return std::min((sealed_at / renewal + 1) * renewal, static_cast<int>(granted.size()) * each);
+    };
+    for (size_t first = 0, end = 0; first < granted.size(); first = end) {
+      while (end < granted.size() && publish_at(end) == publish_at(first)) ++end;
+      Schedule(batch, Kind::kPublishes, now + publish_at(first), granted.subspan(first, end - first),
                Step::kPublish)
-          .waited_before = now - batch.scheduled;
+          .waited_before = batch.waited_before + (now - batch.scheduled);
     }
-    for (Duration elapsed = timing_.claim_term / 4;; elapsed += timing_.claim_term / 4) {
-      const auto written = static_cast<size_t>(elapsed / each);
-      if (written >= granted.size()) return;
-      Schedule(batch, Kind::kClaimRenewals, now + elapsed, granted.subspan(written), Step::kRenewClaim);
-    }
+    for (Duration elapsed = renewal; std::cmp_less(elapsed / each, granted.size()); elapsed += renewal)
+      Schedule(batch, Kind::kClaimRenewals, now + elapsed, granted.subspan(elapsed / each),
+               Step::kRenewClaim);
   }
 
   const wire::ShardMap::Shard& ShardFor(const Item& item) const {
@@ -337,19 +364,26 @@ class StandInClients : public Actor {
       if (batch.kind != Kind::kRestore) return;
       lookup.set_will_read(true);
       lookup.set_local_node(Ledger::NameOf(batch.machine));
+    } else if (item.step == Step::kAskGroup) {
+      wire::GroupRequest& request = *frame.add_group_requests();
+      request.set_tag(TagOf(id, batch, item));
+      ToWire(key, request.mutable_key());
+      request.set_proposal(batch.group);
     } else if (item.step == Step::kClaim || item.step == Step::kRenewClaim) {
       wire::Claim& claim = *frame.add_claims();
       claim.set_tag(TagOf(id, batch, item));
       ToWire(key, claim.mutable_key());
       claim.set_attempt(key.high);
-      claim.set_size_bytes(static_cast<uint32_t>(part_.options.object_bytes));
+      claim.set_size_bytes(ledger_.shape().size_bytes);
+      claim.set_replicas(part_.options.replicas);
+      claim.set_group(batch.group);
       claim.set_renewal(item.step == Step::kRenewClaim);
       if (item.failed_node) claim.add_avoid_nodes(Ledger::AddressOf(*item.failed_node));
     } else if (item.step == Step::kPublish) {
       wire::Publish& publish = *frame.add_publishes();
       publish.set_tag(TagOf(id, batch, item));
       ledger_.Describe(item.object, publish.mutable_object());
-      for (uint32_t i = 0; i < Ledger::kHolders; ++i) {
+      for (uint32_t i = 0; i < ledger_.shape().wanted_replicas; ++i) {
         wire::Publish::Seal& seal = *publish.add_seals();
         seal.set_replica(row.replicas[i].id);
         seal.set_attachment(item.seals[i]);
@@ -412,9 +446,13 @@ class StandInClients : public Actor {
     }
     Ledger::Row& row = ledger_[item.object];
     const ShardId shard = ShardOf(Ledger::KeyOf(item.object), leaders_.shard_count());
-    row.epoch = answer.object().epoch();
+    // A leader that knows of too few nodes cuts an object into fewer pieces, which the ledger cannot follow.
+    if (answer.object().wanted_replicas() != ledger_.shape().wanted_replicas)
+      return StartOver(batch, item, std::nullopt);
+    row.epoch = static_cast<uint32_t>(answer.object().epoch());
+    row.group = answer.object().group();
     row.id = answer.object().id();
-    for (uint32_t i = 0; i < Ledger::kHolders; ++i) {
+    for (uint32_t i = 0; i < ledger_.shape().wanted_replicas; ++i) {
       const wire::Target& target = answer.targets().at(static_cast<int>(i));
       const uint16_t node = Ledger::NodeAt(target.node());
       if (ledger_.LifeOf(node) == Ledger::Life::kDead) return StartOver(batch, item, node);
@@ -446,6 +484,11 @@ class StandInClients : public Actor {
             .attempt = static_cast<uint8_t>(item.attempt + 1),
             .failed_node = failed_node};
     return true;
+  }
+
+  static bool GotGroup(Instant, Batch& batch, Item& item, const wire::GroupAnswer& answer) {
+    batch.group = answer.group();
+    return Done(item);
   }
 
   static bool GotHorizon(Instant, Batch&, Item& item, const wire::Horizon& answer) {

@@ -22,12 +22,12 @@ using Replica = Ledger::Replica;
 using State = Replica::State;
 
 constexpr size_t kReplicasPerPage = 256;
-constexpr uint64_t kMemoryBytes = uint64_t{96} << 30;
 constexpr uint64_t kSsdBytes = 2'000'000'000'000;
 // The write budget's bucket, in replicas. A real one is far larger, but stays near empty under this load.
 constexpr double kMostWritesSaved = 4;
 // A draining node offers this much at a time.
 constexpr uint64_t kDrainWindowBytes = uint64_t{1} << 30;
+constexpr uint64_t kDrainWindowReplicas = 256;
 // One tested object in so many is proposed until it goes, to see that its lease ends on time.
 constexpr ObjectNumber kTestsPerTiming = 16;
 
@@ -60,7 +60,11 @@ class StandInNodes : public Actor {
       *answer.mutable_scope() = withdrawal.scope();
       answer.set_id(withdrawal.id());
     }
-    MakeRoom(now, node);
+    // A node waits for its heartbeat only until a quarter of its headroom has gone (node/headroom.cc).
+    const auto slack_bytes =
+        static_cast<int64_t>(std::min<uint64_t>(part_.options.node_memory_bytes / 32, 512 << 20));
+    if (!part_.unhurried() || node.tiers[wire::MEMORY].excess * ledger_.shape().piece_bytes() > slack_bytes)
+      MakeRoom(now, node);
   }
 
   void Disconnected(Instant, const Address& peer) override { leaders_.Doubt(ServerOn(peer)); }
@@ -81,7 +85,12 @@ class StandInNodes : public Actor {
       Promote();
     }
     while (!copies_.empty() && copies_.begin()->first <= now) {
-      ReportCopy(now, copies_.extract(copies_.begin()).mapped());
+      const Copy copy = copies_.extract(copies_.begin()).mapped();
+      if (copy.repairs || !part_.unhurried()) {
+        ReportSealed(now, copy);
+      } else {
+        copy.node->sealed.emplace_back(copy.object, copy.replica);
+      }
     }
     while (!resends_.empty() && resends_.begin()->first <= now) {
       const auto [due, id] = resends_.extract(resends_.begin()).value();
@@ -97,7 +106,8 @@ class StandInNodes : public Actor {
     uint64_t epoch = 0;
     uint64_t attachment = 0;
     bool attached = false;
-    std::vector<ObjectNumber> listed;
+    std::vector<ObjectNumber> listed;  // For an inventory. It may name some that have been freed.
+    bool listed_all = false;
   };
 
   struct Queued {
@@ -119,7 +129,10 @@ class StandInNodes : public Actor {
     double writes_saved = 0;  // In replicas. It is negative when the node has followed others into debt.
     uint32_t leaving = 0;     // The proposals of a drain.
     bool drained = false;     // Now, or earlier in the run.
-    std::vector<std::pair<ObjectNumber, uint64_t>> freed;  // To be reported with its next heartbeat.
+    // These wait for its next heartbeat.
+    std::vector<std::pair<ObjectNumber, uint64_t>> freed;
+    std::vector<std::pair<ObjectNumber, uint64_t>> sealed;
+    std::vector<ObjectNumber> to_promote;
   };
 
   enum class Motive { kMakeRoom, kTestLease, kTimeLease, kDrain };
@@ -140,6 +153,7 @@ class StandInNodes : public Actor {
     Node* node;
     ObjectNumber object;
     uint64_t replica;
+    bool repairs = false;
   };
 
   bool running() const { return part_.controls.stage == Stage::kRunning; }
@@ -194,7 +208,7 @@ class StandInNodes : public Actor {
           NodeNumbered(number).tiers[ledger_.FirstTierOf(object)].queue.push_back({object, 0});
       }
     }
-    const int64_t per_node = int64_t{Ledger::kHolders} * options.objects / options.nodes;
+    const int64_t per_node = int64_t{ledger_.shape().wanted_replicas} * options.objects / options.nodes;
     for (Node& node : nodes_) {
       ledger_.ReplicasAt(node.number) = node.tiers[0].queue.size() + node.tiers[1].queue.size();
       if (node.number < options.nodes) continue;
@@ -212,6 +226,7 @@ class StandInNodes : public Actor {
     heartbeat.set_pool(leaders_.map().pool());
     heartbeat.set_map_version(node.map_version);
     heartbeat.set_draining(ledger_.LifeOf(node.number) == Life::kDraining);
+    heartbeat.set_unhurried(part_.unhurried());
     *heartbeat.mutable_stats() = StatsOf(node);
     for (uint32_t shard = 0; shard < node.shards.size(); ++shard) {
       if (!node.shards[shard].attached) heartbeat.add_unattached_shards(shard);
@@ -224,18 +239,21 @@ class StandInNodes : public Actor {
     node.freed.clear();
 
     const double replicas_per_day =
-        part_.options.drive_writes_per_day * kSsdBytes / part_.options.object_bytes;
+        part_.options.drive_writes_per_day * kSsdBytes / ledger_.shape().piece_bytes();
     const double earned = replicas_per_day * ToSeconds(timing_.node_heartbeat) / ToSeconds(24h);
     node.writes_saved = std::min(node.writes_saved, kMostWritesSaved) + earned;
+    for (const auto& [object, replica] : std::exchange(node.sealed, {}))
+      ReportSealed(now, {&node, object, replica});
+    RequestPromotions(node);
+    MakeRoom(now, node);
     if (heartbeat.draining()) Drain(now, node);
   }
 
   // The counters are made up, but as long as those of a node that has run for a while.
-  static wire::NodeStats StatsOf(const Node& node) {
+  wire::NodeStats StatsOf(const Node& node) const {
     static const wire::NodeStats kFull = [] {
       wire::NodeStats stats;
-      stats.set_memory_bytes(kMemoryBytes);
-      stats.set_memory_used_bytes(kMemoryBytes);
+
       stats.set_ssd_bytes(kSsdBytes);
       stats.set_ssd_used_bytes(kSsdBytes);
       stats.set_eviction_age_us(ToMicros(1000s));
@@ -250,6 +268,8 @@ class StandInNodes : public Actor {
       return stats;
     }();
     wire::NodeStats stats = kFull;
+    stats.set_memory_bytes(part_.options.node_memory_bytes);
+    stats.set_memory_used_bytes(part_.options.node_memory_bytes);
     const Tier& ssd = node.tiers[wire::SSD];
     if (-ssd.excess > static_cast<int64_t>(ssd.queue.size() / 8 + 64)) stats.clear_eviction_age_us();
     return stats;
@@ -283,14 +303,7 @@ class StandInNodes : public Actor {
       ledger_.Attachment(node.number, id) = 0;
       shard->attachment = request.scope().attachment();
       shard->attached = false;
-      shard->listed.clear();
-      for (const Tier& tier : node.tiers) {
-        for (const Queued& queued : tier.queue) {
-          if (ShardFor(queued.object) == id) shard->listed.push_back(queued.object);
-        }
-      }
-      std::ranges::sort(shard->listed);
-      shard->listed.erase(std::ranges::unique(shard->listed).begin(), shard->listed.end());
+      if (!shard->listed_all) ListAll(node);
     }
     if (shard->attached) return;
     wire::Inventory& page = *FrameTo(node, line).add_inventories();
@@ -300,7 +313,10 @@ class StandInNodes : public Actor {
     const auto objects =
         std::span(shard->listed).subspan(begin, std::min(kReplicasPerPage, shard->listed.size() - begin));
     page.set_last(begin + objects.size() == shard->listed.size());
-    for (const ObjectNumber object : objects) __builtin_prefetch(ledger_[object].replicas);
+    for (const ObjectNumber object : objects) {
+      for (size_t byte = 0; byte < sizeof(Ledger::Row); byte += 64)
+        __builtin_prefetch(reinterpret_cast<const char*>(&ledger_[object]) + byte);
+    }
     for (const ObjectNumber object : objects) {
       for (const Replica& replica : ledger_[object].replicas) {
         if (replica.node != node.number || replica.state != State::kPublished) continue;
@@ -312,11 +328,30 @@ class StandInNodes : public Actor {
     }
   }
 
+  // Every shard is about to ask, and one pass serves them all.
+  void ListAll(Node& node) {
+    for (Shard& shard : node.shards) {
+      if (!shard.listed_all) shard.listed.clear();
+    }
+    for (const Tier& tier : node.tiers) {
+      for (const Queued& queued : tier.queue) {
+        Shard& shard = node.shards[Raw(ShardFor(queued.object))];
+        if (!shard.listed_all) shard.listed.push_back(queued.object);
+      }
+    }
+    for (Shard& shard : node.shards) {
+      if (std::exchange(shard.listed_all, true)) continue;
+      std::ranges::sort(shard.listed);
+      shard.listed.erase(std::ranges::unique(shard.listed).begin(), shard.listed.end());
+    }
+  }
+
   void Attach(Node& node, const wire::Scope& scope) {
     Shard* shard = Heed(node, scope);
     if (shard == nullptr || scope.attachment() != shard->attachment) return;
     shard->attached = true;
     shard->listed = std::vector<ObjectNumber>();
+    shard->listed_all = false;
     ledger_.Attachment(node.number, ShardId{scope.shard()}) = scope.attachment();
   }
 
@@ -328,25 +363,30 @@ class StandInNodes : public Actor {
     const bool has = replica != nullptr && replica->node == node.number && replica->exists();
     if (verdict.outcome() == wire::Verdict::FREE) {
       if (has) Free(now, node, object, *replica);
-      node.freed.emplace_back(object, verdict.replica());
+      if (!verdict.needs_no_answer()) node.freed.emplace_back(object, verdict.replica());
     } else if (verdict.outcome() == wire::Verdict::KEEP) {
       Keep(now, verdict.replica(), FromMicros(verdict.retry_after_us()));
     } else if (verdict.outcome() != wire::Verdict::PENDING) {
-      Report(node, object, verdict.replica(), has ? wire::ReplicaReport::HELD : wire::ReplicaReport::MISSING);
+      if (!has || !verdict.needs_no_answer())
+        Report(node, object, verdict.replica(),
+               has ? wire::ReplicaReport::HELD : wire::ReplicaReport::MISSING);
       if (has && replica->state == State::kSealed) Publish(now, node, object, *replica);
     }
   }
 
   void Publish(Instant now, Node& node, ObjectNumber object, Replica& replica) {
     replica.state = State::kPublished;
+    node.shards[Raw(ShardFor(object))].listed_all = false;
     Tier& tier = node.tiers[replica.tier];
     tier.queue.push_back({object, ledger_.ToMillis(now)});
     ++tier.excess;
     ++ledger_.ReplicasAt(node.number);
-    // The replica that was demoted has become a spare.
+    // The replica that was demoted has become a spare, unless this frame frees it.
     const Replica* source = replica.tier == wire::SSD ? PublishedAt(node, object, wire::MEMORY) : nullptr;
-    if (const auto found = source ? proposals_.find(source->id) : proposals_.end(); found != proposals_.end())
-      Send(now, found->first, found->second);
+    if (const auto found = source ? proposals_.find(source->id) : proposals_.end();
+        found != proposals_.end()) {
+      ResendAt(now, found->first, found->second);
+    }
   }
 
   // A reader raises the lease and then reads the state; this does the reverse. So one of them sees a
@@ -367,8 +407,8 @@ class StandInNodes : public Actor {
     if (!spare && !made_way && !(row.flags.fetch_or(Ledger::kEvicted) & Ledger::kEvicted))
       part_.gauges.Add(kEvictions);
     if (found == proposals_.end()) return;
+    if ((spare || made_way) && found->second.since != kNever) Declined(object);
     Answered(now, found->second);
-    if (spare || made_way) Declined(object);
     EndProposal(id);
   }
 
@@ -418,8 +458,16 @@ class StandInNodes : public Actor {
     queue.pop_front();
     const Millis read_at = ledger_[object].read_at;
     queue.push_back({object, std::max(used_at, read_at)});
-    if (read_at <= used_at || motive == Motive::kDrain) Propose(now, {&node, object, tier, motive, used_at});
+    const bool was_read = read_at > used_at && IsRead(*PublishedAt(node, object, tier), read_at);
+    if (!was_read || motive == Motive::kDrain) Propose(now, {&node, object, tier, motive, used_at});
     return true;
+  }
+
+  // Whether the read at that time took this replica. A reader takes every data piece, or one whole copy.
+  bool IsRead(const Replica& replica, Millis read_at) const {
+    const Object& shape = ledger_.shape();
+    if (shape.has_parity()) return !shape.IsParity(ReplicaId{replica.id});
+    return Mix(replica.id + read_at) % shape.wanted_replicas == 0;
   }
 
   void MakeRoom(Instant now, Node& node) {
@@ -432,7 +480,7 @@ class StandInNodes : public Actor {
 
   void Drain(Instant now, Node& node) {
     node.drained = true;
-    const uint64_t window = kDrainWindowBytes / part_.options.object_bytes;
+    const uint64_t window = std::min(kDrainWindowBytes / ledger_.shape().piece_bytes(), kDrainWindowReplicas);
     for (uint64_t tries = 0; tries < window && node.leaving < window; ++tries) {
       for (const wire::Tier tier : {wire::MEMORY, wire::SSD}) ProposeColdest(now, node, tier, Motive::kDrain);
     }
@@ -460,11 +508,23 @@ class StandInNodes : public Actor {
 
   void Promote() {
     for (; const auto reread = ledger_.rereads().At(next_reread_); ++next_reread_) {
-      const auto holder = FirstHolderOf(reread->object);
-      if (!holder || ledger_[reread->object].Find(holder->first->number, wire::MEMORY) != nullptr) continue;
-      const Replica* source = PublishedAt(*holder->first, reread->object, wire::SSD);
-      if (source == nullptr) continue;
-      if (auto* request = Tell(*holder->first, reread->object, &wire::Message::add_copy_requests))
+      Ledger::Row& row = ledger_[reread->object];
+      for (const Replica& source : row.replicas) {
+        const bool ours = source.state == State::kPublished && Plays(source.node) && Runs(source.node);
+        if (!ours || !IsRead(source, reread->at) || row.Find(source.node, wire::MEMORY) != nullptr) continue;
+        Node& node = NodeNumbered(source.node);
+        if (std::ranges::count(node.to_promote, reread->object) == 0)
+          node.to_promote.push_back(reread->object);
+        if (!part_.unhurried()) RequestPromotions(node);
+      }
+    }
+  }
+
+  void RequestPromotions(Node& node) {
+    for (const ObjectNumber object : std::exchange(node.to_promote, {})) {
+      const Replica* source = PublishedAt(node, object, wire::SSD);
+      if (source == nullptr || ledger_[object].Find(node.number, wire::MEMORY) != nullptr) continue;
+      if (auto* request = Tell(node, object, &wire::Message::add_copy_requests))
         request->set_source(source->id);
     }
   }
@@ -537,11 +597,14 @@ class StandInNodes : public Actor {
     part_.gauges.Add(order.purpose() == wire::CopyOrder::REPAIR ? kRepairs
                      : order.tier() == wire::SSD                ? kDemotions
                                                                 : kPromotions);
-    copies_.emplace(now + part_.chunk_time(), Copy{&node, object, order.replica()});
+    // To rebuild a piece is to read as much as the whole object.
+    const Duration takes = part_.chunk_time() * (1 + order.xor_with_size()) / ledger_.shape().data_pieces;
+    copies_.emplace(now + takes,
+                    Copy{&node, object, order.replica(), order.purpose() == wire::CopyOrder::REPAIR});
   }
 
   // Until the copy has had its verdict.
-  void ReportCopy(Instant now, const Copy& copy) {
+  void ReportSealed(Instant now, const Copy& copy) {
     const Replica* replica = ledger_[copy.object].Find(copy.replica);
     if (replica == nullptr || replica->state != State::kSealed || !Runs(copy.node->number)) return;
     Progress(copy, wire::CopyProgress::SEALED);

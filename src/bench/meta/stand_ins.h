@@ -35,6 +35,12 @@ struct Part {
   uint32_t machines() const { return ShareOf(all_machines); }
   uint32_t MachineAt(uint32_t place) const { return place * count + index; }
   Duration chunk_time() const { return FromSeconds(options.chunk_ms / 1e3); }
+  // As a node of this size would be, with its share of the Puts (Timing::unhurried_age).
+  bool unhurried() const {
+    const double bytes_per_s =
+        controls.load * options.puts_per_s * ledger.shape().stored_bytes() / options.nodes;
+    return bytes_per_s * ToSeconds(Timing().unhurried_age) <= options.node_memory_bytes;
+  }
   // How long an object that nobody reads stays in memory.
   Duration memory_age() const {
     return FromSeconds(ledger.objects_in_memory() / (controls.load * options.puts_per_s + 1));
