@@ -15,11 +15,12 @@ bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
 
 }  // namespace
 
-MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd)
+MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Executor backups)
     : replicator_(config, random, etcd, outbox(),
-                  [this, &random, config](const PoolRecord& record, ShardLog& log) -> Replicated& {
+                  [this, &random, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
                     shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
                                     outbox());
+                    shards_->ApplyBackupsWith(backups);
                     if (config.no_fan_out) shards_->DisableFanOut();
                     if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
                     for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))

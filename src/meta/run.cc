@@ -1,6 +1,8 @@
 #include "meta/run.h"
 
 #include <absl/strings/str_cat.h>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 
 #include <future>
 #include <thread>
@@ -46,7 +48,10 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   net::ActorLoop loop(options.identity);
   GatewayEtcd etcd(options.etcd, loop);
   Random random(FreshSeed());
-  MetaServer server(options.config, random, etcd);
+  asio::thread_pool backups(1);
+  MetaServer server(options.config, random, etcd, [&](std::packaged_task<void()> task) {
+    asio::post(backups, [task = std::move(task)]() mutable { task(); });
+  });
   SavedNames saved_names(options.etcd);
   const auto exchange_names = [&](Instant now) {
     if (Namespaces* namespaces = server.namespaces()) saved_names.Serve(now, *namespaces);

@@ -36,7 +36,9 @@ Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& ti
   for (auto& index : indexes_) index = std::make_unique<Index>(commons_->pages);
 }
 
-Shards::~Shards() = default;
+Shards::~Shards() { commons_->unapplied.Flush(); }
+
+void Shards::ApplyBackupsWith(Executor executor) { commons_->unapplied.set_executor(std::move(executor)); }
 
 void Shards::DisableFanOut() { commons_->fan_out = false; }
 
@@ -63,7 +65,8 @@ void Shards::Prefetch(const wire::Message& message) const {
   const auto add = [&](const auto& items) {
     for (const auto& item : items) {
       const Key key = FromWire(item.key());
-      prefetcher.Add(indexes_[Raw(ShardOf(key, commons_->shard_count))]->records(), key);
+      const uint32_t shard = Raw(ShardOf(key, commons_->shard_count));
+      if (leaders_[shard]) prefetcher.Add(indexes_[shard]->records(), key);
     }
   };
   add(message.lookups());
@@ -71,7 +74,15 @@ void Shards::Prefetch(const wire::Message& message) const {
   add(message.evictions());
   add(message.copy_requests());
   add(message.copy_progress());
+  for (const wire::ReplicaReport& report : message.replica_reports()) {
+    if (report.state() == wire::ReplicaReport::MISSING)
+      PrefetchGhost(report.scope().shard(), report.replica());
+  }
   prefetcher.Finish();
+}
+
+void Shards::PrefetchGhost(uint32_t shard, uint64_t replica) const {
+  if (shard < leaders_.size() && leaders_[shard]) indexes_[shard]->ghosts().prefetch(ReplicaId{replica});
 }
 
 void Shards::ReceiveFromClient(const Address& from, const wire::Message& message) {
@@ -183,6 +194,8 @@ void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {
   const std::optional<Fleet::Heard> heard = commons_->fleet.Hear(from, heartbeat);
   if (!heard) return;
   commons_->placement.Hear(heard->node);
+  for (const auto& [shard, replica] : commons_->fleet[heard->node].frees_due)
+    PrefetchGhost(Raw(shard), Raw(replica));
   for (uint32_t shard = 0; heard->arrived && shard < commons_->shard_count; ++shard) {
     if (Leader* leader = Wake(ShardId{shard})) leader->inventories.Review(heard->node);
   }
@@ -308,7 +321,7 @@ void Shards::Discard(ShardId shard) {
 }
 
 bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) {
-  commons_->unapplied.Flush();
+  if (!leaders_[Raw(shard)]) commons_->unapplied.Flush();
   return indexes_[Raw(shard)]->Snapshot(now, cursor, entries);
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "base/timing.h"
+#include "meta/index/executor.h"
 #include "meta/leader/time_budget.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
@@ -27,6 +28,8 @@ class Shards : public Replicated {
          Outbox& outbox);
   ~Shards() override;
 
+  // The entries of the shards that this server does not lead are then applied by the executor.
+  void ApplyBackupsWith(Executor executor);
   // For comparison: readers then go to an object's replicas, however many they are.
   void DisableFanOut();
   // For tests, whose objects are tiny.
@@ -61,6 +64,7 @@ class Shards : public Replicated {
   void SendDueFrees(NodeId node, const wire::Message& message);
   void Hear(const Address& from, const wire::Heartbeat& heartbeat);
   void Prefetch(const wire::Message& message) const;
+  void PrefetchGhost(uint32_t shard, uint64_t replica) const;
   // The leader of the shard, about to be used; or null.
   Leader* Wake(ShardId shard);
   Instant DoChores(Instant now);

@@ -144,18 +144,26 @@ bool IsValid(const SetGhost& entry) { return entry.ghost.stays <= Ghost::Until::
 
 bool IsValid(const auto&) { return true; }
 
-// An entry begins with its position in the variant.
+// An entry begins with its position in the variant. Returns whether it is valid, and if so passes it on.
 template <size_t kKind = 0>
-std::optional<Entry> DecodeKind(uint8_t kind, Reader& reader) {
+bool ReadKind(uint8_t kind, Reader& reader, const auto& take) {
   if constexpr (kKind == std::variant_size_v<Entry>) {
-    return std::nullopt;
+    return false;
   } else {
-    if (kind != kKind) return DecodeKind<kKind + 1>(kind, reader);
-    std::optional<Entry> entry(std::in_place, std::in_place_index<kKind>);
-    Layout(reader, std::get<kKind>(*entry));
-    if (!reader.ok() || !IsValid(std::get<kKind>(*entry))) entry.reset();
-    return entry;
+    if (kind != kKind) return ReadKind<kKind + 1>(kind, reader, take);
+    std::variant_alternative_t<kKind, Entry> entry{};
+    Layout(reader, entry);
+    if (!reader.ok() || !IsValid(entry)) return false;
+    take(std::move(entry));
+    return true;
   }
+}
+
+bool ReadEntry(Instant now, std::string_view& bytes, const auto& take) {
+  Reader reader(now, bytes);
+  uint8_t kind = 0;
+  reader.Fields(kind);
+  return ReadKind(kind, reader, take);
 }
 
 }  // namespace
@@ -167,10 +175,16 @@ void Encode(Instant now, const Entry& entry, std::string& bytes) {
 }
 
 std::optional<Entry> Decode(Instant now, std::string_view& bytes) {
-  Reader reader(now, bytes);
-  uint8_t kind = 0;
-  reader.Fields(kind);
-  return DecodeKind(kind, reader);
+  std::optional<Entry> entry;
+  ReadEntry(now, bytes, [&](auto&& kind) { entry.emplace(std::move(kind)); });
+  return entry;
+}
+
+bool AreEntries(std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (!ReadEntry(Instant{}, bytes, [](auto&&) {})) return false;
+  }
+  return true;
 }
 
 }  // namespace kvtarn::meta

@@ -65,4 +65,7 @@ void Encode(Instant now, const Entry& entry, std::string& bytes);
 // Takes one entry from the front of `bytes`. Returns nothing if they do not begin with a valid one.
 std::optional<Entry> Decode(Instant now, std::string_view& bytes);
 
+// Whether Decode would take all the bytes, one entry after another.
+bool AreEntries(std::string_view bytes);
+
 }  // namespace kvtarn::meta

@@ -16,6 +16,7 @@ constexpr size_t kLargeSlabBytes = 16 * kHugePageBytes;
 }  // namespace
 
 void* PagePool::Allocate(size_t size_bytes) {
+  const std::lock_guard lock(mutex_);
   if (std::vector<void*>& released = released_[size_bytes]; !released.empty()) {
     void* page = released.back();
     released.pop_back();
@@ -31,6 +32,11 @@ void* PagePool::Allocate(size_t size_bytes) {
     unused_ = {static_cast<std::byte*>(slab), slab_bytes};
   }
   return std::exchange(unused_, unused_.subspan(size_bytes)).data();
+}
+
+void PagePool::Release(void* page, size_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  released_[size_bytes].push_back(page);
 }
 
 }  // namespace kvtarn::meta

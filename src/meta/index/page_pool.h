@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <cstdlib>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -18,9 +19,10 @@ class PagePool {
  public:
   // Sizes are multiples of a cache line, and at most 256 KiB.
   void* Allocate(size_t size_bytes);
-  void Release(void* page, size_t size_bytes) { released_[size_bytes].push_back(page); }
+  void Release(void* page, size_t size_bytes);
 
  private:
+  std::mutex mutex_;  // The backups' indexes may grow on another thread (apply_queue.h).
   std::vector<std::unique_ptr<void, decltype(&std::free)>> slabs_;
   std::span<std::byte> unused_;
   absl::btree_map<size_t, std::vector<void*>> released_;

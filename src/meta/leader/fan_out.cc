@@ -24,8 +24,8 @@ constexpr size_t kMaxHotObjects = 4096;
 constexpr size_t kSourcesCompared = 16;
 
 Duration TimeToSend(const Node& node, const Object& object) {
-  const uint64_t measured = node.stats.link().bytes_per_s();
-  uint64_t speed = node.stats.link_bytes_per_s();
+  const uint64_t measured = node.measured_bytes_per_s;
+  uint64_t speed = node.stated_bytes_per_s;
   if (speed == 0) speed = measured > 0 ? std::min(measured, kMostBytesPerSecond) : kMostBytesPerSecond;
   return Duration(static_cast<int64_t>(object.piece_bytes() * 1e9 / static_cast<double>(speed)));
 }
@@ -33,8 +33,8 @@ Duration TimeToSend(const Node& node, const Object& object) {
 // In the terms of TimeToSend. A link that is far faster than one object's share of it clears a short rush
 // before copies could help, and making them only slows it. Demand that lasts is spread all the same.
 Duration TolerableWait(const Node& node) {
-  const double speed_up = static_cast<double>(node.stats.link().bytes_per_s()) / kMostBytesPerSecond;
-  if (node.stats.link_bytes_per_s() > 0 || speed_up < 2) return kTolerableWait;
+  const double speed_up = static_cast<double>(node.measured_bytes_per_s) / kMostBytesPerSecond;
+  if (node.stated_bytes_per_s > 0 || speed_up < 2) return kTolerableWait;
   return std::chrono::duration_cast<Duration>(2 * kTolerableWait * std::min(speed_up, 10.0));
 }
 

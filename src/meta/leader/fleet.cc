@@ -77,6 +77,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.unhurried = heartbeat.unhurried();
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
   node.stats = heartbeat.stats();
+  node.stated_bytes_per_s = node.stats.link_bytes_per_s();
+  node.measured_bytes_per_s = node.stats.link().bytes_per_s();
   return Heard{*id, arrived};
 }
 

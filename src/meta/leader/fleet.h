@@ -42,7 +42,10 @@ struct alignas(64) Node {
   bool slow = false;     // This belongs to Stragglers.
   uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
   std::string address;   // Where it serves bytes.
-  Address connection;    // Where it hears this server.
+  // These two repeat `stats`.
+  uint64_t stated_bytes_per_s = 0;
+  uint64_t measured_bytes_per_s = 0;
+  Address connection;  // Where it hears this server.
   std::string name;
   std::string rack;
   Incarnation incarnation{};

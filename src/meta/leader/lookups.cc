@@ -25,11 +25,12 @@ using Candidates = absl::InlinedVector<Candidate, 10>;
 // last, which is the parity unless a node is slow.
 Candidates Rank(const Leader& leader, const Record& record, const std::string& local_node) {
   const Object& object = record.object;
+  const std::optional<NodeId> readers_node = leader.tenure.fleet().Find(local_node);
   Candidates candidates;
   for (const Replica& replica : record.replicas) {
     if (!leader.attachments.IsVisible(replica.slot)) continue;
     const Node& node = leader.attachments.NodeOf(replica.slot);
-    const bool local = !local_node.empty() && node.name == local_node;
+    const bool local = leader.attachments.NodeIdOf(replica.slot) == readers_node;
     const uint64_t on_ssd = replica.tier == Tier::kSsd;
     const uint64_t rank =
         object.has_parity()
