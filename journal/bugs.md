@@ -206,6 +206,10 @@ No test has ever seen a client return a wrong byte.
   link. Both now have lasting partial partitions that excuse nothing.
 - **A client that heard no metadata server waited anew in every call,** and **closing one waited for a silent name server.**
   *Found* and *missed* likewise; `tests/faults/test_partitions.py` has both.
+- **With one rack cut from the others, but not from the metadata servers, 28% of healthy clients' Puts were refused,** and `status`
+  showed nothing. A client forgot a silent node after 1.5 s, and each attempt found out about only one node of the rack.
+  It now [remembers, probes and reports](partial-partitions.md#a-rack-that-clients-cannot-reach). *Found by* an attack from outside.
+  *Missed by* the simulator, which asked for progress only after healing, and by the fault suite, which had no such fault.
 - **`kvtarn status` reported a rebuild whenever a node restarted,** because one flag stood for that and for a pending inventory.
 
 ## Overload and scale

@@ -45,3 +45,22 @@ Closing a client waited for Asio's resolver thread, and so for the name server. 
 | Closing, while a name server that is given 60 s is silent | 60 s | 1 ms |
 
 A client whose only address is that of a server that it cannot reach has no way to learn of the others. Give it several.
+
+## A rack that clients cannot reach
+
+The opposite cut: a rack keeps the metadata servers, and loses the other racks. Its nodes are present, so leaders go on choosing them.
+A Put waited 1.5 s for a silent node, and then tried another, which was often in the same rack. The client forgot both after 1.5 s
+more. Pieces make it worse, since an object then has a piece in nearly every rack.
+
+| | Why not |
+|---|---|
+| Leaders stop using a node that enough clients report, as they do with a slow one | The clients inside the rack blame everybody else, and are as right as the others. A mark is also limited to one node in eight, and a rack may be more. |
+| Nodes probe each other, and leaders work out the sides | The cost grows with the square of the fleet, and it says nothing of a client's own link. |
+| The client remembers a failure for longer | Each time that it forgets, a Put pays 1.5 s. And after the cut has healed, the rack stays idle for as long. |
+| **The client remembers until a probe succeeds, and its claims say so** | No call pays twice, and no client can steer another's Puts. The price is one wait of 1.5 s for each client. |
+
+Only the last was built. The leader avoids the whole rack of a node that it hears and the writer does not, because a rack has more
+nodes than a Put has attempts. A dead node does not condemn its rack, since the leader does not hear it either.
+
+Without rack labels there is nothing to infer. With 6 of 24 nodes cut off, the simulator's first publish ran out of its 5 s, at 1.5 s for
+each round of discoveries. So once a call has met one silent node, it gives the others half as long.

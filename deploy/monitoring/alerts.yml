@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: A node is far slower than the others, and is being avoided. `kvtarn status` names it; check its link.
 
+      - alert: KvtarnUnreachableNodes
+        expr: max by (pool) (kvtarn_meta_unreachable_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Clients cannot reach nodes that the metadata servers hear. `kvtarn status` names them; check the network.
+
       - alert: KvtarnSsdFailed
         expr: kvtarn_node_ssd_failed > 0
         labels: {severity: warning}

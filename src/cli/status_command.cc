@@ -38,10 +38,15 @@ struct StatusFlags {
 };
 
 Json NodeJson(const wire::NodeStatus& node) {
-  Json json = {{"name", node.name()},       {"up", node.up()},
-               {"address", node.address()}, {"rack", node.rack()},
-               {"release", node.release()}, {"draining", node.draining()},
-               {"slow", node.slow()},       {"unattached_shards", node.unattached_shards()}};
+  Json json = {{"name", node.name()},
+               {"up", node.up()},
+               {"address", node.address()},
+               {"rack", node.rack()},
+               {"release", node.release()},
+               {"draining", node.draining()},
+               {"slow", node.slow()},
+               {"unreachable_by", node.unreachable_by()},
+               {"unattached_shards", node.unattached_shards()}};
   const wire::NodeStats& stats = node.stats();
   for (int i = 0; i < stats.GetDescriptor()->field_count(); ++i) {
     const google::protobuf::FieldDescriptor* field = stats.GetDescriptor()->field(i);

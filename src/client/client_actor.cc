@@ -88,8 +88,14 @@ void ClientActor::CancelAll(StopReason why) {
   for (const auto& [id, call] : calls_) call->GiveUp(why);
 }
 
+void ClientActor::Close() {
+  CancelAll(StopReason::kTimeout);
+  prober_.Stop();
+}
+
 void ClientActor::Receive(Instant now, const Address& from, const wire::Message& message) {
   context_.questions.Receive(now, from, message);
+  prober_.Receive(message);
 }
 
 void ClientActor::Disconnected(Instant now, const Address& peer) {
@@ -109,6 +115,7 @@ Instant ClientActor::Poll(Instant now) {
     }
   }
   if (calls_.empty()) context_.nodes.Trim();
+  wake = std::min(wake, prober_.Poll(now));
   wake = std::min(wake, context_.questions.Poll(now));
   // A restore that leaves the link's queue wakes the next, whose turn in the loop above may have passed.
   return context_.woken ? now : wake;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/prober.h"
 #include "client/publish_call.h"
 #include "client/restore_call.h"
 
@@ -27,7 +28,9 @@ class ClientActor final : public Actor {
 
   void Cancel(CallId id);
   void CancelAll(StopReason why);
-  bool idle() const { return calls_.empty(); }
+  // Cancels all calls, and ends the work in the background for good. It may be destroyed once it is idle.
+  void Close();
+  bool idle() const { return calls_.empty() && !prober_.stopping(); }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Disconnected(Instant now, const Address& peer) override;
@@ -39,6 +42,7 @@ class ClientActor final : public Actor {
   void Add(CallId id, std::unique_ptr<Call> call);
 
   Context context_;
+  Prober prober_{context_.nodes, context_.mover, context_.questions, context_.settings.timing};
   PromptMemory prompts_;
   absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
 };

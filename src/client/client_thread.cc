@@ -55,7 +55,7 @@ void ClientThread::Disconnected(Instant now, const Address& peer) {
 }
 
 Instant ClientThread::Poll(Instant now) {
-  if (closing_) logic_.CancelAll(StopReason::kTimeout);
+  if (closing_) logic_.Close();
   const Instant wake = logic_.Poll(now);
   outbox() = std::exchange(logic_.outbox(), {});
   if (closing_ && logic_.idle()) {

@@ -1,10 +1,12 @@
 #include "client/known_nodes.h"
 
+#include "base/probe.h"
+
 namespace kvtarn::client {
 namespace {
 
 constexpr size_t kMostNodes = 1 << 15;
-constexpr size_t kMostFailed = 16;
+constexpr size_t kMostFailed = 32;
 
 }  // namespace
 
@@ -23,9 +25,20 @@ void KnownNodes::Trim() {
 
 void KnownNodes::NoteFailure(Instant now, KnownNode& node) {
   node.failed_at = node.late_at = now;
+  if (!std::exchange(node.unreachable, !KVTARN_MUTANT("unreachable_node_forgotten"))) node.tried_at = now;
   std::erase(failed_, &node);
-  if (failed_.size() == kMostFailed) failed_.erase(failed_.begin());
+  if (failed_.size() == kMostFailed) {
+    // If all are unreachable, this is the oldest.
+    const auto dropped = std::ranges::min_element(failed_, {}, &KnownNode::unreachable);
+    StopAvoiding((*dropped)->address);
+    failed_.erase(dropped);
+  }
   failed_.push_back(&node);
+}
+
+void KnownNodes::StopAvoiding(const Address& address) {
+  const auto found = nodes_.find(address);
+  if (found != nodes_.end()) found->second.unreachable = found->second.failed_probe = false;
 }
 
 std::vector<Address> KnownNodes::Failed(Instant now) const {

@@ -19,6 +19,11 @@ struct KnownNode {
   Instant late_at = Instant::min();
   // When a connection to it last broke or hung. Writers ask for other nodes.
   Instant failed_at = Instant::min();
+  // It has not answered since (prober.h); and a probe has failed as well.
+  bool unreachable = false;
+  bool failed_probe = false;
+  // When the latest probe, or else the transfer, failed.
+  Instant tried_at = Instant::min();
   // When the metadata servers were last told that it is slow.
   Instant reported_at = Instant::min();
 };
@@ -34,17 +39,21 @@ class KnownNodes {
 
   // A node that is avoided makes no news, so this is forgotten soon, and the node gets another try.
   bool IsLate(Instant now, const KnownNode& node) const {
-    return node.late_at > now - timing_.node_heartbeat;
+    return node.unreachable || node.late_at > now - timing_.node_heartbeat;
   }
 
   void NoteFailure(Instant now, KnownNode& node);
   // Those that have failed so recently that the leaders may not know yet.
   std::vector<Address> Failed(Instant now) const;
+  // The last few that failed, however long ago, the latest last. No other is `unreachable`.
+  const std::vector<KnownNode*>& failed() const { return failed_; }
+  // It is no longer `unreachable`.
+  void StopAvoiding(const Address& address);
 
  private:
   const Timing timing_;
   absl::node_hash_map<Address, KnownNode> nodes_;
-  std::vector<const KnownNode*> failed_;  // The latest last.
+  std::vector<KnownNode*> failed_;
 };
 
 }  // namespace kvtarn::client

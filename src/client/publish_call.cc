@@ -69,8 +69,17 @@ Instant PublishCall::Advance(Instant now) {
 void PublishCall::Watch(Instant now, Stream& stream) {
   Watched& transfer = stream.transfer;
   transfer.Observe(now, context_.mover);
-  const bool stalled = now - transfer.advanced_at > timing().node_absent;
-  if (stalled) context_.nodes.NoteFailure(now, *transfer.node);
+  if (transfer.cancelled) return;
+  // Nodes are often cut off together, and the call must have time to find out about them all. So after the
+  // first, they get less patience. One that is used although it has failed is a last resort, and keeps it.
+  const bool wary = met_stall_ && !transfer.node->unreachable;
+  const bool stalled = now - transfer.advanced_at > timing().node_absent / (wary ? 2 : 1);
+  if (stalled) {
+    met_stall_ = true;
+    context_.nodes.NoteFailure(now, *transfer.node);
+    for (size_t i = ended_puts_; i < puts_.size(); ++i) puts_[i].Avoid(now, transfer.node->address);
+    Wake();
+  }
   const auto wanted = [](const auto& entry) { return entry.first->Wants(entry.second); };
   if (stalled || std::ranges::none_of(stream.copies, wanted)) transfer.Cancel(context_.mover);
 }

@@ -38,6 +38,7 @@ class PublishCall final : public Call {
   std::deque<Put> puts_;
   size_t ended_puts_ = 0;  // The Puts before this one have their result.
   std::list<Stream> streams_;
+  bool met_stall_ = false;
   const Instant started_at_;  // Its place in every queue, here and at the nodes.
   const Instant begin_by_;    // A copy that has not had its turn by then is not sent.
 };

@@ -61,6 +61,9 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_size_bytes(size_bytes_);
     claim.set_replicas(context_.settings.replicas);
     for (const Address& node : avoid_) claim.add_avoid_nodes(node);
+    for (const KnownNode* node : context_.nodes.failed()) {
+      if (node->unreachable && !any_node_ && !renewal) claim.add_unreachable_nodes(node->address);
+    }
     claim.set_group(Raw(*group_));
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
@@ -85,8 +88,10 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
     End(in_doubt_ ? PutResult::kUnknown : PutResult::kExists);
   } else if (answer.outcome() == wire::ClaimAnswer::REFUSED && phase_ == Phase::kClaiming) {
-    if (avoid_.empty() || turned_away_) return GiveUp();
+    const bool unreachable = std::ranges::any_of(context_.nodes.failed(), &KnownNode::unreachable);
+    if ((avoid_.empty() && (any_node_ || !unreachable)) || turned_away_) return GiveUp();
     avoid_.clear();  // The pool may be too small to do without them.
+    any_node_ = true;
     StartOver(now);
   } else if (answer.outcome() != wire::ClaimAnswer::GRANTED || !IsTicketFor(size_bytes_, answer)) {
     KVTARN_REACHED("client_lost_its_claim");
@@ -197,6 +202,13 @@ void Put::GiveUp() {
 
 void Put::GiveUpIfUnsent() {
   if (std::ranges::none_of(targets_, &Target::taken)) GiveUp();
+}
+
+void Put::Avoid(Instant now, const Address& node) {
+  const auto waits = [&](const Target& target) { return !target.seal && target.target.node() == node; };
+  if (phase_ != Phase::kCopying || std::ranges::none_of(targets_, waits)) return;
+  avoid_.push_back(node);
+  StartOver(now);
 }
 
 void Put::DropAttempt() {

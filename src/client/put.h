@@ -29,6 +29,8 @@ class Put {
   // Ends it as refused, or as unknown if a publish may have got through (R3).
   void GiveUp();
   void GiveUpIfUnsent();
+  // The node has fallen silent. An attempt that still needs it starts over, rather than find that out anew.
+  void Avoid(Instant now, const Address& node);
 
   // The targets that wait for their bytes.
   std::vector<std::pair<Address, Copy>> UnsentCopies() const;
@@ -75,6 +77,7 @@ class Put {
   bool unhurried_ = false;  // As the leader last said.
   uint64_t attempt_ = 0;
   std::vector<Address> avoid_;
+  bool any_node_ = false;     // The pool could not do without those that are to be avoided.
   bool turned_away_ = false;  // By a node whose line was too long.
   wire::Object object_;
   std::vector<Target> targets_;

@@ -44,6 +44,13 @@ void Questions::ReportSlow(const Address& node) {
   }
 }
 
+void Questions::ReportUnreachable(const std::vector<Address>& nodes) {
+  for (const Address& server : leaders_.servers()) {
+    if (refusing_.contains(server)) continue;
+    outbox_.To(server).mutable_unreachable_nodes()->mutable_addresses()->Assign(nodes.begin(), nodes.end());
+  }
+}
+
 void Questions::Receive(Instant now, const Address& connection, const wire::Message& message) {
   const Address from = routes_.Receive(connection, message);
   refusing_.erase(from);

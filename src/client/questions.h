@@ -41,6 +41,7 @@ class Questions {
   wire::Message& ToLeaderOf(const Key& key) { return outbox_.To(leaders_.LeaderOf(key)); }
   // Tells every server, since each places and ranks replicas by itself.
   void ReportSlow(const Address& node);
+  void ReportUnreachable(const std::vector<Address>& nodes);
 
   void Receive(Instant now, const Address& connection, const wire::Message& message);
   void Disconnected(Instant now, const Address& connection);

@@ -31,6 +31,30 @@ bool HasDetouredCallers(const Survey::Meta& server) {
 
 bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
 
+// A line for each rack with nodes that clients cannot reach. The clients in a rack that is cut off blame all
+// the others, but they are few. So the rack that most clients name comes first.
+std::vector<std::string> UnreachableRacks(const Survey& survey) {
+  std::map<std::string, uint32_t> clients;  // By rack.
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (node.unreachable_by() > 0)
+      clients[node.rack()] = std::max(clients[node.rack()], node.unreachable_by());
+  }
+  std::vector<std::pair<std::string, uint32_t>> racks(clients.begin(), clients.end());
+  std::ranges::stable_sort(racks, std::greater(), &std::pair<std::string, uint32_t>::second);
+  racks.resize(std::min(racks.size(), kMaxNamed));
+
+  std::vector<std::string> lines;
+  for (const auto& entry : racks) {
+    const std::string& rack = entry.first;
+    const auto named = [&](const auto& n) { return n.rack() == rack && n.unreachable_by() > 0; };
+    lines.push_back(absl::StrCat(Naming(survey.nodes, named), rack.empty() ? "" : " in rack '" + rack + "'",
+                                 ": heard by the metadata servers, but out of reach of ",
+                                 Count(entry.second, "client"),
+                                 ", whose Puts go to other nodes if there are enough. Check the network."));
+  }
+  return lines;
+}
+
 // Why Puts cannot have the protection that they ask for, if that is so. They are refused rather than stored
 // with less.
 std::string Shortage(const Survey& survey) {
@@ -91,6 +115,7 @@ std::vector<std::string> Problems(const Survey& survey) {
   name(Naming(survey.nodes, [&](const auto& n) { return !n.up() && !n.draining() && !unanswering(n); }),
        "absent. Replicas there cannot be read.");
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
+  std::ranges::move(UnreachableRacks(survey), std::back_inserter(problems));
   name(Naming(
            survey.nodes,
            [](const auto& n) { return n.up() && (n.stats().ssd_drives_ailing() || n.stats().ssd_failed()); }),
@@ -112,6 +137,7 @@ std::string StateOf(const wire::NodeStatus& node) {
   if (!node.up()) return "absent";
   if (node.stats().ssd_failed()) return "SSD failed";
   if (node.draining()) return "draining";
+  if (node.unreachable_by() > 0) return "cut off";
   if (node.slow()) return "slow";
   if (IsAttaching(node)) return "attaching";
   return node.stats().unchecked_replicas() > 0 ? "checking" : "up";

@@ -151,7 +151,9 @@ void ListNodes(Survey& survey) {
   std::map<std::string, wire::NodeStatus> by_name;
   for (const Survey::Meta& server : survey.meta) {
     for (const wire::NodeStatus& node : server.status.nodes()) {
-      if (!by_name[node.name()].up()) by_name[node.name()] = node;
+      wire::NodeStatus& best = by_name[node.name()];
+      if (!best.up()) best = node;
+      best.set_unreachable_by(std::max(best.unreachable_by(), node.unreachable_by()));
       NoteUnchecked(node, survey);
     }
   }
@@ -168,9 +170,12 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     absl::StatusOr<wire::NodeMessage> answer = net::AskNode(node.address(), identity, question, patience);
     if (!answer.ok()) answer = net::AskNode(node.address(), identity, question, kSecondChance * patience);
     const bool answered = answer.ok() && answer->node_status().name() == node.name();
-    const bool slow = node.slow();  // Which the node itself does not know.
-    if (answered) node = answer->node_status();
-    node.set_slow(slow);
+    if (answered) {
+      // The node itself does not know these.
+      answer->mutable_node_status()->set_slow(node.slow());
+      answer->mutable_node_status()->set_unreachable_by(node.unreachable_by());
+      node = answer->node_status();
+    }
     node.set_up(answered);
     const std::lock_guard lock(mutex);
     NoteUnchecked(node, survey);

@@ -125,6 +125,10 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
   }
   for (const auto& node : message.slow_nodes()) commons_->stragglers.Hear(node, from);
   commons_->counters.slow_transfers += message.slow_nodes_size();
+  if (message.has_unreachable_nodes()) {
+    for (std::string& node : commons_->reachability.Hear(commons_->now, from, message.unreachable_nodes()))
+      commons_->outbox.To(from).add_absent_nodes(std::move(node));
+  }
   if (message.has_explain()) {
     Leader* leader = admit(message.explain().key(), Priority::kLookup, 0);
     if (leader != nullptr) Explain(*leader, from, message.explain());
@@ -206,6 +210,7 @@ void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {
 
 void Shards::Disconnected(Instant, const Address& peer) {
   commons_->fleet.Disconnected(peer);
+  commons_->reachability.Disconnected(peer);
   commons_->misdirected.erase(peer);
   commons_->namespaces.Disconnected(peer);
 }
@@ -289,6 +294,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   commons_->now = now;
   commons_->unapplied.Flush();
   commons_->fleet.Report(status);
+  commons_->reachability.Report(now, status);
   commons_->counters.Report(status);
   commons_->namespaces.ReportTenants(status);
   status.set_default_replicas(commons_->default_replicas);

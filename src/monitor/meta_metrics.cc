@@ -116,6 +116,8 @@ void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& ou
             counters.Take("detoured_callers"));
   out.Gauge("slow_nodes", "Nodes that it steers clients away from.",
             static_cast<double>(std::ranges::count_if(status.nodes(), &wire::NodeStatus::slow)));
+  out.Gauge("unreachable_nodes", "Nodes that it hears, and that some client cannot reach.",
+            static_cast<double>(std::ranges::count_if(status.nodes(), &wire::NodeStatus::unreachable_by)));
   out.Counter("slow_transfers", "Transfers that clients found far slower than usual.",
               counters.Take("slow_transfers"));
   out.Counter("attachment_events", "Attachments of a node to a shard.", "event",

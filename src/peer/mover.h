@@ -33,8 +33,12 @@ struct WritePart {
   std::vector<ConstPieces> xor_with = {};
 };
 
-// Reads or writes, never both, done in order over one connection to one node.
+// Reads or writes, never both, done in order over one connection to one node. With neither it is a probe: it
+// opens a new connection, and its one result is OK if the node answers the handshake.
 struct Transfer {
+  bool is_probe() const { return reads.empty() && writes.empty(); }
+  size_t result_count() const { return std::max<size_t>(reads.size() + writes.size(), 1); }
+
   Address node;
   std::vector<ReadPart> reads;
   std::vector<WritePart> writes;

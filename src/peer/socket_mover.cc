@@ -34,7 +34,7 @@ class SocketMover::Impl {
   TransferId Start(Transfer transfer, Done done) {
     FollowToken();
     const TransferId id{++started_};
-    const size_t parts = transfer.reads.size() + transfer.writes.size();
+    const size_t parts = transfer.result_count();
     auto& job = jobs_[id];
     job.reset(new Job{{std::move(transfer), std::vector<PartResult>(parts)}, id, std::move(done)});
     LineOf(*job).push_back(job.get());
@@ -101,7 +101,7 @@ class SocketMover::Impl {
       Job& job = *line->front();
       line->pop_front();
       writing_ += line == &waiting_writes_;
-      const bool dial = !TakeIdle(job);
+      const bool dial = job.transfer.is_probe() || !TakeIdle(job);
       if (dial) {
         if (busy_ + idle_.size() >= max_connections_) idle_.pop_back();
         job.stream = std::make_shared<net::Stream>(workers_.io());
@@ -137,6 +137,8 @@ class SocketMover::Impl {
     if (absl::IsPermissionDenied(connected)) {
       KVTARN_LOG(kError, "turned away", {"reason", std::string(connected.message())});
       for (PartResult& result : job.results) result.status = wire::FORBIDDEN;
+    } else if (connected.ok() && job.transfer.is_probe()) {
+      job.results.front().status = wire::OK;
     } else if (connected.ok()) {
       reusable = co_await RunExchange(job, link_);
     }

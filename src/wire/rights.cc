@@ -92,6 +92,7 @@ bool Rights::Screen(wire::Message& batch) const {
       case wire::Message::kComplaintsFieldNumber:
         return all(batch.complaints(), Level::kRead);
       case wire::Message::kSlowNodesFieldNumber:
+      case wire::Message::kUnreachableNodesFieldNumber:
         return scope_.level >= Level::kRead;
       case wire::Message::kExplainFieldNumber:
         return MayUse(batch.explain().key(), Level::kRead);

@@ -18,20 +18,23 @@ from pathlib import Path
 import audit
 import kvtarn
 import network
-from cluster import METAS, NODES, SERVERS, Cluster, Shape
-from harness import BINARY, KIB, run, save, wait_until
+from cluster import ETCDS, METAS, NODES, SERVERS, Cluster, Shape
+from harness import BINARY, KIB, MIB, run, save, wait_until
 
 PATIENCE_S = 30
+RACKS = dict(zip(NODES, ["far", "far", "near", "near", "next"], strict=True))
 
 
 class Scene:
     """A ready pool that holds one prompt, and a client with a narrow token that has restored it."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, racks: bool) -> None:
         self.net = network.Routed(SERVERS)
         self.cluster = Cluster(folder, Shape("64MiB", "", 0), self.net, seed=0)
         self.address = ",".join(f"{self.net.hosts[name]}:7001" for name in METAS)
-        self.cluster.start(*SERVERS)
+        self.cluster.start(*ETCDS, *METAS)
+        for name in NODES:
+            self.cluster.start(name, flags=(f"--rack={RACKS[name]}",) * racks)
         self.cluster.wait_ready()
         wait_until(lambda: min(server["leads"] for server in self.status()["meta"]) > 15, "even leaders")
         self.token = run("token", "--write=default", env={"KVTARN_TOKEN": os.environ["KVTARN_TOKEN"]}).stdout
@@ -39,8 +42,8 @@ class Scene:
         self.prompt = save(self.client, "chunk", 48, 16 * KIB)
         assert self.restores()
 
-    def connect(self) -> kvtarn.Client:
-        return kvtarn.Client(self.address, token=self.token.strip(), timeout=PATIENCE_S)
+    def connect(self, replicas: int | None = None) -> kvtarn.Client:
+        return kvtarn.Client(self.address, token=self.token.strip(), timeout=PATIENCE_S, replicas=replicas)
 
     def status(self) -> dict:
         return audit.status(BINARY, self.address)
@@ -107,6 +110,47 @@ def deaf_client(scene: Scene) -> dict:
     return {"slowest_failure_s": slowest, "reasons": sorted(reasons), "seconds_until_restored": recoveries}
 
 
+def split_racks(scene: Scene, replicas: int | None) -> dict:
+    """One rack has lost the others, and the client with them. All still reach the metadata servers."""
+    far = [name for name in NODES if RACKS[name] == "far"]
+    links = [(name, other) for name in far for other in [*NODES, network.ROUTER] if other not in far]
+    client, chunks, times, results = scene.connect(replicas), [os.urandom(MIB)] * 8, [], []
+
+    def publish() -> None:
+        keys = [f"prompt-{len(times)}-{i}" for i in range(len(chunks))]
+        answers, took = timed(lambda: client.publish(keys, chunks, timeout=5))
+        times.append(took)
+        results.extend(answers)
+        time.sleep(0.1)
+
+    def status() -> dict:
+        """As seen from beside a metadata server, which reaches every node."""
+        command = [*scene.net.enter(METAS[0]), BINARY, "status", "--json", "--address", scene.address]
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+
+    def received() -> int:
+        return sum(node["payload_bytes_received"] for node in status()["nodes"] if node["name"] in far)
+
+    publish()
+    with scene.net.dropping(links + [(other, name) for name, other in links]):
+        restores, end = scene.restores(5), time.monotonic() + 15  # Before the Puts evict the prompt.
+        while time.monotonic() < end:
+            publish()
+        figures = {
+            "puts": len(results),
+            "puts_not_stored": sum(result != kvtarn.PutResult.STORED for result in results),
+            "slowest_publish_s": max(times),
+            "publishes_over_1_s": sum(took > 1 for took in times),
+            "restores": restores,
+            "problems": status()["problems"],
+        }
+    before = received()
+    return figures | {
+        "seconds_until_rack_used": seconds_until(lambda: publish() or received() > before),
+        "seconds_until_healthy": seconds_until(lambda: not status()["problems"]),
+    }
+
+
 def silent_name_server(folder: Path) -> dict:
     network.Routed([])
     (folder / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30 attempts:2\n")
@@ -127,6 +171,8 @@ CASES: dict[str, Callable[[Scene], dict]] = {
     "server-loses-nodes": lambda scene: stranded(scene, [(M, n) for n in NODES] + [(n, M) for n in NODES]),
     "server-hears-nobody": lambda scene: stranded(scene, [(n, M) for n in [*NODES, network.ROUTER]]),
     "client-hears-no-server": deaf_client,
+    "rack-loses-racks": lambda scene: split_racks(scene, replicas=None),
+    "rack-loses-racks-whole-copies": lambda scene: split_racks(scene, replicas=2),
 }
 NAMES = [*CASES, "silent-name-server"]
 
@@ -145,10 +191,10 @@ def main() -> None:
     for case in options.cases:
         if not options.inside:
             figures = {"case": case, **play(case)}
+        elif case in CASES:
+            figures = CASES[case](Scene(options.inside, racks=case.startswith("rack-")))
         else:
-            figures = (
-                CASES[case](Scene(options.inside)) if case in CASES else silent_name_server(options.inside)
-            )
+            figures = silent_name_server(options.inside)
         print(json.dumps(figures), flush=True)
 
 

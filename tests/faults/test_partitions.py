@@ -24,5 +24,14 @@ def test_a_client_that_hears_no_server_does_not_wait_for_one_and_recovers():
     assert None not in seen["seconds_until_restored"], seen
 
 
+@pytest.mark.parametrize("case", [case for case in CASES if case.startswith("rack-")])
+def test_puts_go_around_a_rack_that_is_cut_from_the_others_and_status_names_it(case):
+    seen = play(case)
+    assert seen["puts_not_stored"] == 0, seen
+    assert seen["restores"], seen
+    assert any("in rack 'far': heard by the metadata servers" in line for line in seen["problems"]), seen
+    assert None not in (seen["seconds_until_rack_used"], seen["seconds_until_healthy"]), seen
+
+
 def test_closing_a_client_does_not_wait_for_a_silent_name_server():
     assert play("silent-name-server")["close_s"] < 30  # The C library waits for twice that.

@@ -120,6 +120,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="KvtarnSlowNode"}', value: 1}
 
+  - name: a rack is cut off from the clients, first for a moment and then for good
+    interval: 1m
+    input_series:
+      - {series: kvtarn_meta_unreachable_nodes, values: 0x9 3 0x9 3x10}
+    promql_expr_test:
+      - eval_time: 11m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 30m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KvtarnUnreachableNodes"}', value: 1}
+
   - name: one disk has died, and another is worn and corrupts a chunk
     interval: 1m
     input_series:

@@ -17,7 +17,7 @@ Flow::Flow(Stage& stage, Process& asker, Transfer transfer, Mover::Done done)
       asker_(asker),
       asker_life_(asker.life()),
       done_(std::move(done)),
-      results_(transfer_.reads.size() + transfer_.writes.size()),
+      results_(transfer_.result_count()),
       node_(dynamic_cast<NodeHost*>(stage.network.Find(transfer_.node))) {}
 
 // ---- The connection ----
@@ -121,6 +121,7 @@ void Flow::NextPart(Instant now) {
   part_bytes_ = 0;
   asker_summer_.reset();
   filter_.reset();
+  if (transfer_.is_probe()) return ToNode(&Flow::ServeProbe);
   if (part_ < transfer_.reads.size()) return ToNode(&Flow::ServeRead);
   if (part_ < transfer_.writes.size()) return SendWrite(now);
   for (size_t i = 0; i < answers_.size(); ++i) {
@@ -144,6 +145,19 @@ void Flow::Garble(uint64_t replica) {
   if (ObjectFacts* object = stage_.ledger.replica(replica).object; object && part_ < transfer_.reads.size()) {
     object->garbled |= transfer_.reads[part_].on_bytes != nullptr;
   }
+}
+
+// ---- Probing ----
+
+void Flow::ServeProbe(Instant) {
+  ToAsker(&Flow::ReceiveProbeAnswer);
+  served_ = false;
+  std::erase(node_->serving, shared_from_this());
+}
+
+void Flow::ReceiveProbeAnswer(Instant now) {
+  results_.front().status = wire::OK;
+  Finish(now);
 }
 
 // ---- Reading ----

@@ -44,6 +44,8 @@ class Flow : public std::enable_shared_from_this<Flow> {
   void Finish(Instant now);
   void NextPart(Instant now);
 
+  void ServeProbe(Instant now);
+  void ReceiveProbeAnswer(Instant now);
   void ServeRead(Instant now);
   void ReceiveRead(Instant now);
   void SendWrite(Instant now);

@@ -13,14 +13,14 @@ constexpr size_t kMaxWaiters = 32'768;
 constexpr int kMaxAvoidedNodes = 32;
 constexpr size_t kDeadTicketsRemembered = 256;
 
-size_t HashOf(const std::string& address) { return std::hash<std::string>()(address); }
-
-std::vector<size_t> AvoidedNodes(const wire::Claim& request) {
-  const auto& all = request.avoid_nodes();
-  std::vector<size_t> latest;
-  std::transform(all.end() - std::min(all.size(), kMaxAvoidedNodes), all.end(), std::back_inserter(latest),
-                 HashOf);
-  return latest;
+// Of the last few addresses, the nodes that this server hears. No other would be chosen anyway.
+std::vector<NodeId> NodesAt(const Fleet& fleet, const google::protobuf::RepeatedPtrField<std::string>& all) {
+  std::vector<NodeId> nodes;
+  for (auto address = all.end() - std::min(all.size(), kMaxAvoidedNodes); address != all.end(); ++address) {
+    const std::optional<NodeId> node = fleet.FindAt(*address);
+    if (node && fleet[*node].reachable()) nodes.push_back(*node);
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -41,7 +41,8 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
           .size_bytes = request.size_bytes(),
           .replicas = request.replicas() == 0 ? tenure_.commons().default_replicas : request.replicas(),
           .group = GroupId{request.group()},
-          .avoid_nodes = AvoidedNodes(request),
+          .avoid_nodes = NodesAt(tenure_.fleet(), request.avoid_nodes()),
+          .unreachable_nodes = NodesAt(tenure_.fleet(), request.unreachable_nodes()),
           .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
           .heard_at = tenure_.now()});
 }
@@ -122,13 +123,21 @@ void Claims::Wait(LiveClaim& claim, Writer writer) {
 std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
   Commons& commons = tenure_.commons();
   const auto suits = [&](NodeId node) {
-    return attachments_.OpenOf(node) && std::ranges::none_of(writer.avoid_nodes, [&](size_t avoided) {
-             return avoided == HashOf(commons.fleet[node].address);
-           });
+    return attachments_.OpenOf(node) && std::ranges::count(writer.avoid_nodes, node) == 0 &&
+           std::ranges::count(writer.unreachable_nodes, node) == 0;
+  };
+  // A node that this server hears and the writer cannot reach is probably behind a broken link, and its rack
+  // with it. The writer would need an attempt to find that out of each node, and a rack has many.
+  const auto in_sound_rack = [&](NodeId node) {
+    const auto beside = [&](NodeId unreachable) { return commons.placement.ShareRack(node, unreachable); };
+    return suits(node) && std::ranges::none_of(writer.unreachable_nodes, beside);
   };
   const GroupId group =
       writer.group != GroupId{} ? writer.group : static_cast<GroupId>(commons.random.Next() | 1);
-  const auto layout = commons.placement.Place(group, writer.size_bytes, writer.replicas, suits);
+  std::optional<Placement::Layout> layout;
+  if (!writer.unreachable_nodes.empty() && !KVTARN_MUTANT("unreachable_rack_used"))
+    layout = commons.placement.Place(group, writer.size_bytes, writer.replicas, in_sound_rack);
+  if (!layout) layout = commons.placement.Place(group, writer.size_bytes, writer.replicas, suits);
   if (!layout) {
     commons.unplaced[writer.replicas] = tenure_.now();
     return std::nullopt;

@@ -57,7 +57,8 @@ class Claims {
     uint32_t size_bytes;
     uint32_t replicas;  // Whole copies, or zero for pieces.
     GroupId group;
-    std::vector<size_t> avoid_nodes;  // Hashes of addresses, whose length is the writer's to choose.
+    std::vector<NodeId> avoid_nodes;
+    std::vector<NodeId> unreachable_nodes;
     std::optional<Object> in_doubt;
     Instant heard_at;
   };

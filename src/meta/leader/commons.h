@@ -11,6 +11,7 @@
 #include "meta/leader/counters.h"
 #include "meta/leader/fleet.h"
 #include "meta/leader/placement.h"
+#include "meta/leader/reachability.h"
 #include "meta/leader/stragglers.h"
 #include "meta/replicated.h"
 #include "meta/tenants/namespaces.h"
@@ -30,6 +31,7 @@ struct Commons {
   ApplyQueue unapplied{};
   Fleet fleet{timing};
   Stragglers stragglers{fleet};
+  Reachability reachability{fleet, timing};
   Placement placement{fleet, random};
   Namespaces namespaces{log};
   Counters counters{};

@@ -23,6 +23,11 @@ std::optional<NodeId> Fleet::Find(const std::string& name) const {
   return found == by_name_.end() ? std::nullopt : std::optional(found->second);
 }
 
+std::optional<NodeId> Fleet::FindAt(const std::string& address) const {
+  const auto found = by_address_.find(address);
+  return found == by_address_.end() ? std::nullopt : std::optional(found->second);
+}
+
 NodeId Fleet::Expect(const std::string& name) {
   if (const auto known = Find(name)) return *known;
   return Add(name);
@@ -63,6 +68,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (incarnation != node.incarnation) node.former_incarnation = std::exchange(node.incarnation, incarnation);
   if (arrived) {
     ++version_;
+    node.arrived_after = listened_;
     KVTARN_LOG(kInfo, "node is present", {"node", node.name}, {"address", heartbeat.address()});
   }
 
@@ -70,7 +76,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   heard_ += !node.present();
   node.presence = Node::Presence::kPresent;
   node.silence = {};
-  node.address = heartbeat.address();
+  if (arrived || node.address != heartbeat.address()) SetAddress(*id, heartbeat.address());
   node.rack = heartbeat.rack();
   node.draining = heartbeat.draining();
   node.retired = false;
@@ -89,6 +95,13 @@ void Fleet::Connect(NodeId id, const Address& connection) {
   node.connected = true;
   node.connection = connection;
   by_connection_[connection] = id;
+}
+
+void Fleet::SetAddress(NodeId id, const std::string& address) {
+  Node& node = (*this)[id];
+  if (FindAt(node.address) == id) by_address_.erase(node.address);
+  node.address = address;
+  if (!address.empty()) by_address_[address] = id;
 }
 
 void Fleet::Disconnected(const Address& connection) {
@@ -152,6 +165,7 @@ void Fleet::Forget(NodeId id) {
   Node& node = (*this)[id];
   if (node.connected) by_connection_.erase(node.connection);
   by_name_.erase(node.name);
+  SetAddress(id, "");
   node = {.presence = Node::Presence::kGone};
   vacant_.push_back(id);
 }

@@ -51,6 +51,7 @@ struct alignas(64) Node {
   Incarnation incarnation{};
   Incarnation former_incarnation{};
   Duration silence{};
+  Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
@@ -70,6 +71,8 @@ class Fleet {
   Node& operator[](NodeId id) { return nodes_[Raw(id)]; }
   const Node& operator[](NodeId id) const { return nodes_[Raw(id)]; }
   std::optional<NodeId> Find(const std::string& name) const;
+  // The node that arrived last with this address.
+  std::optional<NodeId> FindAt(const std::string& address) const;
   // Finds a node that an attachment names. One that this server has not heard is absent from now.
   NodeId Expect(const std::string& name);
 
@@ -98,6 +101,9 @@ class Fleet {
   // This server has listened for long enough that a node which it has not heard is really silent.
   bool KnowsWhoIsAbsent() const { return listened_ >= timing_.node_absent; }
 
+  // So lately that a client's news of it may be older.
+  bool HasJustArrived(NodeId id) const { return listened_ < (*this)[id].arrived_after + timing_.node_absent; }
+
   // Grows with every tick, and whenever a node arrives.
   uint64_t version() const { return version_; }
 
@@ -106,12 +112,14 @@ class Fleet {
  private:
   NodeId Add(const std::string& name);
   void Connect(NodeId id, const Address& connection);
+  void SetAddress(NodeId id, const std::string& address);
   void Forget(NodeId id);
 
   Timing timing_;
   std::vector<Node> nodes_;  // A vacant place is gone, and has no name.
   std::vector<NodeId> vacant_;
   absl::flat_hash_map<std::string, NodeId> by_name_;
+  absl::flat_hash_map<std::string, NodeId> by_address_;
   absl::flat_hash_map<Address, NodeId> by_connection_;
   Instant last_tick_{};
   Duration listened_{};

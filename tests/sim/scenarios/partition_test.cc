@@ -159,5 +159,99 @@ TEST_F(Partition, ClientThatWasPausedDoesNotThinkItselfCutOff) {
   EXPECT_TRUE(Restores(50ms));
 }
 
+// The parameter is the number of whole copies, or zero for pieces with parity.
+class RackCut : public Scenario, public testing::WithParamInterface<uint32_t> {
+ protected:
+  // Cuts every fourth node off from the first client and the other nodes. If there are racks, that is one.
+  void BootAndCut(uint32_t nodes, uint32_t racks) {
+    Boot({.nodes = nodes, .racks = racks, .shards = 3, .replicas = GetParam(), .memory_bytes = 4'000'000});
+    RunFor(2s);
+    Processes near = {&client()};
+    for (size_t i = 0; i < nodes; ++i) (i % 4 == 0 ? far_ : near).push_back(&world().nodes[i]);
+    Separate(far_, near);
+  }
+
+  bool PublishesPrompt(Duration timeout) {
+    prompt_.clear();
+    while (prompt_.size() < 16) prompt_.push_back(world().NewItem());
+    std::optional<std::vector<PutResult>> results;
+    client().Publish(prompt_, timeout, [&](std::vector<PutResult> ended) { results = ended; });
+    RunUntil([&] { return results.has_value(); });
+    return std::ranges::count(*results, PutResult::kStored) == std::ssize(prompt_);
+  }
+
+  // The nodes that a server's status calls unreachable.
+  Processes Named(const MetaHost& server) {
+    Processes named;
+    const wire::MetaStatus status = server.Status();
+    for (const wire::NodeStatus& node : status.nodes()) {
+      if (node.unreachable_by() > 0) named.push_back(world().network.Find(node.address()));
+    }
+    return named;
+  }
+
+  void ExpectThatTheCutIsNamedAndThenForgotten() {
+    for (const MetaHost& server : world().metas) {
+      EXPECT_FALSE(Named(server).empty());
+      for (Process* node : Named(server)) EXPECT_EQ(std::ranges::count(far_, node), 1);
+    }
+    world().network.MendAll();
+    RunFor(1s);
+    for (const MetaHost& server : world().metas) EXPECT_TRUE(Named(server).empty());
+    size_t far_replicas = 0;
+    for (int prompts = 0; prompts < 5; ++prompts) {
+      ASSERT_TRUE(PublishesPrompt(200ms));
+      for (const Item& item : prompt_) {
+        for (Process* holder : HoldersOf(item)) far_replicas += std::ranges::count(far_, holder);
+      }
+    }
+    EXPECT_GT(far_replicas, 0);
+  }
+
+  Processes far_;
+  std::vector<Item> prompt_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, RackCut, testing::Values(0, 2));
+
+TEST_P(RackCut, OnePublishFindsOutAndTheOthersDoNotWait) {
+  BootAndCut(48, 4);
+  int waited = 0;
+  for (int prompts = 0; prompts < 90; ++prompts, RunFor(500ms)) {
+    const Time began = world().scheduler.now();
+    ASSERT_TRUE(PublishesPrompt(2s));
+    waited += world().scheduler.now() - began > 200ms;
+  }
+  EXPECT_EQ(waited, 1);
+  ExpectThatTheCutIsNamedAndThenForgotten();
+}
+
+TEST_P(RackCut, WithoutLabelsEachNodeIsFoundOutOnce) {
+  BootAndCut(24, 0);
+  size_t waited = 0;
+  for (int prompts = 0; prompts < 90; ++prompts, RunFor(500ms)) {
+    const Time began = world().scheduler.now();
+    ASSERT_TRUE(PublishesPrompt(5s));
+    waited += world().scheduler.now() - began > 200ms;
+  }
+  EXPECT_LE(waited, far_.size());
+  ExpectThatTheCutIsNamedAndThenForgotten();
+}
+
+TEST_P(RackCut, NodeThatIsSimplyDeadIsNeitherNamedNorProbedForLong) {
+  Boot({.nodes = 8, .racks = 4, .replicas = GetParam(), .memory_bytes = 4'000'000});
+  RunFor(2s);
+  world().nodes[0].CutPower();
+  ASSERT_TRUE(PublishesPrompt(2s));
+  size_t reports = 0;
+  Hold([&](const Packet& packet) {
+    reports += !packet.message->unreachable_nodes().addresses().empty();
+    return false;
+  });
+  for (int tenths = 0; tenths < 200; ++tenths, RunFor(100ms)) ASSERT_TRUE(Named(leader()).empty());
+  EXPECT_EQ(reports, world().metas.size());
+  StopHolding();
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

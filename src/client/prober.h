@@ -1,0 +1,54 @@
+// Finds out, in the background, when a node that has failed this client can be reached again.
+//
+// A node may be cut off from a client while the metadata servers hear it well, as when a rack loses the other
+// racks. They would go on sending the client there. So the client regards a node that has failed it as
+// unreachable, and says so in each claim, until one of these happens:
+//
+// - A probe, which is a new connection with its handshake, succeeds. No call has to risk the node to find
+// out.
+// - A metadata server says that it does not hear the node either, and so will send nobody there.
+//
+// A node that fails a probe as well is reported to every metadata server, for `kvtarn status`.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/known_nodes.h"
+#include "client/questions.h"
+#include "peer/mover.h"
+
+namespace kvtarn::client {
+
+class Prober {
+ public:
+  Prober(KnownNodes& nodes, Mover& mover, Questions& questions, const Timing& timing)
+      : nodes_(nodes), mover_(mover), questions_(questions), timing_(timing) {}
+
+  void Receive(const wire::Message& message);
+  Instant Poll(Instant now);
+
+  // For good. The probes that are under way take a moment to end.
+  void Stop();
+  bool stopping() const { return stopped_ && !probes_.empty(); }
+
+ private:
+  struct Probe {
+    TransferId transfer;
+    Instant give_up_at;
+  };
+
+  Instant StartProbes(Instant now);
+  void Finish(Instant now, const Address& address, bool answered);
+  Instant Report(Instant now);
+
+  KnownNodes& nodes_;
+  Mover& mover_;
+  Questions& questions_;
+  const Timing timing_;
+  absl::btree_map<Address, Probe> probes_;
+  std::vector<Address> reported_;  // In the latest report.
+  Instant report_due_ = kNever;
+  bool stopped_ = false;
+};
+
+}  // namespace kvtarn::client
