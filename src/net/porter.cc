@@ -57,6 +57,7 @@ Task<void> Porter::RunOutbound(LinkPtr link, std::function<void(const absl::Stat
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
   if (!absl::IsUnavailable(dialled)) answered(dialled);
   if (dialled.ok() && tune_ != nullptr) tune_(link->stream->socket());
+  if (dialled.ok() && peer.find(kHeartbeatMark) != Address::npos) RetransmitPromptly(link->stream->socket());
   if (dialled.ok()) co_await ReceiveAll(link);
   recently_failed_[peer] = Now();
   Drop(*link);

@@ -20,6 +20,12 @@ using Address = std::string;
 // The address of a connection to `server` that goes through `relay`. Both are metadata servers.
 inline Address Via(const Address& relay, const Address& server) { return relay + '>' + server; }
 
+// The address of one of several further connections to a metadata server, which carry only heartbeats.
+inline constexpr std::string_view kHeartbeatMark = "/heartbeats-";
+inline Address ForHeartbeats(const Address& server, uint64_t number) {
+  return server + std::string(kHeartbeatMark) + std::to_string(number);
+}
+
 struct Way {
   Address server;
   Address relay;  // Empty for a direct connection.

@@ -36,7 +36,9 @@ Duration Network::Latency() {
 }
 
 void Network::Send(Process& from, const Address& to, std::shared_ptr<wire::Message> message) {
-  const Way way = SplitVia(to);
+  // Packets overtake one another anyway, so a spare connection need not be kept apart from the usual one.
+  const size_t spare_mark = to.find(kHeartbeatMark);
+  const Way way = SplitVia(to.substr(0, spare_mark));
   Process* receiver = Find(way.server);
   if (receiver == nullptr) return;  // Such as the leader of a shard that has none.
   Packet packet{from, *receiver, from.life(), scheduler_.now(), std::move(message)};
@@ -47,6 +49,7 @@ void Network::Send(Process& from, const Address& to, std::shared_ptr<wire::Messa
   }
 
   packet.is_reply = way.server.size() > receiver->name().size();
+  packet.spare = spare_mark != Address::npos;
   packet.relay = Find(way.relay);
   Link& link = packet.is_reply ? ConnectionOf(*receiver, from, packet.relay)
                                : ConnectionOf(from, *receiver, packet.relay);

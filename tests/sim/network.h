@@ -30,6 +30,7 @@ struct Packet {
   std::shared_ptr<wire::Message> message;
   // Private to the network.
   uint32_t connection = 0;
+  bool spare = false;  // On a connection for heartbeats alone.
   bool is_reply = false;
   Process::Life to_life{};
   Process* relay = nullptr;  // The metadata server that passes this connection's bytes on, if any.

@@ -1,5 +1,6 @@
 #include "meta/control/steward.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -9,6 +10,9 @@ namespace {
 constexpr int kMaxReliefs = 2;
 constexpr int kMaxHandovers = 2;
 constexpr Incarnation kNobody{};
+
+constexpr std::string_view kFailingOver = "failing over from a leader";
+constexpr std::string_view kDroppingBackup = "going on without a backup";
 
 }  // namespace
 
@@ -20,6 +24,12 @@ Steward::Steward(PoolRecord& next, Copies& copies, Peers& peers, Roster& roster,
       usable_.push_back(server.id);
   }
   for (uint32_t i = 0; i < next_.shards.size(); ++i) Count(ShardId{i}, +1);
+}
+
+void Steward::Explain(std::string_view what, Incarnation server, const std::string& reason) {
+  if (!explained_.emplace(what, server).second) return;
+  const ServerRecord* known = next_.Server(server);
+  KVTARN_LOG(kWarn, what, {"server", known != nullptr ? known->name : "(gone)"}, {"reason", reason});
 }
 
 void Steward::Count(ShardId shard, int sign) {
@@ -48,6 +58,7 @@ void Steward::Plan() {
       Tend(shard, record, *leading);
     } else if (record.leader == self_) {
       KVTARN_REACHED("leader_without_a_copy");
+      Explain(kFailingOver, self_, "it was named as leader, and has no copy of the shard");
       record.backups.empty() ? StartEmpty(record) : Succeed(record);
     } else if (BackupLog* following = copies_.Following(shard);
                following != nullptr && (record.HasBackup(self_) || KVTARN_MUTANT("stale_backup_promoted"))) {
@@ -67,7 +78,10 @@ void Steward::Tend(ShardId shard, ShardRecord& record, LeaderLog& log) {
   std::erase_if(record.backups, [&](Incarnation backup) {
     const bool slow = log.Stalled(backup) && !peers_.isolated();
     if (slow) peers_.Shun(backup);
-    return slow || peers_.Failed(backup) || peers_.Stopping(backup);
+    const bool failed = peers_.Failed(backup);
+    if (slow || failed)
+      Explain(kDroppingBackup, backup, failed ? peers_.WhyFailed(backup) : "it is holding up the log");
+    return slow || failed || peers_.Stopping(backup);
   });
   if (copies_.Yielded(shard)) {
     KVTARN_REACHED("leadership_handed_over");
@@ -138,6 +152,8 @@ void Steward::Watch(ShardRecord& record, BackupLog& log) {
   const bool stuck = peers_.EtcdLost(record.leader) && std::ranges::any_of(record.backups, failed);
   if (!failed(record.leader) && !stuck) return;
   KVTARN_REACHED("backup_takes_over");
+  Explain(kFailingOver, record.leader,
+          failed(record.leader) ? peers_.WhyFailed(record.leader) : "it has lost both etcd and a backup");
   log.set_resigned(true);
   std::erase_if(record.backups, failed);
   if (KVTARN_MUTANT("stale_backup_promoted") && !record.HasBackup(self_)) record.backups = {self_};
@@ -160,7 +176,9 @@ void Steward::Rescue(ShardRecord& record) {
   for (const Incarnation id : members) {
     if (next_.Server(id) != nullptr) all_lost &= roster_.Challenge(id, next_);
   }
-  if (all_lost && roster_.Settled() && Usable(self_)) StartEmpty(record);
+  if (!all_lost || !roster_.Settled() || !Usable(self_)) return;
+  if (record.epoch != Epoch{}) Explain(kFailingOver, record.leader, "every server with a copy has failed");
+  StartEmpty(record);
 }
 
 void Steward::Succeed(ShardRecord& record) {

@@ -1,6 +1,8 @@
 // Decides what this server wants changed in each shard's leader and in-sync set.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "meta/control/roster.h"
 #include "meta/replication/copies.h"
 
@@ -27,6 +29,8 @@ class Steward {
     int copies = 0;
   };
 
+  // Logs once for each server, however many shards the plan takes from it.
+  void Explain(std::string_view what, Incarnation server, const std::string& reason);
   void Count(ShardId shard, int sign);
   void Tend(ShardId shard, ShardRecord& record, LeaderLog& log);
   void Trim(ShardRecord& record);
@@ -59,6 +63,7 @@ class Steward {
   const bool stopping_;
   std::vector<Incarnation> usable_;
   absl::btree_map<Incarnation, Load> load_;
+  absl::btree_set<std::pair<std::string_view, Incarnation>> explained_;
   int lone_ = 0;  // Shards that it leads with no backup.
   int joiners_ = 0;
   int copying_ = 0;  // Joiners that have yet to catch up.

@@ -1,5 +1,7 @@
 #include "meta/replication/peers.h"
 
+#include <absl/strings/str_cat.h>
+
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -18,6 +20,10 @@ constexpr int kMarginOverLateness = 4;
 constexpr int kMostPatience = 3;
 // Lateness is forgotten by this fraction at each heartbeat, which halves it in five seconds.
 constexpr int kFading = 256;
+
+constexpr uint64_t kSpareConnections = 3;
+// While they are not needed, one heartbeat in so many keeps them open.
+constexpr uint64_t kBeatsPerIdleSpare = 16;
 
 }  // namespace
 
@@ -106,6 +112,8 @@ bool Peers::Beat(Instant now) {
   for (auto& [id, peer] : peers_) {
     if (one_is_prompt) peer.lagged_for += timing_.copy_heartbeat;
     peer.frame_due = true;
+    if (beat_ - peer.echo >= kBeatsOfTheSlow) peer.spares_until = awake_ + timing_.copy_silence;
+    peer.spare_frame_due = awake_ < peer.spares_until || beat_ % kBeatsPerIdleSpare == 0;
     if (Responsive(id)) peer.record_version_sent = 0;  // In case it was lost.
   }
   return true;
@@ -123,20 +131,28 @@ void Peers::Send(const Greeting& greeting) {
     const bool news = peer.record_version_sent < version;
     if (!peer.frame_due && !news && peer.frame == nullptr) continue;
     wire::Replication& frame = FrameTo(id);
-    frame.set_pool(Raw(greeting.record.id));
-    frame.set_from(Raw(self_));
-    frame.set_to(Raw(id));
-    frame.set_beat(beat_);
-    frame.set_echo(peer.beat);
-    frame.set_record_version(version);
-    frame.set_etcd_lost(greeting.etcd_lost);
-    frame.set_nodes_heard(nodes_heard_);
-    frame.set_stopping(greeting.stopping);
+    Greet(greeting, id, frame);
+    if (std::exchange(peer.spare_frame_due, false) && !KVTARN_MUTANT("no_spare_connections")) {
+      const Address spare = ForHeartbeats(peer.address, beat_ % kSpareConnections);
+      Greet(greeting, id, *outbox_.To(spare).mutable_replication());
+    }
     if (news && peer.record_version < version) frame.set_record(greeting.record_bytes);
     peer.record_version_sent = version;
     peer.frame_due = false;
     peer.frame = nullptr;
   }
+}
+
+void Peers::Greet(const Greeting& greeting, Incarnation id, wire::Replication& frame) const {
+  frame.set_pool(Raw(greeting.record.id));
+  frame.set_from(Raw(self_));
+  frame.set_to(Raw(id));
+  frame.set_beat(beat_);
+  frame.set_echo(Of(id).beat);
+  frame.set_record_version(greeting.record.version);
+  frame.set_etcd_lost(greeting.etcd_lost);
+  frame.set_nodes_heard(nodes_heard_);
+  frame.set_stopping(greeting.stopping);
 }
 
 bool Peers::Responsive(Incarnation id) const { return id == self_ || (Of(id).echo != 0 && !Silent(id)); }
@@ -158,6 +174,16 @@ bool Peers::Slow(Incarnation id) const {
 }
 
 bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()) || Slow(id); }
+
+std::string Peers::WhyFailed(Incarnation id) const {
+  const Peer& peer = Of(id);
+  if (Gone(id)) return "it has restarted, or has been retired";
+  if (peer.failed_connections == kFailuresOfTheDead) return "connections to it fail";
+  if (Silent(id))
+    return absl::StrCat("silent for ", (awake_ - peer.echoed_at) / 1ms, " ms, of ", patience_ / 1ms, " allowed");
+  return absl::StrCat("its round trips have taken over ", (kBeatsOfTheSlow - 1) * timing_.copy_heartbeat / 1ms,
+                      " ms for ", peer.lagged_for / 1ms, " ms, while another server's have not");
+}
 
 bool Peers::isolated() const {
   int lately_lost = 0;

@@ -1,5 +1,11 @@
 // What one metadata server believes about the others, and its frames to them. Beliefs decide only how soon
 // things move; no answer's truth rests on them (R9).
+//
+// A peer is alive if it echoes this server's heartbeats. They travel with the log, over TCP, where a lost
+// packet holds up all that follows it: for 200 ms if nothing shows the loss sooner, and twice as long each time
+// that it is lost again. On one connection that looks just like a death. So while an echo is overdue, each
+// heartbeat is also sent on one of a few spare connections, in turn. Their losses are independent, and they
+// carry so little that they can afford to retransmit promptly (journal/busy-is-not-dead.md).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -54,6 +60,8 @@ class Peers {
   // Whether to go on without it. A server that hears nobody suspects itself first, and waits longer,
   // so that the other side of a partition gets to etcd before it.
   bool Failed(Incarnation id) const;
+  // For the log, of one that has.
+  std::string WhyFailed(Incarnation id) const;
   bool isolated() const;
   // Every peer has been heard lately.
   bool calm() const;
@@ -89,11 +97,14 @@ class Peers {
     Duration shunned_until{};
     Duration penalty{};
     bool frame_due = true;
+    bool spare_frame_due = false;
+    Duration spares_until{};
     wire::Replication* frame = nullptr;
   };
 
   // A blank for this server itself, or one that is gone.
   const Peer& Of(Incarnation id) const;
+  void Greet(const Greeting& greeting, Incarnation id, wire::Replication& frame) const;
   bool OneIsPrompt() const;
   void NoteLateness(Peer& peer);
   void ReviewPatience();

@@ -128,6 +128,20 @@ TEST_F(Partition, NobodyLooksForAWayToADeadServer) {
   StopHolding();
 }
 
+TEST_F(Partition, ConnectionThatWaitsToRetransmitIsNoDeath) {
+  BootWithPrompt();
+  for (MetaHost& sender : world().metas) {
+    Hold([&](const Packet& packet) {
+      return &packet.from == &sender && packet.message->has_replication() && !packet.spare;
+    });
+    RunFor(1400ms);  // Three losses in a row.
+    StopHolding();
+    Release();
+    RunFor(5s);
+  }
+  for (const MetaHost& server : world().metas) EXPECT_EQ(server.Status().counters().at("failovers"), 0);
+}
+
 TEST_F(Partition, ClientThatHearsNoServerFailsAtOnceAndSoonRecovers) {
   BootWithPrompt();
   // Whether or not it goes on calling meanwhile.
