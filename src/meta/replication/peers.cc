@@ -180,9 +180,11 @@ std::string Peers::WhyFailed(Incarnation id) const {
   if (Gone(id)) return "it has restarted, or has been retired";
   if (peer.failed_connections == kFailuresOfTheDead) return "connections to it fail";
   if (Silent(id))
-    return absl::StrCat("silent for ", (awake_ - peer.echoed_at) / 1ms, " ms, of ", patience_ / 1ms, " allowed");
-  return absl::StrCat("its round trips have taken over ", (kBeatsOfTheSlow - 1) * timing_.copy_heartbeat / 1ms,
-                      " ms for ", peer.lagged_for / 1ms, " ms, while another server's have not");
+    return absl::StrCat("silent for ", (awake_ - peer.echoed_at) / 1ms, " ms, of ", patience_ / 1ms,
+                        " allowed");
+  return absl::StrCat("its round trips have taken over ",
+                      (kBeatsOfTheSlow - 1) * timing_.copy_heartbeat / 1ms, " ms for ", peer.lagged_for / 1ms,
+                      " ms, while another server's have not");
 }
 
 bool Peers::isolated() const {

@@ -2,10 +2,10 @@
 // things move; no answer's truth rests on them (R9).
 //
 // A peer is alive if it echoes this server's heartbeats. They travel with the log, over TCP, where a lost
-// packet holds up all that follows it: for 200 ms if nothing shows the loss sooner, and twice as long each time
-// that it is lost again. On one connection that looks just like a death. So while an echo is overdue, each
-// heartbeat is also sent on one of a few spare connections, in turn. Their losses are independent, and they
-// carry so little that they can afford to retransmit promptly (journal/busy-is-not-dead.md).
+// packet holds up all that follows it: for 200 ms if nothing shows the loss sooner, and twice as long each
+// time that it is lost again. On one connection that looks just like a death. So while an echo is overdue,
+// each heartbeat is also sent on one of a few spare connections, in turn. Their losses are independent, and
+// they carry so little that they can afford to retransmit promptly (journal/busy-is-not-dead.md).
 #pragma once
 
 #include <absl/container/btree_map.h>
