@@ -46,8 +46,8 @@ void AddPartFlags(Command& command, PartFlags& flags) {
 }
 
 absl::Status Check(const PartFlags& flags, const BenchPoolFlags& pool) {
-  if (!pool.named.names_a_pool() && pool.spec.replicas > pool.spec.nodes) {
-    return absl::InvalidArgumentError("--replicas cannot be more than --nodes");
+  if (!pool.named.names_a_pool() && (pool.spec.replicas == 0 ? 2 : pool.spec.replicas) > pool.spec.nodes) {
+    return absl::InvalidArgumentError("--replicas cannot be more than --nodes, and its default needs two");
   }
   if (flags.part >= flags.parts) return absl::InvalidArgumentError("--part must be less than --parts");
   if (flags.parts > 1 && (flags.start_at == 0 || !pool.named.names_a_pool())) {

@@ -156,6 +156,23 @@ ChunkRead::Ranges ChunkRead::Offers(Instant now) const {
   return offers;
 }
 
+// To rebuild a range takes the parity and every other piece that has yet to land, so that way is as good as
+// the worst of their sources. It is no way yet while one of them is being fetched: if that is late too, both
+// would give up their places in line for a parity that can stand in for only one.
+const ChunkRead::Source* ChunkRead::WeakestForParity(Instant now, const Range& range) const {
+  const auto badness = [&](const Source* source) {
+    return std::pair(source == nullptr || source->was_left, StandingOf(now, source));
+  };
+  const Source* weakest = BestSource(now, object_->data_pieces, range.replica);
+  for (uint32_t piece = 0; piece < pieces_.size(); ++piece) {
+    const Block block = pieces_[piece].blocks[range.first_block];
+    if (piece == range.piece || block == Block::kLanded) continue;
+    const Source* source = block == Block::kAsked ? nullptr : BestSource(now, piece);
+    if (badness(source) > badness(weakest)) weakest = source;
+  }
+  return weakest;
+}
+
 // Another source takes over at once, unless it is late too or has been left before. It may merely have been
 // busy then, so it gets another try once this one has stalled. But each such move waits twice as long as the
 // last, because when all are swamped, moving only loses a place in their lines.
@@ -163,11 +180,7 @@ bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
   if (outcome_) return false;
   const Source* other = BestSource(now, range.piece, range.replica);
   if (object_->has_parity()) {
-    const Source* parity = BestSource(now, object_->data_pieces, range.replica);
-    for (uint32_t piece = 0; piece < pieces_.size(); ++piece) {
-      const bool landed = pieces_[piece].blocks[range.first_block] == Block::kLanded;
-      if (piece != range.piece && !landed && BestSource(now, piece) == nullptr) parity = nullptr;
-    }
+    const Source* parity = WeakestForParity(now, range);
     if (StandingOf(now, parity) < StandingOf(now, other)) other = parity;
   }
   if (other == nullptr) return false;

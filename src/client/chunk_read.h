@@ -100,6 +100,7 @@ class ChunkRead {
   using Standing = std::tuple<bool, Instant, size_t>;
   Standing StandingOf(Instant now, const Source* source) const;
   const Source* BestSource(Instant now, uint32_t piece, std::optional<ReplicaId> except = {}) const;
+  const Source* WeakestForParity(Instant now, const Range& range) const;
   bool OthersLanded(uint32_t piece, uint32_t block) const;
   bool Readable() const;
   Source* FindSource(ReplicaId replica);

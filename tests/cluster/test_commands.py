@@ -39,7 +39,7 @@ def test_the_counters_are_current(pool):
     for count in range(1, 6):
         objects = save(client, f"round{count}", 1, MIB)
         assert pool.status()["objects"] == count
-        assert pool.total("payload_bytes_received") == pool.total("memory_used_bytes") == 2 * count * MIB
+        assert pool.total("payload_bytes_received") == pool.total("memory_used_bytes") == 1.5 * count * MIB
         assert pool.total("reserved_bytes") == 0
         assert not missing(client, objects)
         assert pool.total("payload_bytes_sent") >= count * MIB

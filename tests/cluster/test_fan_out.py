@@ -27,7 +27,7 @@ def test_without_fan_out_the_replicas_send_it_all(make_pool):
     pool = make_pool(nodes=16, memory="32MiB", meta_flag=["--no-fan-out"])
     report = storm(pool, "--other-reads=0")
     assert report["extra_copies"] == 0
-    assert report["busiest_node_share"] >= 0.5
+    assert report["busiest_node_share"] >= 0.25  # It is in four pieces.
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -118,11 +118,12 @@ def test_a_client_stays_within_its_sockets_however_many_nodes_it_uses(make_pool)
     keys = [f"key-{i}" for i in range(200)]
     buffers = [bytearray(os.urandom(64 << 10)) for _ in keys]
     most = 0
-    for start in (client.start_publish, client.start_restore):
-        call = start(keys, buffers)
-        while not call.done():
+    # Twenty prompts, since one stays on few nodes.
+    for start, length in ((client.start_publish, 10), (client.start_restore, len(keys))):
+        calls = [start(keys[i : i + length], buffers[i : i + length]) for i in range(0, len(keys), length)]
+        while not all(call.done() for call in calls):
             most = max(most, sockets(os.getpid()) - before)
-    assert call.result().count == len(keys)
+    assert calls[0].result().count == len(keys)
     assert sum(node["replicas"] > 0 for node in pool.status()["nodes"]) > 12
     assert 0 < max(most, sockets(os.getpid()) - before) <= 6 + 1
 

@@ -20,7 +20,7 @@ def test_leaving_memory_loses_no_replica(make_pool):
         objects |= save(client, f"odd{size}", 4, size)
     objects |= save(client, "filler", 200, MIB)
 
-    assert [tiers_of(pool, key) for key in list(objects)[:20]] == [["ssd", "ssd"]] * 20
+    assert [tiers_of(pool, key) for key in list(objects)[:20]] == [["ssd"] * 2] * 12 + [["ssd"] * 3] * 8
     assert not missing(client, objects)
     assert pool.total("ssd_reads") >= 150
     assert pool.total("evictions") == 0
@@ -90,7 +90,7 @@ def test_what_was_on_ssd_survives_every_process_being_killed_in_mid_write(make_p
     client = pool.client()
     on_ssd = save(client, "old", 100, 700 * KIB)
     save(client, "filler", 150, MIB)
-    assert all(tiers_of(pool, key) == ["ssd", "ssd"] for key in on_ssd)
+    assert all(tiers_of(pool, key) == ["ssd"] * 3 for key in on_ssd)  # Two pieces and their parity.
 
     late, numbers, writer = {}, itertools.count(), pool.client(timeout=1)
 

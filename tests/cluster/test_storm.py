@@ -33,7 +33,7 @@ def test_one_writer_wins_each_key_and_only_its_bytes_move(pool):
     report = storm(pool)
     assert report["puts"] == {"stored": CHUNKS, "exists": CHUNKS * (WRITERS - 1), "refused": 0, "unknown": 0}
     assert report["chunks_stored_once"] == CHUNKS
-    assert report["bytes_received"] == CHUNKS * MIB * 2
+    assert report["bytes_received"] == CHUNKS * MIB * 1.5  # Two pieces and their parity.
     assert report["next_get"] == {"hits": WRITERS, "misses": 0, "wrong": 0, "short_lookups": 0}
 
 

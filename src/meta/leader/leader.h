@@ -40,7 +40,7 @@ struct Leader {
   Groups groups{tenure, claims};
   Confirmations confirmations{tenure, attachments};
   CopyTickets copies{tenure, attachments, removals, confirmations};
-  Repairs repairs{tenure, attachments, removals, copies};
+  Repairs repairs{tenure, attachments, removals, copies, confirmations};
   Withdrawals withdrawals{tenure, attachments};
   Inventories inventories{tenure, attachments, removals, claims, withdrawals};
   Sweeper sweeper{tenure, attachments, removals};

@@ -112,18 +112,14 @@ const Replica* Repairs::Crowded(const Record& record) const {
     const auto elsewhere = [&](const Replica& other) {
       return !placement.ShareRack(attachments_.NodeIdOf(other.slot), attachments_.NodeIdOf(replica.slot));
     };
-    if (CountPieces(record, elsewhere) < object.data_pieces && !IsInAnotherRackToo(record, replica))
+    const auto stands_in = [&](const Replica& other) {
+      return elsewhere(other) && object.PieceOf(other.id) == object.PieceOf(replica.id);
+    };
+    if (CountPieces(record, elsewhere) < object.data_pieces &&
+        std::ranges::none_of(record.replicas, stands_in))
       return &replica;
   }
   return nullptr;
-}
-
-bool Repairs::IsInAnotherRackToo(const Record& record, const Replica& replica) const {
-  return std::ranges::any_of(record.replicas, [&](const Replica& other) {
-    return record.object.PieceOf(other.id) == record.object.PieceOf(replica.id) &&
-           !tenure_.commons().placement.ShareRack(attachments_.NodeIdOf(other.slot),
-                                                  attachments_.NodeIdOf(replica.slot));
-  });
 }
 
 Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
@@ -148,6 +144,27 @@ Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const 
   return sources.size() == object.data_pieces ? sources : Replicas{};
 }
 
+// A node holds one piece of an object at most. So in a small pool, the pieces that moves and returning nodes
+// have left on two nodes can take up every node, or every rack, that a repair could use.
+bool Repairs::DropDuplicate(Record record) {
+  if (!record.object.has_parity() || confirmations_.IsAwaiting(record.object.key)) return false;
+  const Placement& placement = tenure_.commons().placement;
+  std::optional<Slot> chosen;
+  ptrdiff_t most_neighbours = -1;  // Or it would undo the spreading of a piece to another rack.
+  for (const Replica& replica : record.replicas) {
+    if (!CanSpare(record, replica) || !attachments_.NodeOf(replica.slot).takes_replicas()) continue;
+    const ptrdiff_t neighbours = std::ranges::count_if(record.replicas, [&](const Replica& other) {
+      return other.slot != replica.slot &&
+             placement.ShareRack(attachments_.NodeIdOf(other.slot), attachments_.NodeIdOf(replica.slot));
+    });
+    if (neighbours > most_neighbours) chosen = replica.slot, most_neighbours = neighbours;
+  }
+  if (!chosen) return false;
+  KVTARN_REACHED("duplicate_piece_made_way");
+  removals_.Drop(record, Cause::kDrained, [&](const Replica& replica) { return replica.slot == chosen; });
+  return true;
+}
+
 bool Repairs::Start(const Key& key, ReplicaId leaving) {
   const std::optional<Record> record = removals_.Find(key);
   if (!record || copies_.IsRepairing(key)) return true;
@@ -165,14 +182,12 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   };
   if (std::ranges::any_of(sources, busy)) return false;
 
-  // The new replica is to be apart from those that stay. A piece that moves may stay in its own rack. One
-  // that is spread may join a piece that two racks have, since there may be no other rack to go to.
+  // The new replica is to be apart from those that stay. A piece that moves may stay in its own rack.
   NodeList staying;
   for (const Replica& replica : record->replicas) {
     const NodeId holder = attachments_.NodeIdOf(replica.slot);
-    const bool ignored =
-        spreading ? IsInAnotherRackToo(*record, replica) : moving != nullptr && replica.slot == moving->slot;
-    if (!fleet[holder].draining && !ignored) staying.push_back(holder);
+    const bool replaced = !spreading && moving != nullptr && replica.slot == moving->slot;
+    if (!fleet[holder].draining && !replaced) staying.push_back(holder);
   }
   Placement& placement = tenure_.commons().placement;
   const auto suits = [&](NodeId node) {
@@ -187,8 +202,9 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   const std::optional<NodeId> target = placement.Choose(object, object.group, staying, suits);
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
-    if (moving != nullptr && attachments_.NodeOf(moving->slot).draining)
-      KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
+    const bool drain = moving != nullptr && attachments_.NodeOf(moving->slot).draining;
+    if ((drain || spreading || moving == nullptr) && DropDuplicate(*record)) return true;
+    if (drain) KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }
   if (fleet[*target].repairs >= kMaxRepairsPerNode) return false;

@@ -14,8 +14,13 @@ namespace kvtarn::meta {
 
 class Repairs {
  public:
-  Repairs(Tenure& tenure, Attachments& attachments, Removals& removals, CopyTickets& copies)
-      : tenure_(tenure), attachments_(attachments), removals_(removals), copies_(copies) {}
+  Repairs(Tenure& tenure, Attachments& attachments, Removals& removals, CopyTickets& copies,
+          const Confirmations& confirmations)
+      : tenure_(tenure),
+        attachments_(attachments),
+        removals_(removals),
+        copies_(copies),
+        confirmations_(confirmations) {}
 
   // Queues a copy that lets `leaving` go. If the queue is full, its node will propose it again.
   void MakeWayFor(const Record& record, ReplicaId leaving);
@@ -55,11 +60,11 @@ class Repairs {
   void Enqueue(const Record& record, ReplicaId leaving);
   // Returns false if the job must wait its turn.
   bool Start(const Key& key, ReplicaId leaving);
+  // Frees a node of a piece that another has too. Returns false if there is none.
+  bool DropDuplicate(Record record);
   bool IsShort(const Record& record) const;
   // A replica whose rack holds too much of the object, if there is one.
   const Replica* Crowded(const Record& record) const;
-  // Whether its piece is.
-  bool IsInAnotherRackToo(const Record& record, const Replica& replica) const;
   // What to make a new replica from: in place of `moving`, or else of one that has been lost. Empty if too
   // little can be reached.
   Replicas SourcesFor(const Record& record, const Replica* moving) const;
@@ -68,6 +73,7 @@ class Repairs {
   Attachments& attachments_;
   Removals& removals_;
   CopyTickets& copies_;
+  const Confirmations& confirmations_;
 
   absl::btree_set<Job> queue_;
   absl::flat_hash_set<Key> queued_;

@@ -238,6 +238,22 @@ TEST_F(PiecesTest, ADrainedPieceIsCopiedAsItIsBeforeItGoes) {
   }
 }
 
+TEST_F(PiecesTest, APieceThatTwoNodesHoldMakesWayForOneThatIsLost) {
+  MakePool(4);
+  const Targets pieces = Put(1);
+  nodes_[pieces[0].node()].draining = true;
+  Pass(1s);
+  wire::Eviction leaving;
+  leaving.set_leaving(true);
+  EXPECT_EQ(Evict(1, pieces[0], leaving).outcome(), wire::Verdict::KEEP);
+  Pass(1s);
+  nodes_[pieces[0].node()].draining = false;
+  Lose(pieces[2].node());
+  Pass(3s);
+  EXPECT_EQ(Status().leads(0).under_replicated(), 0);
+  EXPECT_EQ(PiecesNamed(1), (std::vector<uint32_t>{0, 1, 2}));
+}
+
 TEST_F(PiecesTest, AllThePiecesAreEvictedTogether) {
   MakePool(8);
   const Targets pieces = Put(1);
