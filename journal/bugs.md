@@ -393,3 +393,7 @@ test is still as strict.
   so the eviction of an earlier object would do, and one eviction could excuse three winners. It now follows each object by its id.
   `test_tiny_pool.py` provokes such pairs, and in the 163 that its first two versions saw, the first object had always been evicted
   before the second was stored. The logs of the fifth sighting are gone, so that it was the same **is an inference**.
+- **A node's graceful stop could make a Put end as `unknown`.** It finished its transfers and left. A Put that had just sealed its last
+  piece there was then published, and the node was no longer there to confirm it. The node now takes no more Puts, and waits for the
+  verdicts on those that it has. *Found by* the upgrade test, once in 144 restarts. *Missed by* the test of rolling restarts,
+  which asked only that restores succeed.

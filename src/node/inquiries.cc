@@ -24,4 +24,10 @@ void Inquiries::Tick(Instant now) {
   }
 }
 
+std::vector<ReplicaId> Inquiries::Recent() const {
+  std::vector<ReplicaId> ids;
+  for (const auto& [due, id] : due_) ids.push_back(id);
+  return ids;
+}
+
 }  // namespace kvtarn::node

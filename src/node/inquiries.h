@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "base/timing.h"
 #include "node/attachments.h"
@@ -20,6 +21,8 @@ class Inquiries {
   // that is what it takes to free a dead ticket's space for the next writer, who waits for only a claim term.
   void Add(Instant now, ReplicaId id) { due_.emplace_back(now + wait_, id); }
   void Tick(Instant now);
+  // Every replica whose fate is open, and some whose fate has been settled lately.
+  std::vector<ReplicaId> Recent() const;
 
  private:
   ReplicaTable& table_;

@@ -20,6 +20,7 @@ namespace {
 
 constexpr size_t kConnectionsToOtherNodes = 256;
 constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
+constexpr Duration kTimeToFinishPuts = 3s;
 constexpr Duration kTimeToFinishTransfers = 3s;
 
 // Leaves out those on bad drives. A folder that is in use is an error.
@@ -67,6 +68,14 @@ absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, si
                {"folder", options.memory_folder}, {"room", FormatSize(room)});
   }
   return arena;
+}
+
+// Takes no more Puts, and waits for the verdicts on those that it has taken. Reads go on meanwhile.
+void FinishPuts(SharedNode& node) {
+  const Instant deadline = Now() + kTimeToFinishPuts;
+  node.With([](StorageNode& logic, Instant) { logic.BeginStop(); });
+  while (node.With([&](StorageNode& logic, Instant now) { return now < deadline && logic.OwesWriters(); }))
+    std::this_thread::sleep_for(5ms);
 }
 
 // Serves until `wait_for_stop` returns. `kept` is what `memory` holds at the start, and then at the end.
@@ -127,6 +136,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std:
     wait_for_stop();
   }
   KVTARN_LOG(kInfo, "node is finishing its transfers");
+  FinishPuts(node);
   server.Finish(kTimeToFinishTransfers);
   loop.Stop();
   actor.join();

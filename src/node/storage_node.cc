@@ -248,7 +248,7 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
                                                      ReservationEvents events) {
   const Object object = FromWire(request.object());
-  if (drainer_.draining() || !attachments_.IsOpen(object.key)) return nullptr;
+  if (undecided_at_stop_ || drainer_.draining() || !attachments_.IsOpen(object.key)) return nullptr;
   const ReplicaId id{request.target().replica()};
   auto reservation = intake_.Begin(now, id, object, Urgency::kPut, std::move(events));
   if (reservation) {
@@ -279,6 +279,17 @@ wire::WriteAnswer StorageNode::FinishWrite(std::unique_ptr<Reservation> reservat
 void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
   counters_.set_payload_bytes_sent(counters_.payload_bytes_sent() + bytes_sent);
   counters_.set_payload_bytes_received(counters_.payload_bytes_received() + bytes_received);
+}
+
+void StorageNode::BeginStop() { undecided_at_stop_ = inquiries_.Recent(); }
+
+bool StorageNode::OwesWriters() {
+  std::erase_if(*undecided_at_stop_, [&](ReplicaId id) {
+    const Replica* replica = table_.Find(id);
+    return replica == nullptr || replica->state > ReplicaState::kSealed;
+  });
+  // A writer is answered only once the leader has this node's confirmation.
+  return !undecided_at_stop_->empty() || !outbox().batches().empty();
 }
 
 void StorageNode::SetDraining(bool draining) {

@@ -4,6 +4,7 @@
 // outlive it. Only their bytes may be touched from outside its thread or lock.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,11 @@ class StorageNode final : public Actor {
   void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
   KeptMemory KeepMemory(Instant now) const;
 
+  // A graceful stop. From the first call on, the node takes no new Put. The second says whether a Put that it
+  // took earlier still needs it: one whose node left between the seal and the verdict would end as unknown.
+  void BeginStop();
+  bool OwesWriters();
+
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
 
@@ -114,6 +120,7 @@ class StorageNode final : public Actor {
   Withdrawals withdrawals_;
 
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
+  std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

@@ -3,8 +3,9 @@
 import itertools
 import random
 import time
+from collections import Counter
 
-from harness import KIB, payload, repeatedly, wait_until
+from harness import KIB, MIB, payload, repeatedly, wait_until
 
 CHUNK_BYTES = 64 * KIB
 PROMPT_CHUNKS = 4
@@ -42,3 +43,18 @@ def test_a_rolling_restart_under_load_fails_no_restore(make_pool):
     for keys in saved:
         restore(readers[0], keys)
     print(f"{restores[0]} restores of {len(saved)} prompts")
+
+
+def test_a_node_that_stops_leaves_no_put_in_doubt(make_pool):
+    """Puts follow one another without a pause, so at every stop some are between seal and verdict."""
+    pool = make_pool(nodes=6, memory="256MiB")
+    client, numbers, results = pool.client(), itertools.count(), Counter()
+
+    def put():
+        results[client.put(str(next(numbers)), bytes(MIB)).value] += 1
+
+    with repeatedly(put, put, put, put):
+        for name in 2 * pool.names("node"):
+            pool.restart(name)
+            pool.wait_healthy()
+    assert results.keys() == {"stored"}, results
