@@ -98,7 +98,7 @@ def local_pool(
         nodes: How many storage nodes.
         memory: For each node: bytes, or a size with a unit.
         ssd: Likewise.
-        replicas: Whole copies of each object. By default an object outlives any one node, if there are several.
+        replicas: Whole copies of each object. By default an object outlives any one of several nodes.
         token: If given, clients must present it.
     """
     flags = {"meta": meta, "nodes": nodes, "memory": memory, "ssd": ssd, "replicas": replicas}
