@@ -34,6 +34,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
   const Address from = routes_.Receive(connection, message);
+  if (routes_.TakeNewDetour()) next_heartbeat_ = {};  // That server is about to call this node absent.
   if (message.has_map() && JoinOrMatchPool(now, from, message.map())) {
     if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for attachments.
     leaders_.Learn(message.map());

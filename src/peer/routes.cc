@@ -10,23 +10,24 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
   auto [address, relay] = SplitVia(from);
   if (const auto found = servers_.find(address); found != servers_.end()) {
     Server& server = found->second;
-    if (relay != server.relay && message.has_pong() && (relay.empty() || Silent(server.unanswered_since))) {
+    if (relay != server.relay && message.has_pong() && (relay.empty() || Silent(server))) {
       server.relay = relay;
       if (relay.empty()) {
         KVTARN_REACHED("detour_ended");
         KVTARN_LOG(kInfo, "a metadata server can be reached directly again", {"server", address});
       } else {
         KVTARN_REACHED("detour_taken");
+        new_detour_ = true;
         KVTARN_LOG(kWarn,
                    "a metadata server answers only through another; check the network between here and it",
                    {"server", address}, {"through", relay});
       }
     }
-    if (relay == server.relay) server.unanswered_since.reset();
+    if (relay == server.relay) server.unanswered_since = server.pinged_since = std::nullopt;
   }
   for (const Address& heard : message.pong().hears()) {
     const auto found = servers_.find(heard);
-    if (relay.empty() && found != servers_.end() && Silent(found->second.unanswered_since))
+    if (relay.empty() && found != servers_.end() && Silent(found->second))
       found->second.relay_to_try = address;
   }
   return address;
@@ -82,11 +83,12 @@ std::vector<Address> Routes::Review(const std::vector<Address>& known) {
     // Whoever wants an answer repeats its request sooner than this. So a client leaves a dead server alone
     // once its shards have moved.
     if (awake_ - server.used_at > 10 * timing_.resend) {
-      server.unanswered_since.reset();
+      server.unanswered_since = server.pinged_since = std::nullopt;
       continue;
     }
     if (Late(server.unanswered_since) || !server.relay.empty()) pinged.push_back(address);
-    help_wanted |= Silent(server.unanswered_since);
+    if (Late(server.unanswered_since) && !server.pinged_since) server.pinged_since = awake_;
+    help_wanted |= Silent(server);
   }
   if (Silent(unanswered_since_)) return known;
 

@@ -39,6 +39,9 @@ class Routes {
   // help. Returns when to call again.
   Instant Poll(Instant now, const std::vector<Address>& known, Outbox& outbox);
 
+  // Whether a detour has been taken since this was last asked. All that was sent for a while before is lost.
+  bool TakeNewDetour() { return std::exchange(new_detour_, false); }
+
   // No server at all has answered, for twice as long as a failover takes. Until one does, all are pinged,
   // even if there is nothing else to send.
   bool cut_off() const { return Silence(unanswered_since_) > 2 * timing_.Failover(); }
@@ -51,6 +54,7 @@ class Routes {
     Address relay;           // Empty while it is reached directly.
     Address relay_to_try;    // At the end of this turn.
     Since unanswered_since;  // On the way that is in use.
+    Since pinged_since;      // Likewise. Much that is sent has no answer, so only a ping proves a silence.
     Duration used_at{};      // When the logic last had something for it.
   };
 
@@ -60,6 +64,9 @@ class Routes {
   Duration Silence(Since since) const { return since ? awake_ - *since : Duration::zero(); }
   bool Late(Since since) const { return Silence(since) > period() / 2; }
   bool Silent(Since since) const { return Silence(since) > period() * 3 / 2; }
+  bool Silent(const Server& server) const {
+    return Silent(server.unanswered_since) && Late(server.pinged_since);
+  }
   Duration period() const { return timing_.node_heartbeat; }
 
   const Timing timing_;
@@ -70,6 +77,7 @@ class Routes {
   Duration awake_{};
   Instant last_turn_ = kNever;
   Duration reviewed_at_{};
+  bool new_detour_ = false;
 };
 
 }  // namespace kvtarn

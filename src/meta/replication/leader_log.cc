@@ -206,7 +206,7 @@ const Follower* LeaderLog::joiner() const {
 
 bool LeaderLog::Stalled(Incarnation id) const {
   const auto follower = std::ranges::find(followers_, id, &Follower::id);
-  return follower != followers_.end() && Lag(follower->acked) > timing_.copy_silence;
+  return follower != followers_.end() && Lag(follower->acked) > peers_.LagAllowed(id);
 }
 
 }  // namespace kvtarn::meta

@@ -187,6 +187,10 @@ std::string Peers::WhyFailed(Incarnation id) const {
                       " ms, while another server's have not");
 }
 
+Duration Peers::LagAllowed(Incarnation id) const {
+  return awake_ - Of(id).echoed_at < timing_.copy_silence ? MostPatience() : timing_.copy_silence;
+}
+
 bool Peers::isolated() const {
   int lately_lost = 0;
   for (const auto& [id, peer] : peers_) {

@@ -62,6 +62,9 @@ class Peers {
   bool Failed(Incarnation id) const;
   // For the log, of one that has.
   std::string WhyFailed(Incarnation id) const;
+  // How long it may hold up a round. One that still echoes heartbeats is probably waiting for a lost packet,
+  // and gets longer: to go on without it would mean copying all its shards again.
+  Duration LagAllowed(Incarnation id) const;
   bool isolated() const;
   // Every peer has been heard lately.
   bool calm() const;

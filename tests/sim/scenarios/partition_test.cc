@@ -86,6 +86,42 @@ TEST_F(Partition, ServerLosesItsNodesAndNeverMissesOne) {
   }
 }
 
+TEST_F(Partition, DetourLeavesANodeHalfItsTimeToSpare) {
+  BootWithPrompt();
+  std::map<Process*, Time> heard_at;
+  Duration longest{};
+  world().network.on_received.push_back([&, &server = leader()](const Packet& packet) {
+    if (&packet.to != &server || !packet.message->has_heartbeat()) return;
+    Time& last = heard_at.try_emplace(&packet.from, Now()).first->second;
+    longest = std::max<Duration>(longest, Now() - std::exchange(last, Now()));
+  });
+  RunFor(1s);
+  for (int cuts = 0; cuts < 5; ++cuts) {
+    Cut(Nodes(), leader());
+    RunFor(2s);
+    world().network.MendAll();
+    RunFor(3s + 50ms);
+  }
+  world().network.on_received.pop_back();
+  EXPECT_LE(longest, kTiming.node_absent / 2 + 10ms);
+}
+
+TEST_F(Partition, BackupThatWaitsForALostPacketKeepsItsCopies) {
+  BootWithPrompt();
+  const uint64_t version = world().etcd.record().version;
+  Hold([&](const Packet& packet) {
+    return &packet.from == &leader() && packet.message->has_replication() && !packet.spare;
+  });
+  const std::optional<PutResult>& put = BeginPut(NewItem());
+  client(1).Lookup(prompt_, 5s, [](auto) {});
+  RunFor(650ms);  // Two losses in a row.
+  StopHolding();
+  Release();
+  RunFor(2s);
+  EXPECT_EQ(put, PutResult::kStored);
+  EXPECT_EQ(world().etcd.record().version, version);
+}
+
 TEST_F(Partition, ClientsThatLoseDifferentServersMoveNoLeader) {
   BootWithPrompt();
   Cut({&client(0)}, world().metas[0]);
@@ -107,6 +143,18 @@ TEST_F(Partition, DetourOutlivesTheServerThatItWentThrough) {
     relay->Start();
     RunFor(5s);
   }
+}
+
+TEST_F(Partition, HealthyPoolTakesNoDetour) {
+  BootWithPrompt();
+  size_t detours = 0;
+  Hold([&](const Packet& packet) {
+    detours += packet.relay != nullptr;
+    return false;
+  });
+  ExpectServiceFor(60s);
+  EXPECT_EQ(detours, 0);
+  StopHolding();
 }
 
 TEST_F(Partition, NobodyLooksForAWayToADeadServer) {
