@@ -176,7 +176,7 @@ void Encode(Instant now, const Entry& entry, std::string& bytes) {
 
 std::optional<Entry> Decode(Instant now, std::string_view& bytes) {
   std::optional<Entry> entry;
-  ReadEntry(now, bytes, [&](auto&& kind) { entry.emplace(std::move(kind)); });
+  ReadEntry(now, bytes, [&](auto&& kind) { entry.emplace(std::forward<decltype(kind)>(kind)); });
   return entry;
 }
 
