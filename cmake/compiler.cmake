@@ -10,7 +10,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wshadow $<$<CXX_COMPILER_ID:GNU>:-Werror> -Wno-missing-field-initializers
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict> $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>
                     -fno-omit-frame-pointer)
-add_compile_definitions(KVTARN_VERSION="${PROJECT_VERSION}" $<$<BOOL:${KVTARN_PROBES}>:KVTARN_PROBES>)
+add_compile_definitions($<$<BOOL:${KVTARN_PROBES}>:KVTARN_PROBES>)
+# In a header and not a flag, so that two releases share in ccache every file that they have in common.
+file(CONFIGURE OUTPUT generated/base/release.h CONTENT "#pragma once\n#define KVTARN_VERSION \"${PROJECT_VERSION}\"\n")
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   # Asio 1.22 does not see that Clang has coroutines.

@@ -1,6 +1,7 @@
 // kvtarn._native: the C++ client's asynchronous calls. python/kvtarn builds the public API on them.
 #include <cstring>
 
+#include "base/release.h"
 #include "binding.h"
 #include "call.h"
 #include "connection.h"

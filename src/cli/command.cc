@@ -7,6 +7,7 @@
 #include <CLI/Formatter.hpp>
 #include <cstdio>
 
+#include "base/release.h"
 #include "cli/settings.h"
 #include "kvtarn/client.h"
 

@@ -1,6 +1,7 @@
 #include "meta/meta_server.h"
 
 #include "base/log.h"
+#include "base/release.h"
 #include "meta/tenants/namespaces.h"
 
 namespace kvtarn::meta {

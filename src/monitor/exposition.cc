@@ -7,6 +7,7 @@
 #include <fstream>
 #include <limits>
 
+#include "base/release.h"
 #include "net/rejections.h"
 #include "wire/histogram.h"
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/log.h"
+#include "base/release.h"
 #include "kvtarn/limits.h"
 #include "net/rejections.h"
 #include "wire/outbox.h"

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "base/release.h"
 
 namespace kvtarn::node {
 namespace {
