@@ -29,7 +29,6 @@ absl::Status Storm(StormFlags& flags) {
   setup.set_chunks(flags.chunks);
   setup.set_chunk_bytes(flags.chunk_bytes);
   setup.set_replicas(flags.pool.spec.replicas);
-  setup.set_redundancy(bench::RedundancyOf((*pool)->Survey(), setup.replicas(), setup.chunk_bytes()));
   setup.set_start_at(flags.parts.start_at);
   flags.storm.part = flags.parts.part;
   const auto record = bench::Storm(**pool, flags.storm);

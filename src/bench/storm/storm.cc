@@ -130,6 +130,7 @@ absl::StatusOr<StormRecord> Storm(const Pool& pool, const StormOptions& options)
   }
   if (options.part != 0) return record;
   record.set_space_back_ms(TimeSpaceBack(pool));
+  record.set_redundancy(RedundancyOf(pool.Survey(), setup.replicas(), setup.chunk_bytes()));
   record.set_bytes_received(std::max(bytes_received(), received_before) - received_before);
   return record;
 }
