@@ -117,12 +117,12 @@ class ReferenceStore : public Store {
 
   template <typename Byte>
   void AddSlices(uint64_t id, int replica, std::span<Byte> chunk, std::vector<Lanes::Job>& jobs) {
-    // Each reader of a chunk has another source, as if every hot chunk had been spread for free.
-    const size_t server = (id + here_ + replica) % servers_.size();
+    // Each stream of each reader has another source, as if every chunk had been spread for free.
+    const size_t first = (id + here_ * kStreams + replica) % servers_.size();
     for (size_t at = 0; at < chunk.size(); at += slice_bytes_) {
       const auto slice = chunk.subspan(at, std::min<size_t>(slice_bytes_, chunk.size() - at));
-      jobs.push_back([this, server, slice, offset = tape_.OffsetOf(id) + at](int lane) {
-        return Move(Socket(lane, server), offset, slice);
+      jobs.push_back([this, first, slice, offset = tape_.OffsetOf(id) + at](int lane) {
+        return Move(Socket(lane, (first + lane) % servers_.size()), offset, slice);
       });
     }
   }
