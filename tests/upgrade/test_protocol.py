@@ -9,30 +9,44 @@ from harness.wire import protocol_versions
 from releases import NEW, OLD
 
 
-def schema(tree: Path) -> tuple[dict[tuple[str, int], tuple], set[tuple[str, int]]]:
-    """The type of each field and enum value, by its owner and number; and the numbers that are reserved."""
-    source = tree / "src"
-    files = [
-        file.relative_to(source) for file in source.rglob("*.proto") if source / "bench" not in file.parents
-    ]
-    command = ["protoc", "--descriptor_set_out=/dev/stdout", *files]
-    compiled = subprocess.run(command, cwd=source, capture_output=True, check=True).stdout
-    types, reserved = {}, set()
+class Schema:
+    """Every field and enum value, by its path: an outermost message's name, and the numbers that lead to it.
 
-    def add(scope: str, messages, enums) -> None:
-        for enum in enums:
-            owner = f"{scope}.{enum.name}"
-            types.update({(owner, value.number): (value.name,) for value in enum.value})
-            reserved.update((owner, n) for run in enum.reserved_range for n in range(run.start, run.end + 1))
-        for message in messages:
-            owner = f"{scope}.{message.name}"
-            types.update({(owner, f.number): (f.name, f.label, f.type, f.type_name) for f in message.field})
-            reserved.update((owner, n) for run in message.reserved_range for n in range(run.start, run.end))
-            add(owner, message.nested_type, message.enum_type)
+    Other names are never sent, so they may change.
+    """
 
-    for file in FileDescriptorSet.FromString(compiled).file:
-        add(file.package, file.message_type, file.enum_type)
-    return types, reserved
+    def __init__(self, tree: Path) -> None:
+        source = tree / "src"
+        files = [f.relative_to(source) for f in source.rglob("*.proto") if source / "bench" not in f.parents]
+        command = ["protoc", "--descriptor_set_out=/dev/stdout", *files]
+        compiled = subprocess.run(command, cwd=source, capture_output=True, check=True).stdout
+        self.types, self.numbers, self.reserved, self._declared = {}, {}, set(), {}
+        for file in FileDescriptorSet.FromString(compiled).file:
+            self._declare(f".{file.package}", [*file.message_type, *file.enum_type])
+        messages = {name: kind for name, kind in self._declared.items() if hasattr(kind, "field")}
+        inner = {f.type_name for name, kind in messages.items() for f in kind.field if f.type_name != name}
+        for name in messages.keys() - inner:
+            self._walk((name,), [name])
+
+    def _declare(self, scope: str, kinds) -> None:
+        for kind in kinds:
+            self._declared[name := f"{scope}.{kind.name}"] = kind
+            if hasattr(kind, "field"):
+                self._declare(name, [*kind.nested_type, *kind.enum_type])
+
+    def _walk(self, path: tuple, within: list[str]) -> None:
+        kind = self._declared[within[-1]]
+        is_enum = hasattr(kind, "value")
+        for run in kind.reserved_range:
+            self.reserved.update((*path, number) for number in range(run.start, run.end + is_enum))
+        for member in kind.value if is_enum else kind.field:
+            self.numbers[(*path, member.name)] = member.number
+            self.types[(*path, member.number)] = "value" if is_enum else (member.label, member.type)
+            if not is_enum and member.type_name and member.type_name not in within:
+                self._walk((*path, member.number), [*within, member.type_name])
+
+    def has_retired(self, path: tuple) -> bool:
+        return any(path[:length] in self.reserved for length in range(len(path) + 1))
 
 
 def test_this_code_speaks_the_last_releases_version():
@@ -40,14 +54,16 @@ def test_this_code_speaks_the_last_releases_version():
 
 
 def test_no_field_has_changed_or_gone_without_its_number_being_reserved():
-    (old, old_reserved), (new, new_reserved) = schema(OLD.tree), schema(NEW.tree)
-    assert len(old) > 200
-    assert [field for field in old if new.get(field) != old[field] and field not in new_reserved] == []
-    assert old_reserved & new.keys() == set()
+    old, new = Schema(OLD.tree), Schema(NEW.tree)
+    assert len(old.types) > 200
+    changed = [path for path, kind in old.types.items() if new.types.get(path) != kind]
+    assert [path for path in changed if not new.has_retired(path)] == []
+    assert [name for name, number in old.numbers.items() if new.numbers.get(name, number) != number] == []
+    assert old.reserved & new.types.keys() == set()
 
 
 def test_a_changed_protocol_has_a_new_version():
-    if schema(OLD.tree)[0] != schema(NEW.tree)[0]:
+    if Schema(OLD.tree).types != Schema(NEW.tree).types:
         assert protocol_versions(NEW.tree)[-1] == protocol_versions(OLD.tree)[-1] + 1
 
 
