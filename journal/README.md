@@ -30,6 +30,7 @@ If you read only three, read the first of each of the first three tables.
 | [right-of-way](right-of-way.md) | What else was running when the slowest restores were slow, and how is it kept out of their way? |
 | [short-restores](short-restores.md) | Why does a restore of one chunk wait longer under load? |
 | [eviction-policy](eviction-policy.md) | What is evicted, and where is a new object placed, to come near an ideal LRU? |
+| [pieces](pieces.md) | How does an object outlive a node for less than a second copy, and a prompt depend on few nodes? |
 | [memory-extents](memory-extents.md) | How does a node stay 95% full of objects of all sizes? |
 | [ssd-tier](ssd-tier.md) | How are objects kept on SSD through power cuts and bad disks? |
 | [scrubbing](scrubbing.md) | How is damage found that nobody reads, and when may the pool be called healthy? |

@@ -31,6 +31,9 @@ No test has ever seen a client return a wrong byte.
 
 ## Saved objects
 
+- **A repair brought back an object that had been called a miss.** A second piece was lost while the first was being rebuilt, so
+  lookups missed, and then the repair was published. A repair is no longer added to a fragment. *Found by* the simulator (`revived`,
+  1 seed in 30,000). *Missed by* the model, which has no property about a miss that is taken back.
 - **A torn disk was counted as healthy.** A node restarted on a copy of its disk that had been taken while it ran. It read the
   catalogue and no payload, so the leaders counted its damaged replicas as good, `status` said `under_replicated: 0`, and one more
   node's death lost saved objects. The node now [scrubs](scrubbing.md) its SSD, and the pool is not called healthy meanwhile.
@@ -142,6 +145,10 @@ No test has ever seen a client return a wrong byte.
 
 ## Deadlocks
 
+- **A lost piece found no node to be rebuilt on.** Drains that had been called off had left two pieces on two nodes each, and a node holds
+  only one piece of an object. The same kept a piece from moving to a rack of its own. A repair that finds no node now frees one of a
+  duplicate. A first fix, which only let a piece share a rack with a duplicate, failed on the next 4,000 seeds. *Found by* the simulator
+  (`liveness`, about 1 seed in 10,000).
 - **Demotions waited for each other for ever.** A demotion waits for SSD space. The SSD's coldest replica cannot be evicted
   while its object is being demoted on another node, or promoted on this one. And that copy waits for the first. Each ticket
   lapsed and was issued again at once, so the nodes took no more Puts. Now a replica whose demotion found no space is evicted
@@ -214,6 +221,10 @@ No test has ever seen a client return a wrong byte.
 
 ## Overload and scale
 
+- **Readers of swamped nodes all left for the parity, again and again.** Each late piece gave up its place in line, though the parity can
+  stand in for only one. The backoff looked at the parity's node, which was never late. Of 150 readers on capped nodes, one was
+  served. A piece now stays while another is being fetched. *Found by* `test_storm.py` and `test_fan_out.py`, when pieces became the
+  default. *Missed by* the simulator, whose links have no queue that a cancelled request stays in.
 - **A storm of 900 writers caused false failovers,** so claims were lost and losers' bytes were sent. See
   [overload.md](overload.md). *Found by* `kvtarn bench storm`. *Missed by* the unit tests; the simulator does not run the shell.
 - **Under overload no Put finished, and their reservations evicted the cache.** See [overload.md](overload.md). *Found by*
