@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kvtarn VERSION 0.2.0 DESCRIPTION "A shared cache for attention state" LANGUAGES CXX)
+project(kvtarn VERSION 0.3.0 DESCRIPTION "A shared cache for attention state" LANGUAGES CXX)
 
 option(KVTARN_TESTS "Build the unit tests and the simulator" OFF)
 option(KVTARN_PYTHON "Build the Python package" OFF)
