@@ -66,7 +66,10 @@ def run(args) -> int:
     complete = True
     for name, traffic, seed in [] if args.dry_run else mine:
         flags = [f"--scale={args.scale}", f"--seed={seed}", *chosen[name][1].split()]
-        flags += [traffic] if Path(traffic).is_file() else [f"--workload={traffic}"]
+        if Path(traffic).is_file():  # Its chunks must stay large enough for four pieces.
+            flags += [traffic, f"--chunk-bytes={max(4, 1 / args.scale) * 2**20:.0f}"]
+        else:
+            flags += [f"--workload={traffic}"]
         print("==", name, *flags, flush=True)
         command = [args.binary, "bench", "replay", "--json", "--brief", *flags]
         if args.requests:

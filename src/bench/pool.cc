@@ -26,9 +26,9 @@ std::string RoleName(launch::Role role) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Pool>> Pool::Join(const std::string& address, const net::Identity& identity,
-                                                 const std::string& dir, bool only_meta) {
+                                                 const std::string& dir, Asks asks) {
   std::unique_ptr<Pool> pool(new Pool);
-  pool->only_meta_ = only_meta;
+  pool->asks_ = asks;
   pool->address_ = address;
   pool->identity_ = identity;
   pool->dir_ = dir;
@@ -128,7 +128,8 @@ Pool::~Pool() {
 }
 
 absl::Status Pool::Inspect() {
-  const auto survey = TakeSurvey(only_meta_ ? 20s : 5s);
+  if (asks_ == Asks::kNobody) return absl::OkStatus();
+  const auto survey = TakeSurvey(5s);
   KVTARN_TRY(survey.status());
   capacity_bytes_ =
       Total(*survey, &wire::NodeStats::memory_bytes) + Total(*survey, &wire::NodeStats::ssd_bytes);
@@ -158,10 +159,13 @@ ClientOptions Pool::client_options() const {
 }
 
 absl::StatusOr<launch::Survey> Pool::TakeSurvey(Duration patience) const {
-  return (only_meta_ ? launch::SurveyMeta : launch::TakeSurvey)(address_, identity_, patience);
+  if (asks_ == Asks::kNobody) return launch::Survey();
+  return (asks_ == Asks::kMeta ? launch::SurveyMeta : launch::TakeSurvey)(address_, identity_, patience);
 }
 
-launch::Survey Pool::Survey() const { return TakeSurvey(only_meta_ ? 2s : 500ms).value_or(launch::Survey()); }
+launch::Survey Pool::Survey() const {
+  return TakeSurvey(asks_ == Asks::kMeta ? 2s : 500ms).value_or(launch::Survey());
+}
 
 uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const) {
   uint64_t total = 0;

@@ -26,11 +26,13 @@ struct FleetNodes {
 
 class Pool {
  public:
-  // `dir` is the folder of a pool on this machine, or empty; then its processes are unknown. With
-  // `only_meta`, surveys take the nodes' counters from their heartbeats: a thousand machines cannot each ask
-  // every node.
+  // Whom a survey asks. The metadata servers have the nodes' counters from their heartbeats. Of a thousand
+  // machines that share a run, all but one ask nobody, or the asking would be the greater load.
+  enum class Asks { kEveryServer, kMeta, kNobody };
+
+  // `dir` is the folder of a pool on this machine, or empty; then its processes are unknown.
   static absl::StatusOr<std::unique_ptr<Pool>> Join(const std::string& address, const net::Identity& identity,
-                                                    const std::string& dir, bool only_meta = false);
+                                                    const std::string& dir, Asks asks);
   // In a temporary folder. It is all gone when this object or this process ends.
   static absl::StatusOr<std::unique_ptr<Pool>> Start(const launch::PoolSpec& spec);
   // The same with a node on each of the fleet's servers, and the metadata servers in its switch.
@@ -65,7 +67,7 @@ class Pool {
   std::vector<launch::ProcessId> fleet_nodes_;
   std::vector<net::Fd> disk_caps_;
   uint64_t capacity_bytes_ = 0;
-  bool only_meta_ = false;
+  Asks asks_ = Asks::kEveryServer;
   net::Fd sweeper_;  // When this closes, the temporary folder goes.
 };
 

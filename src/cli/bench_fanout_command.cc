@@ -16,7 +16,7 @@ struct FanoutFlags {
 
 absl::Status Fanout(FanoutFlags& flags) {
   KVTARN_TRY(Check(flags.parts, flags.pool));
-  flags.pool.only_meta = flags.parts.part > 0;
+  if (flags.parts.part > 0 && flags.local_node != "each") flags.pool.asks = bench::Pool::Asks::kNobody;
   const auto pool = OpenPool(flags.pool);
   KVTARN_TRY(pool.status());
 

@@ -31,10 +31,9 @@ absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags, con
   if (flags.narrow_token && named.token.empty())
     return absl::InvalidArgumentError("--narrow-token needs --token");
   flags.spec.token = named.token;
-  auto pool = named.names_a_pool()
-                  ? bench::Pool::Join(named.address, named.identity(), named.dir, flags.only_meta)
-              : fleet != nullptr ? bench::Pool::Start(flags.spec, *fleet, nodes)
-                                 : bench::Pool::Start(flags.spec);
+  auto pool = named.names_a_pool() ? bench::Pool::Join(named.address, named.identity(), named.dir, flags.asks)
+              : fleet != nullptr   ? bench::Pool::Start(flags.spec, *fleet, nodes)
+                                   : bench::Pool::Start(flags.spec);
   if (pool.ok() && flags.narrow_token) (*pool)->NarrowClientToken();
   return pool;
 }

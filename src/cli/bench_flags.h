@@ -21,8 +21,8 @@ void AddBenchMetaCommand(Command& bench);
 struct BenchPoolFlags {
   PoolFlags named;
   bool narrow_token = false;
-  bool only_meta = false;  // See Pool::Join.
-  launch::PoolSpec spec;   // Set the benchmark's defaults before AddBenchPoolFlags.
+  bench::Pool::Asks asks = bench::Pool::Asks::kEveryServer;
+  launch::PoolSpec spec;  // Set the benchmark's defaults before AddBenchPoolFlags.
 };
 
 void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags);

@@ -111,7 +111,9 @@ absl::Status Complete(ReplayFlags& flags) {
   }
   const bool has_links = flags.makes_fleet() || flags.servers() > 0;
   if (has_links) CompleteFleet(flags);
-  flags.pool.only_meta = has_links && !flags.makes_fleet();
+  if (has_links && !flags.makes_fleet()) {
+    flags.pool.asks = flags.parts.part == 0 ? bench::Pool::Asks::kMeta : bench::Pool::Asks::kNobody;
+  }
   if (!flags.replay.device.empty() &&
       !(std::ifstream(absl::StrCat("/sys/class/net/", flags.replay.device, "/mtu")) >> flags.mtu)) {
     return absl::InvalidArgumentError(absl::StrCat("--device: this machine has no ", flags.replay.device));

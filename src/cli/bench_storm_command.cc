@@ -18,7 +18,7 @@ struct StormFlags {
 
 absl::Status Storm(StormFlags& flags) {
   KVTARN_TRY(Check(flags.parts, flags.pool));
-  flags.pool.only_meta = flags.parts.part > 0;
+  if (flags.parts.part > 0) flags.pool.asks = bench::Pool::Asks::kNobody;
   const auto pool = OpenPool(flags.pool);
   KVTARN_TRY(pool.status());
 

@@ -48,7 +48,8 @@ Report Summarize(const StormRecord& record) {
     if (chunk.told[PutResult::kStored].size() == 1) ++stored_once;
     if (!chunk.Consistent()) ++inconsistent;
   }
-  const double winners_bytes = static_cast<double>(setup.chunks()) * setup.chunk_bytes() * record.redundancy();
+  const double winners_bytes =
+      static_cast<double>(setup.chunks()) * setup.chunk_bytes() * record.redundancy();
   return {{"setup",
            {{"writers", setup.writers()},
             {"machines", setup.parts()},
