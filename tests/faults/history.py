@@ -15,7 +15,7 @@ import re
 import secrets
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from pathlib import Path
@@ -92,7 +92,7 @@ class Store:
 @dataclass(frozen=True, slots=True)
 class Fault:
     """`kind` is kill, power, stop, pause, cut, link, slow, rot; or, on another disk, wipe or rewind.
-    A metadata server in a `strand` has lost clients or nodes, but none of its peers.
+    A metadata server in a `strand` has lost the clients or nodes that are its `callers`, but no peer.
     A node in a `split` has lost the clients and the other racks, but no metadata server.
     A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
     The targets of a `slow` share one link, which carries `mbit_per_s` each way.
@@ -108,6 +108,7 @@ class Fault:
     end: float
     mbit_per_s: float | None = None
     name: str | None = None
+    callers: Sequence[str] = ()
 
 
 class FaultLog:

@@ -128,8 +128,8 @@ class _Lane:
         return self._cluster.faults.during(kind, targets, name=f"{self._role} {self._count}", **more)
 
     @contextlib.contextmanager
-    def _dropping(self, kind: str, targets: list[str], links: list[tuple[str | None, str | None]]):
-        with self._fault(kind, targets), self._network.dropping([] if self._is_past else links):
+    def _dropping(self, kind: str, targets: list[str], links: list[tuple[str | None, str | None]], **more):
+        with self._fault(kind, targets, **more), self._network.dropping([] if self._is_past else links):
             yield
 
     @contextlib.contextmanager
@@ -198,7 +198,8 @@ class _Lane:
         """The servers keep their peers and etcd. That excuses nothing, so it lasts longer than a call."""
         everybody = CLIENTS + self._nodes
         callers = self._dice.choice([CLIENTS, self._nodes, everybody, self._dice.sample(everybody, 3)])
-        with self._dropping("strand", names, self._either_way(names, callers)):
+        links = self._either_way(names, callers)
+        with self._dropping("strand", names, links, callers=self._network.beside(callers)):
             self._sleep(self._dice.uniform(6, 10))
 
     def _split(self, names: list[str]) -> None:

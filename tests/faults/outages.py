@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 
 from history import Call, Fault, History, Process
 
@@ -15,6 +16,7 @@ NOTICED_S = 30  # What a restarted node has lost is known by then, even behind o
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
 # With these, the metadata servers go on hearing every process.
 HEARD = {"rot", "torn", "slow", "strand", "split", "upgrade", "rollback"}
+_METAS = {"meta-a", "meta-b", "meta-c"}
 
 Span = tuple[float, float]
 
@@ -48,12 +50,27 @@ def _lingering(spans: list[Span]) -> list[Span]:
     return _merged([(first, last + RETURN_S) for first, last in spans])
 
 
+def _dead_ends(faults: list[Fault]) -> Iterator[Fault]:
+    """A stranded server is reached through another. Its callers are cut off only while all others are down."""
+    down = defaultdict(list)
+    for fault in faults:
+        if fault.kind not in {*HEARD, "link"}:
+            for target in fault.targets:
+                down[target].append((fault.begin, fault.end))
+    for strand in faults:
+        if strand.kind == "strand":
+            spans = [(strand.begin, strand.end)]
+            for other in _METAS - set(strand.targets):
+                spans = _common(spans, _merged(down[other]))
+            yield from (Fault("cut", list(strand.callers), *span) for span in spans)
+
+
 class Outages:
     """For a pool with three metadata servers and three etcd members."""
 
     def __init__(self, history: History) -> None:
         self._faults: dict[str, list[Fault]] = defaultdict(list)
-        for fault in history.faults:
+        for fault in [*history.faults, *_dead_ends(history.faults)]:
             for target in fault.targets:
                 self._faults[target].append(fault)
         self._out = {

@@ -57,6 +57,10 @@ class Story:
         self.history.faults.append(Fault(kind, list(targets), begin, end))
         return self
 
+    def strand(self, servers: list[str], *callers: str):
+        self.history.faults.append(Fault("strand", servers, 1, 9, callers=callers))
+        return self
+
     def slow(self, mbit_per_s: float, *hosts: str, until: float = 30):
         self.history.faults += [Fault("slow", [host], 1, until, mbit_per_s) for host in hosts]
         return self
@@ -111,6 +115,10 @@ def large(on: str = "a", namespace: str = "single", **more) -> Story:
 
 
 ALLOWED = {
+    "two servers stranded and the third down": Story()
+    .strand(METAS[:2], "client-a")
+    .fault("power", 2, 4, "meta-c")
+    .miss(3, "unavailable"),
     "two pieces away": in_pieces().fault("pause", 1, 5, "store-a", "store-e").miss(3).hit(20),
     "a piece lost and another away": in_pieces()
     .fault("kill", 1, 2, "store-a")
@@ -178,6 +186,15 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "two servers stranded": ("saved", Story().strand(METAS[:2], "client-a").miss(3, "unavailable")),
+    "one server stranded and another down": (
+        "saved",
+        Story().strand(METAS[:1], "client-a").fault("power", 2, 4, "meta-c").miss(3, "unavailable"),
+    ),
+    "two servers stranded from somebody else, and the third down": (
+        "saved",
+        Story().strand(METAS[:2], "client-b").fault("power", 2, 4, "meta-c").miss(3, "unavailable"),
+    ),
     "one piece away": ("saved", in_pieces().fault("kill", 1, 5, "store-e").miss(3, "unavailable")),
     "one piece's loss takes the rest": (
         "saved",
