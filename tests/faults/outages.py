@@ -51,7 +51,7 @@ def _lingering(spans: list[Span]) -> list[Span]:
 
 
 def _dead_ends(faults: list[Fault]) -> Iterator[Fault]:
-    """A stranded server is reached through another. Its callers are cut off only while all others are down."""
+    """A stranded server is reached through another. Its callers are cut off only if the rest are down."""
     down = defaultdict(list)
     for fault in faults:
         if fault.kind not in {*HEARD, "link"}:
