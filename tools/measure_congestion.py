@@ -23,6 +23,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 import audit
@@ -248,8 +249,11 @@ def measure(case: str, seconds: float, folder: Path) -> dict:
     shell("iptables -w -F INPUT" * (queue == "lossy"))
     made = mistakes()
     made.subtract(before)
-    reasons = re.findall(r'msg="failing over from a leader".* reason="(.*)"', read_logs())
-    figures["failover_reasons"] = collections.Counter(re.sub(r"\d+", "N", reason) for reason in reasons)
+    reasons = re.findall(r'time=(\S+) .*msg="failing over from a leader".* reason="(.*)"', read_logs())
+    figures["failover_reasons"] = [
+        f"at {datetime.fromisoformat(when).timestamp() - until + seconds:.1f} s: {why}"
+        for when, why in reasons
+    ]
     return {"case": case, **made, **figures, "crowd": collections.Counter(itertools.chain(*ends))}
 
 

@@ -84,14 +84,20 @@ void Peers::NoteLateness(Peer& peer) {
 Duration Peers::MostPatience() const { return kMostPatience * timing_.copy_silence; }
 
 // It follows the best peer, since going on without a server helps only if some other is easier to reach.
+//
+// A peer's lateness is known only once its echo has come. So when queues fill suddenly, the one whose echo is
+// still on its way has the best record of all. It does not count while any other is being heard.
 void Peers::ReviewPatience() {
-  std::optional<Duration> least;
+  std::optional<Duration> least, least_of_heard;
   for (auto& [id, peer] : peers_) {
     peer.lateness -= peer.lateness / kFading;
-    const bool long_lost = awake_ - peer.echoed_at > 2 * MostPatience();
-    if (!long_lost) least = std::min(least.value_or(peer.lateness), peer.lateness);
+    const Duration quiet = awake_ - peer.echoed_at;
+    if (quiet <= 2 * MostPatience()) least = std::min(least.value_or(peer.lateness), peer.lateness);
+    if (quiet < timing_.copy_silence * 3 / 4 && !KVTARN_MUTANT("overdue_peer_counts_as_prompt"))
+      least_of_heard = std::min(least_of_heard.value_or(peer.lateness), peer.lateness);
   }
-  patience_ = std::clamp(kMarginOverLateness * least.value_or(0s), timing_.copy_silence, MostPatience());
+  const Duration lateness = least_of_heard.value_or(least.value_or(0s));
+  patience_ = std::clamp(kMarginOverLateness * lateness, timing_.copy_silence, MostPatience());
 }
 
 bool Peers::Disconnected(const Address& address) {

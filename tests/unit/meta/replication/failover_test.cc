@@ -110,6 +110,18 @@ TEST(Failover, CongestionDeposesNobody) {
   EXPECT_EQ(pool.etcd_value, before);
 }
 
+TEST(Failover, TheLastEchoThroughASuddenJamIsWaitedFor) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  pool.write_chance = 0;
+  pool.Run(100ms);
+  const std::string before = pool.etcd_value;
+  pool[0].extra_delay = pool[1].extra_delay = 150ms;
+  pool[2].extra_delay = 400ms;
+  pool.Run(3s);
+  EXPECT_EQ(pool.etcd_value, before);
+}
+
 TEST(Failover, TheLastServerOutOfAJamIsNotCalledSlow) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
