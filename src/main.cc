@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
   AddStatusCommand(kvtarn);
   AddObjectCommands(kvtarn);
   AddNamespaceCommands(kvtarn);
+  AddQuotaCommand(kvtarn);
   AddAdminCommands(kvtarn);
   AddRollCommand(kvtarn);
   AddMetaCommand(kvtarn);

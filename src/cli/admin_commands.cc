@@ -105,7 +105,7 @@ absl::Status Explain(AdminFlags& flags) {
     const Duration idle = FromMicros(found.idle_us());
     rows.push_back({"  size", FormatSize(found.object().size_bytes())});
     rows.push_back(
-        {"  last lookup", idle > 0s ? FormatDuration(idle) + " ago" : "none that its leader knows of"});
+        {"  last use", idle > 0s ? FormatDuration(idle) + " ago" : "none that its leader knows of"});
     rows.push_back({"  leased", lease > 0s ? "for another " + FormatDuration(lease) : "no"});
   }
   const Object object = FromWire(found.object());

@@ -12,6 +12,7 @@ void AddLaunchCommands(Command& kvtarn);
 void AddStatusCommand(Command& kvtarn);
 void AddObjectCommands(Command& kvtarn);
 void AddNamespaceCommands(Command& kvtarn);
+void AddQuotaCommand(Command& kvtarn);
 void AddAdminCommands(Command& kvtarn);
 void AddRollCommand(Command& kvtarn);
 

@@ -11,9 +11,9 @@
 #include "base/token.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/patterns.h"
 #include "cli/pool_flags.h"
 #include "cli/table.h"
-#include "kvtarn/limits.h"
 #include "launch/problems.h"
 #include "launch/usage.h"
 #include "net/ask.h"
@@ -33,36 +33,6 @@ struct NamespaceFlags {
   bool json = false;
   Duration timeout = 5s;
 };
-
-absl::Status CheckPattern(const std::string& pattern) {
-  if (pattern.empty() || pattern.size() > kMaxKeyBytes)
-    return absl::InvalidArgumentError(absl::StrCat("a namespace is 1 to ", kMaxKeyBytes, " bytes long"));
-  if (PrefixOf(pattern).find_first_of("*?") == std::string_view::npos) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrCat("'", pattern, "' is not a pattern that kvtarn knows: only a final * is, as in 'chat/*'"));
-}
-
-// The scope of the token that the command was given. Without one, it is the pool's own.
-Scope ScopeOf(const PoolFlags& flags) {
-  const std::vector<std::string> tokens = flags.identity().Tokens();
-  return Scope::FromText(Credential::Parse(tokens.empty() ? "" : tokens.front()).scope).value_or(Scope());
-}
-
-// A tenant's token is admitted only for a namespace that it covers. So to list what it may see of a wider
-// pattern, it names one of its own.
-absl::StatusOr<net::Identity> IdentityToRead(const PoolFlags& flags, const std::string& pattern) {
-  net::Identity identity = flags.identity();
-  const Scope scope = ScopeOf(flags);
-  if (scope.level == Scope::Level::kMonitor) return identity;
-  identity.name_space = pattern;
-  if (scope.Covers(pattern)) return identity;
-  const auto within = [&](const std::string& own) { return Covers(pattern, own); };
-  const auto own = std::ranges::find_if(scope.name_spaces, within);
-  if (own == scope.name_spaces.end())
-    return absl::PermissionDeniedError("this token is not for that namespace");
-  identity.name_space = *own;
-  return identity;
-}
 
 std::string NameOf(const wire::Usage& usage) {
   return usage.name().empty() ? absl::StrFormat("#%016x", usage.id()) : usage.name();

@@ -31,8 +31,43 @@ std::vector<absl::StatusOr<wire::Message>> AskAll(const std::vector<std::string>
   return answers;
 }
 
+// The limits are those of the server that has heard of the latest change.
+std::vector<wire::QuotaUsage> AddUpQuotas(const std::vector<absl::StatusOr<wire::Message>>& answers) {
+  std::vector<const wire::NamespacesAnswer*> newest_first;
+  for (const absl::StatusOr<wire::Message>& message : answers) {
+    if (message.ok()) newest_first.push_back(&message->namespaces_answer());
+  }
+  std::ranges::sort(newest_first, std::greater(), &wire::NamespacesAnswer::quotas_version);
+  std::map<std::string, wire::QuotaUsage> by_pattern;
+  for (const wire::NamespacesAnswer* answer : newest_first) {
+    std::set<std::string> seen;  // A token's patterns may overlap.
+    for (const wire::QuotaUsage& usage : answer->quotas()) {
+      if (!seen.insert(usage.pattern()).second) continue;
+      if (answer == newest_first.front()) {
+        by_pattern[usage.pattern()] = usage;
+      } else if (const auto total = by_pattern.find(usage.pattern()); total != by_pattern.end()) {
+        total->second.set_used_bytes(total->second.used_bytes() + usage.used_bytes());
+        total->second.set_evictions(total->second.evictions() + usage.evictions());
+      }
+    }
+  }
+  std::vector<wire::QuotaUsage> quotas;
+  for (auto& [pattern, usage] : by_pattern) quotas.push_back(std::move(usage));
+  return quotas;
+}
+
+// Whether every server that answered knows the same limits. An older release knows none.
+bool AgreeOnQuotas(const std::vector<absl::StatusOr<wire::Message>>& answers) {
+  std::set<uint64_t> versions;
+  for (const absl::StatusOr<wire::Message>& message : answers) {
+    if (message.ok()) versions.insert(message->namespaces_answer().quotas_version());
+  }
+  versions.erase(0);
+  return versions.size() <= 1;
+}
+
 Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_t shards) {
-  Listing listing;
+  Listing listing{.quotas = AddUpQuotas(answers)};
   std::map<uint64_t, wire::Usage> by_id;
   uint32_t led_shards = 0;
   for (const absl::StatusOr<wire::Message>& message : answers) {
@@ -96,8 +131,9 @@ absl::StatusOr<Listing> ListNamespaces(const std::string& addresses, const net::
       return answer.ok() && answer->namespaces_answer().finding_names();
     };
     Listing listing = AddUp(answers, map->shards_size());
-    if ((listing.omission.empty() && std::ranges::none_of(answers, lacks_names)) || Now() >= settled)
-      return listing;
+    const bool exact =
+        listing.omission.empty() && std::ranges::none_of(answers, lacks_names) && AgreeOnQuotas(answers);
+    if (exact || Now() >= settled) return listing;
   }
 }
 

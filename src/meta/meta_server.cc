@@ -31,6 +31,7 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Exe
 
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (outcome()) return;
+  if (message.has_quota_report() && shards_) shards_->HearQuotaReport(now, message.quota_report());
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
   if (!shards_) return;
@@ -48,6 +49,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     *outbox().To(from).mutable_map() = map();
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
+  if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
   if (message.has_retire()) Retire(now, from, message.retire());
 }
 
@@ -88,6 +90,7 @@ Instant MetaServer::Poll(Instant now) {
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
+  if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
   return std::min(index_wakes, replicator_.Flush(now));
 }

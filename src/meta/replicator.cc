@@ -31,6 +31,7 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
                    }}),
       roster_(config_, peers_, random),
       clears_(keeper_.record(), peers_, random, outbox),
+      quota_changes_(keeper_.record(), peers_, outbox),
       retirements_(keeper_.record(), peers_) {}
 
 void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
@@ -89,6 +90,7 @@ void Replicator::Advance(Instant now) {
   peers_.AdvanceClock(now);
   if (copies_) review_due_ |= copies_->Advance(now);
   clears_.Answer();
+  quota_changes_.Answer();
   for (Address& asker : retirements_.Answer()) retire_askers_.push_back(std::move(asker));
 }
 
@@ -112,6 +114,7 @@ bool Replicator::TalkToEtcd(Instant now) {
     PoolRecord next = record();
     if (copies_) Steward(next, *copies_, peers_, roster_, stop_by_ != kNever).Plan();
     clears_.Plan(next);
+    quota_changes_.Plan(next);
     retirements_.Plan(next);
     roster_.Plan(next);
     keeper_.Propose(std::move(next));

@@ -5,6 +5,7 @@
 
 #include "meta/control/clears.h"
 #include "meta/control/keeper.h"
+#include "meta/control/quota_changes.h"
 #include "meta/control/retirements.h"
 #include "meta/control/roster.h"
 #include "meta/replication/copies.h"
@@ -23,6 +24,10 @@ class Replicator {
   // Requests that are met by changing the record.
   void Clear(const Address& from, const wire::ClearNamespace& request) {
     review_due_ |= clears_.Receive(from, request);
+  }
+  void SetQuota(const Address& from, const wire::SetQuota& request) {
+    review_due_ = true;
+    quota_changes_.Receive(from, request);
   }
   // Returns why not, or nothing if the request is taken.
   std::string Retire(const Address& from, const wire::Retire& request) {
@@ -46,6 +51,7 @@ class Replicator {
   // It has stopped serving a shard, and etcd does not yet name the heir.
   bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
   const PoolRecord& record() const { return keeper_.record(); }
+  Incarnation self() const { return peers_.self(); }
   // Why it would be a bad time to stop the next server, or nothing.
   std::string Unready() const;
   void ListPeersInTouch(wire::Pong& pong) const;
@@ -64,6 +70,7 @@ class Replicator {
   Keeper keeper_;
   Roster roster_;
   Clears clears_;
+  QuotaChanges quota_changes_;
   Retirements retirements_;
   std::optional<Copies> copies_;  // From enrolment on.
   std::vector<Address> retire_askers_;

@@ -215,6 +215,15 @@ void Shards::Disconnected(Instant, const Address& peer) {
   commons_->namespaces.Disconnected(peer);
 }
 
+void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
+  if (std::exchange(record_version_, record.version) != record.version)
+    commons_->namespaces.FollowQuotas(record, self);
+}
+
+void Shards::HearQuotaReport(Instant now, const wire::QuotaReport& report) {
+  commons_->quotas.Hear(now, report);
+}
+
 absl::btree_set<Address> Shards::TakeMisdirected() { return std::exchange(commons_->misdirected, {}); }
 
 Leader* Shards::Wake(ShardId shard) {
@@ -230,9 +239,14 @@ Instant Shards::Poll(Instant now) {
   for (const NodeId node : gone) commons_->placement.Forget(node);
   if (tick) commons_->stragglers.Tick(now);
   const uint64_t generations = commons_->namespaces.clears_version();
-  const bool wake_all = std::exchange(generations_version_, generations) != generations || tick;
+  const uint64_t unfiled = commons_->quotas.unfiled_version();
+  bool wake_all = std::exchange(generations_version_, generations) != generations || tick;
+  wake_all |= std::exchange(unfiled_version_, unfiled) != unfiled;
 
-  Instant next = commons_->fleet.next_tick();
+  const auto review = [&](Quota& quota, const EvictionOrder::Entry& first) {
+    return ReviewForQuota(*Wake(first.shard), quota, first);
+  };
+  Instant next = std::min(commons_->fleet.next_tick(), commons_->quotas.Poll(now, commons_->outbox, review));
   for (uint32_t shard = 0; shard < commons_->shard_count; ++shard) {
     if (leaders_[shard] && (wake_all || polls_due_[shard] <= now)) {
       Leader& leader = *leaders_[shard];
@@ -297,6 +311,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   commons_->reachability.Report(now, status);
   commons_->counters.Report(status);
   commons_->namespaces.ReportTenants(status);
+  commons_->quotas.List("*", *status.mutable_quotas());
   status.set_default_replicas(commons_->default_replicas);
   for (const auto& [replicas, when] : commons_->unplaced) {
     if (now - when < 1min) status.set_refused_replicas(replicas);

@@ -20,6 +20,7 @@ class Namespaces;
 enum class NodeId : uint32_t;
 struct Commons;
 struct Leader;
+struct PoolRecord;
 
 // No method of ShardLog may call back into this object.
 class Shards : public Replicated {
@@ -39,6 +40,9 @@ class Shards : public Replicated {
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.
   void Receive(Instant now, const Address& from, const wire::Message& message);
   void Disconnected(Instant now, const Address& peer);
+  // Call it before every Poll.
+  void FollowQuotas(const PoolRecord& record, Incarnation self);
+  void HearQuotaReport(Instant now, const wire::QuotaReport& report);
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 
@@ -76,8 +80,10 @@ class Shards : public Replicated {
   std::vector<Instant> polls_due_;                // By shard.
   std::vector<Instant> chores_due_;               // By shard.
   uint64_t generations_version_ = 0;
-  uint32_t last_chores_ = 0;  // The shard whose turn it last was.
-  uint32_t last_asked_ = 0;   // The node that was last sent withdrawals.
+  uint64_t unfiled_version_ = 0;
+  uint64_t record_version_ = 0;  // That quotas last followed.
+  uint32_t last_chores_ = 0;     // The shard whose turn it last was.
+  uint32_t last_asked_ = 0;      // The node that was last sent withdrawals.
   TimeBudget chore_budget_;
 };
 

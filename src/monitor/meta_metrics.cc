@@ -124,6 +124,22 @@ void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& ou
               counters.TakeAll("attachments_"));
 }
 
+void AddQuotas(const wire::MetaStatus& status, Exposition& out) {
+  const auto each = [&](auto count) {
+    std::vector<Exposition::Case> cases;
+    for (const wire::QuotaUsage& quota : status.quotas())
+      cases.push_back({Printable(quota.pattern()), static_cast<double>((quota.*count)())});
+    return cases;
+  };
+  using wire::QuotaUsage;
+  out.Gauge("quota_limit_bytes", "A quota's limit, for the whole pool.", "quota",
+            each(&QuotaUsage::limit_bytes));
+  out.Gauge("quota_used_bytes", "What counts toward it in the shards that this server leads.", "quota",
+            each(&QuotaUsage::used_bytes));
+  out.Counter("quota_evictions", "Objects that were evicted to keep within it.", "quota",
+              each(&QuotaUsage::evictions));
+}
+
 void AddTenants(const wire::MetaStatus& status, Exposition& out) {
   const auto each = [&](auto count) {
     std::vector<Exposition::Case> cases;
@@ -164,6 +180,7 @@ std::string Metrics(const wire::MetaStatus& status) {
   AddReplicas(status, counters, out);
   AddNodes(status, counters, out);
   AddTenants(status, out);
+  AddQuotas(status, out);
   out.Counter("other_events", "Counters that have no metric of their own.", "event", counters.TakeAll(""));
   return out.ToText();
 }

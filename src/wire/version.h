@@ -10,9 +10,12 @@
 namespace kvtarn::wire {
 
 // The first change to the protocol after a release raises this by one. CHANGELOG.md says what each added.
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 // At most the kProtocolVersion of the last release, so that the two can share a pool.
 inline constexpr uint32_t kOldestProtocolVersion = 4;
+
+// The first version that has SetQuota.
+inline constexpr uint32_t kQuotasVersion = 5;
 
 // The newest version that both this build and the sender of `hello` speak, if there is one.
 inline std::optional<uint32_t> Agree(const Hello& hello) {

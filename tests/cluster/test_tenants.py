@@ -147,18 +147,26 @@ def test_a_tenants_token_learns_nothing_of_the_others(make_pool):
     save(pool.client(namespace="chatter/hidden"), "key", 7, KIB)
     save(pool.client(namespace="chat/model"), "key", 3, KIB)
     meta, node = pool["meta-a"], pool["store-a"]
+    for prefix in ("hidden/*", "chatter/*", "chat/*"):
+        pool.run("quota", prefix, "1GiB")
 
     for scope in ("--write=chat/*", "--read=chat/*", "--read=chat/model"):
         token = pool.token(scope)
         as_tenant = ["--address", pool.address, "--token", token]
         for pattern in ("*", "c*", "chat*", "chat/model"):
             assert objects_in(pool, pattern, "--token", token) == {"chat/model": 3}
+        # The quota on chat/* would tell a token for chat/model what the rest of its tenant holds.
+        own = ["chat/*"] if scope.endswith("*") else []
+        assert [quota["prefix"] for quota in json.loads(run("quota", "--json", *as_tenant).stdout)] == own
         assert "It is published" in run("explain", "key-0", "--namespace=chat/model", *as_tenant).stdout
 
         # The answer is the same whether or not the other namespace exists.
         for name in ("hidden/model", "nobody/model"):
             commands = [
                 ["namespaces", name],
+                ["quota", name],
+                ["quota", "chat/*", "1TiB"],
+                ["quota", "chat/*", "--remove"],
                 ["clear", name],
                 ["clear", "*"],
                 ["clear", "chat*"],
@@ -185,12 +193,15 @@ def test_a_tenants_token_learns_nothing_of_the_others(make_pool):
                     "namespaces_answer"
                 ]
                 assert {entry["name"] for entry in answer.get("namespaces", [])} <= {"chat/model"}
+                assert {entry["pattern"] for entry in answer.get("quotas", [])} <= set(own)
 
     # A namespace with no name would be outside every count, and every Clear of a prefix.
     writer = pool.token("--write=chat/*")
     for namespace, request in [
         ("chat/model", 'clears { pattern: "*" }'),
         ("chat/model", 'clears { pattern: "chat*" }'),
+        ("chat/model", 'set_quota { pattern: "chat/*" }'),
+        ("chat/model", "quota_report { sequence: 1 }"),
         ("chat/x*", f"claims {{ {key_field('key', 'chat/x*')} attempt: 1 size_bytes: 1 }}"),
         ("chat/*", f"clears {{ name_space: {namespace_id('hidden/model')} }}"),
     ]:
@@ -204,5 +215,5 @@ def test_a_tenants_token_learns_nothing_of_the_others(make_pool):
         at: metric(pool, f'kvtarn_meta_rejected_credentials_total{{at="{at}"}}')
         for at in ("connection", "request", "http")
     }
-    assert rejected["connection"] > 0 and (rejected["request"], rejected["http"]) == (4, 6)
+    assert rejected["connection"] > 0 and (rejected["request"], rejected["http"]) == (6, 6)
     assert scrape(node.http, TOKEN)['kvtarn_node_rejected_credentials_total{at="http"}'] == 3

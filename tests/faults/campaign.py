@@ -28,6 +28,8 @@ def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
     try:
         cluster.start(*shape.servers)
         cluster.wait_ready()
+        if options.quota and shape.full:
+            cluster.set_quota(options.quota)
         cluster.start(*CLIENTS, AUDITOR)
         time.sleep(5)
         nemesis.run(options.seconds)
@@ -48,11 +50,12 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
         f"--seconds={options.seconds}",
         f"--seed={options.seed}",
         *["--slow-links"] * options.slow_links,
+        *[f"--quota={options.quota}"] * bool(options.quota),
         *[f"--last-release={options.last_release}"] * bool(options.last_release),
     ]
     command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
     ran = subprocess.run([*command, f"--inside={folder}"]).returncode == 0
-    passed, page = checker.report(folder, full=SHAPES[name].full)
+    passed, page = checker.report(folder, full=SHAPES[name].full, quota=bool(options.quota))
     if ran and passed and not options.keep:
         shutil.rmtree(folder)
     else:
@@ -72,6 +75,7 @@ def main() -> None:
     parser.add_argument("--no-namespaces", action="store_true", help="use loopback, and cut nothing")
     parser.add_argument("--slow-links", action="store_true", help="also cap one node's link, or every link")
     parser.add_argument("--last-release", type=Path, help="its built tree: also upgrade and roll back")
+    parser.add_argument("--quota", metavar="SIZE", help="hold the pools that fill to this, so that it evicts")
     parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -104,7 +104,7 @@ def _kept(key: Key, history: History, outages: Outages, tally: Counter, skew: fl
             yield "kept", f"{key.name}: lost on {drop.node} at {time:.3f}, which was only asked to stop"
 
 
-def gaps(history: History, tally: Counter, full: bool) -> Iterator[Violation]:
+def gaps(history: History, tally: Counter, full: bool, quota: bool) -> Iterator[Violation]:
     """A run that tried too little proves nothing."""
     needed = ["hits", "puts: stored", "puts: exists", "hits late in a lease"]
     for name in needed + ["misses of saved keys: evicted"] * full:
@@ -114,17 +114,20 @@ def gaps(history: History, tally: Counter, full: bool) -> Iterator[Violation]:
         yield "coverage", f"the clocks are known only to within {history.skew:.3f} s"
     if not history.faults:
         yield "coverage", "no faults"
-    if full and max(history.fills, default=0) < FULL:
+    filled = max(history.fills, default=0) >= FULL
+    if quota and filled:
+        yield "coverage", "the pool filled, so the evictions may not have been the quota's"
+    if full and not quota and not filled:
         yield "coverage", f"the pool was never {FULL:.0%} full"
     for name in AUDITS - {audit["audit"] for audit in history.audits}:
         yield "coverage", f"no audit of {name}"
 
 
-def report(folder: Path, *, skew: float = 0, full: bool) -> tuple[bool, str]:
+def report(folder: Path, *, skew: float = 0, full: bool, quota: bool = False) -> tuple[bool, str]:
     """Whether the run passed, and a page that says so."""
     history = histories.read(folder)
     violations, tally = check(history, skew=skew + history.skew, full=full)
-    violations += gaps(history, tally, full)
+    violations += gaps(history, tally, full, quota)
 
     groups = defaultdict(list)
     for name, count in sorted(tally.items()):
@@ -150,8 +153,9 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--skew", type=float, default=0, help="seconds between clocks that were not compared")
     parser.add_argument("--roomy", action="store_true", help="the pool never filled, so may not have evicted")
+    parser.add_argument("--quota", action="store_true", help="a quota did the evicting, so it never filled")
     options = parser.parse_args()
-    passed, page = report(options.folder, skew=options.skew, full=not options.roomy)
+    passed, page = report(options.folder, skew=options.skew, full=not options.roomy, quota=options.quota)
     print(page)
     sys.exit(not passed)
 

@@ -144,6 +144,12 @@ class Cluster:
 
         wait_until(ready, "a ready pool", 120)
 
+    def set_quota(self, size: str) -> None:
+        """One for all the namespaces."""
+        subprocess.run(
+            [BINARY, "quota", "*", size, "--address", self._address], check=True, capture_output=True
+        )
+
     def wait_trusted(self, node: str) -> None:
         """Until the node answers for itself, and `kvtarn status` names it in no problem."""
 

@@ -23,7 +23,8 @@ History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledg
       absences_(absences),
       leases_(leases),
       rounds_(rounds),
-      removes_(scheduler, network, ledger, absences) {
+      removes_(scheduler, network, ledger, absences),
+      quotas_(network, etcd) {
   network.on_received.push_back([this](const Packet& packet) { Received(packet); });
   network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });
 }
@@ -213,6 +214,7 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const ObjectFacts& object = *sighting.object;
   const Time since = sighting.from;
   if (object.proposed_at >= since || object.granted_at <= key.removable_until || key.collides) return true;
+  if (quotas_.MayEvict(object.key)) return true;
   const auto clearable = clearable_until_.find(object.key.name_space);
   if (clearable != clearable_until_.end() && object.put->began_at <= clearable->second) {
     const auto& namespaces = etcd_.record().namespaces;

@@ -10,6 +10,7 @@
 
 #include "sim/absences.h"
 #include "sim/leases.h"
+#include "sim/quota_facts.h"
 #include "sim/removes.h"
 #include "sim/rounds.h"
 
@@ -29,6 +30,8 @@ class History {
   // Whether a leader has said since then that the key holds nothing, or that it holds something.
   bool SaidVacant(const Key& key, Time since) { return keys_[key].vacant_at >= since; }
   bool SaidHeld(const Key& key, Time since) { return keys_[key].held_at >= since; }
+
+  const QuotaFacts& quotas() const { return quotas_; }
 
   // Whether the latest answer about the key was a miss, or named enough replicas, all of which exist.
   bool LastAnswerWasSound(const Key& key) { return keys_[key].sound; }
@@ -81,6 +84,7 @@ class History {
   Leases& leases_;
   Rounds& rounds_;
   Removes removes_;
+  QuotaFacts quotas_;
   absl::flat_hash_map<uint64_t, Request> requests_;  // By tag, which each client's life begins at random.
   absl::node_hash_map<Key, KeyFacts> keys_;
   std::vector<Clear> clears_;

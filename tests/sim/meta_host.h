@@ -24,9 +24,11 @@ class MetaHost final : public Process {
   Actor& Boot() override {
     const Settings& settings = stage_.settings;
     random_.emplace(scheduler_.random().Next());
-    return server_.emplace(meta::MetaConfig{name(), name(), settings.shards, settings.replicas,
-                                            settings.timing, settings.least_piece_bytes},
-                           *random_, etcd_);
+    server_.emplace(meta::MetaConfig{name(), name(), settings.shards, settings.replicas, settings.timing,
+                                     settings.least_piece_bytes},
+                    *random_, etcd_);
+    server_->Greeted("a client of the limited tenant", kLimitedNamespace, kLimitedName);
+    return *server_;
   }
 
   void Destroy() override { server_.reset(); }

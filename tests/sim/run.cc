@@ -61,6 +61,9 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   const auto replicated = [&] { return world.Ready() && world.UnderReplicated() == 0; };
   Require(world, "objects stay short of replicas", replicated);
   Require(world, "objects stay in too few racks", [&] { return world.RackExposed() == 0; });
+  Require(world, "a tenant stays over its quota", [&] {
+    return world.QuotaLimit() == 0 || world.BytesHeld(kLimitedNamespace) <= world.QuotaLimit();
+  });
   // Lookups wait for repairs, because their leases could leave no room for those.
   Require(world, "the index and the nodes do not come to agree", [&] {
     const auto sound = [&](const Item& item) { return world.history.LastAnswerWasSound(item.key.key); };

@@ -14,8 +14,10 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
       settings.nodes * settings.memory_bytes / settings.object_bytes / std::max(settings.replicas, 1u);
   const bool one_size = dice_.Chance(0.3);
   items_.resize(dice_.Between(2, 3 + 3 * room));
+  if (dice_.Chance(0.25)) namespaces_ = Raw(kLimitedNamespace);
+  roomy_quota_ = dice_.Chance(0.4);
   for (Item& item : items_) {
-    item = world.NewItem(NamespaceId{dice_.Between(1, 2)});
+    item = world.NewItem(NamespaceId{dice_.Between(1, namespaces_)});
     if (!one_size) item.size_bytes = dice_.Between(kSmallestBytes, settings.object_bytes);
   }
   if (dice_.Chance(0.1)) {
@@ -35,6 +37,7 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
   add(&Workload::Storm, 5, 0.5);
   add(&Workload::Remove, 6, 0.4);
   add(&Workload::Clear, 2, 0.2);
+  if (namespaces_ == Raw(kLimitedNamespace)) add(&Workload::ChangeQuota, 6, 1);
 
   for (ClientHost& client : world.clients) {
     if (dice_.Chance(0.3))
@@ -117,11 +120,20 @@ void Workload::Clear(ClientHost& client) {
   if (world_.calm) return;
   // As an engine does after a reset, it fills the namespace again, which gives a stray request something to
   // take. Now and then it clears again too, so that a request may be overtaken by many later ones.
-  client.Clear(NamespaceId{dice_.Between(1, 2)}, Timeout(), [this, &client](bool) {
+  client.Clear(NamespaceId{dice_.Between(1, namespaces_)}, Timeout(), [this, &client](bool) {
     if (stopped_) return;
     Publish(client);
     if (dice_.Chance(0.5)) Clear(client);
   });
+}
+
+// A roomy quota is just what the tenant's objects can come to, so a server that counts anything twice is
+// caught evicting for no reason.
+void Workload::ChangeQuota(ClientHost&) {
+  if (world_.calm) return;
+  const uint64_t most = std::max<uint64_t>(world_.history.quotas().most_bytes(), 1);
+  const uint64_t limit = roomy_quota_ ? most : dice_.Between(1, most);
+  world_.SetQuota(dice_.Pick(world_.metas), dice_.Chance(0.1) ? 0 : limit);
 }
 
 }  // namespace kvtarn::sim

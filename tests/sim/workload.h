@@ -30,6 +30,7 @@ class Workload {
   void Storm(ClientHost& client);
   void Remove(ClientHost& client);
   void Clear(ClientHost& client);
+  void ChangeQuota(ClientHost& client);
 
   World& world_;
   Scheduler& dice_;
@@ -37,6 +38,8 @@ class Workload {
   std::vector<Item> twins_;      // Two keys with one digest, or none.
   std::vector<Action> actions_;  // Each as often as it should be drawn.
   Duration gap_;
+  uint64_t namespaces_ = 2;  // Or three, the last of which gets a quota.
+  bool roomy_quota_ = false;
   bool stopped_ = false;
 };
 

@@ -76,6 +76,33 @@ void World::Retire(MetaHost& server, MetaHost& through, bool dead) {
   network.Send(clients.front(), through.name(), std::move(message));
 }
 
+void World::SetQuota(MetaHost& through, uint64_t limit_bytes) {
+  scheduler.Trace("the quota is to be ", limit_bytes);
+  auto message = std::make_unique<wire::Message>();
+  message->mutable_set_quota()->set_pattern(kLimitedPattern);
+  message->mutable_set_quota()->set_limit_bytes(limit_bytes);
+  message->mutable_set_quota()->set_as_of(etcd.record().version);
+  network.Send(clients.front(), through.name(), std::move(message));
+}
+
+uint64_t World::QuotaLimit() const {
+  return etcd.record().quotas.empty() ? 0 : etcd.record().quotas.at(kLimitedPattern);
+}
+
+uint64_t World::BytesHeld(NamespaceId name_space) const {
+  absl::flat_hash_set<const ObjectFacts*> counted;
+  uint64_t bytes = 0;
+  for (const NodeHost& node : nodes) {
+    for (const ReplicaFacts* replica : node.held()) {
+      const ObjectFacts* object = replica->object;
+      if (object->key.name_space == name_space && replica->confirmed_at != kNotYet &&
+          counted.insert(object).second)
+        bytes += replica->RightBytes().size() * object->wanted_replicas;
+    }
+  }
+  return bytes;
+}
+
 bool World::Ready() {
   const auto attached = [](NodeHost& node) {
     return !node.up() || node.node().Status(node.Now()).unattached_shards() == 0;

@@ -26,6 +26,12 @@ class World : public Stage {
   void Recover(const meta::PoolRecord& backup);
   // What `kvtarn retire` does.
   void Retire(MetaHost& server, MetaHost& through, bool dead);
+  // What `kvtarn quota` does for kLimitedNamespace, but only once. Zero removes the limit.
+  void SetQuota(MetaHost& through, uint64_t limit_bytes);
+  // As etcd has it.
+  uint64_t QuotaLimit() const;
+  // The space that a namespace's objects take, by what the nodes hold.
+  uint64_t BytesHeld(NamespaceId name_space) const;
 
   // Every shard takes Puts and has all its copies, and every node that is up is attached to each.
   bool Ready();

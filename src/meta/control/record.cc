@@ -50,6 +50,12 @@ std::string Serialize(const PoolRecord& record) {
     out.set_cleared_before(Raw(cleared.cleared_before));
   }
   pool.set_clear_nonce(record.clear_nonce);
+  for (const auto& [pattern, limit_bytes] : record.quotas) {
+    auto& out = *pool.add_quotas();
+    out.set_pattern(pattern);
+    out.set_limit_bytes(limit_bytes);
+  }
+  pool.set_quotas_changed_in(record.quotas_changed_in);
   return pool.SerializeAsString() + record.unknown_fields;
 }
 
@@ -83,6 +89,8 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   for (const auto& in : pool.prefixes())
     record.prefixes[in.pattern()] = {Generation{in.generation()}, Generation{in.cleared_before()}};
   record.clear_nonce = pool.clear_nonce();
+  for (const auto& in : pool.quotas()) record.quotas[in.pattern()] = in.limit_bytes();
+  record.quotas_changed_in = pool.quotas_changed_in();
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;
 }

@@ -21,6 +21,8 @@ inline constexpr size_t kCopies = 3;
 // The room for what has been cleared: about 8,000 namespaces. It keeps a swap, which carries the record
 // twice, under etcd's limit on the size of a request.
 inline constexpr size_t kMaxClearedBytes = 256 << 10;
+// The same for quotas: about 4,000 of them.
+inline constexpr size_t kMaxQuotaBytes = 96 << 10;
 
 // One process. An id that has left the record is "gone": it will never acknowledge anything again, because
 // its server has restarted or been retired.
@@ -67,6 +69,8 @@ struct PoolRecord {
   ClearedPrefixes prefixes;
   // Drawn for each swap that begins generations, so that its proposer can tell that swap from any other.
   uint64_t clear_nonce = 0;
+  absl::btree_map<std::string, uint64_t> quotas;  // Limits in bytes, by pattern. No two overlap.
+  uint64_t quotas_changed_in = 0;                 // A version.
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
   // written back with every swap, or a server that is yet to be upgraded would erase them.
   std::string unknown_fields;

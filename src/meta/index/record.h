@@ -41,7 +41,7 @@ inline constexpr uint8_t kMostUses = 15;
 struct Record {
   Object object;
   Replicas replicas;                // Never empty in the index.
-  Instant used_at = kLongAgo;       // The latest lookup.
+  Instant used_at = kLongAgo;       // The latest lookup, or else its publish.
   Instant leased_until = kLongAgo;  // Covers all the replicas.
   uint8_t uses = 0;                 // Lookups, up to kMostUses. The most used are repaired first.
 

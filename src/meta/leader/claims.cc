@@ -71,6 +71,13 @@ void Claims::Decide(const Key& key, Writer writer) {
     return Wait(live->second, std::move(writer));
 
   if (!tenure_.namespaces().HasRoomFor(key.name_space)) return refuse(counters.claims_refused_namespaces);
+  if (const Quota* quota = tenure_.namespaces().QuotaOf(key.name_space);
+      quota != nullptr && tenure_.quotas().MustPutsWait(tenure_.now(), *quota)) {
+    KVTARN_REACHED("claim_waits_for_quota");
+    ++counters.claims_waited_for_quota;
+    Answer(writer.caller, wire::ClaimAnswer::WAIT);
+    return;
+  }
   std::optional<Ticket> ticket = claims_.size() < kMaxClaims ? Issue(key, writer) : std::nullopt;
   if (!ticket && PutOff(writer.caller)) return;
   if (!ticket) return refuse(counters.claims_refused_placement);

@@ -33,7 +33,8 @@ struct Commons {
   Stragglers stragglers{fleet};
   Reachability reachability{fleet, timing};
   Placement placement{fleet, random};
-  Namespaces namespaces{log};
+  Quotas quotas{shard_count, timing};
+  Namespaces namespaces{log, quotas};
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
   bool fan_out = true;

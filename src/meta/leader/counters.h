@@ -18,6 +18,7 @@ namespace kvtarn::meta {
   X(claims_granted)                                                                               \
   X(claims_exists)                                                                                \
   X(claims_waited)                                                                                \
+  X(claims_waited_for_quota)                                                                      \
   X(claims_lapsed)                                                                                \
   X(claims_inherited)                                                                             \
   X(claims_refused_absent)                                                                        \
@@ -34,6 +35,7 @@ namespace kvtarn::meta {
   X(evictions_declined_used)                                                                      \
   X(evictions_declined_busy)                                                                      \
   X(replicas_evicted)                                                                             \
+  X(replicas_over_quota)                                                                          \
   X(replicas_removed)                                                                             \
   X(replicas_cleared)                                                                             \
   X(replicas_lost)                                                                                \

@@ -31,8 +31,9 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
 std::string SummariseMiss(const Leader& leader, const Key& key) {
   if (leader.claims.Live(key) != nullptr) return "A writer has claimed it, but has not yet published it.";
   if (const auto departure = leader.removals.Recall(key)) {
-    return absl::StrFormat("It was %s %s ago.", NameOf(departure->cause),
-                           FormatDuration(leader.tenure.now() - departure->at));
+    return absl::StrFormat(
+        "It was %s %s ago%s.", NameOf(departure->cause), FormatDuration(leader.tenure.now() - departure->at),
+        departure->cause == Cause::kOverQuota ? ", because its tenant was over its quota" : "");
   }
   if (leader.tenure.rebuilding()) return "Its shard is being rebuilt, and no node has offered it so far.";
   return "It was never published, or it went longer ago than its leader remembers.";

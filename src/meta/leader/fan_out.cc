@@ -102,6 +102,9 @@ void FanOut::Send(Tree& tree, const Object& object, std::optional<NodeId> local,
   source.used = tenure_.now();
   if (!at_home) Charge(NodeOf(source), object, tenure_.now());
   tenure_.counters().fan_out_reads += source.is_copy();
+  if (Quota* quota = tenure_.namespaces().QuotaOf(object.key.name_space);
+      quota != nullptr && source.is_copy())
+    tenure_.quotas().ChargeCopy(tenure_.now(), *quota, source.replica.id, object.piece_bytes());
 
   auto& locations = *answer.mutable_locations();
   if (std::ranges::count(locations, Raw(source.replica.id), &wire::Location::replica) == 0) {
@@ -187,7 +190,8 @@ bool FanOut::IsFreshFor(Tree& tree, const Record& record, std::optional<NodeId> 
 
   const bool has_room = tree.first_with_room < sources.size();
   if (has_room && !IsUsable(sources[tree.first_with_room])) return false;
-  if (has_room && local && CanCopyTo(*local, record.object, tree.tenant)) return true;
+  if (has_room && local && CanCopyTo(*local, record.object, tree.tenant) && QuotaAllowsCopy(record.object))
+    return true;
   for (size_t i = 0; i < std::min(kSourcesCompared, sources.size()); ++i) {
     if (!IsUsable(sources[(tree.next_to_compare + i) % sources.size()])) return false;
   }
@@ -252,7 +256,8 @@ void FanOut::Prune(Tree& tree, ReplicaId failed) const {
 
 std::optional<size_t> FanOut::SourceAt(Tree& tree, const Object& object, NodeId local) {
   if (const auto found = tree.by_node.find(local); found != tree.by_node.end()) return found->second;
-  return CanCopyTo(local, object, tree.tenant) ? std::optional(Grow(tree, object, local)) : std::nullopt;
+  if (!CanCopyTo(local, object, tree.tenant) || !QuotaAllowsCopy(object)) return std::nullopt;
+  return Grow(tree, object, local);
 }
 
 // A further copy helps only on a node that is far less busy than those that have one. So a long prompt, whose
@@ -261,7 +266,7 @@ size_t FanOut::SourceAnywhere(Tree& tree, const Object& object) {
   const size_t best = LeastBusy(tree);
   Node& node = NodeOf(tree.sources[best]);
   const Duration excess = LoadOf(node, tenure_.now()) - std::max(kTolerableWait, TimeToSend(node, object));
-  if (excess <= 0s) return best;
+  if (excess <= 0s || !QuotaAllowsCopy(object)) return best;
 
   const auto anywhere = static_cast<GroupId>(tenure_.commons().random.Next());
   const auto target = tenure_.commons().placement.Choose(object, anywhere, {}, [&](NodeId id) {
@@ -303,6 +308,11 @@ size_t FanOut::LeastBusy(const Tree& tree) const {
     if (load(rival) < load(best)) best = rival;
   }
   return best;
+}
+
+bool FanOut::QuotaAllowsCopy(const Object& object) const {
+  const Quota* quota = tenure_.namespaces().QuotaOf(object.key.name_space);
+  return quota == nullptr || tenure_.quotas().HasRoomForCopy(*quota, object.piece_bytes());
 }
 
 bool FanOut::CanCopyTo(NodeId id, const Object& object, uint64_t tenant) const {

@@ -90,6 +90,7 @@ class FanOut {
   size_t Grow(Tree& tree, const Object& object, NodeId target);
   size_t LeastBusy(const Tree& tree) const;
 
+  bool QuotaAllowsCopy(const Object& object) const;
   bool CanCopyTo(NodeId node, const Object& object, uint64_t tenant) const;
   Node& NodeOf(const Source& source) const { return attachments_.NodeOf(source.replica.slot); }
   void Describe(const Source& source, wire::Location* out) const;

@@ -64,6 +64,9 @@ void Report(Leader& leader, Slot from, const wire::ReplicaReport& report);
 // evictions.cc
 void Evict(Leader& leader, Slot from, const wire::Eviction& proposal);
 
+// quota_evictions.cc
+Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder::Entry& first);
+
 // remove.cc
 void Remove(Leader& leader, const Address& from, const wire::Remove& request);
 

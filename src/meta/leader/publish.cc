@@ -69,7 +69,7 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   }
   // A claim is granted only on a key with no record, and an adoption ends it, so this replaces nothing.
   ++leader.tenure.counters().publishes;
-  leader.tenure.Commit(SetRecord{{.object = object, .replicas = *replicas}});
+  leader.tenure.Commit(SetRecord{{.object = object, .replicas = *replicas, .used_at = leader.tenure.now()}});
   leader.confirmations.Await(object, *replicas, caller);
   leader.claims.EndPublished(key);
 }

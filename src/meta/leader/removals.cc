@@ -28,6 +28,8 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
       return counters.replicas_drained;
     case Cause::kSuperseded:
       return counters.replicas_not_adopted;
+    case Cause::kOverQuota:
+      return counters.replicas_over_quota;
   }
   KVTARN_UNREACHABLE();
 }
@@ -35,8 +37,8 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
 }  // namespace
 
 std::string_view NameOf(Cause cause) {
-  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared",   "lost",
-                                         "damaged", "drained", "superseded"};
+  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared",    "lost",
+                                         "damaged", "drained", "superseded", "evicted"};
   return kNames[Raw(cause)];
 }
 

@@ -14,7 +14,7 @@
 
 namespace kvtarn::meta {
 
-enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained, kSuperseded };
+enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained, kSuperseded, kOverQuota };
 
 std::string_view NameOf(Cause cause);
 

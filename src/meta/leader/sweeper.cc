@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kRowsPerStep = 1'024;
 constexpr uint32_t kChangesPerStep = 64;
+constexpr uint32_t kFilingsPerStep = 512;
 
 }  // namespace
 
@@ -14,21 +15,26 @@ bool Sweeper::HasWork() {
   const uint64_t generations = tenure_.namespaces().clears_version();
   const bool cleared = std::exchange(generations_seen_, generations) != generations && ClearedRecords() > 0;
   const bool lost = std::exchange(losses_seen_, attachments_.losses()) != attachments_.losses();
-  pass_wanted_ |= cleared || lost;
+  const Quotas& quotas = tenure_.quotas();
+  const bool unfiled = std::exchange(unfiled_seen_, quotas.unfiled_version()) != quotas.unfiled_version() &&
+                       quotas.HasUnfiled();
+  pass_wanted_ |= cleared || lost || unfiled;
   return pass_wanted_ || cursor_ > 0;
 }
 
 void Sweeper::Step() {
   const RecordTable& records = tenure_.index().records();
   if (cursor_ == 0) pass_wanted_ = false;
-  uint32_t changes = 0;
-  for (uint32_t rows = 0; rows < kRowsPerStep && changes < kChangesPerStep; ++rows, ++cursor_) {
+  uint32_t changes = 0, filings = 0;
+  for (uint32_t rows = 0; rows < kRowsPerStep && changes < kChangesPerStep && filings < kFilingsPerStep;
+       ++rows, ++cursor_) {
     if (cursor_ >= records.end()) {
       cursor_ = 0;
       return;
     }
     if (!records.Holds(cursor_)) continue;
     Record record = records.At(cursor_);
+    filings += tenure_.FileUnderQuota(cursor_, record);
     if (removals_.IsTidy(record)) continue;
     KVTARN_REACHED("record_swept");
     removals_.Tidy(record);

@@ -8,6 +8,7 @@ namespace kvtarn::meta {
 Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession)
     : commons_(commons), index_(index), shard_(shard), epoch_(epoch) {
   ++commons.shards_led;
+  quotas().StartLeading(shard);
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Add(name.name_space, name.generation, holdings);
   });
@@ -21,6 +22,7 @@ Tenure::Tenure(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succe
 
 Tenure::~Tenure() {
   --commons_.shards_led;
+  quotas().StopLeading(shard_);
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Subtract(name.name_space, name.generation, holdings);
   });
@@ -34,14 +36,30 @@ void Tenure::Commit(const Entry& entry) {
   if (const auto* erase = std::get_if<EraseRecord>(&entry)) {
     const Object object = index_.Find(erase->key).value().object;
     namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(object));
+    if (Quota* quota = namespaces().QuotaOf(object.key.name_space))
+      quotas().Unfile(*quota, shard_, index_.records().Locate(object.key).value());
   }
   const uint64_t records = index_.records().size();
   index_.Apply(now(), entry);
   if (index_.records().size() > records) {
-    const Object& object = std::get<SetRecord>(entry).record.object;
-    namespaces().Add(object.key.name_space, object.generation, Holdings::Of(object));
+    const Record& record = std::get<SetRecord>(entry).record;
+    namespaces().Add(record.object.key.name_space, record.object.generation, Holdings::Of(record.object));
+    if (!quotas().empty()) FileUnderQuota(index_.records().Locate(record.object.key).value(), record);
   }
   commons_.log.Append(shard_, encoded_);
+}
+
+// A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not
+// know what is leased.
+Instant Tenure::EvictableAt(const Record& record) const {
+  return std::max({record.used_at + timing().resend, record.leased_until, *index_.grace_until()});
+}
+
+bool Tenure::FileUnderQuota(RecordTable::Position position, const Record& record) {
+  Quota* quota = namespaces().QuotaOf(record.object.key.name_space);
+  if (quota == nullptr || quota->ordered() || quotas().IsFiled(*quota, shard_, position)) return false;
+  quotas().File(*quota, shard_, position, EvictableAt(record));
+  return true;
 }
 
 bool Tenure::Admits(Priority priority) const {

@@ -31,6 +31,7 @@ class Tenure {
   const Timing& timing() const { return commons_.timing; }
   Fleet& fleet() const { return commons_.fleet; }
   Namespaces& namespaces() const { return commons_.namespaces; }
+  Quotas& quotas() const { return commons_.quotas; }
   Counters& counters() const { return commons_.counters; }
 
   // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
@@ -40,6 +41,13 @@ class Tenure {
   bool IsCleared(const Object& object) const {
     return namespaces().IsCleared(object.key.name_space, object.generation);
   }
+
+  // From when a quota may evict it, if it is not used again. This is also its rank among the tenant's
+  // objects.
+  Instant EvictableAt(const Record& record) const;
+  // Enters the record at that position in the eviction order of its quota, if it has one and is not there
+  // yet. Returns whether it did.
+  bool FileUnderQuota(RecordTable::Position position, const Record& record);
 
   // Applies the entry to this copy and logs it for the others.
   void Commit(const Entry& entry);

@@ -76,6 +76,7 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   KVTARN_CHECK(by_name_.emplace(name, &name_space).second);
   name_space.tenant = &tenants_[std::string(TenantOf(name))];
   ++name_space.tenant->namespaces;
+  if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   for (const auto& [pattern, cleared] : prefixes_) {
     if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared);
   }
@@ -148,6 +149,32 @@ bool Namespaces::IsCleared(NamespaceId id, Generation generation) {
   return log_.IsCleared(id, generation) || generation < ByPrefix(id).cleared_before;
 }
 
+// ---- Quotas ----
+
+void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
+  const auto removed = [&](Quota& quota) {
+    ForEachMatch(quota.pattern, [&](Namespace& name_space) {
+      if (name_space.quota == &quota) name_space.quota = nullptr;
+    });
+  };
+  const auto added = [&](Quota& quota) {
+    ForEachMatch(quota.pattern, [&](Namespace& name_space) { PutUnder(quota, name_space); });
+  };
+  quotas_.Follow(record, self, removed, added);
+}
+
+void Namespaces::PutUnder(Quota& quota, Namespace& name_space) {
+  if (name_space.quota != nullptr) return;
+  name_space.quota = &quota;
+  for (const auto& [generation, holdings] : name_space.held) quotas_.Add(quota, holdings);
+  if (!name_space.held.empty()) quotas_.NoteUnfiled();
+}
+
+Quota* Namespaces::QuotaOf(NamespaceId id) {
+  const Namespace* name_space = quotas_.empty() ? nullptr : Find(id);
+  return name_space == nullptr ? nullptr : name_space->quota;
+}
+
 // ---- Counts ----
 
 void Namespaces::Add(NamespaceId id, Generation generation, const Holdings& holdings) {
@@ -163,6 +190,7 @@ void Namespaces::Add(NamespaceId id, Generation generation, const Holdings& hold
   auto found = std::ranges::find_if(held, [&](const auto& each) { return each.first == generation; });
   if (found == held.end()) found = held.insert(found, {generation, {}});
   found->second += holdings;
+  if (name_space.quota != nullptr) quotas_.Add(*name_space.quota, holdings);
 }
 
 void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings& holdings) {
@@ -171,6 +199,7 @@ void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings&
   const auto found = std::ranges::find_if(held, [&](const auto& each) { return each.first == generation; });
   KVTARN_CHECK(found != held.end());
   found->second -= holdings;
+  if (name_space.quota != nullptr) quotas_.Subtract(*name_space.quota, holdings);
   if (found->second.objects == 0) held.erase(found);
   if (!held.empty()) return;
   if (name_space.tenant != nullptr) --name_space.tenant->with_objects;
@@ -205,6 +234,7 @@ void Namespaces::List(Instant now, const wire::NamespacesRequest& request, wire:
   if (listed_until_.contains(request.tenant())) return answer.set_busy(true);
 
   answer.set_finding_names(!nameless_.empty() && (next_find_ == Instant{} || now < finding_until_));
+  answer.set_quotas_version(quotas_.version());
   size_t listing_bytes = 0;
   const auto list = [&](const Namespace& name_space) {
     listing_bytes += name_space.name.size() + 100;
@@ -216,11 +246,13 @@ void Namespaces::List(Instant now, const wire::NamespacesRequest& request, wire:
   };
   for (const std::string& pattern : request.patterns()) {
     ForEachMatch(pattern, list);
+    quotas_.List(pattern, *answer.mutable_quotas());
     if (pattern != "*") continue;
     for (const NamespaceId id : nameless_) list(*Find(id));
   }
   if (!request.tenant().empty())
-    listed_until_[request.tenant()] = now + kPausePerListed * answer.namespaces_size();
+    listed_until_[request.tenant()] =
+        now + kPausePerListed * (answer.namespaces_size() + answer.quotas_size());
 }
 
 void Namespaces::ReportTenants(wire::MetaStatus& status) {

@@ -21,6 +21,7 @@
 
 #include "meta/index/spaces.h"
 #include "meta/replicated.h"
+#include "meta/tenants/quotas.h"
 #include "wire/actor.h"
 
 namespace kvtarn::meta {
@@ -43,7 +44,7 @@ struct Activity {
 
 class Namespaces {
  public:
-  explicit Namespaces(const ShardLog& log) : log_(log) {}
+  Namespaces(const ShardLog& log, Quotas& quotas) : log_(log), quotas_(quotas) {}
 
   // ---- Names ----
 
@@ -65,6 +66,12 @@ class Namespaces {
   bool IsCleared(NamespaceId id, Generation generation);
   // Grows whenever the answer to that may have changed.
   uint64_t clears_version() const { return log_.generations_version() + names_found_cleared_; }
+
+  // ---- Quotas ----
+
+  void FollowQuotas(const PoolRecord& record, Incarnation self);
+  // Null if it is under none, or has no name.
+  Quota* QuotaOf(NamespaceId id);
 
   // ---- Counts ----
 
@@ -93,6 +100,7 @@ class Namespaces {
     NamespaceId id;
     std::string name;  // Empty, and `tenant` null, until it is known.
     Tenant* tenant = nullptr;
+    Quota* quota = nullptr;
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
     Generations by_prefix;  // The greatest of all the cleared prefixes of its name.
     Activity activity;
@@ -104,6 +112,7 @@ class Namespaces {
   Namespace& FindOrAdd(NamespaceId id);
   void SetName(Namespace& name_space, const std::string& name);
   void NoteIfIdle(Namespace& name_space);
+  void PutUnder(Quota& quota, Namespace& name_space);
   void Forget(Namespace& name_space);
   Generations ByPrefix(NamespaceId id);
   void FollowClears();
@@ -112,6 +121,7 @@ class Namespaces {
   void ForEachMatch(std::string_view pattern, Visit visit);
 
   const ShardLog& log_;
+  Quotas& quotas_;
   absl::node_hash_map<NamespaceId, Namespace> all_;
   absl::btree_map<std::string, Namespace*, std::less<>> by_name_;
   absl::btree_set<NamespaceId> nameless_;  // Each holds objects.

@@ -41,7 +41,8 @@ class NamespacesTest : public testing::Test, ShardLog {
   }
 
   Instant now_ = Instant{} + 100s;
-  Namespaces namespaces_{*this};
+  Quotas quotas_{1, Timing()};
+  Namespaces namespaces_{*this, quotas_};
 
  private:
   void Append(ShardId, std::string_view) override {}

@@ -1,0 +1,69 @@
+#include "meta/control/quota_changes.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/namespaces.h"
+#include "base/probe.h"
+#include "kvtarn/limits.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxWaiting = 256;
+constexpr Duration kHeldFor = 5s;
+
+// About what a quota adds to the record.
+size_t SizeOf(const std::string& pattern) { return 12 + pattern.size(); }
+
+}  // namespace
+
+void QuotaChanges::Receive(const Address& from, const wire::SetQuota& request) {
+  if (waiting_.size() == kMaxWaiting) return outbox_.To(from).mutable_quota_answer()->set_again(true);
+  waiting_.push_back(
+      {from, request.pattern(), request.limit_bytes(), request.as_of(), peers_.awake() + kHeldFor});
+}
+
+std::string QuotaChanges::Objection(const Request& request, const PoolRecord& record) {
+  if (request.pattern.empty() || request.pattern.size() > kMaxKeyBytes) return "that is not a pattern";
+  if (request.limit_bytes == 0 || record.quotas.contains(request.pattern)) return "";
+  size_t bytes = SizeOf(request.pattern);
+  for (const auto& [other, limit_bytes] : record.quotas) {
+    if (Covers(other, request.pattern) || Covers(request.pattern, other)) {
+      return absl::StrCat("'", Printable(request.pattern), "' overlaps the quota on '", Printable(other),
+                          "', and a namespace can be under only one; remove that first");
+    }
+    bytes += SizeOf(other);
+  }
+  return bytes > kMaxQuotaBytes ? "the pool has no room for more quotas; remove some first" : "";
+}
+
+// Even a request that changes nothing makes a swap. That proves that this server's record was not out of
+// date.
+void QuotaChanges::Plan(PoolRecord& next) {
+  for (const Request& request : waiting_) {
+    const bool overtaken = record_.quotas_changed_in > request.as_of;
+    if (overtaken || request.as_of > record_.version || !Objection(request, next).empty()) continue;
+    next.quotas[request.pattern] = request.limit_bytes;
+    if (request.limit_bytes == 0) next.quotas.erase(request.pattern);
+    next.quotas_changed_in = next.version + 1;
+  }
+}
+
+void QuotaChanges::Answer() {
+  std::erase_if(waiting_,
+                [&](const Request& request) { return Answer(request) || peers_.awake() > request.expiry; });
+}
+
+bool QuotaChanges::Answer(const Request& request) {
+  const std::string objection = Objection(request, record_);
+  if (objection.empty() && record_.quotas_changed_in <= request.as_of) return false;
+  const auto found = record_.quotas.find(request.pattern);
+  const bool met = (found == record_.quotas.end() ? 0 : found->second) == request.limit_bytes;
+  if (!met && objection.empty()) KVTARN_REACHED("quota_change_overtaken");
+  wire::QuotaAnswer& answer = *outbox_.To(request.from).mutable_quota_answer();
+  answer.set_refusal(objection);
+  answer.set_again(!met && objection.empty());
+  return true;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,45 @@
+// Setting and removing quotas at an operator's request, by changing the pool's record.
+#pragma once
+
+#include <vector>
+
+#include "meta/control/record.h"
+#include "meta/replication/peers.h"
+
+namespace kvtarn::meta {
+
+// A request names the version of the record that its sender last saw, and acts only if no quota has changed
+// since. So one that is repeated, or was held up in a paused server, cannot undo a later one.
+//
+// A request is held for a few seconds at most. Whoever still wants it by then has asked again.
+class QuotaChanges {
+ public:
+  QuotaChanges(const PoolRecord& record, const Peers& peers, Outbox& outbox)
+      : record_(record), peers_(peers), outbox_(outbox) {}
+
+  void Receive(const Address& from, const wire::SetQuota& request);
+  // Edits the record that is about to be proposed.
+  void Plan(PoolRecord& next);
+  void Answer();
+
+ private:
+  struct Request {
+    Address from;
+    std::string pattern;
+    uint64_t limit_bytes;  // Zero to remove it.
+    uint64_t as_of;
+    Duration expiry;
+  };
+
+  // Why the record cannot take it, or nothing.
+  static std::string Objection(const Request& request, const PoolRecord& record);
+  // Returns whether the request is finished with.
+  bool Answer(const Request& request);
+
+  const PoolRecord& record_;
+  const Peers& peers_;
+  Outbox& outbox_;
+  std::vector<Request> waiting_;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,184 @@
+// A tenant is held to its quota by evicting its own coldest objects, and never for space that it does not
+// take.
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class Quota : public Scenario {
+ protected:
+  using Items = std::vector<Item>;
+  static constexpr uint64_t kStoredBytes = 2000;  // Of each object.
+
+  // Three servers share the shards, and the pool has room for 150 objects.
+  void BootWithLimit(uint64_t objects, Settings settings = {.shards = 12, .memory_bytes = 100'000}) {
+    Boot(settings);
+    RunFor(5s);  // The leads spread over the servers.
+    if (objects > 0) Limit(objects * kStoredBytes);
+  }
+  void Limit(uint64_t bytes) {
+    world().SetQuota(leader(), bytes);
+    ASSERT_TRUE(RunUntil([&] { return world().QuotaLimit() == bytes; }));
+    RunFor(100ms);
+  }
+  Items Save(size_t count, NamespaceId name_space = kLimitedNamespace, Duration pause = 20ms) {
+    Items items;
+    while (items.size() < count) {
+      EXPECT_EQ(Put(items.emplace_back(world().NewItem(name_space))), PutResult::kStored);
+      RunFor(pause);
+    }
+    return items;
+  }
+  // A character for each: '#' if a node holds it, and '.' if none does. Asking would count as a use.
+  std::string Held(const Items& items) {
+    std::string picture;
+    for (const Item& item : items) picture += ReplicasOf(item).empty() ? '.' : '#';
+    return picture;
+  }
+  static std::string Picture(size_t gone, size_t held) {
+    return std::string(gone, '.') + std::string(held, '#');
+  }
+};
+
+TEST_F(Quota, AFloodEvictsOnlyItsOwnObjectsAndTheOldestFirst) {
+  BootWithLimit(30);
+  const Items others = Save(60, NamespaceId{1});
+  const Items flood = Save(450);
+  RunFor(1s);
+  EXPECT_EQ(Held(others), Picture(0, 60));
+  EXPECT_EQ(Held(flood), Picture(420, 30));
+}
+
+TEST_F(Quota, WhatIsReadOutlastsWhatIsNewer) {
+  BootWithLimit(20);
+  const Items read = Save(5);
+  const Items unread = Save(15);
+  for (const Item& item : read) ASSERT_EQ(Get(item), StopReason::kNone);
+  RunFor(1s);
+  Save(10);
+  RunFor(1s);
+  EXPECT_EQ(Held(read), Picture(0, 5));
+  EXPECT_EQ(Held(unread), Picture(10, 5));
+}
+
+TEST_F(Quota, ALimitOnWhatIsAlreadyThereTakesTheExcessAndNoMore) {
+  BootWithLimit(0);
+  const Items items = Save(120);
+  Limit(30 * kStoredBytes);
+  RunFor(2s);
+  EXPECT_EQ(std::ranges::count(Held(items), '#'), 30);
+  EXPECT_EQ(Held(items).substr(0, 60), Picture(60, 0));
+  EXPECT_TRUE(Reached("quota_evicts_beyond_share"));
+
+  Limit(0);
+  const Items more = Save(40);
+  RunFor(1s);
+  EXPECT_EQ(Held(more), Picture(0, 40));
+}
+
+// For a moment the heirs count the very objects that the old leader's last report did.
+TEST_F(Quota, ATenantAtItsLimitLosesNothingWhenShardsMove) {
+  BootWithLimit(30);
+  const Items older = Save(10);
+  RunFor(2s);  // More than the servers' clocks can drift apart in this test.
+  const Items newer = Save(20);
+  for (MetaHost& server : world().metas) {
+    &server == &world().metas.front() ? server.Terminate() : server.CutPower();
+    RunFor(4s);
+    server.Start();
+    ASSERT_TRUE(AwaitReady());
+    RunFor(4s);
+  }
+  EXPECT_EQ(Held(older) + Held(newer), Picture(0, 30));
+
+  // No server is left that saw these published.
+  Save(10);
+  RunFor(1s);
+  EXPECT_EQ(Held(older) + Held(newer), Picture(10, 20));
+}
+
+TEST_F(Quota, ItHoldsAfterEveryServerHasRestarted) {
+  BootWithLimit(20);
+  const Items before = Save(20);
+  Restart(Metas());
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Held(before), Picture(0, 20));
+  const Items after = Save(20);
+  RunFor(1s);
+  EXPECT_EQ(Held(before) + Held(after), Picture(20, 20));
+}
+
+TEST_F(Quota, ItHoldsWhileEtcdIsDown) {
+  BootWithLimit(20);
+  for (MetaHost& server : world().metas) world().etcd.Cut(server);
+  const Items items = Save(50);
+  RunFor(1s);
+  EXPECT_EQ(Held(items), Picture(30, 20));
+}
+
+// What the servers last heard from each other is by then far too much.
+TEST_F(Quota, ReportsAreLostWhileTheTenantEmpties) {
+  BootWithLimit(30);
+  const Items old = Save(30);
+  world().network.filter = [](Packet& packet) {
+    packet.message->clear_quota_report();
+    return true;
+  };
+  for (const Item& item : old) client().Remove(item.key.key, 1s, [](bool) {});
+  RunFor(200ms);
+  StopHolding();
+  const Items fresh = Save(30);
+  RunFor(2s);
+  EXPECT_EQ(Held(old) + Held(fresh), Picture(30, 30));
+}
+
+TEST_F(Quota, ATenantThatLeasesAllItHasMustWaitAndKeepsItsLeases) {
+  BootWithLimit(12);
+  Items items;
+  const Time began = world().scheduler.now();
+  while (world().scheduler.now() < began + kTiming.lookup_lease * 3 / 4) {
+    const Item item = world().NewItem(kLimitedNamespace);
+    if (Put(item, 200ms) == PutResult::kStored && Lookup(item) == StopReason::kNone) items.push_back(item);
+  }
+  EXPECT_TRUE(Reached("claim_waits_for_quota"));
+  EXPECT_GT(items.size(), 12);
+  EXPECT_LT(items.size(), 24);
+  for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
+  EXPECT_EQ(Put(world().NewItem(kLimitedNamespace)), PutResult::kStored);
+  RunFor(3s);
+  EXPECT_EQ(world().BytesHeld(kLimitedNamespace), 12 * kStoredBytes);
+}
+
+TEST_F(Quota, FanOutCopiesCountTowardItAndGetHalfOfItAtMost) {
+  BootWithLimit(4,
+                {.metas = 1, .nodes = 12, .clients = 12, .memory_bytes = 100'000, .link_bytes_per_s = 2000});
+  for (size_t i = 0; i < world().clients.size(); ++i) {
+    client(i).settings.local_node = world().nodes[i].name();
+    Restart({&client(i)});
+  }
+  const Items items = Save(4);
+  RunFor(1s);
+  for (ClientHost& reader : world().clients) reader.Restore({items.back()}, 5s, [](auto) {});
+  RunFor(1s);
+  EXPECT_EQ(leader().Status().counters().at("fan_out_copies"), 4);
+  EXPECT_EQ(Held(items), Picture(2, 2));
+  EXPECT_EQ(leader().Status().quotas(0).used_bytes(), 4 * kStoredBytes);
+  RunFor(5s);
+  EXPECT_EQ(leader().Status().quotas(0).used_bytes(), 2 * kStoredBytes);
+}
+
+TEST_F(Quota, AChangeThatArrivesAgainUndoesNoLaterOne) {
+  BootWithLimit(0);
+  world().network.filter = [this](const Packet& packet) {
+    if (packet.message->has_set_quota() && held_.empty()) held_.push_back(packet);
+    return true;
+  };
+  Limit(kStoredBytes);
+  Limit(0);
+  Release();
+  RunFor(1s);
+  EXPECT_EQ(world().QuotaLimit(), 0);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
