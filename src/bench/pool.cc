@@ -12,6 +12,7 @@
 #include "base/token.h"
 #include "bench/disk_cap.h"
 #include "bench/sweeper.h"
+#include "bench/tenants.h"
 #include "launch/local_pool.h"
 #include "launch/programs.h"
 #include "net/clock.h"
@@ -151,9 +152,23 @@ void Pool::NarrowClientToken() {
   narrow_token_ = Credential::Derive(identity_.Tokens().front(), scope.ToText()).ToToken();
 }
 
+absl::Status Pool::SetQuotas(uint64_t limit_bytes, uint32_t tenants) const {
+  for (uint32_t tenant = 0; tenant < tenants; ++tenant) {
+    KVTARN_TRY(AddTenant(address_, identity_, tenant, limit_bytes));
+    if (tenant == 0) continue;
+    ClientOptions options = client_options();
+    options.name_space = NamespaceOfTenant(tenant);
+    options.threads = 1;
+    const std::array<std::byte, 1024> data{};
+    if (Client(options).Put("key", data) == PutResult::kRefused)
+      return absl::UnavailableError("the pool refused a tenant's object");
+  }
+  return absl::OkStatus();
+}
+
 ClientOptions Pool::client_options() const {
   return {.address = address_,
-          .name_space = "bench",
+          .name_space = NamespaceOfTenant(0),
           .token = narrow_token_.empty() ? identity_.token : narrow_token_,
           .tls_dir = identity_.tls_dir};
 }

@@ -42,6 +42,9 @@ class Pool {
 
   // From now on, clients get a token that is derived from the pool's, as a tenant's would be.
   void NarrowClientToken();
+  // Limits the clients' namespace to that many bytes, and adds other tenants up to that number. Each of those
+  // has a quota too, and holds one small object. This process has other threads meanwhile.
+  absl::Status SetQuotas(uint64_t limit_bytes, uint32_t tenants) const;
   ClientOptions client_options() const;
   const net::Identity& identity() const { return identity_; }
   const std::string& dir() const { return dir_; }

@@ -29,6 +29,10 @@ absl::Status Measure(MetaBenchFlags& flags) {
   }
   if (std::ranges::any_of(options.faults, bench::StrikesServers) && options.leases == 0)
     options.leases = kLeasesAtAFault;
+  if (options.quota > 0 && options.quota < 2 && std::ranges::any_of(options.faults, bench::StrikesServers)) {
+    return absl::InvalidArgumentError(
+        "with a --quota under 2 no server may be struck, since the audit needs its count of evictions");
+  }
   const absl::StatusOr<bench::Report> report = bench::RunMetaBench(options);
   KVTARN_TRY(report.status());
   bench::PrintReport(*report, flags.json);
@@ -66,6 +70,10 @@ void AddBenchMetaCommand(Command& bench) {
       .Shown("FAULT");
   command.Add("--fault-seconds", options.fault_seconds, "The longest that a repair or a drain is watched", 1,
               3600);
+  command.Add("--tenants", options.tenants, "Share the objects among this many tenants", 1, 3000);
+  command.Add("--quota", options.quota,
+              "Limit each to this many times what it holds at first; under 1, the quotas do the evicting", 0,
+              1e3);
   command.Add("--all-leaders-on-one", options.all_leaders_on_one,
               "Begin with one server leading every shard");
   command.Add("--ramp", options.ramp, "Last, measure at 2, 3... up to this many times the rates", 1, 100);

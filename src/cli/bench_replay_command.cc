@@ -55,6 +55,8 @@ struct ReplayFlags {
   std::string local_node;
   std::vector<std::string> pids;
   std::string fault;
+  double quota = 0;
+  uint32_t tenants = 1;
 
   uint32_t clients = 0;
   int client_threads = 0;
@@ -309,6 +311,10 @@ absl::Status CheckFlags(const ReplayFlags& flags) {
   if (!flags.start.empty() && !flags.store.ends_with(".so")) {
     return absl::InvalidArgumentError("--start is for the servers of a plug-in");
   }
+  if (flags.quota > 0 ? flags.store != "kvtarn" || flags.pool.named.names_a_pool() : flags.tenants > 1) {
+    return absl::InvalidArgumentError(
+        "--tenants needs --quota, which needs a pool of kvtarn that this run starts");
+  }
   const bench::FleetNodes& nodes = flags.nodes;
   if (!flags.makes_fleet() && (nodes.racks > 0 || nodes.real_disk || nodes.disk_bytes_per_s > 0)) {
     return absl::InvalidArgumentError(
@@ -341,6 +347,8 @@ absl::Status Replay(ReplayFlags& flags) {
   const uint64_t capacity_bytes = flags.servers() == 0 && flags.pool.named.names_a_pool() && *pool != nullptr
                                       ? (*pool)->capacity_bytes()
                                       : spec.nodes * (spec.memory_bytes + spec.ssd_bytes);
+  if (flags.quota > 0 && *pool != nullptr)
+    KVTARN_TRY((*pool)->SetQuotas(static_cast<uint64_t>(flags.quota * capacity_bytes), flags.tenants));
   Shape(*trace, flags, capacity_bytes);
   if (!flags.dump) return Play(flags, *std::move(trace), capacity_bytes, pool->get());
   bench::WriteTrace(*trace, std::cout);
@@ -399,6 +407,9 @@ void AddBenchReplayCommand(Command& bench) {
   AddTrafficFlags(replay, flags);
   AddShapeFlags(replay, flags);
   AddBenchPoolFlags(replay, flags.pool);
+  replay.Add("--quota", flags.quota, "Give the traffic a quota of this share of the pool's capacity", 0, 1e3);
+  replay.Add("--tenants", flags.tenants, "With --quota: add idle tenants, each with a quota, up to this many",
+             1, 3000);
   replay.Add("--store", flags.store,
              "kvtarn; sockets, for the best that plain sockets do; or a plug-in's path");
   replay.Add("--start", flags.start, "Start a plug-in's server, as in tools/peers/compare.py")

@@ -25,6 +25,12 @@ def test_leases_are_tested_across_a_failover(tmp_path):
     assert report["evictions_per_s"] > 0
 
 
+def test_tenants_at_their_limits_lose_nothing_else(tmp_path):
+    flags = ["--objects=20000", "--puts=500", "--chunk-ms=1", "--tenants=20", "--quota=0.5"]
+    report = bench_meta(tmp_path, *SMALL, *flags)
+    assert report["objects"] < 0.6 * 20000
+
+
 def test_removes_a_drain_and_a_repair_are_carried_through(tmp_path):
     faults = ["removes", "drain", "node"]
     flags = [f"--fault={fault}" for fault in faults]

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "bench/tape.h"
+#include "bench/tenants.h"
 #include "meta/control/record.h"
 #include "net/clock.h"
 #include "wire/convert.h"
@@ -84,6 +85,9 @@ Ledger::Ledger(const MetaBenchOptions& options)
       machines_(Map<Machine>(nodes_ + kSpareNodes)),
       attachments_(Map<std::atomic<uint64_t>>(machines_.size() * meta::kMaxShards)) {
   header_->size = objects_;
+  namespaces_.clear();
+  for (uint32_t tenant = 0; tenant < options.tenants; ++tenant)
+    namespaces_.push_back(HashNamespace(NamespaceOfTenant(tenant)));
   for (Machine& machine : machines_.first(nodes_)) machine.life = Life::kRunning;
 }
 
@@ -139,8 +143,7 @@ void Ledger::Preload(uint32_t part, uint32_t parts) const {
 void Ledger::MapFirstObjects() const { madvise(rows_.data(), objects_ * sizeof(Row), MADV_POPULATE_READ); }
 
 Key Ledger::KeyOf(ObjectNumber object) {
-  static const NamespaceId kNamespace = HashNamespace("bench");
-  return {kNamespace, Mix(object), Mix(object) << 32 | object};
+  return {namespaces_[object / kObjectsInARow % namespaces_.size()], Mix(object), Mix(object) << 32 | object};
 }
 
 void Ledger::Describe(ObjectNumber object, wire::Object* out) const {
@@ -169,7 +172,7 @@ std::atomic<uint64_t>& Ledger::Attachment(uint32_t node, ShardId shard) const {
   return attachments_[Raw(shard) * machines_.size() + node];
 }
 
-Ledger::Audit Ledger::TakeAudit() const {
+Ledger::Audit Ledger::TakeAudit(uint64_t quota_evictions) const {
   Audit audit;
   for (const Row& row : rows_.first(size())) {
     const uint16_t flags = row.flags.load(std::memory_order_relaxed);
@@ -177,6 +180,10 @@ Ledger::Audit Ledger::TakeAudit() const {
     const bool evicted = flags & kEvicted;
     audit.kept += !evicted;
     if (evicted ? flags & kProposed : !(flags & kMissed)) continue;
+    if (evicted && quota_evictions > 0) {
+      --quota_evictions;
+      continue;
+    }
     if (++audit.lost > kMostLossesShown) continue;
     const auto object = static_cast<ObjectNumber>(&row - rows_.data());
     std::cerr << "lost " << ToString(KeyOf(object)) << (evicted ? ": freed unproposed;" : ": missed;");

@@ -142,7 +142,8 @@ class Ledger {
     uint64_t kept = 0;  // Stored, and neither evicted nor removed.
     uint64_t lost = 0;  // Stored, then missed or freed without an eviction to explain it.
   };
-  Audit TakeAudit() const;
+  // No node proposes what a quota evicts, so as many objects as the servers say may have gone unproposed.
+  Audit TakeAudit(uint64_t quota_evictions) const;
 
  private:
   struct Header {
@@ -158,6 +159,10 @@ class Ledger {
 
   template <typename Item>
   std::span<Item> Map(uint64_t count);
+
+  // Tenants take turns at this many objects, which is about a prompt. A process has only one ledger.
+  static constexpr uint32_t kObjectsInARow = 16;
+  static inline std::vector<NamespaceId> namespaces_;
 
   const uint32_t objects_;
   const uint32_t nodes_;

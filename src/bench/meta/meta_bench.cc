@@ -10,6 +10,7 @@
 #include "bench/crew.h"
 #include "bench/meta/servers.h"
 #include "bench/meta/stand_ins.h"
+#include "bench/tenants.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
 #include "net/thread.h"
@@ -56,6 +57,14 @@ double MostGained(const std::vector<double>& before, const std::vector<double>& 
   return most;
 }
 
+uint64_t QuotaEvictions(const launch::Survey& survey) {
+  uint64_t evictions = 0;
+  for (const launch::Survey::Meta& server : survey.meta) {
+    for (const wire::QuotaUsage& quota : server.status.quotas()) evictions += quota.evictions();
+  }
+  return evictions;
+}
+
 void Drive(const Member& member, const Part& part, bool plays_nodes) {
   net::RaiseFileLimit();
   prctl(PR_SET_TIMERSLACK, 1);  // The default makes every arrival 50 us late.
@@ -74,6 +83,7 @@ class MetaBench {
     KVTARN_TRY(servers_.Start());
     KVTARN_TRY(AwaitSettled("starting"));
     KVTARN_TRY(Load());
+    KVTARN_TRY(AddTenants());
     panel_->controls.stage = Stage::kRunning;
     Pass(2s, "warming up");
     if (options_.faults.empty()) TakeLongLeases();
@@ -118,13 +128,22 @@ class MetaBench {
     return loaded;
   }
 
+  absl::Status AddTenants() {
+    const double share =
+        static_cast<double>(ledger_.shape().stored_bytes()) * options_.objects / options_.tenants;
+    for (uint32_t tenant = 0; tenant < options_.tenants; ++tenant)
+      KVTARN_TRY(AddTenant(servers_.address(), {}, tenant, static_cast<uint64_t>(options_.quota * share)));
+    return absl::OkStatus();
+  }
+
   void TakeLongLeases() {
     panel_->controls.takes_long_leases = true;
     if (options_.leases > 0) Pass(Timing().max_lease, "taking leases");
   }
 
   absl::Status Measure() {
-    const std::map<std::string, uint64_t> received_before = MessagesReceived(servers_.Survey());
+    const launch::Survey survey_before = servers_.Survey();
+    const std::map<std::string, uint64_t> received_before = MessagesReceived(survey_before);
     const Instant surveyed = Now();
     const std::vector<double> cpu_before = servers_.CpuSecondsOfEach();
     const std::vector<double> drivers_before = DriversCpuSeconds();
@@ -142,6 +161,7 @@ class MetaBench {
       const uint64_t before_count = received_before.contains(kind) ? received_before.at(kind) : 0;
       received[kind] = Figure(static_cast<double>(count - before_count) / ToSeconds(Now() - surveyed));
     }
+    const auto quota_evictions = static_cast<double>(QuotaEvictions(survey) - QuotaEvictions(survey_before));
     const auto records = [](const auto& server) { return CounterOf(server, "records_held"); };
     const launch::Survey::Meta& fullest = *std::ranges::max_element(survey.meta, {}, records);
     const auto rss_bytes = static_cast<double>(servers_.ResidentBytesOf(fullest.name));
@@ -149,6 +169,7 @@ class MetaBench {
                {"lookups_per_s", Figure(steady.Rate(kLookups))},
                {"puts_per_s", Figure(steady.Rate(kPuts))},
                {"evictions_per_s", Figure(steady.Rate(kEvictions))},
+               {"quota_evictions_per_s", Figure(quota_evictions / ToSeconds(Now() - surveyed))},
                {"demotions_per_s", Figure(steady.Rate(kDemotions))},
                {"promotions_per_s", Figure(steady.Rate(kPromotions))},
                {"renewals_per_s", Figure(steady.Rate(kRenewals))},
@@ -303,7 +324,7 @@ class MetaBench {
     KVTARN_TRY(Await("auditing", idle));
     launch::Survey survey;
     KVTARN_TRY(Await("auditing", [&] { return servers_.IsSettled(survey = servers_.Survey()); }));
-    const Ledger::Audit audit = ledger_.TakeAudit();
+    const Ledger::Audit audit = ledger_.TakeAudit(QuotaEvictions(survey));
     const GaugeReading total = Read();
     report_["lost_objects"] = std::max(audit.lost, audit.kept - std::min(audit.kept, survey.objects));
     report_["lease_violations"] = total[kLeaseViolations];

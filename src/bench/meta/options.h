@@ -25,6 +25,8 @@ struct MetaBenchOptions {
   // Last, the rates are raised to twice, three times... up to this many times themselves, while the servers
   // keep up.
   int ramp = 1;
+  uint32_t tenants = 1;  // They share the objects equally.
+  double quota = 0;  // Each tenant's limit, as a multiple of the space that it takes at first. Zero is none.
   bool all_leaders_on_one = false;
   int drivers = 0;  // Processes that play the clients, and again the nodes. Zero goes by the rates.
   std::vector<std::string> meta_flags;
