@@ -18,8 +18,8 @@ const size_t kMostTransfers = 4 * LinkQueue::kRestoreTurns;
 // A restore spreads its ranges: it gives a node more than a few only if no other has any to send, and a node
 // that is late never. Even then it leaves some turns, with which the next restore fills the link if that node
 // cannot.
-const size_t kFewAtANode = Trial("FEW", 2);
-const size_t kMostAtANode = Trial("MOST", 6);
+const size_t kFewAtANode = Trial("FEW", 1);
+const size_t kMostAtANode = Trial("MOST", 4);
 // How many chunks it looks through for a node that is free. What is read far ahead may come to nothing.
 constexpr size_t kLookahead = 64;
 
@@ -292,8 +292,14 @@ void RestoreCall::Watch(Instant now, Request& request) {
   KnownNode& node = *transfer.node;
   const Duration stalled = now - transfer.advanced_at;
 
-  // A relay is as slow as the slowest link above it, and a replica would be slower still.
-  request.relay_stalled = request.relayed && stalled > timing().claim_term;
+  // A relay is as slow as the slowest link above it, and a replica would be slower still. So it is left only
+  // if it stops, or if its pace would leave no time to try another.
+  const Duration elapsed = now - transfer.started_at;
+  const auto moved = static_cast<double>(transfer.bytes_moved);
+  const bool hopeless = moved > 0 && elapsed > timing().claim_term / 2 &&
+                        (static_cast<double>(request.bytes) - moved) / moved * ToSeconds(elapsed) >
+                            ToSeconds(deadline() - now) / 2;
+  request.relay_stalled = request.relayed && (hopeless || stalled > timing().claim_term);
   // A connection can hang by itself, on a node that is well.
   if (request.relay_stalled || stalled > timing().write_stall) return transfer.Cancel(context_.mover);
 
@@ -307,7 +313,7 @@ void RestoreCall::Watch(Instant now, Request& request) {
 
   const Duration lapse = request.queue.lapse(Priority::kRestore);
   const bool stopped = stalled > std::min(lapse / 2, timing().resend / 2);
-  if (request.relayed || !(stopped || now - transfer.started_at > lapse)) return;
+  if (request.relayed || !(stopped || elapsed > lapse)) return;
   request.late = true;
   node.late_at = now;
   if (!request.from_ssd && node.reported_at < now - timing().node_heartbeat) {

@@ -204,8 +204,8 @@ net::Task<bool> WriteInSteps(Exchange& exchange, Pace& pace) {
   wire::Write& request = *frame.mutable_write() = transfer.writes.front().request;
   request.set_in_steps(true);
   request.set_waited_us(ToMicros(Now() - transfer.began_at));
-  request.set_patience_us(
-      ToMicros((transfer.begin_by - Now()) / 2));  // Which leaves time to try another node.
+  static const int share = Trial("PATIENCE_SHARE", 1);
+  request.set_patience_us(ToMicros((transfer.begin_by - Now()) / share));
   stream.QueueFrame(frame);
 
   Outgoing outgoing(exchange, 0);

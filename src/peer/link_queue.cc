@@ -157,6 +157,7 @@ void LinkQueue::Changed() {
 void LinkQueue::Post() {
   if (board_ == nullptr) return;
   LinkNotice notice{.expires = now_ + Lapse(Priority::kRestore),
+                    .waiting_bytes = WaitingBytes(),
                     .background_turn_at = background_turn_at_,
                     .measured_at = rate_.measured_at(),
                     .bytes_per_s = rate_.bytes_per_s()};
@@ -164,9 +165,13 @@ void LinkQueue::Post() {
     const Line& line = lines_[Index(priority)];
     notice.traffic[Index(priority)] = {TurnsOf(priority), line.empty() ? kNever : line.begin()->first.first};
   }
-  for (const auto& [rank, place] : lines_[Index(Priority::kRestore)])
-    notice.waiting_bytes += place->wanted_bytes_;
   board_->Post(notice);
+}
+
+uint64_t LinkQueue::WaitingBytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [rank, place] : lines_[Index(Priority::kRestore)]) bytes += place->wanted_bytes_;
+  return bytes;
 }
 
 uint32_t LinkQueue::TurnsOf(Priority priority) const {
@@ -201,6 +206,13 @@ uint64_t LinkQueue::bytes_per_s() const {
 }
 
 Duration LinkQueue::TimeToCarry(uint64_t bytes) const { return TimeAt(bytes_per_s(), bytes); }
+
+Duration LinkQueue::RestoreBacklog(Instant now) {
+  const std::lock_guard lock(mutex_);
+  Advance(now);
+  const uint64_t bytes = WaitingBytes() + ReadOthers(kNever).waiting_bytes;
+  return TimeAt(BytesPerSecond(), bytes);
+}
 
 uint64_t LinkQueue::step_bytes() const {
   const std::lock_guard lock(mutex_);

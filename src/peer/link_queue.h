@@ -133,6 +133,8 @@ class LinkQueue {
   // Zero until known.
   uint64_t bytes_per_s() const;
   Duration TimeToCarry(uint64_t bytes) const;
+  // For how long the restores that wait, in any of the server's processes, will keep the link busy.
+  Duration RestoreBacklog(Instant now);
   // A multiple of the checksum's block.
   uint64_t step_bytes() const;
   // How long a turn has.
@@ -153,6 +155,7 @@ class LinkQueue {
   void Advance(Instant now);
   void Changed();
   void Post();
+  uint64_t WaitingBytes() const;
   uint32_t TurnsOf(Priority priority) const;
   uint64_t BytesPerSecond() const { return std::max(rate_.bytes_per_s(), others_bytes_per_s_); }
   uint64_t StepBytes() const;
