@@ -9,7 +9,7 @@ constexpr size_t kStreams = 12;
 constexpr size_t kStreamsAtANode = 3;
 // But the others go only this many Puts further, since sealed copies hold space and are of no use by
 // themselves.
-constexpr size_t kLookahead = 8;
+const size_t kLookahead = Trial("LOOK", 8);
 // Small objects for one node share a transfer, up to these bounds.
 constexpr uint64_t kStreamBytes = 1 << 20;
 constexpr size_t kMaxCopiesPerStream = 128;

@@ -22,6 +22,9 @@ const size_t kFewAtANode = Trial("FEW", 1);
 const size_t kMostAtANode = Trial("MOST", 4);
 // How many chunks it looks through for a node that is free. What is read far ahead may come to nothing.
 constexpr size_t kLookahead = 64;
+// A restore that fits in the link's window delays the others by no more than that, so it passes those that came
+// up to this long before it.
+constexpr Duration kShortHeadStart = 1s;
 
 }  // namespace
 
@@ -163,11 +166,10 @@ RestoreCall::Remainder RestoreCall::Measure() const {
 
 Instant RestoreCall::AskForRanges(Instant now) {
   Remainder remainder = Measure();
-  if (const uint64_t rate = lines_[0].place.queue().bytes_per_s();
-      rate > 0 && arrived_bytes_ == 0 && requests_.empty()) {
-    static const double factor = Trial("FACTOR", 1);
-    static const Duration most = FromMicros(Trial("BOOST_MS", 100000) * 1000);
-    due_ = started_at_ + std::min(most, FromMicros(factor * remainder.bytes * 1e6 / rate));
+  if (arrived_bytes_ == 0 && requests_.empty()) {
+    const LinkQueue& queue = lines_[0].place.queue();
+    const bool is_short = remainder.bytes <= LinkQueue::kRestoreTurns * queue.step_bytes();
+    due_ = started_at_ + queue.TimeToCarry(remainder.bytes) - (is_short ? kShortHeadStart : 0s);
   }
   for (Line& line : lines_) line.waiting = false;
   out_of_time_ = false;
@@ -273,6 +275,7 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
     }
   }
   if (request->bytes < context_.settings.unscheduled_bytes) request->turn.reset();
+  if (request->turn) queue.Book(now, request->bytes);
 
   request->transfer.id = context_.mover.Start(
       std::move(transfer), [this, request](Instant then, const std::vector<PartResult>& results) {

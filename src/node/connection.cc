@@ -114,6 +114,7 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
       slice.status = co_await AwaitTurn(request, began);
       if (slice.status == wire::BROKEN) co_return false;
       if (slice.status != wire::OK) break;
+      if (sending_->has_turn()) sending_->Announce(request.length());
       if (slice.lendable && MayLend(request.length())) {
         co_return co_await Lend(std::move(reading), std::move(slice), request.background() ? kNever : began);
       }
@@ -278,6 +279,7 @@ net::Task<bool> Connection::ReceiveInSteps(Pieces space, PayloadSummer& summer, 
     if (offset > 0) sound = co_await AwaitTurn(pace, Now() + kLongestWait, progress);
     if (!sound || !pace.has_turn()) co_return false;
     const uint64_t bytes = pace.StepOf(size_bytes - offset);
+    pace.Announce(bytes);
     sound = co_await Answer(wire::SEND, bytes);
     if (sound) sound = co_await ReceivePayload(*stream_, Slice(space, offset, bytes), summer, progress, pace);
     offset += bytes;

@@ -40,6 +40,11 @@ net::Task<void> DataServer::Watch() {
   size_t surplus = 0;
   while (true) {
     co_await net::Sleep(250ms);
+    // In a pool on one machine, nothing crosses a link.
+    uint64_t bytes_per_s = link_.queues().inbound.bytes_per_s();
+    if (bytes_per_s == 0) bytes_per_s = link_.queues().loopback.bytes_per_s();
+    node_.With([&](StorageNode& node, Instant) { node.NoteLinkRate(bytes_per_s); });
+
     const Instant now = Now();
     const std::vector<std::string> tokens = identity_.Tokens();
     // Idle connections make way for new ones, so that one careless client cannot shut out the rest.

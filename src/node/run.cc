@@ -21,15 +21,6 @@ namespace {
 constexpr size_t kConnectionsToOtherNodes = 256;
 constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
 constexpr Duration kTimeToFinishPuts = 3s;
-
-wire::LinkReport Measure(Instant now, LinkQueues& queues) {
-  wire::LinkReport report;
-  report.set_restore_backlog_us(ToMicros(queues.inbound.RestoreBacklog(now)));
-  // In a pool on one machine, nothing crosses a link.
-  const uint64_t inbound = queues.inbound.bytes_per_s();
-  report.set_bytes_per_s(inbound > 0 ? inbound : queues.loopback.bytes_per_s());
-  return report;
-}
 constexpr Duration kTimeToFinishTransfers = 3s;
 
 // Leaves out those on bad drives. A folder that is in use is an error.
@@ -126,7 +117,6 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std:
                    .rack = options.rack,
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
-                   .measure_link = [&link](Instant now) { return Measure(now, link.queues()); },
                    .ssd = options.ssd_policy,
                    .drives_failed_at_start = static_cast<uint32_t>(options.ssd_folders.size() - disks.size()),
                    .seed = FreshSeed()},

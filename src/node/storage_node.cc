@@ -330,7 +330,6 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_ssd_failed(config_.drives_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
-  if (config_.measure_link) *stats.mutable_link() = config_.measure_link(now);
   stats.set_transfers(static_cast<uint32_t>(intake_.size()));
   return stats;
 }

@@ -27,7 +27,6 @@ struct NodeConfig {
   std::string rack;
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
-  std::function<wire::LinkReport(Instant now)> measure_link = {};  // May be null.
   SsdPolicy ssd;
   uint32_t drives_failed_at_start = 0;  // They are not among its disks.
   Timing timing;
@@ -59,6 +58,8 @@ class StorageNode final : public Actor {
   // How long a client's request took, which only the shell knows.
   void TimeRead(Duration took) { Observe(*counters_.mutable_read_latency(), took); }
   void TimeWrite(Duration took) { Observe(write_latency_, took); }
+
+  void NoteLinkRate(uint64_t bytes_per_s) { counters_.mutable_link()->set_bytes_per_s(bytes_per_s); }
 
   // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
   void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }

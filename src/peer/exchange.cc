@@ -101,6 +101,7 @@ net::Task<bool> ReadInSteps(Exchange& exchange, Pace& pace) {
     sound = co_await AwaitTurn(exchange, pace, kNever);
     if (!sound) break;
     const uint64_t bytes = pace.StepOf(incoming.left());
+    pace.Announce(bytes);
     wire::NodeMessage frame;
     wire::Read& request = *frame.mutable_read() = whole;
     request.set_offset(whole.offset() + incoming.arrived());
@@ -220,6 +221,7 @@ net::Task<bool> WriteInSteps(Exchange& exchange, Pace& pace) {
     } else if (answer.status() == wire::SEND) {
       sound = answer.step_bytes() > 0 && answer.step_bytes() <= outgoing.left();
       if (sound && !pace.has_unused_turn()) sound = co_await AwaitTurn(exchange, pace, kNever);
+      if (sound) pace.Announce(answer.step_bytes());
       if (sound) sound = co_await outgoing.Send(answer.step_bytes(), pace);
     } else {
       sound = answer.status() != wire::OK || outgoing.left() == 0;

@@ -109,6 +109,9 @@ bool LinkQueue::HasRoom(const Place& place, const LinkNotice& others) const {
                     now_ - last_turn_at >= kStepsPerBackgroundTurn * StepTime();
   static const uint32_t shared = Trial("SHARED", 4), local = Trial("LOCAL_SHARED", 4), bg = Trial("BG", 4),
                         local_bg = Trial("LOCAL_BG", 4);
+  static const uint32_t most = Trial("SPARE_TURNS", 8);
+  const bool spare = BytesPerSecond() > 0 && std::max(booked_until_, others.booked_until) < now_;
+  if (spare && open(Priority::kBackground) < most) return true;
   return open(Priority::kBackground) < (board_ ? bg : local_bg) &&
          (owed || open(Priority::kBackground) + open(Priority::kRestore) < (board_ ? shared : local));
 }
@@ -124,6 +127,8 @@ LinkNotice LinkQueue::ReadOthers(Instant due) {
       sum.bytes_per_s = std::max(sum.bytes_per_s, std::min<uint64_t>(notice.bytes_per_s, 1ULL << 40));
     if (notice.background_turn_at < now_ + kLongestStep)
       sum.background_turn_at = std::max(sum.background_turn_at, notice.background_turn_at);
+    if (notice.booked_until < now_ + kRestoreTurns * kLongestStep)
+      sum.booked_until = std::max(sum.booked_until, notice.booked_until);
     if (notice.expires <= now_ || notice.expires > latest) continue;
     for (size_t i = 0; i < sum.traffic.size(); ++i) {
       sum.traffic[i].turns += std::min(notice.traffic[i].turns, kRestoreTurns);
@@ -157,21 +162,17 @@ void LinkQueue::Changed() {
 void LinkQueue::Post() {
   if (board_ == nullptr) return;
   LinkNotice notice{.expires = now_ + Lapse(Priority::kRestore),
-                    .waiting_bytes = WaitingBytes(),
                     .background_turn_at = background_turn_at_,
+                    .booked_until = booked_until_,
                     .measured_at = rate_.measured_at(),
                     .bytes_per_s = rate_.bytes_per_s()};
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
     const Line& line = lines_[Index(priority)];
     notice.traffic[Index(priority)] = {TurnsOf(priority), line.empty() ? kNever : line.begin()->first.first};
   }
+  for (const auto& [rank, place] : lines_[Index(Priority::kRestore)])
+    notice.waiting_bytes += place->wanted_bytes_;
   board_->Post(notice);
-}
-
-uint64_t LinkQueue::WaitingBytes() const {
-  uint64_t bytes = 0;
-  for (const auto& [rank, place] : lines_[Index(Priority::kRestore)]) bytes += place->wanted_bytes_;
-  return bytes;
 }
 
 uint32_t LinkQueue::TurnsOf(Priority priority) const {
@@ -195,6 +196,15 @@ Duration LinkQueue::Lapse(Priority priority) const {
   return kLateness * (priority == Priority::kRestore ? kRestoreTurns : kBackgroundTurns) * StepTime();
 }
 
+void LinkQueue::Book(Instant now, uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  Advance(now);
+  static const uint64_t percent = Trial("FILL", 92), slack = Trial("SLACK", 2);
+  const Instant from = std::max({booked_until_, ReadOthers(now_).booked_until, now_ - int(slack) * StepTime()});
+  booked_until_ = std::min(from + TimeAt(BytesPerSecond() / 100 * percent, bytes), now_ + kRestoreTurns * StepTime());
+  Post();
+}
+
 void LinkQueue::NoteRoundTrip(Duration round_trip) {
   const std::lock_guard lock(mutex_);
   round_trip_ = std::min(round_trip, round_trip_.value_or(round_trip));
@@ -206,13 +216,6 @@ uint64_t LinkQueue::bytes_per_s() const {
 }
 
 Duration LinkQueue::TimeToCarry(uint64_t bytes) const { return TimeAt(bytes_per_s(), bytes); }
-
-Duration LinkQueue::RestoreBacklog(Instant now) {
-  const std::lock_guard lock(mutex_);
-  Advance(now);
-  const uint64_t bytes = WaitingBytes() + ReadOthers(kNever).waiting_bytes;
-  return TimeAt(BytesPerSecond(), bytes);
-}
 
 uint64_t LinkQueue::step_bytes() const {
   const std::lock_guard lock(mutex_);

@@ -46,6 +46,7 @@ struct LinkNotice {
   uint64_t waiting_bytes = 0;      // That its waiting restores have yet to ask for.
   // These outlive the rest.
   Instant background_turn_at{};
+  Instant booked_until{};
   Instant measured_at{};
   uint64_t bytes_per_s = 0;
 };
@@ -127,14 +128,14 @@ class LinkQueue {
   explicit LinkQueue(NoticeBoard* board = nullptr, uint64_t bytes_per_s = 0)
       : board_(board), rate_(bytes_per_s) {}
 
+  // These bytes are about to cross the link, with a turn or without.
+  void Book(Instant now, uint64_t bytes);
   // A connection's least round trip. A long one needs more bytes on their way to keep the link full.
   void NoteRoundTrip(Duration round_trip);
 
   // Zero until known.
   uint64_t bytes_per_s() const;
   Duration TimeToCarry(uint64_t bytes) const;
-  // For how long the restores that wait, in any of the server's processes, will keep the link busy.
-  Duration RestoreBacklog(Instant now);
   // A multiple of the checksum's block.
   uint64_t step_bytes() const;
   // How long a turn has.
@@ -155,7 +156,6 @@ class LinkQueue {
   void Advance(Instant now);
   void Changed();
   void Post();
-  uint64_t WaitingBytes() const;
   uint32_t TurnsOf(Priority priority) const;
   uint64_t BytesPerSecond() const { return std::max(rate_.bytes_per_s(), others_bytes_per_s_); }
   uint64_t StepBytes() const;
@@ -175,6 +175,7 @@ class LinkQueue {
   size_t unended_turns_ = 0;
   uint64_t last_id_ = 0;
   Instant background_turn_at_{};
+  Instant booked_until_{};  // When the link will have carried all that it has been given, with some to spare.
   LinkRate rate_;
   uint64_t others_bytes_per_s_ = 0;
   std::optional<Duration> round_trip_;

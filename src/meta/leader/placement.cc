@@ -50,9 +50,6 @@ void Placement::Hear(NodeId id) {
   has_racks_ |= !node.rack.empty();
   member.rack = node.rack.empty() ? ~member.name : HashOf(node.rack);
   member.capacity = std::max(node.capacity_bytes(), 1.0);
-  static const double busy_ms =
-      std::getenv("KVTARN_TRIAL_BUSY_MS") ? atof(std::getenv("KVTARN_TRIAL_BUSY_MS")) : 150;
-  member.busy = node.stats.link().restore_backlog_us() > busy_ms * 1000;
   const uint64_t age_us = node.stats.eviction_age_us();
   member.age = age_us == 0 ? kNeverEvicts : static_cast<double>(age_us) / 1e6;
 }
@@ -222,9 +219,8 @@ NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, siz
   NodeList chosen;
   while (chosen.size() < count) {
     const auto next = std::ranges::min_element(turns, {}, [&](const Turn& turn) {
-      const Member& member = members_[Raw(turn.node)];
-      return std::tuple(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"), member.busy,
-                        member.due);
+      return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"),
+                       members_[Raw(turn.node)].due);
     });
     chosen.push_back(next->node);
     // A little unevenness keeps the order changing, so that no two nodes always hold the same objects.

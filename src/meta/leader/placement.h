@@ -72,9 +72,8 @@ class Placement {
     uint64_t name = 0;  // A hash. Zero unless it is on the ring.
     uint64_t rack = 0;  // Likewise.
     double capacity = 0;
-    double age = 0;     // At which it evicts, in seconds. Infinite while it has room.
-    bool busy = false;  // Its link is taken up by its own server's restores, to which a Put would give way.
-    double due = 0;     // When its next turn is, in bytes for each unit of weight.
+    double age = 0;  // At which it evicts, in seconds. Infinite while it has room.
+    double due = 0;  // When its next turn is, in bytes for each unit of weight.
   };
   // A group's candidates, the best first.
   struct Ranking {
