@@ -37,13 +37,14 @@ struct Watched {
   KnownNode* node;
   Instant started_at;
   Instant advanced_at = started_at;
+  Instant first_bytes_at{};
   uint64_t bytes_moved = 0;
   bool cancelled = false;
 
   void Observe(Instant now, Mover& mover) {
     if (mover.Queued(id)) started_at = advanced_at = now;
     if (const uint64_t moved = mover.BytesMoved(id); moved > bytes_moved) {
-      bytes_moved = moved;
+      if (std::exchange(bytes_moved, moved) == 0) first_bytes_at = now;
       advanced_at = node->advanced_at = now;
     }
   }

@@ -248,6 +248,7 @@ void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result
     source.stored_sum = result.stored_sum;
   }
   Mark(range, 0, Block::kLanded);
+  if (result.status == wire::OK) source.was_left = false;
   if (result.bytes < BytesOf(range)) {
     if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_stripe");
     Mark(range, BlocksIn(result.bytes), Block::kWanted);

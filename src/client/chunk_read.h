@@ -85,7 +85,7 @@ class ChunkRead {
     uint32_t piece;  // The parity's number is k.
     Instant lease_until = {};
     bool listed = true;     // By the latest lookup.
-    bool was_left = false;  // For being late.
+    bool was_left = false;  // For being late, and it has delivered no range since.
     int failures = 0;
     Instant rest_until = Instant::min();
     // What it has sent toward the present sums, and what it says that all its bytes sum to.

@@ -9,7 +9,7 @@ constexpr size_t kStreams = 12;
 constexpr size_t kStreamsAtANode = 3;
 // But the others go only this many Puts further, since sealed copies hold space and are of no use by
 // themselves.
-const size_t kLookahead = Trial("LOOK", 8);
+constexpr size_t kLookahead = 16;
 // Small objects for one node share a transfer, up to these bounds.
 constexpr uint64_t kStreamBytes = 1 << 20;
 constexpr size_t kMaxCopiesPerStream = 128;
@@ -24,7 +24,7 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
               request.keys.empty() ? Key{} : request.keys.back().key, now,
               now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
       started_at_(now),
-      begin_by_(now + (deadline - now) / 100 * int(Trial("BEGIN_BY", 75))) {
+      begin_by_(now + (deadline - now) / 4 * 3) {
   for (size_t i = 0; i < request.keys.size(); ++i) {
     const auto depth = static_cast<uint32_t>(request.position.depth + i);
     puts_.emplace_back(context, request.keys[i], depth, search_.group(), std::move(request.buffers[i]),

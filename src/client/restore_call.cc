@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "client/lookup_call.h"
-#include "peer/trial.h"
 #include "wire/convert.h"
 
 namespace kvtarn::client {
@@ -14,16 +13,19 @@ constexpr uint64_t kLeastRangeBytes = 1 << 20;
 // All of a transfer's requests are sent before any answer is read, so they must fit in the socket's buffer.
 constexpr size_t kMostRangesPerTransfer = 128;
 // Including those that hold no turn, because they are small or late.
-const size_t kMostTransfers = 4 * LinkQueue::kRestoreTurns;
-// A restore spreads its ranges: it gives a node more than a few only if no other has any to send, and a node
-// that is late never. Even then it leaves some turns, with which the next restore fills the link if that node
-// cannot.
-const size_t kFewAtANode = Trial("FEW", 1);
-const size_t kMostAtANode = Trial("MOST", 4);
+constexpr size_t kMostTransfers = 4 * LinkQueue::kRestoreTurns;
+// A restore spreads its ranges: it gives a node a second only if every other with any to send has one, and a
+// node that is late never. It gives one node half of the turns at most, and leaves the rest for the next
+// restore, which fills the link if that node cannot.
+constexpr size_t kMostAtANode = LinkQueue::kRestoreTurns / 2;
+// Waiting is worth it only if much of the time will be left for reading. So a restore that could not begin
+// within this share of its time is shed. Under overload that sheds whole restores as they arrive, and leaves
+// the link to those that will end.
+constexpr double kWaitShare = 0.6;
 // How many chunks it looks through for a node that is free. What is read far ahead may come to nothing.
 constexpr size_t kLookahead = 64;
-// A restore that fits in the link's window delays the others by no more than that, so it passes those that came
-// up to this long before it.
+// A restore that fits in the link's window delays the others by no more than that, so it passes those that
+// came up to this long before it.
 constexpr Duration kShortHeadStart = 1s;
 
 }  // namespace
@@ -182,9 +184,6 @@ Instant RestoreCall::AskForRanges(Instant now) {
     if (!line.waiting) remainder.bytes -= Ask(now, *range, remainder, std::move(turn));
   }
 
-  // Waiting is worth it only if much of the time will be left for reading. Under overload that sheds whole
-  // restores as they arrive, and leaves the link to those that will end.
-  static const double kWaitShare = Trial("WAIT_SHARE", 0.6);
   const Instant begin_by =
       started_at_ + std::chrono::duration_cast<Duration>((deadline() - started_at_) * kWaitShare);
   const bool too_far_back = std::ranges::any_of(lines_, [&](const Line& line) {
@@ -205,13 +204,13 @@ Instant RestoreCall::AskForRanges(Instant now) {
   return wake;
 }
 
-// The earliest range whose node has few of this restore's, or failing that, the one whose node has fewest.
+// The earliest range whose node has none of this restore's, or failing that, the one whose node has fewest.
 std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t end) {
   if (requests_.size() >= kMostTransfers) return std::nullopt;
   // Once it has seen the link at work, it begins no chunk that could not arrive in time.
   std::array<double, 2> bytes_in_time;
   for (size_t i = 0; i < lines_.size(); ++i) {
-    const uint64_t rate = optional_ && arrived_bytes_ > 0 ? lines_[i].place.queue().bytes_per_s() : 0;
+    const uint64_t rate = optional_ && arrived_bytes_ > 0 ? lines_[i].place.queue().recent_bytes_per_s() : 0;
     bytes_in_time[i] = rate == 0 ? INFINITY : static_cast<double>(rate) * ToSeconds(deadline() - now);
   }
 
@@ -230,7 +229,7 @@ std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t e
         continue;
       }
       const size_t requests = RequestsAt(*range.node);
-      if (requests < kFewAtANode) return ChunkRange(i, range);
+      if (requests == 0) return ChunkRange(i, range);
       if (requests >= fewest || (!range.relay && context_.nodes.IsLate(now, *range.node))) continue;
       fewest = requests;
       best.emplace(i, range);
@@ -275,7 +274,6 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
     }
   }
   if (request->bytes < context_.settings.unscheduled_bytes) request->turn.reset();
-  if (request->turn) queue.Book(now, request->bytes);
 
   request->transfer.id = context_.mover.Start(
       std::move(transfer), [this, request](Instant then, const std::vector<PartResult>& results) {
@@ -319,7 +317,11 @@ void RestoreCall::Watch(Instant now, Request& request) {
   if (request.relayed || !(stopped || elapsed > lapse)) return;
   request.late = true;
   node.late_at = now;
-  if (!request.from_ssd && node.reported_at < now - timing().node_heartbeat) {
+  // A wait in the node's line, or for its disk, says that it is busy. Only a trickle says that it is slow.
+  const Duration flowing = transfer.bytes_moved > 0 ? now - transfer.first_bytes_at : 0s;
+  const bool trickles = flowing > lapse / 4 &&
+                        ToSeconds(flowing) * static_cast<double>(request.bytes) > ToSeconds(lapse) * moved;
+  if (trickles && !request.from_ssd && node.reported_at < now - timing().node_heartbeat) {
     node.reported_at = now;
     context_.questions.ReportSlow(node.address);
   }

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "net/handshake.h"
 #include "net/rejections.h"
-#include "peer/trial.h"
 #include "wire/frame.h"
 
 namespace kvtarn::node {
@@ -114,7 +113,6 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
       slice.status = co_await AwaitTurn(request, began);
       if (slice.status == wire::BROKEN) co_return false;
       if (slice.status != wire::OK) break;
-      if (sending_->has_turn()) sending_->Announce(request.length());
       if (slice.lendable && MayLend(request.length())) {
         co_return co_await Lend(std::move(reading), std::move(slice), request.background() ? kNever : began);
       }
@@ -143,8 +141,6 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
 // The requests of one transfer share a turn, which their receipt ends. A relay takes none: its bytes leave as
 // they come.
 net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began) {
-  static const bool unordered = Trial("NO_SENDER_ORDER", 0);
-  if (unordered) co_return wire::OK;
   if (sending_->has_turn() || request.relay() || request.length() < kUnscheduledBytes) co_return wire::OK;
   const bool sent = co_await Flush();
   if (!sent) co_return wire::BROKEN;
@@ -279,7 +275,6 @@ net::Task<bool> Connection::ReceiveInSteps(Pieces space, PayloadSummer& summer, 
     if (offset > 0) sound = co_await AwaitTurn(pace, Now() + kLongestWait, progress);
     if (!sound || !pace.has_turn()) co_return false;
     const uint64_t bytes = pace.StepOf(size_bytes - offset);
-    pace.Announce(bytes);
     sound = co_await Answer(wire::SEND, bytes);
     if (sound) sound = co_await ReceivePayload(*stream_, Slice(space, offset, bytes), summer, progress, pace);
     offset += bytes;

@@ -7,6 +7,10 @@
 namespace kvtarn {
 namespace {
 
+// A step that a node has asked for goes without a turn after this long. The node has set space aside, and
+// would take a longer silence for a dead writer (Timing::write_stall).
+constexpr Duration kLongestHoldUp = 500ms;
+
 net::Task<bool> AwaitTurn(Exchange& exchange, Pace& pace, Instant until) {
   exchange.awaits_turn = true;
   const bool has_turn = co_await pace.NextTurn(until);
@@ -101,7 +105,6 @@ net::Task<bool> ReadInSteps(Exchange& exchange, Pace& pace) {
     sound = co_await AwaitTurn(exchange, pace, kNever);
     if (!sound) break;
     const uint64_t bytes = pace.StepOf(incoming.left());
-    pace.Announce(bytes);
     wire::NodeMessage frame;
     wire::Read& request = *frame.mutable_read() = whole;
     request.set_offset(whole.offset() + incoming.arrived());
@@ -205,8 +208,8 @@ net::Task<bool> WriteInSteps(Exchange& exchange, Pace& pace) {
   wire::Write& request = *frame.mutable_write() = transfer.writes.front().request;
   request.set_in_steps(true);
   request.set_waited_us(ToMicros(Now() - transfer.began_at));
-  static const int share = Trial("PATIENCE_SHARE", 1);
-  request.set_patience_us(ToMicros((transfer.begin_by - Now()) / share));
+  // Half, which leaves time to try another node.
+  request.set_patience_us(ToMicros((transfer.begin_by - Now()) / 2));
   stream.QueueFrame(frame);
 
   Outgoing outgoing(exchange, 0);
@@ -220,8 +223,8 @@ net::Task<bool> WriteInSteps(Exchange& exchange, Pace& pace) {
       exchange.told_to_wait = true;
     } else if (answer.status() == wire::SEND) {
       sound = answer.step_bytes() > 0 && answer.step_bytes() <= outgoing.left();
-      if (sound && !pace.has_unused_turn()) sound = co_await AwaitTurn(exchange, pace, kNever);
-      if (sound) pace.Announce(answer.step_bytes());
+      if (sound && !pace.has_unused_turn()) co_await AwaitTurn(exchange, pace, Now() + kLongestHoldUp);
+      if (!pace.has_turn()) pace.EndTurn();
       if (sound) sound = co_await outgoing.Send(answer.step_bytes(), pace);
     } else {
       sound = answer.status() != wire::OK || outgoing.left() == 0;

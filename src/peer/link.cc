@@ -28,9 +28,7 @@ Link::Link(uint64_t cap_bytes_per_s)
     : queues_{LinkQueue(cap_bytes_per_s == 0 ? &inbound_file_ : nullptr, cap_bytes_per_s),
               LinkQueue(cap_bytes_per_s == 0 ? &outbound_file_ : nullptr, cap_bytes_per_s), LinkQueue()},
       inbound_cap_(cap_bytes_per_s),
-      outbound_cap_(cap_bytes_per_s) {
-  queues_.outbound.trial_turns = Trial("SENDER_TURNS", LinkQueue::kRestoreTurns);
-}
+      outbound_cap_(cap_bytes_per_s) {}
 
 bool Link::NoteConnection(const net::Stream& stream) {
   if (net::PeerIsThisHost(stream.socket())) return true;

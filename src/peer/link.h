@@ -4,7 +4,6 @@
 
 #include <atomic>
 
-#include "net/clock.h"
 #include "net/signal.h"
 #include "net/stream.h"
 #include "peer/link_file.h"
@@ -73,7 +72,6 @@ class Pace {
   // How many of these bytes to move in this turn: a step, or all if they would leave only a sliver.
   uint64_t StepOf(uint64_t bytes) const;
 
-  void Announce(uint64_t bytes) { path_.queue.Book(Now(), bytes); }
   // The most to move before letting the thread's other connections run.
   uint64_t slice_bytes() const;
   // Counts bytes that are about to be sent, or have just been received. Returns how long the cap says to

@@ -13,7 +13,7 @@ namespace kvtarn {
 namespace {
 
 constexpr size_t kSlots = 256;
-static_assert(std::is_trivially_copyable_v<LinkNotice> && sizeof(LinkNotice) == 80,
+static_assert(std::is_trivially_copyable_v<LinkNotice> && sizeof(LinkNotice) == 72,
               "other versions read these bytes: a new layout needs a new name for the file");
 
 net::Fd OpenOrCreate(const std::string& path) {

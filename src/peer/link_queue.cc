@@ -5,14 +5,13 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
-#include "peer/trial.h"
 
 namespace kvtarn {
 namespace {
 
 // All the restores' turns together take the link this long, and two round trips. That bounds the queue that a
 // lookup's answer can meet in the network, and is how late a source can be without leaving the link idle.
-const Duration kWindow = FromMicros(Trial("WINDOW_US", 16000));
+constexpr Duration kWindow = 16ms;
 constexpr uint64_t kLargestStepBlocks = 64;
 constexpr Duration kLongestStep = 50ms;
 // Until the link has been measured: 10 Gbit/s.
@@ -23,8 +22,8 @@ constexpr int kLateness = 3;
 constexpr Duration kHeadStart = 48h;
 // Once background work is this old, it gets one step in so many, however busy the link is. Most bursts of
 // restores have passed by then, and have had the whole link.
-const Duration kBackgroundPatience = FromMicros(Trial("PATIENCE_MS", 1000) * 1000);
-const int kStepsPerBackgroundTurn = Trial("FLOOR", 10);
+constexpr Duration kBackgroundPatience = 1s;
+constexpr int kStepsPerBackgroundTurn = 10;
 
 Duration TimeAt(uint64_t bytes_per_s, uint64_t bytes) {
   return bytes_per_s == 0 ? Duration::zero()
@@ -95,7 +94,7 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
     place.retry_at_ = now_ + (first_here ? StepTime() : Lapse(Priority::kRestore));
     uint64_t bytes = others.waiting_bytes;
     for (auto it = line.begin(); it->second != &place; ++it) bytes += it->second->wanted_bytes_;
-    place.time_ahead_ = TimeAt(BytesPerSecond(), bytes);
+    place.time_ahead_ = TimeAt(RecentBytesPerSecond(), bytes);
   }
   if (first_here) Post();
   return turn;
@@ -103,17 +102,11 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
 
 bool LinkQueue::HasRoom(const Place& place, const LinkNotice& others) const {
   const auto open = [&](Priority kind) { return TurnsOf(kind) + others.traffic[Index(kind)].turns; };
-  if (place.priority_ == Priority::kRestore) return open(Priority::kRestore) < trial_turns;
+  if (place.priority_ == Priority::kRestore) return open(Priority::kRestore) < kRestoreTurns;
   const Instant last_turn_at = std::max(background_turn_at_, others.background_turn_at);
   const bool owed = place.time_ <= now_ - kBackgroundPatience &&
                     now_ - last_turn_at >= kStepsPerBackgroundTurn * StepTime();
-  static const uint32_t shared = Trial("SHARED", 4), local = Trial("LOCAL_SHARED", 4), bg = Trial("BG", 4),
-                        local_bg = Trial("LOCAL_BG", 4);
-  static const uint32_t most = Trial("SPARE_TURNS", 8);
-  const bool spare = BytesPerSecond() > 0 && std::max(booked_until_, others.booked_until) < now_;
-  if (spare && open(Priority::kBackground) < most) return true;
-  return open(Priority::kBackground) < (board_ ? bg : local_bg) &&
-         (owed || open(Priority::kBackground) + open(Priority::kRestore) < (board_ ? shared : local));
+  return open(Priority::kBackground) + (owed ? 0 : open(Priority::kRestore)) < kBackgroundTurns;
 }
 
 // The sum of the other processes' notices. It counts only those waiting bytes that may be due before `due`.
@@ -127,8 +120,6 @@ LinkNotice LinkQueue::ReadOthers(Instant due) {
       sum.bytes_per_s = std::max(sum.bytes_per_s, std::min<uint64_t>(notice.bytes_per_s, 1ULL << 40));
     if (notice.background_turn_at < now_ + kLongestStep)
       sum.background_turn_at = std::max(sum.background_turn_at, notice.background_turn_at);
-    if (notice.booked_until < now_ + kRestoreTurns * kLongestStep)
-      sum.booked_until = std::max(sum.booked_until, notice.booked_until);
     if (notice.expires <= now_ || notice.expires > latest) continue;
     for (size_t i = 0; i < sum.traffic.size(); ++i) {
       sum.traffic[i].turns += std::min(notice.traffic[i].turns, kRestoreTurns);
@@ -163,7 +154,6 @@ void LinkQueue::Post() {
   if (board_ == nullptr) return;
   LinkNotice notice{.expires = now_ + Lapse(Priority::kRestore),
                     .background_turn_at = background_turn_at_,
-                    .booked_until = booked_until_,
                     .measured_at = rate_.measured_at(),
                     .bytes_per_s = rate_.bytes_per_s()};
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
@@ -186,6 +176,10 @@ Duration LinkQueue::StepTime() const {
   return std::min(std::max(share, one_block), kLongestStep);
 }
 
+uint64_t LinkQueue::RecentBytesPerSecond() const {
+  return std::max(rate_.IsRecent(now_) ? rate_.bytes_per_s() : 0, others_bytes_per_s_);
+}
+
 uint64_t LinkQueue::StepBytes() const {
   const uint64_t rate = BytesPerSecond() == 0 ? kAssumedBytesPerSecond : BytesPerSecond();
   const auto blocks = std::llround(static_cast<double>(rate) * ToSeconds(StepTime()) / BlockBytes());
@@ -196,15 +190,6 @@ Duration LinkQueue::Lapse(Priority priority) const {
   return kLateness * (priority == Priority::kRestore ? kRestoreTurns : kBackgroundTurns) * StepTime();
 }
 
-void LinkQueue::Book(Instant now, uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
-  Advance(now);
-  static const uint64_t percent = Trial("FILL", 92), slack = Trial("SLACK", 2);
-  const Instant from = std::max({booked_until_, ReadOthers(now_).booked_until, now_ - int(slack) * StepTime()});
-  booked_until_ = std::min(from + TimeAt(BytesPerSecond() / 100 * percent, bytes), now_ + kRestoreTurns * StepTime());
-  Post();
-}
-
 void LinkQueue::NoteRoundTrip(Duration round_trip) {
   const std::lock_guard lock(mutex_);
   round_trip_ = std::min(round_trip, round_trip_.value_or(round_trip));
@@ -213,6 +198,11 @@ void LinkQueue::NoteRoundTrip(Duration round_trip) {
 uint64_t LinkQueue::bytes_per_s() const {
   const std::lock_guard lock(mutex_);
   return BytesPerSecond();
+}
+
+uint64_t LinkQueue::recent_bytes_per_s() const {
+  const std::lock_guard lock(mutex_);
+  return RecentBytesPerSecond();
 }
 
 Duration LinkQueue::TimeToCarry(uint64_t bytes) const { return TimeAt(bytes_per_s(), bytes); }

@@ -2,7 +2,7 @@
 //
 // TCP shares a link evenly. When three restores arrive together, all three then end when the last would have,
 // and whatever else crosses the link waits behind their packets. So bytes move in *turns*. A turn is one
-// *step* of bytes, which the link carries in under a millisecond, and only a few turns are open at a time:
+// *step* of bytes, which the link carries in a few milliseconds, and only a few turns are open at a time:
 // enough to keep the link full though some peers are slow to start, and too few to build a long queue in the
 // network. Whoever is due first gets the next one.
 //
@@ -24,7 +24,6 @@
 
 #include "base/time.h"
 #include "peer/link_rate.h"
-#include "peer/trial.h"
 
 namespace kvtarn {
 
@@ -46,7 +45,6 @@ struct LinkNotice {
   uint64_t waiting_bytes = 0;      // That its waiting restores have yet to ask for.
   // These outlive the rest.
   Instant background_turn_at{};
-  Instant booked_until{};
   Instant measured_at{};
   uint64_t bytes_per_s = 0;
 };
@@ -63,9 +61,10 @@ class NoticeBoard {
 // Thread-safe. It must outlive its places and turns.
 class LinkQueue {
  public:
-  static inline const uint32_t kRestoreTurns = Trial("TURNS", 8);
-  // Background work begins a turn only while fewer than this many are open, of either priority.
-  static constexpr uint32_t kBackgroundTurns = 4;
+  static constexpr uint32_t kRestoreTurns = 8;
+  // Background work begins a turn only while fewer than this many are open, of either priority. With
+  // more, restores wait longer; with fewer, links idle while Puts are refused (journal/one-order.md).
+  static constexpr uint32_t kBackgroundTurns = 6;
 
   class Turn {
    public:
@@ -128,13 +127,14 @@ class LinkQueue {
   explicit LinkQueue(NoticeBoard* board = nullptr, uint64_t bytes_per_s = 0)
       : board_(board), rate_(bytes_per_s) {}
 
-  // These bytes are about to cross the link, with a turn or without.
-  void Book(Instant now, uint64_t bytes);
   // A connection's least round trip. A long one needs more bytes on their way to keep the link full.
   void NoteRoundTrip(Duration round_trip);
 
   // Zero until known.
   uint64_t bytes_per_s() const;
+  // Also zero if it has not been measured lately. Work is refused only on the strength of this, or one bad
+  // measurement could refuse all the work that would correct it.
+  uint64_t recent_bytes_per_s() const;
   Duration TimeToCarry(uint64_t bytes) const;
   // A multiple of the checksum's block.
   uint64_t step_bytes() const;
@@ -158,16 +158,12 @@ class LinkQueue {
   void Post();
   uint32_t TurnsOf(Priority priority) const;
   uint64_t BytesPerSecond() const { return std::max(rate_.bytes_per_s(), others_bytes_per_s_); }
+  uint64_t RecentBytesPerSecond() const;
   uint64_t StepBytes() const;
   Duration StepTime() const;
   Duration Lapse(Priority priority) const;
 
   NoticeBoard* const board_;
-
- public:
-  uint32_t trial_turns = kRestoreTurns;
-
- private:
   mutable std::mutex mutex_;
   Instant now_{};
   std::array<Line, 2> lines_;    // By priority.
@@ -175,7 +171,6 @@ class LinkQueue {
   size_t unended_turns_ = 0;
   uint64_t last_id_ = 0;
   Instant background_turn_at_{};
-  Instant booked_until_{};  // When the link will have carried all that it has been given, with some to spare.
   LinkRate rate_;
   uint64_t others_bytes_per_s_ = 0;
   std::optional<Duration> round_trip_;

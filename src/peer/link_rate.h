@@ -37,6 +37,7 @@ class LinkRate {
 
   // Zero until known.
   uint64_t bytes_per_s() const { return std::max(best_, earlier_best_); }
+  bool IsRecent(Instant now) const { return measured_at_ == Instant{} || measured_at_ > now - kMemory; }
   Instant measured_at() const { return measured_at_; }
 
  private:

@@ -4,7 +4,6 @@
 
 #include "base/stream_copy.h"
 #include "net/clock.h"
-#include "peer/trial.h"
 
 namespace kvtarn {
 namespace {
@@ -16,8 +15,6 @@ constexpr uint64_t kSliceBytes = 2 * kBlockBytes;
 // receiver sleeps for as much as has been coming in a few milliseconds. It cannot simply sleep for a fixed
 // amount: whoever watches a slow transfer would take that for a stall.
 uint64_t WorthWakingFor(uint64_t arrived_bytes, Duration elapsed) {
-  static const bool off = Trial("NO_LOWAT", 0);
-  if (off) return 0;
   constexpr Duration kNap = 8ms;
   return std::bit_floor(
       std::min(kSliceBytes, arrived_bytes * ToMicros(kNap) / ToMicros(std::max(elapsed, kNap))));

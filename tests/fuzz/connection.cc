@@ -37,6 +37,7 @@ std::string Requests(FuzzedDataProvider& input) {
       if (sizes[replica] == 0) sizes[replica] = payload.size();
       ToWire(ObjectOf(replica, payload.size()), frame.mutable_write()->mutable_object());
       frame.mutable_write()->mutable_target()->set_replica(replica);
+      frame.mutable_write()->set_in_steps(kind >= 7);
       Say(frame, input, talk);
       talk += payload;
       ToWire(SumOf(payload), frame.mutable_write_end()->mutable_payload_sum());
@@ -64,6 +65,20 @@ void Judge(std::string_view requests, std::string_view answers) {
     while (request.has_receipt());
     if (request.has_write()) {
       const wire::Write& write = request.write();
+      if (write.in_steps()) {
+        uint64_t asked_bytes = 0;
+        while (answer.write_answer().status() == wire::SEND || answer.write_answer().status() == wire::WAIT) {
+          asked_bytes += answer.write_answer().step_bytes();
+          KVTARN_CHECK(asked_bytes <= PieceBytesOf(write.object()));
+          if (!Take(answers, answer)) return;
+        }
+        if (asked_bytes == 0) {
+          // It was refused unread, so the node takes the payload for requests.
+          KVTARN_CHECK(answer.write_answer().status() != wire::OK);
+          return;
+        }
+        KVTARN_CHECK(asked_bytes == PieceBytesOf(write.object()));
+      }
       const std::string_view payload = Take(requests, PieceBytesOf(write.object()));
       wire::NodeMessage end;
       KVTARN_CHECK(Take(requests, end) && end.has_write_end() && answer.has_write_answer());
