@@ -80,7 +80,7 @@ def replay(options: argparse.Namespace) -> None:
             for pid in (int(file.read_text()) for file in Path(name).glob("*.pid")):
                 if arguments_of(pid)[1:2] == ["node"]:
                     os.kill(pid, signal.SIGKILL)
-    kept = (*KEPT_FIGURES, "misses_of_saved_data", "harness")
+    kept = (*KEPT_FIGURES, "cpu_s_per_gb", "harness")
     print(json.dumps(result | {figure: report[figure] for figure in kept if figure in report}), flush=True)
 
 
