@@ -71,6 +71,11 @@ def start_pool(make_pool, release: Release) -> Pool:
     return pool
 
 
+def use_what_is_new(pool: Pool) -> None:
+    """So that messages and settings which the last release does not know are about during the rollback."""
+    NEW.run("quota", "tenant/*", "100GiB", "--dir", pool.dir)
+
+
 @pytest.mark.parametrize(
     ("order", "start"),
     [("metadata first", "old"), ("nodes first", "old"), ("shuffled", "old"), ("shuffled", "new")],
@@ -81,6 +86,8 @@ def test_an_upgrade_and_a_rollback_fail_no_call(make_pool, tmp_path, order, star
     names = pool.names("meta") + pool.names("node")
     with engines_of_both_releases(pool, tmp_path) as engines:
         for release in (second, first):
+            if release is OLD:
+                use_what_is_new(pool)
             shuffled = random.sample(names, len(names))
             for name in {"metadata first": names, "nodes first": names[::-1], "shuffled": shuffled}[order]:
                 for engine in engines:
