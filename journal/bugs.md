@@ -243,8 +243,14 @@ No test has ever seen a client return a wrong byte.
   `kvtarn bench fanout` on real links with fan-out off. *Missed by* every run under `--max-rate`, which loses no heartbeats.
 - **The last metadata server to come out of a jam was deposed as slow,** though all had been as late. *Found by*
   `tools/measure-congestion`. *Missed by* the unit test, whose delays never ended, and the simulator, which allows any failover.
-- **Open: metadata servers still depose each other on links that lose many packets,** or whose round trips pass a second
-  ([busy-is-not-dead.md](busy-is-not-dead.md)). *Found by* `tools/measure-congestion`, and on real links.
+- **Metadata servers deposed each other at 1% packet loss,** because a heartbeat waited behind TCP's retransmissions; and once in
+  ten minutes behind full links, because a peer whose echo had yet to come counted as prompt
+  ([busy-is-not-dead.md](busy-is-not-dead.md#spare-connections)). *Found by* `tools/measure-congestion`, and on real links. *Missed by*
+  the simulator, in which a lost message holds up no other. **Open:** round trips of over 900 ms still depose a server.
+- **A caller could take a detour round a healthy server,** which it had sent only heartbeats and never pinged. And a node that rightly
+  took one waited for its next heartbeat, and on a busy machine was called absent. *Found by* a scenario and by the fault suite.
+- **A flood of strangers could briefly use up a server's descriptors.** Those that it hung up on were closed by a busy thread, later.
+  *Found by* `test_strangers.py` on a loaded machine.
 - **Past their capacity the metadata servers answered 2% of their load,** and went on working through repeats after it had ended.
   See [metadata-speed.md](metadata-speed.md). *Found by* an audit of `kvtarn bench meta --ramp` that did not end. *Missed by* the
   simulator, whose servers take no time.

@@ -58,22 +58,25 @@ class Admission::Impl {
     const std::lock_guard lock(mutex_);
     Source& source = sources_.try_emplace(host, asio::make_strand(io_)).first->second;
     source.handshakes[++last_id_] = {stream, Now() + kHandshakeTimeout};
+    // If it is this one that goes, its descriptor is closed here and now. Left to a strand that is busy, such
+    // descriptors would pile up for as long as connections kept coming.
+    if (++in_progress_ > most_in_progress_ && DropOne() == last_id_) return;
     // Posted, because Spawn might begin it on the spot, under the mutex.
     asio::post(source.strand, [this, strand = source.strand, host, id = last_id_, stream] {
       Spawn(strand, Greet(host, id, stream));
     });
-    if (++in_progress_ > most_in_progress_) DropOne();
   }
 
   // The source with the most pays. It loses its newest, on which no work has been spent, so that a whole
-  // fleet which connects at once gets in by turns.
-  void DropOne() {
+  // fleet which connects at once gets in by turns. Returns that one's id.
+  uint64_t DropOne() {
     const auto fullest = std::ranges::max_element(
         sources_, {}, [](const auto& entry) { return entry.second.handshakes.size(); });
     KVTARN_LOG(kWarn, "too many handshakes at once; hanging up on one", {"from", fullest->first});
-    const auto& [id, handshake] = *fullest->second.handshakes.rbegin();
+    const auto [id, handshake] = *fullest->second.handshakes.rbegin();
     handshake.stream->Abort();
     Forget(fullest->first, id);
+    return id;
   }
 
   // Under the mutex.
