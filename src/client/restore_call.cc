@@ -21,7 +21,7 @@ constexpr size_t kMostAtANode = LinkQueue::kRestoreTurns / 2;
 // Waiting is worth it only if much of the time will be left for reading. So a restore that could not begin
 // within this share of its time is shed. Under overload that sheds whole restores as they arrive, and leaves
 // the link to those that will end.
-constexpr double kWaitShare = 0.6;
+constexpr double kWaitShare = 0.55;
 // How many chunks it looks through for a node that is free. What is read far ahead may come to nothing.
 constexpr size_t kLookahead = 64;
 // A restore that fits in the link's window delays the others by no more than that, so it passes those that
@@ -168,10 +168,13 @@ RestoreCall::Remainder RestoreCall::Measure() const {
 
 Instant RestoreCall::AskForRanges(Instant now) {
   Remainder remainder = Measure();
-  if (arrived_bytes_ == 0 && requests_.empty()) {
+  if (remainder.end > sized_chunks_) {
+    // Its size comes to be known a metadata server at a time.
+    sized_chunks_ = remainder.end;
     const LinkQueue& queue = lines_[0].place.queue();
-    const bool is_short = remainder.bytes <= LinkQueue::kRestoreTurns * queue.step_bytes();
-    due_ = started_at_ + queue.TimeToCarry(remainder.bytes) - (is_short ? kShortHeadStart : 0s);
+    const uint64_t bytes = asked_bytes_ + remainder.bytes;
+    const bool is_short = bytes <= LinkQueue::kRestoreTurns * queue.step_bytes();
+    due_ = started_at_ + queue.TimeToCarry(bytes) - (is_short ? kShortHeadStart : 0s);
   }
   for (Line& line : lines_) line.waiting = false;
   out_of_time_ = false;
@@ -184,10 +187,8 @@ Instant RestoreCall::AskForRanges(Instant now) {
     if (!line.waiting) remainder.bytes -= Ask(now, *range, remainder, std::move(turn));
   }
 
-  const Instant begin_by =
-      started_at_ + std::chrono::duration_cast<Duration>((deadline() - started_at_) * kWaitShare);
   const bool too_far_back = std::ranges::any_of(lines_, [&](const Line& line) {
-    return line.waiting && !line.place.has_had_turn() && now + line.place.time_ahead() > begin_by;
+    return line.waiting && !line.place.has_had_turn() && now + line.place.time_ahead() > BeginBy();
   });
   const bool waiting = std::ranges::any_of(lines_, &Line::waiting);
   const bool shed = too_far_back || (out_of_time_ && !waiting && requests_.empty());
@@ -238,6 +239,10 @@ std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t e
   return best;
 }
 
+Instant RestoreCall::BeginBy() const {
+  return started_at_ + std::chrono::duration_cast<Duration>((deadline() - started_at_) * kWaitShare);
+}
+
 size_t RestoreCall::RequestsAt(const KnownNode& node) const {
   return std::ranges::count(requests_, &node, [](const Request& request) { return request.transfer.node; });
 }
@@ -258,7 +263,7 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
     part.request.set_optional(optional_);
     part.request.set_waited_us(ToMicros(now - started_at_));
     part.request.set_due_us(std::chrono::duration_cast<std::chrono::microseconds>(due_ - now).count());
-    part.request.set_patience_us(ToMicros((deadline() - now) / (arrived_bytes_ == 0 ? 2 : 1)));
+    part.request.set_patience_us(ToMicros(std::max(arrived_bytes_ == 0 ? BeginBy() : deadline(), now) - now));
     request->bytes += part.request.length();
     request->relayed |= range.relay;
     request->from_ssd |= range.on_ssd;
@@ -274,6 +279,7 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
     }
   }
   if (request->bytes < context_.settings.unscheduled_bytes) request->turn.reset();
+  asked_bytes_ += request->bytes;
 
   request->transfer.id = context_.mover.Start(
       std::move(transfer), [this, request](Instant then, const std::vector<PartResult>& results) {
@@ -342,7 +348,8 @@ void RestoreCall::Finish(Instant now, std::list<Request>::iterator request,
   uint64_t bytes = 0;
   for (size_t i = 0; i < results.size(); ++i) {
     const auto& [chunk, range] = request->ranges[i];
-    chunks_[chunk].read.Finish(now, range, results[i], transfer.cancelled && !request->relay_stalled);
+    const bool cancelled = transfer.cancelled && !request->relay_stalled;
+    chunks_[chunk].read.Finish(now, range, results[i], cancelled);
     bytes += results[i].bytes;
   }
   arrived_bytes_ += bytes;

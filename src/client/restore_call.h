@@ -64,6 +64,8 @@ class RestoreCall final : public Call {
   Instant AskForRanges(Instant now);
   Remainder Measure() const;
   std::optional<ChunkRange> Choose(Instant now, size_t end);
+  // Holds for its wait here and at the nodes together.
+  Instant BeginBy() const;
   size_t RequestsAt(const KnownNode& node) const;
   Line& LineFor(const KnownNode& node) { return lines_[node.same_host]; }
   uint64_t Ask(Instant now, ChunkRange first, const Remainder& remainder,
@@ -86,6 +88,8 @@ class RestoreCall final : public Call {
   Instant due_;  // Its place in every queue, here and at the nodes.
   std::array<Line, 2> lines_;
   std::list<Request> requests_;
+  size_t sized_chunks_ = 0;  // On how many `due_` is based.
+  uint64_t asked_bytes_ = 0;
   uint64_t arrived_bytes_ = 0;
   bool out_of_time_ = false;  // The next chunk could not arrive before the deadline.
 };
