@@ -64,6 +64,7 @@ net::Task<bool> Pace::NextTurn(Instant until) {
     if (std::optional<LinkQueue::Turn> turn = place_.Take(now)) {
       turn_.emplace(*std::move(turn));
       moved_bytes_ = 0;
+      step_bytes_ = path_.queue.step_bytes();
       place_.Leave(now);
       co_return true;
     }
@@ -92,6 +93,7 @@ uint64_t Pace::slice_bytes() const {
 
 Duration Pace::Book(uint64_t bytes) {
   moved_bytes_ += bytes;
+  if (turn_ && moved_bytes_ / step_bytes_ != (moved_bytes_ - bytes) / step_bytes_) turn_->Renew(Now());
   return path_.cap != nullptr ? path_.cap->Book(Now(), bytes) : Duration::zero();
 }
 

@@ -85,7 +85,9 @@ class Pace {
   LinkQueue::Place place_;
   Instant place_time_{};
   std::optional<LinkQueue::Turn> turn_;
-  uint64_t moved_bytes_ = 0;  // In this turn.
+  // Of this turn.
+  uint64_t step_bytes_ = 0;
+  uint64_t moved_bytes_ = 0;
 };
 
 }  // namespace kvtarn

@@ -45,6 +45,14 @@ void LinkQueue::Turn::End(Instant now, uint64_t bytes) {
   queue.Changed();
 }
 
+void LinkQueue::Turn::Renew(Instant now) {
+  const std::lock_guard lock(queue_->mutex_);
+  queue_->Advance(now);
+  for (OpenTurn& turn : queue_->turns_) {
+    if (turn.id == id_) turn.lapses_at = queue_->now_ + queue_->Lapse(turn.priority);
+  }
+}
+
 void LinkQueue::Place::Join(Instant now, Instant time, uint64_t wanted_bytes) {
   const std::lock_guard lock(queue_.mutex_);
   queue_.Advance(now);

@@ -72,6 +72,8 @@ class LinkQueue {
     Turn& operator=(Turn&&) = delete;
     ~Turn() { End(Instant::min(), 0); }
 
+    // It has moved a step's worth, and has more to move: a peer with a faster link asks for more at a time.
+    void Renew(Instant now);
     // `bytes` have arrived at the far end. That is how the link's rate comes to be known.
     void End(Instant now, uint64_t bytes);
 
