@@ -53,3 +53,46 @@ the Clear. A test deletes the saved names, restarts every server, and reads both
 
 The first draft let a narrow token use a namespace whose name ended in `*`. Servers took that for a pattern and did not record it, so its
 objects would have been outside every count and every Clear of the tenant. Such a connection can now touch no key.
+
+## Quotas
+
+A tenant's keys hash to every shard, so its usage is spread over all the metadata servers, and a Put must not wait for them to add it
+up. Only the last option of each table was built. The figures against the others are arithmetic.
+
+**Who holds the count.**
+
+| Option | Why not, or what it costs |
+|---|---|
+| A counter in etcd, or on one server. | A round trip more for every Put, and one more thing to fail over. |
+| Each node holds a tenant to its share of that node. | Nodes know no names, and a prompt stays on few nodes. A quota of 256 GiB on 1,800 nodes is less than one prompt for each. |
+| Each shard gets a 64th of the limit. | A quota of 256 MiB leaves a shard 4 MiB, which is less than one chunk with its parity. |
+| Each server gets its shards' share, and tells nobody. | Hashing is uneven. Of 50 objects a server has 17, give or take 3, so a tenant would be evicted while a fifth under its limit. |
+| **Each server counts its own, and reports changes every 10 ms.** | A new message, and a tenant is over its limit for some hundredths of a second. |
+
+The danger in reports is a failover. The heir counts a shard's objects at once, while the old leader's last report still includes
+them. With three servers that is a third too much, for which a tenant at its limit would lose a quarter of its cache. So a report names
+its shards, and counts only while the record gives them all to its sender. The deliberate bug `quota_counts_a_shard_twice` leaves that
+out, and the simulator catches it within 100 seeds. An early design also scaled the limit down to the shards that were accounted for.
+That was dropped, since it could evict a tenant that was under its limit.
+
+**Who evicts.** If the server with the coldest object always evicts, the order is exact, but only about a hundred objects go in a second,
+since each turn costs a report. If the server that took the Put evicts, any rate is met, but a server that happens to hold little evicts
+what is newest. So the first rule settles the last two objects of an excess, and beyond that every server evicts down to its share.
+In the simulator, a tenant that writes 450 objects under a limit of 30 ends with exactly the last 30.
+
+**Which object is the coldest.** The index had no order, because nodes choose what to evict.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Sample records, as Redis does. | With 1,000 tenants, 999 samples in 1,000 are somebody else's. |
+| A list through the records, moved at every lookup. | A record's 128 bytes are full, and every lookup would miss the processor's cache twice more. |
+| **A sorted set for each quota, corrected only at its head.** | About 30 bytes for each object, on its leader alone. A new leader must walk its shards to fill it. |
+
+**Leases.** A lookup promises that its object stays for the lease, so a tenant that looks up all it writes has nothing to evict. Dropping
+such objects from the index would break that promise and free no space, since nodes keep them until the lease ends. So that tenant's
+Puts wait. It is the one case in which a quota holds up a Put.
+
+**What went wrong.** Once a tenant's fan-out copies had taken their half of its quota, every lookup of a hot object searched all the
+nodes for one that might take another. That was a third of the deciding thread's time in `kvtarn bench meta`, and is now one check before
+the search. Eviction after a cut in a limit first ran at a fixed pace, whatever else the server had to do. It is now background work,
+except for two evictions for each object that is stored.
