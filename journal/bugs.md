@@ -414,3 +414,6 @@ test is still as strict.
   piece there was then published, and the node was no longer there to confirm it. The node now takes no more Puts, and waits for the
   verdicts on those that it has. *Found by* the upgrade test, once in 144 restarts. *Missed by* the test of rolling restarts,
   which asked only that restores succeed.
+- **After a restart, a node's whole SSD seemed to have just been used.** The catalogue holds no times. So the node forgot which replicas
+  had been read, and reported an eviction age near zero, which placement takes for a crowded node. The memory image now carries each SSD
+  replica's standing; after a crash it is still lost. *Found by* a rolling restart that cost the replay about two points of hit rate.

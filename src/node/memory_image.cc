@@ -289,6 +289,13 @@ void MemoryImage::Save(const std::string& node, KeptMemory kept, std::span<std::
     results[index] = SavePart(PartPath(folder_, index), memory, part, extents);
   });
 
+  for (const auto& [id, standing] : kept.on_ssd) {
+    ImageTable::Standing& stored = *table.add_on_ssd();
+    stored.set_id(Raw(id));
+    stored.set_idle_us(ToMicros(standing.idle));
+    stored.set_rank_us(ToMicros(standing.rank));
+    stored.set_merit(standing.merit);
+  }
   table.set_origin(Origin(node));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
@@ -317,7 +324,13 @@ KeptMemory MemoryImage::Load(const std::string& node, std::span<std::byte> memor
   }
 
   KeptMemory kept;
-  if (table.ok()) kept = {PoolId{table->pool()}, LoadReplicas(folder_, *table, memory, granule_bytes)};
+  if (table.ok()) {
+    kept = {PoolId{table->pool()}, LoadReplicas(folder_, *table, memory, granule_bytes)};
+    for (const ImageTable::Standing& stored : table->on_ssd()) {
+      kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
+                                             static_cast<uint8_t>(stored.merit())};
+    }
+  }
   Delete();
   if (table.ok()) {
     KVTARN_LOG(kInfo, "memory is back from before the restart", {"replicas", kept.replicas.size()},

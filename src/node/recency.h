@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 
@@ -10,13 +11,24 @@
 
 namespace kvtarn::node {
 
+// A replica's place in the order, in a form that outlasts the process: how long ago its two times were.
+struct Standing {
+  Duration idle{};
+  Duration rank{};
+  uint8_t merit = 0;
+};
+using Standings = absl::flat_hash_map<ReplicaId, Standing>;
+
 // Holds the replicas of one tier that may be proposed now. Remove one before it is dropped.
 class Recency {
  public:
   static constexpr uint8_t kMostMerit = 3;
 
   // Keeps the rank that the replica last had, so one that was set aside returns to its place.
-  void Insert(Replica& replica) { orders_[replica.merit].emplace(PlaceOf(replica), &replica); }
+  void Insert(Replica& replica) {
+    latest_use_ = std::max(latest_use_, replica.last_used);
+    orders_[replica.merit].emplace(PlaceOf(replica), &replica);
+  }
   // Returns whether it was here.
   bool Remove(const Replica& replica) { return orders_[replica.merit].erase(PlaceOf(replica)) > 0; }
 

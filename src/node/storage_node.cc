@@ -58,17 +58,17 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
 
 void StorageNode::Join(Instant now, PoolId pool) {
   pool_ = pool;
-  const KeptMemory kept = std::exchange(kept_, {});
+  KeptMemory kept = std::exchange(kept_, {});
   if (kept.pool == pool) {
     TakeUp(kept.replicas, table_, evictor_, now);
   } else if (!kept.replicas.empty()) {
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
   }
-  ssd_.Open(pool);
+  ssd_.Open(pool, std::move(kept.on_ssd));
 }
 
 KeptMemory StorageNode::KeepMemory(Instant now) const {
-  return pool_ == PoolId{} ? kept_ : KeptMemory{pool_, ListToKeep(table_, now)};
+  return pool_ == PoolId{} ? kept_ : KeptMemory{pool_, ListToKeep(table_, now), StandingsOnSsd(table_, now)};
 }
 
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {

@@ -28,6 +28,15 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
   return kept;
 }
 
+Standings StandingsOnSsd(const ReplicaTable& table, Instant now) {
+  Standings standings;
+  for (const Replica* replica = table.FirstAfter({}); replica; replica = table.FirstAfter(replica->id)) {
+    if (replica->tier == wire::SSD && replica->state == ReplicaState::kPublished)
+      standings[replica->id] = {now - replica->last_used, now - replica->rank, replica->merit};
+  }
+  return standings;
+}
+
 void TakeUp(const std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now) {
   if (KVTARN_MUTANT("memory_not_taken_up")) return;
   // Coldest first, since a replica's rank depends on the age of the coldest.

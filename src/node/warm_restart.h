@@ -27,10 +27,14 @@ struct KeptMemory {
   PoolId pool{};
   std::vector<KeptReplica>
       replicas;  // The last to be evicted first, so that any head of the list is its best.
+  // The catalogue knows only when a replica came. Without these, the whole SSD would seem just used, and
+  // placement would take the node for a crowded one.
+  Standings on_ssd;
 };
 
 // Every replica in memory that an inventory would list, unless it is known to be damaged.
 std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now);
+Standings StandingsOnSsd(const ReplicaTable& table, Instant now);
 // Adds them to the table as published. Call before anything else is given memory.
 void TakeUp(const std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now);
 

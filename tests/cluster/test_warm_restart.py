@@ -187,3 +187,12 @@ def test_more_memory_than_is_available_is_refused_before_any_is_taken():
     )
     assert result.returncode in (2, 3)
     assert re.search("--memory asks for .* has only", result.stderr)
+
+
+def test_the_ssd_does_not_seem_just_used_after_a_restart(make_pool):
+    """Placement goes by this age, and would shun a node that seems to evict what is new."""
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="16MiB", ssd="64MiB")
+    save(pool.client(), "key", 120, MIB)
+    wait_until(lambda: pool.node_status(NODE)["eviction_age_us"] > 10e6, "the SSD's coldest replica to age")
+    start(pool)
+    assert pool.node_status(NODE)["eviction_age_us"] > 10e6

@@ -63,14 +63,15 @@ SsdStore::SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing&
       read_queue_(timing),
       scrubber_(table, drive, scrub_period) {}
 
-void SsdStore::Open(PoolId pool) {
-  disk_.Open(pool, [this, operation = health_.Begin()](Instant now, absl::StatusOr<DiskContents> contents) {
+void SsdStore::Open(PoolId pool, const std::shared_ptr<const Standings>& standings) {
+  disk_.Open(pool, [this, standings, operation = health_.Begin()](Instant now,
+                                                                  absl::StatusOr<DiskContents> contents) {
     health_.End(operation, DiskHealth::Kind::kRead, absl::OkStatus());
-    if (opening()) Opened(now, std::move(contents));
+    if (opening()) Opened(now, std::move(contents), *standings);
   });
 }
 
-void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
+void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents, const Standings& standings) {
   if (!contents.ok()) return Fail(contents.status());
   state_ = State::kOpen;
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
@@ -81,6 +82,11 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents) {
     if (Replica* replica = table_.Restore(wire::SSD, entry->replica, entry->object, entry->payload_sum,
                                           entry->extents, drive_)) {
       replica->last_used = replica->rank = used -= 1us;
+      if (const auto kept = standings.find(replica->id); kept != standings.end()) {
+        replica->last_used = now - kept->second.idle;
+        replica->rank = now - kept->second.rank;
+        replica->merit = std::min(kept->second.merit, Recency::kMostMerit);
+      }
       scrubber_.Restored(*replica, contents->closed_cleanly);
       events_.restored(*replica);
     } else {

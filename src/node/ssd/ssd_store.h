@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "node/reading.h"
+#include "node/recency.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
 #include "node/ssd/read_queue.h"
@@ -32,7 +33,7 @@ class SsdStore {
   SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing& timing, Duration scrub_period,
            Events events);
 
-  void Open(PoolId pool);
+  void Open(PoolId pool, const std::shared_ptr<const Standings>& standings);
   // Until this is false, no inventory would be complete.
   bool opening() const { return state_ == State::kOpening; }
   bool usable() const { return state_ == State::kOpen; }
@@ -74,7 +75,7 @@ class SsdStore {
     bool scrubs = false;
   };
 
-  void Opened(Instant now, absl::StatusOr<DiskContents> contents);
+  void Opened(Instant now, absl::StatusOr<DiskContents> contents, const Standings& standings);
   Disk::Done Begin(Work work);
   void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
   void Check(Replica& replica, bool scrubs);

@@ -38,8 +38,9 @@ SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_
   }
 }
 
-void SsdTier::Open(PoolId pool) {
-  for (Drive& drive : drives_) drive.store.Open(pool);
+void SsdTier::Open(PoolId pool, Standings standings) {
+  const auto shared = std::make_shared<const Standings>(std::move(standings));
+  for (Drive& drive : drives_) drive.store.Open(pool, shared);
 }
 
 bool SsdTier::Any(bool (SsdStore::*is)() const) const {

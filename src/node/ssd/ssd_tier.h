@@ -28,7 +28,7 @@ class SsdTier {
           std::span<Disk* const> disks, SsdPolicy policy, const Timing& timing,
           const SsdStore::Events& events);
 
-  void Open(PoolId pool);
+  void Open(PoolId pool, Standings standings);
   // Whether that is so of any drive.
   bool opening() const { return Any(&SsdStore::opening); }
   bool usable() const { return Any(&SsdStore::usable); }
