@@ -254,7 +254,8 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
   KnownNode& node = *first.second.node;
   LinkQueue& queue = LineFor(node).place.queue();
   const uint64_t step_bytes =
-      std::min(queue.step_bytes(), std::max(kLeastRangeBytes, remainder.bytes / LinkQueue::kRestoreTurns));
+      std::min(queue.step_bytes(),
+               std::max(kLeastRangeBytes, (asked_bytes_ + remainder.bytes) / LinkQueue::kRestoreTurns));
   const auto request =
       requests_.insert(requests_.end(), Request{{.node = &node, .started_at = now}, queue, std::move(turn)});
   Transfer transfer{.node = node.address};
