@@ -208,7 +208,9 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
     const launch::Survey survey = pool.Survey();
     const uint64_t memory_bytes = bench::Total(survey, &wire::NodeStats::memory_bytes);
     if (memory_bytes == 0) return std::nullopt;
-    return bench::Ratio(bench::Total(survey, &wire::NodeStats::memory_used_bytes), memory_bytes);
+    return bench::Ratio(bench::Total(survey, &wire::NodeStats::memory_used_bytes) +
+                            bench::Total(survey, &wire::NodeStats::ssd_used_bytes),
+                        memory_bytes + bench::Total(survey, &wire::NodeStats::ssd_bytes));
   };
   const auto counters = [&pool] {
     const launch::Survey survey = pool.Survey();
