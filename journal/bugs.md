@@ -146,9 +146,10 @@ No test has ever seen a client return a wrong byte.
 ## Deadlocks
 
 - **A lost piece found no node to be rebuilt on.** Drains that had been called off had left two pieces on two nodes each, and a node holds
-  only one piece of an object. The same kept a piece from moving to a rack of its own. A repair that finds no node now frees one of a
-  duplicate. A first fix, which only let a piece share a rack with a duplicate, failed on the next 4,000 seeds. *Found by* the simulator
-  (`liveness`, about 1 seed in 10,000).
+  only one piece of an object. The same kept a piece from moving to a rack of its own. *Found by* the simulator (`liveness`,
+  about 1 seed in 10,000). It took three fixes. Letting a piece share a rack with a duplicate failed within 4,000 seeds. Dropping the
+  duplicate first (ebfa6e6) lost an object in 1 seed of a million (`saved`): the other holder had just died too. A rebuilt piece now
+  takes the duplicate's place in one step. Only an object that has all its pieces gives up a duplicate beforehand.
 - **Demotions waited for each other for ever.** A demotion waits for SSD space. The SSD's coldest replica cannot be evicted
   while its object is being demoted on another node, or promoted on this one. And that copy waits for the first. Each ticket
   lapsed and was issued again at once, so the nodes took no more Puts. Now a replica whose demotion found no space is evicted

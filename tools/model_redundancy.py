@@ -249,7 +249,9 @@ def ideal_lru(trace: list, capacity: float) -> list[int]:
 
 def hit_rate(trace: list, restored: list[int]) -> float:
     late = [(request, n) for request, n in zip(trace, restored, strict=True) if request[0] > trace[-1][0] / 4]
-    return 100 * sum(size * n for (_, _, size), n in late) / sum(size * len(keys) for (_, keys, size), _ in late)
+    return (
+        100 * sum(size * n for (_, _, size), n in late) / sum(size * len(keys) for (_, keys, size), _ in late)
+    )
 
 
 def run(args, workload: str, seed: int) -> dict[str, tuple]:
@@ -268,13 +270,19 @@ def run(args, workload: str, seed: int) -> dict[str, tuple]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--schemes", default=",".join(SCHEMES))
     parser.add_argument("--traffic", default="chat,agent,shared,scan,mix")
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=8)
-    parser.add_argument("--budget", action="store_true", help="the write budget and sizes of tools/measure-fleet")
-    parser.add_argument("--shared-budget", action="store_true", help="nodes admit by the mean of their buckets")
+    parser.add_argument(
+        "--budget", action="store_true", help="the write budget and sizes of tools/measure-fleet"
+    )
+    parser.add_argument(
+        "--shared-budget", action="store_true", help="nodes admit by the mean of their buckets"
+    )
     parser.add_argument("--binary", default=Path(__file__).resolve().parents[1] / "build/release/kvtarn")
     args = parser.parse_args()
     args.memory, args.ssd = (400_000_000, 8_000_000_000) if args.budget else (600_000_000, 3_400_000_000)
@@ -285,7 +293,9 @@ def main() -> None:
     print("| Hit rate, % |", " | ".join(workloads), "| Bytes sent for each byte | Fill |")
     print("|---|" + "--:|" * (len(workloads) + 2))
     for row in runs[0][0].result():
-        means = [[statistics.fmean(one.result()[row][i] for one in seeds) for seeds in runs] for i in range(3)]
+        means = [
+            [statistics.fmean(one.result()[row][i] for one in seeds) for seeds in runs] for i in range(3)
+        ]
         sent, fill = f"{min(means[1]):.2f}-{max(means[1]):.2f}", f"{min(means[2]):.3f}"
         print("|", " | ".join([row, *(f"{hits:.1f}" for hits in means[0]), sent, fill]), "|")
 

@@ -19,7 +19,7 @@ namespace kvtarn::bench {
 struct Subject {
   StoreOpener open;
   std::vector<Server> servers;                  // Those on this machine, whose CPU is counted.
-  std::function<std::optional<double>()> fill;  // The share of its memory in use, if it can tell.
+  std::function<std::optional<double>()> fill;  // The share of its space in use, if it can tell.
   std::function<std::map<std::string, uint64_t>()> counters;  // Its nodes', added up, if it can tell.
 };
 

@@ -167,6 +167,7 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
                      !(record->object.IsParity(replica.id) && KVTARN_MUTANT("stale_parity_published"));
   // Readers have been told that a fragment is a miss, and only an inventory may take that back.
   const bool fragment = record && IsFragment(*record) && !KVTARN_MUTANT("repair_revives_fragment");
+  if (record && !stale && !fragment && record->object.has_parity()) ReplaceDuplicate(*record, replica);
   if (!record || stale || fragment || !attachments_.MayAdd(*record, replica)) {
     KVTARN_REACHED("copy_of_unpublished_object");
     return false;
@@ -196,6 +197,20 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
     tenure_.Commit(SetRecord{*record});
   }
   return true;
+}
+
+// A piece that the object lacks is worth more on its node than one that another node has too.
+void CopyTickets::ReplaceDuplicate(Record& record, const Replica& rebuilt) {
+  const Object& object = record.object;
+  const auto elsewhere = [&](const Replica& replica) { return replica.slot != rebuilt.slot; };
+  const auto same = [&](const Replica& each) {
+    return object.PieceOf(each.id) == object.PieceOf(rebuilt.id);
+  };
+  if (std::ranges::all_of(record.replicas, elsewhere) || std::ranges::any_of(record.replicas, same) ||
+      CountPieces(record, elsewhere) < CountPieces(record))
+    return;
+  KVTARN_REACHED("repair_replaced_a_duplicate");
+  removals_.Drop(record, Cause::kDrained, std::not_fn(elsewhere));
 }
 
 // A repair from a bad source would fail for ever, so the source is rechecked.

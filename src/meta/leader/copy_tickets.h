@@ -77,6 +77,7 @@ class CopyTickets {
   void Send(const Object& object, Slot target, const CopyTicket& ticket);
   void Renew(const Name& name);
   bool Publish(const Name& name, const CopyTicket& ticket, Slot target);
+  void ReplaceDuplicate(Record& record, const Replica& rebuilt);
   void Fail(const Name& name, const CopyTicket& ticket);
   CopyTicket End(const Name& name);
   void CountRepair(const CopyTicket& ticket, int change);

@@ -146,8 +146,8 @@ Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const 
 
 // A node holds one piece of an object at most. So in a small pool, the pieces that moves and returning nodes
 // have left on two nodes can take up every node, or every rack, that a repair could use.
-bool Repairs::DropDuplicate(Record record) {
-  if (!record.object.has_parity() || confirmations_.IsAwaiting(record.object.key)) return false;
+std::optional<Slot> Repairs::FindDuplicate(const Record& record) const {
+  if (!record.object.has_parity() || confirmations_.IsAwaiting(record.object.key)) return std::nullopt;
   const Placement& placement = tenure_.commons().placement;
   std::optional<Slot> chosen;
   ptrdiff_t most_neighbours = -1;  // Or it would undo the spreading of a piece to another rack.
@@ -159,14 +159,11 @@ bool Repairs::DropDuplicate(Record record) {
     });
     if (neighbours > most_neighbours) chosen = replica.slot, most_neighbours = neighbours;
   }
-  if (!chosen) return false;
-  KVTARN_REACHED("duplicate_piece_made_way");
-  removals_.Drop(record, Cause::kDrained, [&](const Replica& replica) { return replica.slot == chosen; });
-  return true;
+  return chosen;
 }
 
 bool Repairs::Start(const Key& key, ReplicaId leaving) {
-  const std::optional<Record> record = removals_.Find(key);
+  std::optional<Record> record = removals_.Find(key);
   if (!record || copies_.IsRepairing(key)) return true;
   const Object& object = record->object;
   const Replica* moving = record->Find(leaving);
@@ -199,11 +196,19 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
     return attachments_.OpenOf(node) && !declines && std::ranges::none_of(record->replicas, holds) &&
            !(spreading && std::ranges::any_of(staying, beside));
   };
-  const std::optional<NodeId> target = placement.Choose(object, object.group, staying, suits);
+  std::optional<NodeId> target = placement.Choose(object, object.group, staying, suits);
+  const bool drain = moving != nullptr && attachments_.NodeOf(moving->slot).draining;
+  if (const std::optional<Slot> duplicate = target ? std::nullopt : FindDuplicate(*record)) {
+    if (drain || spreading) {
+      KVTARN_REACHED("duplicate_piece_made_way");
+      removals_.Drop(*record, Cause::kDrained, [&](const Replica& each) { return each.slot == duplicate; });
+      return true;
+    }
+    // An object that is short may yet need the duplicate, so that stays until the repair takes its place.
+    if (moving == nullptr && attachments_.IsOpen(*duplicate)) target = attachments_.NodeIdOf(*duplicate);
+  }
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
-    const bool drain = moving != nullptr && attachments_.NodeOf(moving->slot).draining;
-    if ((drain || spreading || moving == nullptr) && DropDuplicate(*record)) return true;
     if (drain) KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }

@@ -60,8 +60,8 @@ class Repairs {
   void Enqueue(const Record& record, ReplicaId leaving);
   // Returns false if the job must wait its turn.
   bool Start(const Key& key, ReplicaId leaving);
-  // Frees a node of a piece that another has too. Returns false if there is none.
-  bool DropDuplicate(Record record);
+  // A holder whose piece another node has too.
+  std::optional<Slot> FindDuplicate(const Record& record) const;
   bool IsShort(const Record& record) const;
   // A replica whose rack holds too much of the object, if there is one.
   const Replica* Crowded(const Record& record) const;

@@ -174,6 +174,27 @@ TEST_F(Parity, NodeIsDrainedWhileAnotherPieceIsAbsent) {
   EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Parity, OnlyNodeToRepairOntoHoldsADuplicateThatIsStillNeeded) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost& unsteady = HolderOf(item, 0);
+  unsteady.Pause();
+  ASSERT_TRUE(AwaitRepair());
+  unsteady.Resume();
+  ASSERT_TRUE(AwaitReady());
+  ASSERT_EQ(Get(item), StopReason::kNone);
+
+  Hold([](const Packet& packet) { return !packet.message->copy_orders().empty(); });
+  HolderOf(item, 1).Kill();
+  RunFor(kUntilGone + 3s);
+  for (NodeHost& node : world().nodes) EXPECT_EQ(node.up() ? node.Stats().replicas() : 1, 1);
+  StopHolding();
+  ASSERT_TRUE(world().Await(kUntilGone, [&] { return world().UnderReplicated() == 0; }));
+  EXPECT_TRUE(Reached("repair_replaced_a_duplicate"));
+  unsteady.Kill();
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
 TEST_F(Parity, ManyPromptsBranchFromOneChunk) {
   Boot({.nodes = 12, .racks = 0, .replicas = 0});
   const Item head = Saved();
