@@ -169,8 +169,10 @@ void FanOut::Alternate(Demand& demand, const Record& record, wire::LookupAnswer&
   demand.last_choice = ReplicaId{answer.locations(0).replica()};
 }
 
+// A copy on a slow node would hold up every reader below it in the tree.
 bool FanOut::IsUsable(const Source& source) const {
   const Slot slot = source.replica.slot;
+  if (source.is_copy() && NodeOf(source).slow) return false;
   return attachments_.IsReachable(slot) && attachments_.IdOf(slot) == source.attachment;
 }
 
@@ -317,7 +319,7 @@ bool FanOut::QuotaAllowsCopy(const Object& object) const {
 
 bool FanOut::CanCopyTo(NodeId id, const Object& object, uint64_t tenant) const {
   const Node& node = tenure_.fleet()[id];
-  return node.takes_replicas() && attachments_.OpenOf(id) &&
+  return node.takes_replicas() && !node.slow && attachments_.OpenOf(id) &&
          object.piece_bytes() <= FanOutRoom(node.stats.memory_bytes(), tenant);
 }
 

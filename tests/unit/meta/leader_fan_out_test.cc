@@ -96,6 +96,26 @@ TEST_F(FanOutTest, ReadersWithNodesOfTheirOwnGrowABinaryTree) {
   }
 }
 
+TEST_F(FanOutTest, ASlowNodeGetsNoCopyAndPassesNoneOn) {
+  int reader = 0;
+  while (Parents().empty()) Read(1, Name(reader++));
+  const std::string slow = Name(reader - 1);
+  wire::Message report;
+  report.add_slow_nodes(slow);
+  for (int round = 0; round < 2; ++round) {
+    for (int i = 0; i < 10; ++i) Send("client-" + std::to_string(i), report);
+    Pass(timing_.node_heartbeat);
+  }
+  const uint64_t its_copy = nodes_[slow].orders.at(0).replica();
+
+  ReadFromEveryNode();
+  ReadFromEveryNode();
+  for (int i = 0; i < 200; ++i) EXPECT_NE(Read(1).locations(0).node(), slow);
+  EXPECT_EQ(nodes_[slow].orders.size(), 1);
+  EXPECT_GT(Parents().size(), kNodes / 2);
+  for (const auto& [copy, parent] : Parents()) EXPECT_NE(parent, its_copy);
+}
+
 TEST_F(FanOutTest, OtherReadersAreSpreadOverThePool) {
   std::map<std::string, int> readers;
   for (int i = 0; i < 900; ++i) {
