@@ -102,8 +102,7 @@ void FanOut::Send(Tree& tree, const Object& object, std::optional<NodeId> local,
   source.used = tenure_.now();
   if (!at_home) Charge(NodeOf(source), object, tenure_.now());
   tenure_.counters().fan_out_reads += source.is_copy();
-  if (Quota* quota = tenure_.namespaces().QuotaOf(object.key.name_space);
-      quota != nullptr && source.is_copy())
+  if (Quota* quota = source.is_copy() ? tenure_.namespaces().QuotaOf(object.key.name_space) : nullptr)
     tenure_.quotas().ChargeCopy(tenure_.now(), *quota, source.replica.id, object.piece_bytes());
 
   auto& locations = *answer.mutable_locations();

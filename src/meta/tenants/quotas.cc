@@ -138,21 +138,25 @@ void Quotas::ChargeCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t byte
 void Quotas::ExpireCopies(Instant now) {
   if (now < next_copy_expiry_) return;
   next_copy_expiry_ = now + timing_.fan_out_idle / 8;
+  absl::btree_map<uint64_t, uint64_t> expired_bytes;  // By quota, so that a simulation can be replayed.
   absl::erase_if(copies_, [&](const auto& entry) {
     const Copy& copy = entry.second;
-    if (copy.until > now) return false;
-    Quota& quota = *Find(copy.quota);
-    quota.copy_bytes -= copy.bytes;
-    Changed(quota);
-    return true;
+    if (copy.until <= now) expired_bytes[copy.quota] += copy.bytes;
+    return copy.until <= now;
   });
+  for (const auto& [id, bytes] : expired_bytes) {
+    Quota& quota = *Find(id);
+    quota.copy_bytes -= bytes;
+    Changed(quota);
+  }
 }
 
 // ---- The eviction order ----
 
 bool Quotas::IsFiled(const Quota& quota, ShardId shard, uint32_t position) const {
   const std::deque<Instant>& times = filed_at_[Raw(shard)];
-  return position < times.size() && quota.order.Contains({times[position], shard, position});
+  return position < times.size() && times[position] != kNever &&
+         quota.order.Contains({times[position], shard, position});
 }
 
 void Quotas::File(Quota& quota, ShardId shard, uint32_t position, Instant evictable_at) {

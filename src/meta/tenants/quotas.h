@@ -18,7 +18,6 @@
 // once the sweeper has walked that.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
@@ -141,7 +140,7 @@ class Quotas {
   // By shard and position: the time under which a record was last filed, by which its entry is found again.
   std::vector<std::deque<Instant>> filed_at_;
   uint64_t unfiled_version_ = 0;
-  absl::btree_map<ReplicaId, Copy> copies_;
+  absl::flat_hash_map<ReplicaId, Copy> copies_;
   PeerUsage peers_;
 
   // These hold ids, since a quota may be removed at any time.
