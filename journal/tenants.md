@@ -96,3 +96,9 @@ Puts wait. It is the one case in which a quota holds up a Put.
 nodes for one that might take another. That was a third of the deciding thread's time in `kvtarn bench meta`, and is now one check before
 the search. Eviction after a cut in a limit first ran at a fixed pace, whatever else the server had to do. It is now background work,
 except for two evictions for each object that is stored.
+
+**What a quota does not protect.** Six nodes of 64 MiB of memory and 192 MiB of SSD held 122 objects of one tenant, 40% of the pool,
+while another wrote three poolfuls under a quota of a quarter. With no write budget, none of the 122 was lost, with one writer or
+sixteen. With a budget of three drive-writes a day, 44 were evicted by their own tenant's writing and 66 more by the flood, since what
+leaves memory is then not written. Those were single runs, on loopback. A share of the write budget for each tenant would mend that. It
+needs nodes to know whose each replica is, and they do not.
