@@ -26,6 +26,7 @@ If you read only three, read the first of each of the first three tables.
 
 | File | The question |
 |---|---|
+| [one-order](one-order.md) | Which transfer gets a server's link next, and how much of it do Puts get? |
 | [moving-bytes](moving-bytes.md) | What does a byte cost on ordinary sockets, and what halved it? |
 | [right-of-way](right-of-way.md) | What else was running when the slowest restores were slow, and how is it kept out of their way? |
 | [short-restores](short-restores.md) | Why does a restore of one chunk wait longer under load? |

@@ -222,6 +222,17 @@ No test has ever seen a client return a wrong byte.
 
 ## Overload and scale
 
+- **With one of two holders paused, a brief pause of the other stalled a restore for 1.5 s.** The healthy node became suspect, and
+  the client would not leave the hung one for a suspect. When all sources are late they are now tried in turn, and one that delivers
+  gets the rest. With a pause of 60 ms, eight real restores took 71 to 91 ms; at 371d929, six of eight took 1.54 s. *Found by* a trial
+  by hand. *Missed by* the simulator and the fault suite, which judge answers and not their times. `restore_call_test.cc` now holds it to
+  250 ms in virtual time, and found that the first cure still took 840 ms: each range that moved back doubled the wait of the next.
+- **A client could shed every read for ever.** One very low measurement of its link made each restore look hopeless, and shed restores
+  measure nothing. Only a recent measurement now sheds. *Found by* the simulator (`liveness`, seed 114608 at 941b9b5).
+- **Readers stayed on a relay that trickled until their deadline,** though a healthy replica was there. They now leave one whose pace
+  would leave no time for another. *Found by* the fault suite, with one node's link capped.
+- **A node cancelled Puts whose writers were only waiting for a turn on their own link.** A step that a node has asked for now waits
+  half a second at most. *Found by* a replay on 100 machines, in which it happened 1,359 times.
 - **Readers of swamped nodes all left for the parity, again and again.** Each late piece gave up its place in line, though the parity can
   stand in for only one. The backoff looked at the parity's node, which was never late. Of 150 readers on capped nodes, one was
   served. A piece now stays while another is being fetched. *Found by* `test_storm.py` and `test_fan_out.py`, when pieces became the

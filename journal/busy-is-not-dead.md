@@ -1,5 +1,7 @@
 # A full link is not a dead server
 
+*How a node measures its link and paces its heartbeats has since been replaced by [one order for the link](one-order.md).*
+
 Two things had been seen on real machines and never explained: a node behind 800 streams was [called absent](fan-out.md), and
 [1,800 nodes](scaling.md) on a congested network had failovers though nothing had died. **The first is now rare. The second is
 gone from our cases with long queues, and is still there where many packets are lost or round trips pass a second.**

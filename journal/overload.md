@@ -1,5 +1,7 @@
 # Busy, not dead; and full, not wasted
 
+*How work is shed and paced has since been replaced by [one order for the link](one-order.md).*
+
 Two collapses, both found by the first run of a benchmark. Figures are from one shared 32-core VM, with other work running.
 
 ## 900 writers made the metadata servers depose each other

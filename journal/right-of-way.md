@@ -1,5 +1,7 @@
 # Keeping other work out of a restore's way
 
+*This mechanism has been replaced by [one order for the link](one-order.md).*
+
 ## The problem, and how we knew
 
 Once a byte was [cheap](moving-bytes.md), p99 on chat traffic was still three floors, and on shared prompts up to seven. For each

@@ -1,5 +1,7 @@
 # Keeping short restores ahead of long ones
 
+*What this file describes has been replaced by [one order for the link](one-order.md).*
+
 ## The problem
 
 A restore of one chunk has a p99 of 6 to 8 ms on an idle pool, and of 20 to 70 ms at 100 Gbit/s. The aim was five times idle.

@@ -1,5 +1,7 @@
 # A node that is slow, but not dead
 
+*How a client leaves a slow node has since been replaced by [one order for the link](one-order.md).*
+
 ## The problem, and how we knew
 
 Of all the faults in the replay, a slowed node cost most: twice the hits that a killed one did. A dead node is out of every answer
