@@ -98,7 +98,7 @@ def measure_real_pool(args: argparse.Namespace) -> tuple[dict, list[str]]:
             pool.up()
             traffic = Traffic(pool, args)
             traffic.preload()
-            traffic.play(2, args.lookups, args.puts)
+            traffic.play(args.warmup, args.lookups, args.puts)
             before, began = received(pool), time.monotonic()
             lookups, puts = traffic.play(args.seconds, args.lookups, args.puts)
             counts, took = received(pool) - before, time.monotonic() - began
@@ -110,6 +110,7 @@ def measure_real_pool(args: argparse.Namespace) -> tuple[dict, list[str]]:
     ]
     return {kind: count / took for kind, count in counts.items()}, [
         *flags,
+        f"--node-memory-bytes={sizes['memory']}",
         f"--lookups={lookups}",
         f"--puts={puts}",
     ]
@@ -119,14 +120,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--nodes", type=int, default=24)
-    parser.add_argument("--objects", type=int, default=8000)
-    parser.add_argument("--object-bytes", type=int, default=256 << 10)
-    parser.add_argument("--redundancy", type=float, default=2, help="bytes held for each byte, by default")
-    parser.add_argument("--lookups", type=float, default=1600, help="the target's is 67 for each node")
-    parser.add_argument("--puts", type=float, default=200, help="the target's is 8.3 for each node")
-    parser.add_argument("--chunk-ms", type=float, default=0.3, help="how long an object takes to move here")
+    parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--objects", type=int, default=4000)
+    parser.add_argument("--object-bytes", type=int, default=1 << 20, help="the least that makes four pieces")
+    parser.add_argument("--redundancy", type=float, default=1.25, help="bytes held for each byte, by default")
+    parser.add_argument("--lookups", type=float, default=1070, help="the target's is 67 for each node")
+    parser.add_argument("--puts", type=float, default=133, help="the target's is 8.3 for each node")
+    parser.add_argument("--chunk-ms", type=float, default=1, help="how long an object takes to move here")
     parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--warmup", type=float, default=2, help="seconds of traffic before the count")
     args = parser.parse_args()
 
     real, flags = measure_real_pool(args)
