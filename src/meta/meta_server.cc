@@ -79,6 +79,8 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
 }
 
 void MetaServer::Overwhelmed(size_t frames) {
+  if (shards_) shards_->Overwhelmed();
+  if (frames == 0) return;
   frames_shed_ += frames;
   KVTARN_LOG(kWarn, "dropping requests that come faster than they can be served; add a metadata server");
 }

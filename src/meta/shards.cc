@@ -224,6 +224,8 @@ void Shards::HearQuotaReport(Instant now, const wire::QuotaReport& report) {
   commons_->quotas.Hear(now, report);
 }
 
+void Shards::Overwhelmed() { commons_->overwhelmed_until = commons_->now + commons_->timing.node_heartbeat; }
+
 absl::btree_set<Address> Shards::TakeMisdirected() { return std::exchange(commons_->misdirected, {}); }
 
 Leader* Shards::Wake(ShardId shard) {
@@ -343,7 +345,8 @@ void Shards::Discard(ShardId shard) {
 
 bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) {
   if (!leaders_[Raw(shard)]) commons_->unapplied.Flush();
-  return indexes_[Raw(shard)]->Snapshot(now, cursor, entries);
+  return indexes_[Raw(shard)]->Snapshot(now, cursor, entries,
+                                        Index::kItemsPerPart / (commons_->overwhelmed() ? 8 : 1));
 }
 
 void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) {

@@ -43,6 +43,8 @@ class Shards : public Replicated {
   // Call it before every Poll.
   void FollowQuotas(const PoolRecord& record, Incarnation self);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
+  // The server is behind, so for a while it does without what can be done without (Commons::overwhelmed).
+  void Overwhelmed();
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 

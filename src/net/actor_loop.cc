@@ -23,8 +23,15 @@ namespace {
 
 // Marks the name of a connection that the peer opened, which cannot be dialled.
 constexpr char kInboundMark = '#';
-// How long one turn spends on frames of one urgency, beyond the first.
-constexpr Duration kSliceOfTurn = 200us;
+// How long one turn spends on frames of one urgency, beyond the first. A lookup waits out a turn on its
+// leader, one on the backups and one on the leader again, so the other callers' queues get little of each
+// turn for as long as they keep up.
+constexpr Duration kUrgentSlice = 800us;
+constexpr Duration kBriefSlice = 50us;
+constexpr Duration kCatchUpSlice = 300us;
+// Once a frame has waited for the first, its queue is behind; for the second, the actor is overwhelmed.
+constexpr Duration kBehind = 5ms;
+constexpr Duration kFarBehind = 25ms;
 constexpr size_t kParsingBytes = 256 << 10;
 // So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
 // pool that is all of them, and in a large one it is usually the other servers', which come first.
@@ -33,9 +40,10 @@ constexpr size_t kOwnLines = 64;
 constexpr size_t kLinesOfACrowd = 512;
 
 // Runs a loop, without letting its thread sleep while events are close together. Waking a thread takes longer
-// than handling a frame, and a lookup passes through six threads. Ten thousand events a second keep it awake.
+// than handling a frame, and a lookup passes through six threads. Four thousand events a second keep it
+// awake.
 void RunEagerly(asio::io_context& io, const std::atomic<bool>& crowded) {
-  constexpr Duration kShortGap = 300us;
+  constexpr Duration kShortGap = 1ms;
   constexpr int kMostCredit = 128;
   int credit = 0;
   for (Instant last_event = Now(); !io.stopped();) {
@@ -151,10 +159,11 @@ class ActorLoop::Impl {
     turn_scheduled_ = false;
     if (crowded_ != (lines_.size() >= kLinesOfACrowd)) crowded_ = !crowded_;
     Instant now = Now();
-    if (const size_t frames = inbox_.Collect(now)) actor_->Overwhelmed(frames);
+    const size_t dropped = inbox_.Collect(now);
+    if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
     for (const Urgency urgency :
          {kReplication, kNewLookups, kWorkUnderWay, kHeartbeats, kNewPuts, kMonitoring}) {
-      for (const Instant end = now + SliceOf(urgency); inbox_.Has(urgency) && now < end; now = Now()) {
+      for (const Instant end = now + SliceOf(now, urgency); inbox_.Has(urgency) && now < end; now = Now()) {
         Receive(now, inbox_.Take(urgency));
       }
       if (inbox_.Has(urgency)) ScheduleTurn();
@@ -165,13 +174,18 @@ class ActorLoop::Impl {
     WakeBy(wake);
   }
 
-  Duration SliceOf(Urgency urgency) const {
+  Duration SliceOf(Instant now, Urgency urgency) const {
     // A caller that polled with answers still unread would send their requests again.
     if (!serving_) return Timing().resend / 10;
+    if (urgency == kReplication || urgency == kNewLookups) return kUrgentSlice;
     // Each Put that is begun brings several more frames, so few are while those are behind.
-    if (urgency == kNewPuts && inbox_.Has(kWorkUnderWay)) return 1ns;
-    // Two other servers' work comes this way, and cannot be shed.
-    return urgency == kReplication ? 4 * kSliceOfTurn : kSliceOfTurn;
+    if (urgency == kNewPuts && WaitOfWorkUnderWay(now) > kFarBehind) return 1ns;
+    return inbox_.LongestWait(now, urgency) > kBehind ? kCatchUpSlice : kBriefSlice;
+  }
+
+  // A large node's evictions come with its heartbeats.
+  Duration WaitOfWorkUnderWay(Instant now) const {
+    return std::max(inbox_.LongestWait(now, kWorkUnderWay), inbox_.LongestWait(now, kHeartbeats));
   }
 
   void Receive(Instant now, const Inbox::Arrival& arrival) {

@@ -60,6 +60,9 @@ class Inbox {
   // drain, and returns how many frames of them.
   size_t Collect(Instant now);
   bool Has(Urgency urgency) const { return !collected_[urgency].empty(); }
+  Duration LongestWait(Instant now, Urgency urgency) const {
+    return Has(urgency) ? now - collected_[urgency].front().collected_at : Duration{};
+  }
   Arrival Take(Urgency urgency);
 
  private:

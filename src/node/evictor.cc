@@ -59,6 +59,7 @@ bool Evictor::EndProposal(ReplicaId id) {
 }
 
 Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
+  writers_wait_ = shortfall.needed_bytes > 0;
   for (const ReplicaId id : std::exchange(demoted_, {})) {
     const auto proposal = proposals_.find(id);
     if (proposal == proposals_.end()) continue;
@@ -102,6 +103,10 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
 
 void Evictor::Tick(Instant now, bool await_demotions) {
   silent_.clear();
+  // A late answer more often means a leader that is behind than a lost proposal. If a thousand nodes then
+  // repeated theirs, and proposed others too, it would never catch up. So a node that can afford to, waits.
+  const bool can_wait = !writers_wait_ && Age(now) >= timing_.unhurried_age;
+  const Duration patience = can_wait ? timing_.claim_term : timing_.resend;
   for (auto& [id, proposal] : proposals_) {
     Replica& replica = *table_.Find(id);
     if (BeingCopied(replica)) {  // That was the leader's answer.
@@ -109,7 +114,7 @@ void Evictor::Tick(Instant now, bool await_demotions) {
       if (!await_demotions) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
       continue;
     }
-    const bool due = now - proposal.sent >= timing_.resend;
+    const bool due = now - proposal.sent >= patience;
     if (due) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
     if (proposal.expected_bytes > 0 || !attachments_.IsOpen(replica.object.key)) continue;
     silent_.insert(attachments_.LeaderOf(replica.object.key));

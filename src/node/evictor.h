@@ -89,6 +89,7 @@ class Evictor {
   absl::btree_map<ReplicaId, Proposal> proposals_;
   std::vector<ReplicaId> demoted_;
   uint64_t expected_bytes_ = 0;
+  bool writers_wait_ = false;  // At the last Poll.
   size_t demotions_ = 0;
   uint64_t demoting_bytes_ = 0;
   absl::btree_set<std::pair<Instant, ReplicaId>> aside_;  // May name replicas that have gone.

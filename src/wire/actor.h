@@ -24,7 +24,7 @@ class Actor {
   // A connection to or from `peer` failed. It is only a hint: a peer can also fall silent without one.
   virtual void Disconnected(Instant now, const Address& peer) = 0;
 
-  // The shell has dropped so many frames of new requests unread, since they came too fast.
+  // Frames come faster than they are served. The shell has dropped so many of new requests unread, if any.
   virtual void Overwhelmed(size_t /*frames*/) {}
 
   // Ends a turn: called after each batch of events, and again no later than the instant that it returns.

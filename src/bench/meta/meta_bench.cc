@@ -228,6 +228,7 @@ class MetaBench {
     }
     if (fault != "lose-all") Pass(kOutage, fault);
     const GaugeReading struck = Read();
+    const GaugeReading outage = struck.Since(before);
     const Instant healed = Now();
     for (const std::string& victim : victims) {
       KVTARN_TRY(servers_.Heal(fault, victim));
@@ -244,6 +245,8 @@ class MetaBench {
              {"live_leases", live_leases},
              {"longest_lookup_ms", Figure(whole.PercentileMs(kLookupWait, 1))},
              {"longest_put_ms", Figure(whole.PercentileMs(kPutWait, 1))},
+             {"longest_in_outage_ms",
+              Figure(std::max(outage.PercentileMs(kLookupWait, 1), outage.PercentileMs(kPutWait, 1)))},
              {"longest_eviction_ms", Figure(whole.PercentileMs(kEvictionWait, 1))},
              {"puts_refused", whole[kPutsRefused]},
              {"recovered_s", Figure(recovered_s)},
@@ -324,6 +327,11 @@ class MetaBench {
     KVTARN_TRY(Await("auditing", idle));
     launch::Survey survey;
     KVTARN_TRY(Await("auditing", [&] { return servers_.IsSettled(survey = servers_.Survey()); }));
+    for (const char* counter : {"requests_shed", "lookup_misses_absent"}) {
+      uint64_t sum = 0;
+      for (const launch::Survey::Meta& server : survey.meta) sum += CounterOf(server, counter);
+      report_[counter] = sum;
+    }
     const Ledger::Audit audit = ledger_.TakeAudit(QuotaEvictions(survey));
     const GaugeReading total = Read();
     report_["lost_objects"] = std::max(audit.lost, audit.kept - std::min(audit.kept, survey.objects));

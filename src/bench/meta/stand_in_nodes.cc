@@ -559,7 +559,9 @@ class StandInNodes : public Actor {
     const Node& node = *proposal.node;
     if (!Runs(node.number)) return;
     proposal.since = std::min(proposal.since, now);
-    ResendAt(now + std::clamp(now - proposal.since, timing_.resend, 10 * timing_.resend), id, proposal);
+    const bool can_wait = proposal.motive == Motive::kMakeRoom && part_.unhurried();  // As node/evictor.cc.
+    const Duration patience = can_wait ? timing_.claim_term : timing_.resend;
+    ResendAt(now + std::clamp(now - proposal.since, patience, 10 * timing_.resend), id, proposal);
     proposal.sent_in_epoch = EpochFor(proposal.object);
     wire::Eviction* eviction = Tell(node, proposal.object, &wire::Message::add_evictions);
     if (eviction == nullptr) return;

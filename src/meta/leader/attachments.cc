@@ -18,7 +18,8 @@ Attachments::Attachments(Tenure& tenure) : tenure_(tenure), last_id_(Raw(tenure.
 }
 
 std::optional<Slot> Attachments::CurrentOf(NodeId node) const {
-  return Raw(node) < current_.size() ? current_[Raw(node)] : std::nullopt;
+  if (Raw(node) >= current_.size() || current_[Raw(node)] == kNoSlot) return std::nullopt;
+  return current_[Raw(node)];
 }
 
 std::optional<Slot> Attachments::OpenOf(NodeId node) const {
@@ -90,15 +91,20 @@ wire::Verdict& Attachments::TellVerdict(Slot slot, const Object& object, Replica
 
 void Attachments::Set(Slot slot, NodeId node, const Attachment& attachment) {
   tenure_.Commit(SetAttachment{slot, attachment});
-  if (CurrentOf(node) == slot) current_[Raw(node)].reset();
+  if (CurrentOf(node) == slot) current_[Raw(node)] = kNoSlot;
   Join(slot, node);
 }
 
 // Enters the slot, as the index now has it, in this object's tables.
 void Attachments::Join(Slot slot, NodeId node) {
   const Attachment& attachment = tenure_.index().attachment(slot);
-  if (Raw(slot) >= links_.size()) links_.resize(Raw(slot) + 1);
-  links_[Raw(slot)] = {attachment.id, node, attachment.state};
+  const size_t slots = std::max<size_t>(states_.size(), Raw(slot) + 1);
+  states_.resize(slots);
+  nodes_.resize(slots);
+  ids_.resize(slots);
+  states_[Raw(slot)] = attachment.state;
+  nodes_[Raw(slot)] = node;
+  ids_[Raw(slot)] = attachment.id;
   switch (attachment.state) {
     case State::kEnded:
       ended_.push_back(slot);
@@ -109,7 +115,7 @@ void Attachments::Join(Slot slot, NodeId node) {
       break;
     case State::kOpening:
     case State::kOpen:
-      if (Raw(node) >= current_.size()) current_.resize(Raw(node) + 1);
+      if (Raw(node) >= current_.size()) current_.resize(Raw(node) + 1, kNoSlot);
       current_[Raw(node)] = slot;
       break;
   }

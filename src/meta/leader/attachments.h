@@ -17,11 +17,11 @@ class Attachments {
   std::optional<Slot> CurrentOf(NodeId node) const;
   std::optional<Slot> OpenOf(NodeId node) const;
 
-  bool IsEnded(Slot slot) const { return links_[Raw(slot)].state == Attachment::State::kEnded; }
-  bool IsOpen(Slot slot) const { return links_[Raw(slot)].state == Attachment::State::kOpen; }
-  AttachmentId IdOf(Slot slot) const { return links_[Raw(slot)].id; }
+  bool IsEnded(Slot slot) const { return states_[Raw(slot)] == Attachment::State::kEnded; }
+  bool IsOpen(Slot slot) const { return states_[Raw(slot)] == Attachment::State::kOpen; }
+  AttachmentId IdOf(Slot slot) const { return ids_[Raw(slot)]; }
   // These two are for an attachment that has not ended.
-  NodeId NodeIdOf(Slot slot) const { return links_[Raw(slot)].node; }
+  NodeId NodeIdOf(Slot slot) const { return nodes_[Raw(slot)]; }
   Node& NodeOf(Slot slot) const { return tenure_.fleet()[NodeIdOf(slot)]; }
 
   // Whether its replicas are handed out.
@@ -59,12 +59,7 @@ class Attachments {
                              wire::Verdict::Outcome outcome);
 
  private:
-  // Repeats what a lookup needs of the index's table, in a quarter of the cache lines.
-  struct Link {
-    AttachmentId id{};
-    NodeId node{};
-    Attachment::State state = Attachment::State::kEnded;
-  };
+  static constexpr Slot kNoSlot{kMaxSlots};
 
   void Set(Slot slot, NodeId node, const Attachment& attachment);
   void Join(Slot slot, NodeId node);
@@ -73,8 +68,11 @@ class Attachments {
   Slot VacantSlot();
 
   Tenure& tenure_;
-  std::vector<Link> links_;                   // By slot.
-  std::vector<std::optional<Slot>> current_;  // By node.
+  // By slot. They repeat the index's table, packed so that all the shards' fit in a core's own cache.
+  std::vector<Attachment::State> states_;
+  std::vector<NodeId> nodes_;
+  std::vector<AttachmentId> ids_;
+  std::vector<Slot> current_;  // By node.
   std::vector<Slot> superseded_;
   std::vector<Slot> ended_;
   uint64_t last_id_;

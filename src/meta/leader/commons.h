@@ -20,6 +20,10 @@
 namespace kvtarn::meta {
 
 struct Commons {
+  // Frames have lately come faster than they were served, as when this server has inherited another's shards.
+  // It then promotes nothing, which costs only reads from SSD, and copies shards to other servers slowly.
+  bool overwhelmed() const { return now < overwhelmed_until; }
+
   const uint32_t shard_count;
   const uint32_t default_replicas;
   const Timing timing;
@@ -44,7 +48,8 @@ struct Commons {
   // When a Put for so many whole copies last found too few nodes or racks.
   absl::btree_map<uint32_t, Instant> unplaced{};
   uint32_t repairs = 0;  // In progress.
-  Instant now{};         // Of the event being handled.
+  Instant overwhelmed_until{};
+  Instant now{};  // Of the event being handled.
 };
 
 }  // namespace kvtarn::meta

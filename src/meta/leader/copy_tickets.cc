@@ -45,6 +45,7 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
 }
 
 void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
+  if (tenure_.commons().overwhelmed()) return;
   const Key key = FromWire(request.key());
   const std::optional<Record> record = removals_.Find(key);
   const Replica* source = record ? record->Find(ReplicaId{request.source()}) : nullptr;

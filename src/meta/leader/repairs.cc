@@ -10,7 +10,7 @@ constexpr uint32_t kMaxRepairsPerServer = 256;
 constexpr uint32_t kMaxRepairsPerNode = 2 * Node::kWholeRepair;
 // Several times a shard's share of one node at the target's size, so that one search can put it all in order.
 constexpr size_t kMaxQueued = 4'096;
-constexpr uint32_t kRowsPerStep = 1'024;
+constexpr uint32_t kRowsPerStep = 512;
 constexpr size_t kJobsPerStep = 16;
 
 }  // namespace
@@ -108,6 +108,15 @@ const Replica* Repairs::Crowded(const Record& record) const {
   const Object& object = record.object;
   if (!placement.has_racks() || object.wanted_replicas == 1 || CountPieces(record) < object.wanted_replicas)
     return nullptr;
+  // A search asks this of every record, and nearly all have their holders in different racks.
+  bool apart = true;
+  for (auto one = record.replicas.begin(); one != record.replicas.end(); ++one) {
+    for (auto other = record.replicas.begin(); other != one; ++other) {
+      apart &= one->slot == other->slot ||
+               !placement.ShareRack(attachments_.NodeIdOf(one->slot), attachments_.NodeIdOf(other->slot));
+    }
+  }
+  if (apart) return nullptr;
   for (const Replica& replica : record.replicas) {
     const auto elsewhere = [&](const Replica& other) {
       return !placement.ShareRack(attachments_.NodeIdOf(other.slot), attachments_.NodeIdOf(replica.slot));

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "base/random.h"
 #include "meta/index/apply_queue.h"
@@ -146,6 +147,27 @@ TEST(Index, FollowsAModelThroughItsEncodedLog) {
       if (step % 10'000 == 0) ExpectMatches(now, index, model);
     }
   }
+}
+
+TEST(Index, EntriesThatAnotherThreadAppliesKeepTheirOrder) {
+  Entries entries(1, 500);
+  PagePool pages;
+  Index index(pages);
+  Model model;
+  std::vector<std::jthread> threads;
+  ApplyQueue queue;
+  queue.set_executor([&](std::packaged_task<void()> task) { threads.emplace_back(std::move(task)); });
+  Instant now = kStart;
+  for (int step = 1; step <= 40'000; ++step, now += 1ms) {
+    const Entry entry = entries.Next(now);
+    ASSERT_TRUE(queue.Add(now, index, Encoded(now, entry)));
+    ASSERT_FALSE(queue.Add(now, index, Encoded(now, entries.Next(now)) + '\xff'));
+    ApplyToModel(now, entry, model);
+    if (step % 10'000 != 0) continue;
+    queue.Flush();
+    ExpectMatches(now, index, model);
+  }
+  EXPECT_GE(threads.size(), 4);
 }
 
 TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {

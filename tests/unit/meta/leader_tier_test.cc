@@ -104,6 +104,18 @@ TEST_F(TierTest, ASpareOnSsdLeavesAHotObjectButOutlastsItsLease) {
   EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY));
 }
 
+TEST_F(TierTest, AnOverwhelmedServerPromotesNothingUntilItHasCaughtUp) {
+  Propose("a", wire::Eviction::WANTED);
+  wire::Message promote;
+  About("a", 1, promote.add_copy_requests()).set_source(nodes_["a"].orders.back().replica());
+  leader_->Overwhelmed();
+  SendFromNode("a", promote);
+  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::SSD));
+  Pass(timing_.node_heartbeat);
+  SendFromNode("a", promote);
+  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY, wire::SSD));
+}
+
 TEST_F(TierTest, ARemovedKeyIsNotBroughtBackByADemotionThatWasUnderWay) {
   PlayedNode& node = nodes_["a"];
   node.copies = false;
