@@ -115,14 +115,20 @@ class ReferenceStore : public Store {
            SendAll(socket, from) && ReceiveValue(socket, received);
   }
 
+  // One chunk in N is on the client's own server. For the rest each stream of each client has another
+  // server, as if every chunk had been spread for free; but never its own, which would take all the slices.
+  size_t ServerFor(uint64_t id, int lane) const {
+    const size_t count = servers_.size();
+    if (id % count == here_) return here_;
+    return (here_ + 1 + (id / count + lane) % (count - 1)) % count;
+  }
+
   template <typename Byte>
   void AddSlices(uint64_t id, int replica, std::span<Byte> chunk, std::vector<Lanes::Job>& jobs) {
-    // Each stream of each reader has another source, as if every chunk had been spread for free.
-    const size_t first = (id + here_ * kStreams + replica) % servers_.size();
     for (size_t at = 0; at < chunk.size(); at += slice_bytes_) {
       const auto slice = chunk.subspan(at, std::min<size_t>(slice_bytes_, chunk.size() - at));
-      jobs.push_back([this, first, slice, offset = tape_.OffsetOf(id) + at](int lane) {
-        return Move(Socket(lane, (first + lane) % servers_.size()), offset, slice);
+      jobs.push_back([this, copy = id + replica, slice, offset = tape_.OffsetOf(id) + at](int lane) {
+        return Move(Socket(lane, ServerFor(copy, lane)), offset, slice);
       });
     }
   }
