@@ -11,6 +11,7 @@ import random
 import statistics
 import time
 import uuid
+from collections.abc import Generator
 
 import kvtarn
 import torch
@@ -22,6 +23,7 @@ from llama import BLOCK_TOKENS, KV_HEADS, VOCABULARY, Llama
 
 DEVICE = torch.device("cuda:0")
 CHUNK_BLOCKS = 16
+CHUNK_TOKENS = CHUNK_BLOCKS * BLOCK_TOKENS
 SHORT, LONG = 4096, 32768
 DECODERS, DECODE_CONTEXT = 16, 1024
 # What an engine's scheduler does in Python between two steps, holding the GIL.
@@ -48,7 +50,7 @@ class Bench:
         self.loader = Loader(self.cache, self.ring, Tally(), 30)
         self.saver = Saver(self.cache, saving, Tally(), 30)
         self.host = torch.empty(
-            (LONG // 256, shards, self.chunk_bytes // shards), dtype=torch.uint8, pin_memory=True
+            (LONG // CHUNK_TOKENS, shards, self.chunk_bytes // shards), dtype=torch.uint8, pin_memory=True
         )
 
     def forward(self, tokens: torch.Tensor, table: list[int], first: int) -> torch.Tensor:
@@ -58,6 +60,11 @@ class Bench:
     def chunks(self, name: str, table: list[int], tokens: int) -> list[Chunk]:
         starts = range(0, tokens // BLOCK_TOKENS, CHUNK_BLOCKS)
         return [Chunk(f"{name}{n}:".encode(), 0, CHUNK_BLOCKS, table[n : n + CHUNK_BLOCKS]) for n in starts]
+
+    def in_host_memory(self, name: str, tokens: int) -> tuple[list[bytes], list[memoryview]]:
+        chunks = self.chunks(name, self.target, tokens)
+        keys = [key for chunk in chunks for key in self.ring.keys(chunk)]
+        return keys, [memoryview(shard) for chunk in self.host.numpy()[: len(chunks)] for shard in chunk]
 
     def start_save(self, tokens: int) -> tuple[str, Save]:
         name = uuid.uuid4().hex
@@ -103,9 +110,7 @@ class Bench:
                 self.forward(prompt, self.source, 0)
             expected = self.forward(prompt[tokens:], self.source, tokens)
             name = self.save(tokens)
-            chunks = self.chunks(name, self.target, tokens)
-            keys = [key for chunk in chunks for key in self.ring.keys(chunk)]
-            buffers = [memoryview(shard) for chunk in self.host.numpy()[: len(chunks)] for shard in chunk]
+            keys, buffers = self.in_host_memory(name, tokens)
             for into_host in (turn % 2, not turn % 2):
                 if into_host:
                     with timed("restore into host memory"):
@@ -138,33 +143,57 @@ class Bench:
             self.check_and_wipe(self.target, LONG)
         return times
 
-    def gaps(self, step, busy: bool) -> tuple[list[float], float]:
-        """Between the tokens of other requests, and the GB/s moved. If `busy`, a long restore and a short
-        save are always under way."""
-        name = self.save(LONG) if busy else None
-        save, loading, moved, ends = None, False, 0, [time.perf_counter()]
-        while ends[-1] - ends[0] < self.seconds:
-            if busy and (save is None or save.ended.is_set()):
-                moved += len(save.chunks) if save else 0
-                self.saver.take_results()
-                _, save = self.start_save(SHORT)
-            if busy and not loading:
-                self.start_load(name, self.target, LONG)
-                loading = True
-            step()
-            torch.cuda.current_stream().synchronize()
-            for result in self.loader.take_results():
-                assert result.load.outcome == "whole", result.load.outcome
-                moved, loading = moved + result.load.placed, False
-            until = time.perf_counter() + SCHEDULER_S
-            while time.perf_counter() < until:
-                pass
-            ends.append(time.perf_counter())
-        if busy:
+    def with_the_mover(self) -> Generator[int, None, None]:
+        """Keeps a long restore and a short save under way. Each turn yields the chunks moved so far."""
+        name, save, loading, moved = self.save(LONG), None, False, 0
+        try:
+            while True:
+                for result in self.loader.take_results():
+                    assert result.load.outcome == "whole", result.load.outcome
+                    moved, loading = moved + result.load.placed, False
+                if save is None or save.ended.is_set():
+                    moved += len(save.chunks) if save else 0
+                    self.saver.take_results()
+                    _, save = self.start_save(SHORT)
+                if not loading:
+                    self.start_load(name, self.target, LONG)
+                    loading = True
+                yield moved
+        except GeneratorExit:
             self.saver.wait_for(save)
-            if loading:
-                self.next_load()
+            self.next_load()
             self.check_and_wipe(self.target, LONG)
+
+    def with_the_pool_alone(self) -> Generator[int, None, None]:
+        """The same traffic to and from host memory. It shows what the pool's use of this machine costs."""
+        (keys, buffers), load, save, moved = self.in_host_memory(self.save(LONG), LONG), None, None, 0
+        sources = [bytes(buffer) for buffer in buffers[: len(buffers) * SHORT // LONG]]
+        try:
+            while True:
+                if load is None or load.done():
+                    moved += LONG // CHUNK_TOKENS if load and all(load.result()) else 0
+                    load = self.cache.load(keys, buffers)
+                if save is None or save.done():
+                    moved += SHORT // CHUNK_TOKENS if save else 0
+                    name = uuid.uuid4().hex
+                    save = self.cache.save([f"{name}{n}" for n in range(len(sources))], sources)
+                yield moved
+        except GeneratorExit:
+            load.result(), save.result()
+
+    def gaps(self, step, traffic: Generator[int, None, None]) -> tuple[list[float], float]:
+        """Between the tokens of other requests, and the GB/s moved meanwhile."""
+        with contextlib.closing(traffic):
+            next(traffic)
+            ends = [time.perf_counter()]
+            while ends[-1] - ends[0] < self.seconds:
+                step()
+                torch.cuda.current_stream().synchronize()
+                moved = next(traffic)
+                until = time.perf_counter() + SCHEDULER_S
+                while time.perf_counter() < until:
+                    pass
+                ends.append(time.perf_counter())
         return [b - a for a, b in itertools.pairwise(ends)], moved * self.chunk_bytes / self.seconds / 1e9
 
     def decoding(self) -> None:
@@ -177,23 +206,24 @@ class Bench:
         eager()
         with torch.cuda.graph(graph := torch.cuda.CUDAGraph()):
             eager()
-        print("\n| Gaps between tokens, ms | Median | p99 | Longest | GB/s moved | p99 over that without |")
+        print("\n| Gaps between tokens, ms | Median | p99 | Longest | GB/s moved | p99 over the quiet one |")
         print("|---|--:|--:|--:|--:|--:|")
-        for how, step in [("CUDA graph", graph.replay), ("eager", eager)] * 2:
-            for busy in (False, True):
-                gaps, speed = self.gaps(step, busy)
-                p99 = statistics.quantiles(gaps, n=100)[-1]
-                quiet_p99 = quiet_p99 if busy else p99  # noqa: F821
+        for how, step in [("CUDA graph", graph.replay), ("eager", eager)]:
+            quiet_p99 = None
+            for beside, traffic in [
+                ("nothing else", (0 for _ in itertools.count())),
+                ("the pool's traffic alone", self.with_the_pool_alone()),
+                ("the mover", self.with_the_mover()),
+            ]:
+                gaps, speed = self.gaps(step, traffic)
+                p99 = statistics.quantiles(gaps, n=100, method="inclusive")[-1]
+                quiet_p99 = quiet_p99 or p99
                 figures = [
-                    1000 * statistics.median(gaps),
-                    1000 * p99,
-                    1000 * max(gaps),
+                    *(1000 * s for s in (statistics.median(gaps), p99, max(gaps))),
                     speed,
                     p99 / quiet_p99,
                 ]
-                print(
-                    f"| {how}, {'with' if busy else 'without'} the mover |", *(f"{n:.2f} |" for n in figures)
-                )
+                print(f"| {how}, beside {beside} |", *(f"{n:.2f} |" for n in figures))
 
 
 def show(title: str, times: dict[str, list[float]]) -> None:

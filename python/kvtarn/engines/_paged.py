@@ -5,6 +5,7 @@ import itertools
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import torch
 
@@ -42,22 +43,20 @@ class BlockGroup:
         self._widths = [stack[0, 0].numel() for stack in self._stacks]
         self.block_bytes = sum(self._widths) * word.itemsize * len(tags)
 
-    def gather(self, chunk: Chunk, into: torch.Tensor) -> None:
-        blocks = torch.tensor(chunk.blocks, device=into.device)
-        for stack, part in zip(self._stacks, self._parts(chunk, into), strict=True):
+    def parts(self, objects: torch.Tensor, wanted: slice) -> list[torch.Tensor]:
+        """Views of some blocks in a chunk's objects, which lie end to end, in the shape of each stack."""
+        rows = objects.view(self._word).view(len(self.tags), -1, sum(self._widths)).transpose(0, 1)[wanted]
+        parts = zip(self._stacks, rows.split(self._widths, dim=2), strict=True)
+        return [part.unflatten(2, stack.shape[2:]) for stack, part in parts]
+
+    def gather(self, blocks: torch.Tensor, parts: list[torch.Tensor]) -> None:
+        for stack, part in zip(self._stacks, parts, strict=True):
             # Unlike index_select, this never makes a contiguous copy of the whole cache.
             torch.ops.aten.index.Tensor_out(stack, [blocks], out=part)
 
-    def scatter(self, chunk: Chunk, source: torch.Tensor) -> None:
-        blocks = torch.tensor(chunk.blocks, device=source.device)
-        for stack, part in zip(self._stacks, self._parts(chunk, source), strict=True):
-            stack[blocks] = part[chunk.offset : chunk.offset + len(chunk.blocks)]
-
-    def _parts(self, chunk: Chunk, objects: torch.Tensor) -> list[torch.Tensor]:
-        """Views of a chunk's objects, which lie end to end, in the shape of each stack."""
-        rows = objects.view(self._word).view(len(self.tags), chunk.stored_blocks, -1).transpose(0, 1)
-        parts = zip(self._stacks, rows.split(self._widths, dim=2), strict=True)
-        return [part.unflatten(2, stack.shape[2:]) for stack, part in parts]
+    def scatter(self, blocks: torch.Tensor, parts: list[torch.Tensor]) -> None:
+        for stack, part in zip(self._stacks, parts, strict=True):
+            stack.index_put_((blocks,), part)
 
 
 def _is_aligned(page: torch.Tensor, size: int) -> bool:
@@ -83,6 +82,16 @@ def _stacked(pages: list[torch.Tensor]) -> list[torch.Tensor]:
     return stacks
 
 
+class _Views(NamedTuple):
+    """The tensors that the copy of one chunk uses. Without a GPU, each pair is one tensor."""
+
+    numbers_on_host: torch.Tensor
+    numbers: torch.Tensor  # Of the engine's blocks.
+    objects_on_host: torch.Tensor
+    objects: torch.Tensor
+    parts: list[torch.Tensor]  # Of `objects`.
+
+
 class Ring:
     """A fixed number of slots in host memory, each for one chunk, and the means to fill and empty them.
 
@@ -102,6 +111,11 @@ class Ring:
         # Its kernels are short, and a load or a block waits for each, so they go ahead of the engine's.
         self._stream = torch.cuda.Stream(device, priority=-1) if on_gpu else None
         self._on_device = torch.empty(slot_bytes, dtype=torch.uint8, device=device) if on_gpu else None
+        most_blocks = max((slot_bytes // group.block_bytes for group in groups if group), default=1)
+        self._numbers_on_host = torch.empty(most_blocks, dtype=torch.int64, device="cpu", pin_memory=on_gpu)
+        self._numbers = self._numbers_on_host.to(device)
+        self._numbers_to_write = self._numbers_on_host.numpy()
+        self._views: dict[tuple[int, ...], _Views] = {}
 
     def in_use_by_this_thread(self) -> contextlib.AbstractContextManager:
         if self._stream is None:
@@ -122,20 +136,35 @@ class Ring:
 
     def fill(self, slot: int, chunk: Chunk) -> None:
         """Copies the chunk's blocks to the slot, and waits for that."""
-        host = self._host[slot, : self.size_of(chunk)]
-        if self._stream is None:
-            return self._groups[chunk.group].gather(chunk, host)
-        self._groups[chunk.group].gather(chunk, on_device := self._on_device[: len(host)])
-        host.copy_(on_device, non_blocking=True)
-        self._stream.synchronize()
+        views = self._prepare(slot, chunk)
+        self._groups[chunk.group].gather(views.numbers, views.parts)
+        if self._stream is not None:
+            views.objects_on_host.copy_(views.objects, non_blocking=True)
+            self._stream.synchronize()
 
     def empty(self, slot: int, chunk: Chunk) -> None:
         """Copies the slot to the chunk's blocks, and waits for that."""
-        host = self._host[slot, : self.size_of(chunk)]
-        if self._stream is None:
-            return self._groups[chunk.group].scatter(chunk, host)
-        self._groups[chunk.group].scatter(chunk, self._on_device[: len(host)].copy_(host, non_blocking=True))
-        self._stream.synchronize()
+        views = self._prepare(slot, chunk)
+        if self._stream is not None:
+            views.objects.copy_(views.objects_on_host, non_blocking=True)
+        self._groups[chunk.group].scatter(views.numbers, views.parts)
+        if self._stream is not None:
+            self._stream.synchronize()
+
+    def _prepare(self, slot: int, chunk: Chunk) -> _Views:
+        """Every call to PyTorch, even for a view, trades the GIL with the engine. So the views are kept."""
+        count = len(chunk.blocks)
+        shape = (slot, chunk.group, chunk.stored_blocks, chunk.offset, count)
+        if (views := self._views.get(shape)) is None:
+            on_host = self._host[slot, : self.size_of(chunk)]
+            objects = on_host if self._stream is None else self._on_device[: len(on_host)]
+            parts = self._groups[chunk.group].parts(objects, slice(chunk.offset, chunk.offset + count))
+            views = _Views(self._numbers_on_host[:count], self._numbers[:count], on_host, objects, parts)
+            self._views[shape] = views
+        self._numbers_to_write[:count] = chunk.blocks
+        if self._stream is not None:
+            views.numbers.copy_(views.numbers_on_host, non_blocking=True)
+        return views
 
 
 class Mark:
