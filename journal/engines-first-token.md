@@ -39,6 +39,26 @@ one transfer, to one chunk's room on the device, and one kernel scatters it into
 The ring's slots go to the load with the fewest bytes left. That alone was not enough for a short load, which still waited for the calls that
 a long one had already made. The long one's calls are now cancelled, and made again behind the short one's.
 
+## Without CUDA graphs, the mover slows decoding
+
+With CUDA graphs, which are vLLM's default, the mover adds 8% to the p99 gap between other requests' tokens. Without them it adds 71%, and
+the target was 20%. This is not mended. On an H200, with the mover at 17 GB/s over loopback, we tried these:
+
+| Trial | Median gap, ms | What it showed |
+|---|--:|---|
+| No traffic | 13 | |
+| The mover | 29 to 38 | |
+| The same traffic without the mover | 14 | It is not the pool's use of the processors. |
+| Copies over the bus alone | 16 | It is not the bus. |
+| Waiting on a blocking event, or not waiting for the stream at all | 37 to 38 | It is not a lock in the driver. |
+| The mover with its copies taken out | 30 to 33 | It is the mover's Python. |
+| The engine and the mover on four cores of their own | 22 | Part of the cost is getting a core back after each wait for the GIL. |
+| The mover in bursts that average 4 GB/s | 14 | At a link's speed most steps are untouched, though the slowest still took 26 ms. |
+
+Our first guess was that the dozen calls to PyTorch for each chunk were to blame, since each gives up the GIL. Keeping the tensors' views cut
+them to four, and the mover added 16 ms to a step both before and after. We kept that change, as the one with which real vLLM was run.
+What remains to try is the loop over chunks in C++.
+
 ## Load, or recompute
 
 An H200 computes 4,096 tokens of Llama-3-8B in 110 ms. Their state is 512 MiB, which takes 172 ms to cross a link of 25 Gbit/s. So a
