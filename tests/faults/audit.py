@@ -1,4 +1,4 @@
-"""Notes how full a pool is until SIGTERM, which must come once faults and load have stopped.
+"""Notes how full and how whole a pool is until SIGTERM, which must come once faults and load have stopped.
 
 Then it records whether the pool mends itself, reads back what is recent, and empties the pool.
 """
@@ -35,8 +35,11 @@ class Audit:
         self._options = options
         self._client = recorder.Recorder(options.address, options.name, options.out, options.movers)
 
-    def note_fill(self) -> None:
-        nodes = [node for node in (self._status() or {}).get("nodes", []) if node["up"]]
+    def note_state(self) -> None:
+        asked, pool = time.time(), self._status() or {"ready": False, "nodes": []}
+        nodes = [node for node in pool["nodes"] if node["up"]]
+        if pool["ready"] and not pool["problems"] and not pool["under_replicated"] and nodes == pool["nodes"]:
+            self._client.note(whole=asked)
         # The tier that evicts for good. In front of an SSD, a node keeps an eighth of its memory free.
         tier = "ssd" if any(node["ssd_bytes"] for node in nodes) else "memory"
         if capacity := sum(node[f"{tier}_bytes"] for node in nodes):
@@ -114,7 +117,7 @@ def main() -> None:
     over = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: over.set())
     while not over.wait(1):
-        audit.note_fill()
+        audit.note_state()
     audit.finish()
 
 

@@ -149,6 +149,7 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     audits: list[dict] = field(default_factory=list)
     fills: list[float] = field(default_factory=list)
+    whole_at: list[float] = field(default_factory=list)  # When the status said that nothing awaited repair.
     crashes: list[str] = field(default_factory=list)
     nodes_with_ssd: set[str] = field(default_factory=set)
     machines: dict[str, bool] = field(default_factory=dict)  # If there were several: whether each finished.
@@ -209,7 +210,7 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
     history.processes.append(process := Process(path.name.partition(".")[0]))
     calls = {}
     for line in _lines(path):
-        line |= {name: corrected(line[name]) for name in ("begin", "end", "alive") if name in line}
+        line |= {name: corrected(line[name]) for name in ("begin", "end", "alive", "whole") if name in line}
         if "kind" in line:
             number = line.pop("id")
             calls[number] = Call(process, **line)
@@ -221,6 +222,8 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
             process.stalls.append(tuple(map(corrected, line["stall"])))
         elif "alive" in line:
             process.last_alive = line["alive"]
+        elif "whole" in line:
+            history.whole_at.append(line["whole"])
         elif "fill" in line:
             history.fills.append(line["fill"])
         else:

@@ -12,6 +12,7 @@ from links import Links
 from outages import GRACE_S, LOSES_MEMORY, Outages
 
 LEASE_S = 2
+STATUS_S = 2  # Within this, the pool's status has asked every server.
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
@@ -298,6 +299,9 @@ class KeyCheck:
         ends = [drop for drop in self._key.drops if not drop.node and drop.time <= end + self._skew]
         ended = {drop.object for drop in ends if drop.reason not in ("lost", "damaged")}
         emptied = self._outages.nodes_hit(LOSES_MEMORY, begin, end)
+        # An object that was still there when the pool called itself whole had been repaired.
+        over = min((drop.time for drop in ends if drop.time >= begin), default=end)
+        begin = max(begin, self._outages.last_whole(over - STATUS_S) - self._skew)
         return {
             drop.node
             for drop in self._key.drops

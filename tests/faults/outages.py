@@ -1,5 +1,6 @@
 """What the faults of a run can excuse. A fault that the documents say is survived excuses nothing."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
@@ -77,6 +78,7 @@ class Outages:
             name: _lingering([(f.begin, f.end) for f in faults if f.kind not in HEARD])
             for name, faults in self._faults.items()
         }
+        self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]
 
         # A client that stalls with no fault upon it shows that the machine is starved, servers included.
@@ -137,6 +139,11 @@ class Outages:
 
     def first_rebuild(self, begin: float, end: float) -> float | None:
         return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)
+
+    def last_whole(self, time: float) -> float:
+        """When the pool had last said, by then, that every object had all its redundancy."""
+        count = bisect.bisect_left(self._whole_at, time)
+        return self._whole_at[count - 1] if count else -math.inf
 
     def nodes_out(self, begin: float, end: float) -> set[str]:
         return {node for node in self._nodes if overlaps(self._out[node], begin, end)}

@@ -61,6 +61,10 @@ class Story:
         self.history.faults.append(Fault("strand", servers, 1, 9, callers=callers))
         return self
 
+    def whole(self, time: float):
+        self.history.whole_at.append(time)
+        return self
+
     def slow(self, mbit_per_s: float, *hosts: str, until: float = 30):
         self.history.faults += [Fault("slow", [host], 1, until, mbit_per_s) for host in hosts]
         return self
@@ -104,6 +108,10 @@ def in_pieces(**more) -> Story:
     return Story("a b c d e", pieces=4, **more)
 
 
+def bereft() -> Story:
+    return in_pieces().fault("kill", 1, 2, "store-a").drop(3, "lost", "store-a")
+
+
 def in_racks() -> Story:
     return Story("a1 b1 c1 d1 e1", pieces=4)
 
@@ -115,6 +123,12 @@ def large(on: str = "a", namespace: str = "single", **more) -> Story:
 
 
 ALLOWED = {
+    "a piece lost since the pool was whole": bereft().whole(0.5).fault("cut", 10, 15, "store-b").miss(12),
+    "two pieces lost before the pool was whole": bereft()
+    .fault("kill", 4, 5, "store-b")
+    .drop(6, "lost", "store-b", None)
+    .whole(8)
+    .miss(20),
     "two servers stranded and the third down": Story()
     .strand(METAS[:2], "client-a")
     .fault("power", 2, 4, "meta-c")
@@ -186,6 +200,10 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "one piece away, after the repair of another": (
+        "saved",
+        bereft().whole(8).fault("cut", 10, 15, "store-b").miss(12),
+    ),
     "two servers stranded": ("saved", Story().strand(METAS[:2], "client-a").miss(3, "unavailable")),
     "one server stranded and another down": (
         "saved",
