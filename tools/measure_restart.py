@@ -1,6 +1,7 @@
 """Measures what restarts and the wheel cost, and prints one JSON object for each result."""
 
 import argparse
+import functools
 import json
 import os
 import re
@@ -15,7 +16,21 @@ from pathlib import Path
 
 from harness import BINARY, MIB, Pool, wait_until
 
-KEPT_FIGURES = ("setup", "valid", "wait_ms", "link_limit_ms", "hit_rate", "wrong_chunks", "restores", "puts")
+KEPT_FIGURES = (
+    "valid",
+    "setup/scale",
+    "wait_ms/p50",
+    "wait_ms/p99",
+    "link_limit_ms/p99",
+    "hit_rate/bytes",
+    "wrong_chunks",
+    "restores/count",
+    "restores/errors",
+    "restores/misses_of_saved_data",
+    "puts",
+    "cpu_s_per_gb",
+    "harness/other_busy_cores",
+)
 
 
 def arguments_of(pid: int) -> list[str]:
@@ -80,8 +95,8 @@ def replay(options: argparse.Namespace) -> None:
             for pid in (int(file.read_text()) for file in Path(name).glob("*.pid")):
                 if arguments_of(pid)[1:2] == ["node"]:
                     os.kill(pid, signal.SIGKILL)
-    kept = (*KEPT_FIGURES, "cpu_s_per_gb", "harness")
-    print(json.dumps(result | {figure: report[figure] for figure in kept if figure in report}), flush=True)
+    result |= {path: functools.reduce(dict.get, path.split("/"), report) for path in KEPT_FIGURES}
+    print(json.dumps(result), flush=True)
 
 
 def node(options: argparse.Namespace) -> None:
