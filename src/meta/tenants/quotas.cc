@@ -29,7 +29,8 @@ void Quotas::Follow(const PoolRecord& record, Incarnation self, absl::FunctionRe
   for (const ServerRecord& server : record.servers) {
     if (server.id != self) others.push_back(server.address);
   }
-  const bool moved = peers_.Follow(record) | (std::exchange(others_, others) != others);
+  const bool others_changed = std::exchange(others_, others) != others;
+  const bool moved = peers_.Follow(record) || others_changed;
   if (std::exchange(version_, record.quotas_changed_in) == record.quotas_changed_in && !moved) return;
   if (moved) next_complete_report_ = {};
 
