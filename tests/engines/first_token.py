@@ -85,6 +85,9 @@ def main(model: Path, address: str) -> None:
     report(f"50 Mbit/s: a miss of {MEDIUM} tokens", recomputed)
     report("50 Mbit/s: the first hit, before anything is known of the link", slow[:1])
     report("50 Mbit/s: later hits", slow[1:])
+    # A prompt is computed in one step. So this compares each hit with itself, however the load varies.
+    ratios = (f"{answer.seconds / answer.last_step_s:.3f}" for answer in slow)
+    print("\nAt 50 Mbit/s, each hit's time over that of the step that recomputed it:", *ratios)
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ from vllm_server import ENVIRONMENT
 class FirstToken:
     steps: int
     seconds: float
+    last_step_s: float  # Of the step that gave the token.
     cached_tokens: int
     token: int
 
@@ -59,6 +60,7 @@ class SteppedEngine(contextlib.AbstractContextManager):
         self._engine.abort_request([name])
 
     def step(self) -> None:
+        step_began = time.perf_counter()
         outputs = self._engine.step()
         self._steps += 1
         for output in outputs:
@@ -66,6 +68,7 @@ class SteppedEngine(contextlib.AbstractContextManager):
             self._answered[output.request_id] = FirstToken(
                 self._steps - steps,
                 time.perf_counter() - began,
+                time.perf_counter() - step_began,
                 output.num_cached_tokens,
                 output.outputs[0].token_ids[0],
             )
