@@ -380,6 +380,8 @@ no cluster test used a token.
 
 ## Tests and benchmarks
 
+- **The simulator called a rightful eviction a loss.** A fan-out copy took a tenant over its quota, and a lookup's miss left the server
+  just before that copy's order, in the same turn. The check now waits for the end of the turn. *Found by* seed 31929 at bed8992.
 Here the system was right. [promises-check.md](promises-check.md#tests-that-their-authors-replaced) says whether each corrected
 test is still as strict.
 

@@ -196,13 +196,21 @@ void History::Compare(const KeyFacts& key, const Sighting& before, const Sightin
                         " (asked at ", ToSeconds(sighting.from), ", answered at ", ToSeconds(sighting.until),
                         ")");
   };
+  // A quota may have been exceeded by a fan-out copy whose order leaves later in this very turn.
+  const auto lost = [&](const char* check, const std::string& what) {
+    const Key name_of_key = before.object->key;
+    if (name_of_key.name_space != kLimitedNamespace) return scheduler_.Fail(check, what);
+    scheduler_.After(0ns, [=, this] {
+      if (!quotas_.MayEvict(name_of_key)) scheduler_.Fail(check, what);
+    });
+  };
   const bool in_order = before.until <= after.from;
   if (before.object != nullptr && after.object != nullptr) {
     if (!MayHaveGone(key, before) && (in_order || !MayHaveGone(key, after))) {
-      scheduler_.Fail("winners", "a key held ", name(before), " and ", name(after));
+      lost("winners", absl::StrCat("a key held ", name(before), " and ", name(after)));
     }
   } else if (in_order && before.object != nullptr && !MayHaveGone(key, before)) {
-    scheduler_.Fail("saved", "a key held ", name(before), ", then for no reason ", name(after));
+    lost("saved", absl::StrCat("a key held ", name(before), ", then for no reason ", name(after)));
   }
   if (in_order && after.object != nullptr &&
       std::max(after.object->published_at, after.object->listed_at) < before.from) {
