@@ -64,4 +64,5 @@ If you read only three, read the first of each of the first three tables.
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
 | [packaging](packaging.md) | How does one wheel fit every engine's Python, and keep out of the way of its libraries? |
 | [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |
+| [names](names.md) | Which words and folders did a newcomer stumble on, and what are they called now? |
 | [new-user](new-user.md) | What went wrong for someone who followed the guides on a bare machine? |

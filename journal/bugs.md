@@ -111,7 +111,7 @@ No test has ever seen a client return a wrong byte.
   or an unpublished demotion could do the same. Every present node now withdraws the key before a Remove is confirmed
   ([remove.md](remove.md)). *Found by* `./dev test faults` (`removed`), once, in CI. *Missed by* a million seeds, whose check
   excused whatever came back after a rebuild, and by the models, which had no Remove.
-- **A repeated remove could still delete a later Put, at the next leader.** A Remove now names a horizon, and spares what was
+- **A repeated remove could still delete a later Put, at the next leader.** A Remove now names a cutoff, and spares what was
   claimed after it. *Known* since the first fix, and documented. *Missed by* the simulator, which excused a repeat in a new epoch.
 - **An evicted replica stayed on a node that had been cut off, and outlived a Clear.** Its FREE was sent once, to a node known to be
   absent. It could not be read, but kept its space until its node next evicted. The leader now repeats such a FREE. It also
@@ -128,18 +128,18 @@ No test has ever seen a client return a wrong byte.
   for is now repeated until it is confirmed ([who-owns-space-and-leases.md](who-owns-space-and-leases.md)). *Known* since the
   last fix; a check that the pool ends empty showed it in 37 of 10,000 seeds. *Missed by* the simulator's own check, which empties a
   node by eviction.
-- **A dead node could make a shard forget its Removes.** The ghosts of a node that never came back stayed for ever, whatever had
+- **A dead node could make a shard forget its Removes.** The tombstones of a node that never came back stayed for ever, whatever had
   condemned them, and filled the 4,096 places that also bar removed replicas on absent nodes. Another node could then return with
-  a removed key. Only a Remove's ghost now outlasts its node. *Found by* reading the code. *Missed by* the simulator and `faults`,
+  a removed key. Only a Remove's tombstone now outlasts its node. *Found by* reading the code. *Missed by* the simulator and `faults`,
   whose pools are too small.
 - **A damaged replica came back, after its key had been removed.** A reader's complaint dropped it, its node froze before it was told,
-  and the key was put again and removed. Since 07193fa only a Remove's ghosts outlived their node, so this one was forgotten, and
+  and the key was put again and removed. Since 07193fa only a Remove's tombstones outlived their node, so this one was forgotten, and
   adopted when the node returned. Promise 11 excuses an absent node, and the checksum would have stopped the bytes; but the leader
-  had known better. A damaged replica's ghost now stays too. *Found by* one simulated seed in a million, 731782933294 at 1ad15e4.
+  had known better. A damaged replica's tombstone now stays too. *Found by* one simulated seed in a million, 731782933294 at 1ad15e4.
   *Missed by* the fault runs, whose rot the node finds for itself.
 - **A confirmed Clear could act a second time, and erase Puts that were stored after it.** The record in etcd remembered the ids of
   a namespace's last four Clears, so a request that was held up for five cleared it again. One that had timed out could also take
-  Puts that began long afterwards. A Clear now fixes a horizon first, as a Remove does ([remove.md](remove.md#clear)), and the
+  Puts that began long afterwards. A Clear now fixes a cutoff first, as a Remove does ([remove.md](remove.md#clear)), and the
   scenarios in `clear_test.cc` fail on the old logic. *Known*, and documented as a limit. *Missed by* the simulator, which excused
   any object of an old generation without asking which call had ended it, and by `faults`, which let an unconfirmed Clear take anything.
 
@@ -174,7 +174,7 @@ No test has ever seen a client return a wrong byte.
 - **A leader crashed by inviting its own backup.** One plan removed a backup and recruited the same server. When that swap lost,
   the server was listed as a follower twice, once at a position that had left the log (cee1dba). *Found by* the replication
   tests' random faults, beyond their first 60 seeds. *Missed by* their scripted cases.
-- **Balancing stopped for good.** A joiner that was no longer needed by the time it was ready was neither listed nor let go, and
+- **Balancing stopped for good.** A learner that was no longer needed by the time it was ready was neither listed nor let go, and
   blocked its leader's handovers (02d51e8). *Found by* the same random faults, in a campaign of 3,600 seeds. *Missed by* the
   scripted cases; the models check only safety.
 - **Recovery from one etcd disk left the members holding different values,** so epochs were reused and clients hung on some
@@ -389,7 +389,7 @@ test is still as strict.
   that thread gave 5 failures in 5, and none once the harness waited for every thread to stop.
 - **A disk came back from a power cut still dead,** because another suite's mount namespace had kept the old file system alive.
   The test now mounts a copy of the image.
-- **A lease was 0.2 ms too long after repeated failovers.** That was the time that snapshots spent in transit, which no joiner
+- **A lease was 0.2 ms too long after repeated failovers.** That was the time that snapshots spent in transit, which no learner
   can know. The test now allows the measured round trips of the shard's snapshots, and nothing else.
 - **The test of deaths under TLS never waited for its repair.** No object counts as short of a replica until its node is missed.
   So the wait ended at once, and the test passed only if enough reads crossed the tapped link. It now waits for the replicas.

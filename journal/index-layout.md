@@ -10,7 +10,7 @@ hashing (`src/meta/index/record_table.h`).
 |---|---|
 | 16 | the key's digest |
 | 24 | the object's id and checksum |
-| 24 | two replicas: an id, and an attachment's slot with the tier |
+| 24 | two replicas: an id, and a session's slot with the tier |
 | 8 | last use and lease, the second as a distance from the first |
 | 8 | size, wanted replicas, and a number that stands for namespace and generation |
 | 8 | links: the next row in the bucket, and any further replicas, at 16 bytes each |
@@ -42,10 +42,10 @@ the sweep and the search for repairs all use it.
 
 ## How nothing walks it
 
-- **A node's loss or return** is one entry in each shard. A replica names its attachment, whose state says whether it counts.
+- **A node's loss or return** is one entry in each shard. A replica names its session, whose state says whether it counts.
   Dead replicas are dropped when a decision meets them, or by a sweep of 4,096 rows a millisecond for the whole server.
 - **Clearing a namespace** is the same, with the generation.
-- **Counts** are running totals: records for each attachment and generation, records short of holders, leases by the tick in
+- **Counts** are running totals: records for each session and generation, records short of holders, leases by the tick in
   which they end. So `under_replicated` may count an object twice while both its holders are absent.
 - **A snapshot** is ordinary entries. They say what a thing is, never how it changed, so a part and the log may overlap.
 - **Discarding a copy** gives its pages back to a pool, and visits no row. The pool never returns memory to the system.

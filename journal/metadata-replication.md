@@ -26,7 +26,7 @@ code is not in this tree.
   outsider waits until a member is known to be gone, and the "taken but unfenced" state does not exist.
 - **A challenge through etcd before a rebuild.** Without it, the two sides of a partition that both reach etcd would
   take each other's shards, empty, in turn.
-- **The snapshot travels inside the log.** One stream, one way to resend, and the joiner applies only what is committed.
+- **The snapshot travels inside the log.** One stream, one way to resend, and the learner applies only what is committed.
 - **The server draws a namespace's generation.** If the client's value were used, a late repeat of an earlier clear
   would bring back the objects of that generation.
 - **Greedy balance on the shared record, not a placement function.** Servers that disagree about who is up would compute

@@ -16,17 +16,17 @@ of a third are noise. 1x is 120,000 lookups and 15,000 Puts a second.
 | Version | Lookup p50 / p99 at 1x, ms | Beyond |
 |---|---|---|
 | One thread (5c3f23d); on a busy machine | collapsed | |
-| Four *porter* threads for sockets, arenas for messages, huge pages (68ca380, 06a2a77) | 1.49 / 2.98 | p99 37 ms at 2.5x |
-| Backups apply in groups of 32 across shards; porters encode; new Puts yield to work under way (31a3672) | 1.25 / 2.35 | 6.1 ms at 3x; behind at 4x |
+| Four *I/O thread* threads for sockets, arenas for messages, huge pages (68ca380, 06a2a77) | 1.49 / 2.98 | p99 37 ms at 2.5x |
+| Backups apply in groups of 32 across shards; I/O threads encode; new Puts yield to work under way (31a3672) | 1.25 / 2.35 | 6.1 ms at 3x; behind at 4x |
 | The same, with threads that spin while events are close | 1.04 / 3.10 | 6.5 ms at 3x; behind at 4x |
-| Three porters, spinning | 1.07 / 3.10 | 8.5 ms at 3x; behind at 4x |
-| **Two porters, spinning,** and half as many driver processes | 0.84 / 1.82 | not tried |
+| Three I/O threads, spinning | 1.07 / 3.10 | 8.5 ms at 3x; behind at 4x |
+| **Two I/O threads, spinning,** and half as many driver processes | 0.84 / 1.82 | not tried |
 
 The last row is the default, and gave 0.81 / 1.78 at 30 M objects. It changed two things at once, and spinning was never shown
 to help p99 by itself. The likely cause is that a thread which is kept busy need not be woken, and a lookup passes through
 up to six.
 
-In a small pool the porters only cost: waking them was most of the 2.1 cores that three servers used on a real trace at 2,700 Puts
+In a small pool the I/O threads only cost: waking them was most of the 2.1 cores that three servers used on a real trace at 2,700 Puts
 a second. So the first 64 connections stay on the deciding thread, and nothing spins with fewer than 512 (f53da3e).
 
 ## An audit that hung: congestion collapse
@@ -73,16 +73,16 @@ Each figure is 2 s of one run, and each group is another virtual machine, so com
 | With jemalloc | 513 |
 | Without it, but frames encoded by the deciding thread | 489 |
 | | |
-| Frames encoded by the porters, six runs with various flags of compiler and malloc | 487 to 603, mean 525 |
+| Frames encoded by the I/O threads, six runs with various flags of compiler and malloc | 487 to 603, mean 525 |
 | **Frames encoded by the deciding thread,** four such runs | 552 to 639, mean 580 |
 
-- **Moving work off the deciding thread made it slower.** We had given encoding to the porters. But a message in memory is ten times
+- **Moving work off the deciding thread made it slower.** We had given encoding to the I/O threads. But a message in memory is ten times
   its encoding, and all of it then had to come back from another core's cache. Undoing that also made the recycled blocks needless.
 - **jemalloc** is worth a tenth or more, and `LD_PRELOAD` gives it to whoever wants it. It is not linked in, because the one binary
   is also the storage node and the benchmark of other stores, whose use of memory it would change.
 - **Huge pages for the heap, a larger thread cache and `-fno-semantic-interposition`** were lost in the noise.
 - **Several deciding threads** were not built. Six servers are the same thing with no new code, and just carry 5x on this machine.
-  Inside one server, most frames would have to be split by shard and their answers joined, and the steward would have to stop every
+  Inside one server, most frames would have to be split by shard and their answers joined, and the planner would have to stop every
   thread to plan.
 
 From the two workloads, a lookup costs the deciding thread about 2.5 µs, its two backups' share included, and a Put with its eviction

@@ -124,7 +124,7 @@ Each was read again by someone who had not changed it.
 | ... and either way round, across a recovery of etcd | This excused the loss of a saved object. The system was fixed and the excuse removed: see [bugs.md](bugs.md). [promises.md](../docs/promises.md) states the rarer case that remains. |
 | A node's memory with tiny objects | Weaker: 160,000 objects against a limit of 160,000. Back at 200,000 and 190,000, with its added load: 103 MiB over the donation. |
 | A refused write under TLS | Sharper, but it had lost its real client. It has both now. |
-| A lease's upper bound allows for a snapshot's transit | Wider, by a time that the servers report and a joiner cannot know. Capped at 1 s; it is usually a few ms. |
+| A lease's upper bound allows for a snapshot's transit | Wider, by a time that the servers report and a learner cannot know. Capped at 1 s; it is usually a few ms. |
 | The fault audit repeats a call if the auditor was starved | Wider, and without limit. Now three tries. |
 | The fault suite measures fill on the SSD | Right, since a node with an SSD keeps an eighth of its memory free; its write rate was raised too. In every pool, 95% is asked of the peak only. On 2 cores the medians were 91% and 94%. |
 | A node whose reads fail; placement that refuses; pausing every thread; the power cut; deaths under TLS | As strict or stricter. |

@@ -53,7 +53,7 @@ d39c750 and a fourth at 1ad15e4, and found a test for each of the rest. All are 
 | What was on SSD outlives a restart or a power cut; bad disks; the write budget | `test_ssd`, `test_bad_disks`. Clients cannot see tiers. |
 | A rolling restart fails no restore; drains; racks | `test_rolling_restart`, `test_repair` |
 | `kvtarn recover` loses no chunk; a server stops if etcd goes back | `test_etcd`, `test_failover` |
-| A key's objects stay in order across a recovery | the simulator, `tests/unit/meta/leader_attachment_test.cc` |
+| A key's objects stay in order across a recovery | the simulator, `tests/unit/meta/leader_session_test.cc` |
 | Tokens, their rotation, and TLS | `test_credentials`, `test_secrets`, `test_tls` |
 | Cancelling, forking and exiting; to an engine, every failure is a miss | the `python` and `engines` suites |
 
@@ -284,14 +284,14 @@ clean. The bugs below were planted for the occasion, and not kept, unless they h
 | The power cut mounts a copy of the image | No sync of the catalogue: caught. No sync of the payload: **missed** | As strict as before, which never caught the second either. [ssd-tier.md](ssd-tier.md) says what does. |
 | A lease may grow by the transit of its snapshots | Each copy of a shard adds 1 s, or 20 ms: caught. Adds 2 ms: **missed** | The allowance came to 11 ms over 19 failovers, and the test's own requests take longer than that. `ALeaseHoldsAcrossFailoversAndIsNotStretchedByThem`, a unit test, catches the 2 ms. |
 | `kvtarn bench meta` counts fewer things as losses (b2c5c97) | A backup drops 1 record in 997; a declined eviction erases its record; 1 key in 9,973 misses: it reported 23, 68 and 6 lost | Strict enough. An eviction that was never answered excuses that object's misses for good, and only the final count of objects covers those. |
-| `ALoneLeaderThatCountsAJoinerStillReadsEtcd` has a second, dead server (b6ddf17) | `lone_leader_skips_etcd`: caught | As strict. |
+| `ALoneLeaderThatCountsALearnerStillReadsEtcd` has a second, dead server (b6ddf17) | `lone_leader_skips_etcd`: caught | As strict. |
 
 ### Changed with the final Remove (c9f5c23) and the Put that acts once (feda305)
 
 | Change | Planted bug, and the seeds of 2,000 that failed | Verdict |
 |---|---|---|
 | The simulator's `removed` has a second part, which forbids a node even to offer a removed object | A withdrawn replica in memory is still offered: 58. A node that is present but not attached is not waited for: 2. A server that has just started confirms at once: **0**, but `AYoungServerCannotYetTellWhoIsAbsent` asserts against it | Stricter. The first part is unchanged. |
-| `saved` excuses a Remove only for objects from before its horizon | A repeat at the next leader takes a later Put: 16 | Stricter. |
+| `saved` excuses a Remove only for objects from before its cutoff | A repeat at the next leader takes a later Put: 16 | Stricter. |
 | `cleared` and `removed` follow a Put's bytes through its retries | | Stricter, by reading: a condition was added with "or". |
 | The scenario of the leased spare became `Remove.SpareHadLeftTheIndexUnderALease` | | Stricter: the servers now die at the confirmation, not 0.29 s after. |
 | The unit tests' `Remove()` returns its confirmation and does not expect it | | Four older tests now ignore it. They keep their other assertions, and `leader_remove_test.cc` holds the confirmation. |

@@ -12,7 +12,7 @@ two objects of a key wrapped round, so a rebuild could free the saved one.
 |---|---|
 | Tell a node whenever a replica leaves the index under a lease (07a0a7c). | Fixes that execution. Leaves a lost FREE, a demotion whose ticket died with its leader, and the moment before the node hears. |
 | Wait for the listed holders, as a Put does. | The same, but for the last. In the model it is `ASKS_EVERY_NODE`, and fails. |
-| Track every copy: a logged ghost and an answer for each eviction, and logged copy tickets. | Not built. It taxes every eviction and demotion for the sake of a call that no engine adapter makes. |
+| Track every copy: a logged tombstone and an answer for each eviction, and logged copy tickets. | Not built. It taxes every eviction and demotion for the sake of a call that no engine adapter makes. |
 | **Ask every present node, and confirm when all have answered** (c9f5c23). | Needs no knowledge of who holds what, and no log entry. A Remove costs a message to each node. |
 
 The median of 500 Removes in turn, from Python, was 0.9 ms with 4 nodes and 7 ms with 64. Those pools had no SSD, and shared
@@ -32,9 +32,9 @@ shard in the order of keys, which costs 8 bytes for each.
 | Remember recent tags, as before. | A new leader has not heard of them. |
 | Log the tags. | A rebuild loses them, and no bound on their number is safe against a late duplicate. |
 | Look the object up, then remove that id. | Says nothing of the key's *earlier* objects, which a node may still hold, and must start again if an inventory brings one back. |
-| **Fix a horizon, then remove what was claimed before it.** | One more round trip. The same test makes a late Withdrawal harmless at a node. |
+| **Fix a cutoff, then remove what was claimed before it.** | One more round trip. The same test makes a late Withdrawal harmless at a node. |
 
-A claim from before the horizon is ended, or it could be published after the nodes had withdrawn its replicas.
+A claim from before the cutoff is ended, or it could be published after the nodes had withdrawn its replicas.
 
 ## Clear
 
@@ -45,7 +45,7 @@ requests, so that a repeat would be recognised. A fifth Clear in between made it
 |---|---|
 | Keep more ids. | No number is safe against a late duplicate, and each costs 8 bytes of the record for every namespace. |
 | Read the generation through etcd's log, then replace it only if it is still the same. | Acts once, with one swap. But a call that timed out could act at any later time, and take Puts that began after it. |
-| Count generations for the whole pool, and give the count as the horizon. | The index has a table row for each namespace and generation in use. One client that clears often would multiply everybody's rows. |
+| Count generations for the whole pool, and give the count as the cutoff. | The index has a table row for each namespace and generation in use. One client that clears often would multiply everybody's rows. |
 | **Begin a new generation of the namespace, then void the earlier ones.** | Two swaps in place of one. The second request names a fixed set of objects, so nothing need be remembered. |
 
 Generations are now ordered: each is the version of the record in which it began, and a recovery of etcd raises versions as it does
@@ -54,7 +54,7 @@ Clear, since its generation no longer matched.
 
 ## The order of objects
 
-A horizon needs an exact order. The 64-bit id packed an era, the end of the epoch and a count, and was right only within 2,048
+A cutoff needs an exact order. The 64-bit id packed an era, the end of the epoch and a count, and was right only within 2,048
 epochs and 134 million tickets: under a week of one leader at the target's rate of writes. An object now carries its whole epoch, and
 ids count up from a random start, so nothing wraps. The index does not grow, because the epoch joins the namespace and generation in
 the table that records refer to by number. A node's record of a replica grows by 8 bytes.

@@ -57,7 +57,7 @@ it was two to ten times worse: a reader that has lost its core keeps its place, 
 ## The choice, and what it costs
 
 `node/right_of_way.h`. A publish ends later, by at most 150 ms in all, after which it runs like any other transfer. So it cannot
-starve, and a node's intake is limited only for that long. A transfer stops counting after 50 ms, so a stalled or slow peer holds
+starve, and a node's reservation queue is limited only for that long. A transfer stops counting after 50 ms, so a stalled or slow peer holds
 nobody up. Chunks become visible a little later, which cost 0.4 points of hit rate in the last table.
 
 The gain was measured on one machine, where all traffic shares the cores and the memory. Between real machines, a node's Puts

@@ -33,7 +33,7 @@ told which. Seeds that fail with each switched on:
 | `late_write_accepted` | 0 | 12 | A hang-up no longer overtakes the bytes before it; memory is compared with the writer's bytes every 100 ms. |
 | `lone_leader_skips_etcd` | 0 | 4 | The `deposed` check; faults of up to 6 s; servers that lose etcd and their peers but keep their clients. |
 | `no_fence` | 0 | 1 | The same. |
-| `proposed_joiner_forgotten` | 0 | 4 | The `committed` check; swaps that land late while reads work. |
+| `proposed_learner_forgotten` | 0 | 4 | The `committed` check; swaps that land late while reads work. |
 | `stale_tail_kept` | 1 | 2 | |
 | `pins_ignored` | 3 | 7 | |
 

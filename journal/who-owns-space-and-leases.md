@@ -21,14 +21,14 @@ Only the first was measured; the others were rejected on paper, before there was
 ## What building it taught
 
 **A lease belongs to the record, not to each replica.** That saves 8 bytes an object and keeps a grant to 29 bytes of log.
-The price would be that a hot object's replica could never leave. So a replica that leaves under a lease becomes a *ghost*,
+The price would be that a hot object's replica could never leave. So a replica that leaves under a lease becomes a *tombstone*,
 which keeps the deadline and gets no new grant. That one idea serves remove, clear, drain, a damaged copy, a lost node that
 returns, and an inventory that offers a displaced object; "closed to new leases" needed no flag. `Removals` is the only
 code that takes a replica out.
 
 **A wrong guess: that a lost FREE does not matter,** since the node proposes the replica when it is cold, and hears FREE then. In a
 pool with room to spare it never does, and a Clear cannot reach what the index lacks. Three special cases and a second, unlogged
-list of recent FREEs grew up around that, and still leaked. Now every replica that is to be freed is a condemned ghost until its node
+list of recent FREEs grew up around that, and still leaked. Now every replica that is to be freed is a condemned tombstone until its node
 confirms, except the one that a node has itself proposed, since it goes on asking.
 
 | How a FREE is confirmed | Cost | Seeds of 10,000 that left a replica behind after a last Clear |
@@ -40,8 +40,8 @@ confirms, except the one that a node has itself proposed, since it goes on askin
 The Clear and the check were added to the simulator for the occasion. They are not kept, because one leak is still possible: a late
 repeat of a proposal is granted after the node has stopped asking, and that FREE is lost too.
 
-"No frame" was at first untrue: each confirmation began a round of its own, and each ghost's timer woke the server. Now the erasure
-waits for the shard's next ghost, and the timer for the next turn. Three builds ran side by side, five times, at a load average of
+"No frame" was at first untrue: each confirmation began a round of its own, and each tombstone's timer woke the server. Now the erasure
+waits for the shard's next tombstone, and the timer for the next turn. Three builds ran side by side, five times, at a load average of
 about 100 (`kvtarn bench meta --objects 20000 --nodes 100 --drivers 1 --lookups 8000 --puts 1000 --seconds 8`). The busiest server
 took 0.265 cores before any of this, 0.300 at 07193fa, and 0.267 now. At five to eight times the Puts, where that machine could not
 keep up, it took 5 to 18% more than before, and no less than at 07193fa. **The capacity on a quiet machine has not been measured
@@ -53,11 +53,11 @@ But the leader's clock may be the slow one: it can see 255 ms left where a backu
 **A copy's source is held by its ticket, not by a timed lease.** With a lease, memory could not be freed until a second after
 each demotion, which is more than a small node holds. A ticket dies with its leader, and so does the copy.
 
-**A wrong guess: that a lease can be copied without loss.** A joiner counts what is left of a lease from when its snapshot
+**A wrong guess: that a lease can be copied without loss.** A learner counts what is left of a lease from when its snapshot
 arrives, so each copy of a copy is a little later. Both the log and the table rounded up to a millisecond, and the test that
 fails over about twenty times within one lease saw the sum, on a busy machine. They now round to 1 and 10 µs. The time in
 transit remains, and cannot be removed while only durations travel; [the bounds](../docs/metadata.md#bounds) say so.
 
-**Absence is not in the log.** Each server hides a silent node's replicas by its own heartbeats; only the end of an attachment
+**Absence is not in the log.** Each server hides a silent node's replicas by its own heartbeats; only the end of a session
 is an entry, and that one entry speaks for all its replicas. A server counts silence only while it is running, so one that
 was paused for an hour blames nobody.

@@ -1,5 +1,5 @@
 /*
- * Who may answer for a shard (R9, R10), as src/meta/control/steward.cc and src/meta/replication decide it.
+ * Who may answer for a shard (R9, R10), as src/meta/control/planner.cc and src/meta/replication decide it.
  *
  * Anybody may make any move that the rules allow at any time, because suspicion can always be wrong. Any step may
  * be put off for ever, which is what a crash, a pause, a partition or a lost message looks like to the others. Any
@@ -18,11 +18,11 @@ mtype = {
   ALL_ACKNOWLEDGE,      /* safeguard: an answer waits for every backup that the leader counts */
   ROUND_AFTER_REQUEST,  /* safeguard: acknowledgements from before the request do not count */
   READ_WHEN_ALONE,      /* safeguard: with no backup in etcd, a round reads etcd */
-  READ_WHILE_ADDING,    /* safeguard: and goes on doing so until a joiner is known to be listed */
+  READ_WHILE_ADDING,    /* safeguard: and goes on doing so until a learner is known to be listed */
   READ_WHILE_REMOVING,  /* safeguard: and starts when the last backup's removal is proposed */
   REMOVE_IN_ETCD_FIRST, /* safeguard: a backup counts until a swap that omits it has succeeded */
-  CATCH_UP_FIRST,       /* safeguard: a joiner counts, and has acknowledged, before it is proposed */
-  SWAPS_LAND_LATE,      /* safeguard: a joiner still counts after its swap has timed out */
+  CATCH_UP_FIRST,       /* safeguard: a learner counts, and has acknowledged, before it is proposed */
+  SWAPS_LAND_LATE,      /* safeguard: a learner still counts after its swap has timed out */
   RESIGN_BEFORE_SWAP,   /* safeguard: a backup stops acknowledging before it tries to replace the leader */
   STOP_BEFORE_HANDOVER, /* safeguard: a leader stops answering before it names a successor */
   ONLY_LISTED_INHERIT,  /* safeguard: a new epoch's set is drawn from the old one's */

@@ -2,7 +2,7 @@
  * One key whose objects are cut into two data pieces and their parity (R1, R3, R8, R11, R13).
  *
  * publish.pml shows that the index and each node agree about each single replica, whatever becomes of their
- * messages. A piece is a replica, so that is taken as given here, and an attachment opens in one step. What is
+ * messages. A piece is a replica, so that is taken as given here, and a session opens in one step. What is
  * new is what the pieces mean together. There are four nodes, each with room for one piece, and two Puts: the
  * first goes to nodes 0-2 and the second to nodes 1-3, so that a node may hold one piece of each in turn.
  *
@@ -145,7 +145,7 @@ active [4] proctype Holder() {
               assert(!node.leased); /* Leased */
               Empty(); Check() }
 
-  /* ---- Attachments ---- */
+  /* ---- Sessions ---- */
   :: d_step { node.present && !node.attached ->
               node.attached = 1;
               if

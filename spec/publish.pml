@@ -9,7 +9,7 @@
  * for at will (a lookup, a verdict, an eviction) is not a message here: the index acts as if it had just come.
  *
  *   Leased.   A node never frees a replica under an unexpired lease.
- *   Backed.   A node holds what the index shows under the node's current attachment.
+ *   Backed.   A node holds what the index shows under the node's current session.
  *   Saved.    After STORED, the node holds the replica as published, and the index has it whenever the node is
  *             attached, until it is evicted, lost, or absent for a whole grace period.
  *   Single.   No Put is published while another object is saved in that sense.
@@ -20,19 +20,19 @@ mtype = {
   NONE,
   CLAIM_CHECKS_INDEX,   /* safeguard: no ticket for a key that holds an object, even a hidden one */
   PUBLISH_NEEDS_CLAIM,  /* safeguard: only a live claim is published */
-  PUBLISH_NAMES_SEAL,   /* safeguard: a publish fails if its seal's attachment has ended */
+  PUBLISH_NAMES_SEAL,   /* safeguard: a publish fails if its seal's session has ended */
   STORED_AFTER_NODES,   /* safeguard: STORED waits until the node knows */
   REFUSE_FROM_MEMORY,   /* safeguard: "never published" comes only from a claim that was seen to lapse */
   IDS_ARE_NEW,          /* safeguard: a replica id is used once */
   NODE_NEVER_GUESSES,   /* safeguard: a sealed replica waits for its verdict */
-  SEALED_OUTLIVE,       /* safeguard: even across a new attachment */
+  SEALED_OUTLIVE,       /* safeguard: even across a new session */
   FREE_AFTER_LEASE,     /* safeguard: FREE waits for the lease deadline */
   FREE_AFTER_TICKET,    /* safeguard: and for the ticket to be dead */
   FREE_AFTER_GRACE,     /* safeguard: and for a rebuilt shard's grace period */
-  FREE_AFTER_INVENTORY, /* safeguard: and for the attachment to be open */
+  FREE_AFTER_INVENTORY, /* safeguard: and for the session to be open */
   LEASES_ARE_LOGGED,    /* safeguard: a new leader knows the deadlines */
   DEADLINE_OUTLIVES,    /* safeguard: a record that is forgotten keeps its deadline */
-  VERDICTS_ARE_SCOPED,  /* safeguard: a new attachment voids earlier verdicts */
+  VERDICTS_ARE_SCOPED,  /* safeguard: a new session voids earlier verdicts */
   INVENTORY_ONCE,       /* safeguard: a repeated page is ignored */
   NO_PUT_IN_GRACE,      /* safeguard: a rebuilt shard refuses Puts */
   ADOPTION_ENDS_CLAIM,  /* safeguard: an adopted object ends the claim on its key */
@@ -45,13 +45,13 @@ mtype = {
 #endif
 #define ON(safeguard) (OFF != safeguard)
 
-/* How many attachments may be begun, beyond each node's first. */
+/* How many sessions may be begun, beyond each node's first. */
 #ifndef REATTACHMENTS
 #define REATTACHMENTS 2
 #endif
 
 #define BIT(number) (1 << (number))
-#define HAS(set, attachment) (((set) & BIT(attachment)) != 0)
+#define HAS(set, session) (((set) & BIT(session)) != 0)
 
 #define EMPTY 0
 #define SEALED 1
@@ -59,7 +59,7 @@ mtype = {
 
 typedef Node {
   unsigned holds : 2;
-  unsigned attachment : 3; /* Zero after a restart. */
+  unsigned session : 3; /* Zero after a restart. */
   unsigned attached : 1
 };
 
@@ -70,7 +70,7 @@ typedef Node {
 
 /* What the index knows of a node and its replica. */
 typedef Record {
-  unsigned attachment : 3; /* The latest that was begun. */
+  unsigned session : 3; /* The latest that was begun. */
   unsigned begun : 1;      /* That one has not ended. */
   unsigned open : 1;
   unsigned ticket : 2;
@@ -79,7 +79,7 @@ typedef Record {
   unsigned deadline : 1
 };
 
-/* All that has been sent about a replica. Each is the set of attachments under which it was. */
+/* All that has been sent about a replica. Each is the set of sessions under which it was. */
 typedef Sent {
   byte inventory_request, inventory_with, inventory_without, attached;
   byte seal, published, held, free
@@ -110,7 +110,7 @@ byte reattachments;
 #define IS_PUT (record.object == _pid)
 #define SAVED(r) (truth[r].owed && nodes[r].holds == PUBLISHED)
 #define TAKES_INVENTORY (record.begun && (!record.open || !ON(INVENTORY_ONCE)))
-#define IN_STEP (record.open && node.attachment == record.attachment)
+#define IN_STEP (record.open && node.session == record.session)
 
 inline Check() {
   assert(!(record.indexed && IN_STEP && node.holds == EMPTY));                /* Backed */
@@ -160,14 +160,14 @@ inline DropUseless(current) {
 inline DropUselessAtIndex() {
   if
   :: !TAKES_INVENTORY -> net.inventory_with = 0; net.inventory_without = 0
-  :: else -> net.inventory_with = FROM(net.inventory_with, record.attachment);
-             net.inventory_without = FROM(net.inventory_without, record.attachment)
+  :: else -> net.inventory_with = FROM(net.inventory_with, record.session);
+             net.inventory_without = FROM(net.inventory_without, record.session)
   fi;
-  if :: ON(PUBLISH_NAMES_SEAL) -> net.seal = FROM(net.seal, record.attachment) :: else fi
+  if :: ON(PUBLISH_NAMES_SEAL) -> net.seal = FROM(net.seal, record.session) :: else fi
 }
 
 inline SeeInventoryRequest(a) {
-  node.attachment = a; node.attached = 0;
+  node.session = a; node.attached = 0;
   DropUseless(a);
   if :: node.holds == SEALED && !ON(SEALED_OUTLIVE) -> Free() :: else fi;
   if
@@ -178,7 +178,7 @@ inline SeeInventoryRequest(a) {
 }
 
 /* Requests name an incarnation, so those in flight are void. */
-inline Restart() { node.attachment = 0; node.attached = 0; DropUseless(6) }
+inline Restart() { node.session = 0; node.attached = 0; DropUseless(6) }
 
 inline ChangeLeader(which) {
   which.ticket = (which.ticket == UNUSED -> UNUSED : ENDED);
@@ -195,11 +195,11 @@ inline LoseIndex(r) {
 
 #define MAY_ISSUE ((record.ticket == UNUSED || (!ON(IDS_ARE_NEW) && !record.indexed && node.holds == EMPTY)) && \
                    record.open && (_pid == 0 || other.ticket != UNUSED))
-#define REQUESTED(a) :: d_step { HAS(net.inventory_request, a) && a > node.attachment -> SeeInventoryRequest(a) }
-#define ARRIVES(verdicts) (node.attached && (HAS(verdicts, node.attachment) || (verdicts && !ON(VERDICTS_ARE_SCOPED))))
+#define REQUESTED(a) :: d_step { HAS(net.inventory_request, a) && a > node.session -> SeeInventoryRequest(a) }
+#define ARRIVES(verdicts) (node.attached && (HAS(verdicts, node.session) || (verdicts && !ON(VERDICTS_ARE_SCOPED))))
 
 active [2] proctype Replica() {
-  d_step { record.attachment = 1; record.begun = 1; record.open = 1; node.attachment = 1; node.attached = 1 }
+  d_step { record.session = 1; record.begun = 1; record.open = 1; node.session = 1; node.attached = 1 }
   do
   /* ---- Put and copy ---- */
   :: d_step { MAY_ISSUE && other.ticket != LIVE && (!other.indexed || !ON(CLAIM_CHECKS_INDEX)) &&
@@ -207,12 +207,12 @@ active [2] proctype Replica() {
   :: d_step { MAY_ISSUE && other.indexed -> record.ticket = LIVE; record.object = other.object }
   :: d_step { record.ticket == LIVE -> record.ticket = LAPSED }
   :: d_step { record.ticket != UNUSED && node.holds == EMPTY && node.attached ->
-              node.holds = SEALED; net.seal = net.seal | BIT(node.attachment) }
+              node.holds = SEALED; net.seal = net.seal | BIT(node.session) }
   :: d_step { (record.ticket == LIVE || (record.ticket == LAPSED && !ON(PUBLISH_NEEDS_CLAIM))) &&
               (IS_PUT || (other.indexed && other.object == record.object)) &&
-              ((record.begun && HAS(net.seal, record.attachment)) || (net.seal && !ON(PUBLISH_NAMES_SEAL))) ->
+              ((record.begun && HAS(net.seal, record.session)) || (net.seal && !ON(PUBLISH_NAMES_SEAL))) ->
               Publish(); Check() }
-  :: d_step { record.indexed && record.open -> net.published = net.published | BIT(record.attachment) }
+  :: d_step { record.indexed && record.open -> net.published = net.published | BIT(record.session) }
   :: d_step { node.holds != EMPTY && ARRIVES(net.published) ->
               node.holds = PUBLISHED; net.held = 1 }
   :: d_step { record.indexed && (net.held || !ON(STORED_AFTER_NODES)) -> fact.stored = 1; Check() }
@@ -230,21 +230,21 @@ active [2] proctype Replica() {
   :: d_step { !record.indexed && record.ticket != UNUSED && record.begun &&
               (!record.deadline || !ON(FREE_AFTER_LEASE)) && (record.ticket != LIVE || !ON(FREE_AFTER_TICKET)) &&
               (!grace || !ON(FREE_AFTER_GRACE)) && (record.open || !ON(FREE_AFTER_INVENTORY)) ->
-              net.free = net.free | BIT(record.attachment) }
+              net.free = net.free | BIT(record.session) }
   :: d_step { node.holds != EMPTY && ARRIVES(net.free) -> Free(); Check() }
   :: d_step { node.holds == SEALED && !ON(NODE_NEVER_GUESSES) -> Free(); Check() }
 
-  /* ---- Attachments ---- */
+  /* ---- Sessions ---- */
   :: d_step { reattachments < REATTACHMENTS ->
-              reattachments++; record.attachment++; record.begun = 1; record.open = 0;
-              net.inventory_request = net.inventory_request | BIT(record.attachment); DropUselessAtIndex() }
+              reattachments++; record.session++; record.begun = 1; record.open = 0;
+              net.inventory_request = net.inventory_request | BIT(record.session); DropUselessAtIndex() }
   REQUESTED(2) REQUESTED(3) REQUESTED(4)
-  :: d_step { TAKES_INVENTORY && HAS(net.inventory_with, record.attachment) ->
-              Adopt(); record.open = 1; net.attached = net.attached | BIT(record.attachment); DropUselessAtIndex(); Check() }
-  :: d_step { TAKES_INVENTORY && HAS(net.inventory_without, record.attachment) ->
+  :: d_step { TAKES_INVENTORY && HAS(net.inventory_with, record.session) ->
+              Adopt(); record.open = 1; net.attached = net.attached | BIT(record.session); DropUselessAtIndex(); Check() }
+  :: d_step { TAKES_INVENTORY && HAS(net.inventory_without, record.session) ->
               Forget(); fact.owed = fact.owed && (fact.stored || node.holds == PUBLISHED);
-              record.open = 1; net.attached = net.attached | BIT(record.attachment); DropUselessAtIndex(); Check() }
-  :: d_step { !node.attached && HAS(net.attached, node.attachment) -> node.attached = 1 }
+              record.open = 1; net.attached = net.attached | BIT(record.session); DropUselessAtIndex(); Check() }
+  :: d_step { !node.attached && HAS(net.attached, node.session) -> node.attached = 1 }
 
   /* ---- Faults ---- */
   /* The node has seemed absent for a grace period. */
@@ -257,7 +257,7 @@ active [2] proctype Replica() {
 }
 
 active proctype Shard() {
-  records[0].attachment && records[1].attachment;
+  records[0].session && records[1].session;
   do
   :: d_step { ChangeLeader(records[0]); ChangeLeader(records[1]) }
   :: d_step { LoseIndex(0); LoseIndex(1); grace = true }

@@ -100,7 +100,7 @@ class Result:
             value = value[name]
         return float(value)
 
-    def twin(self, case: str) -> "Result":
+    def counterpart(self, case: str) -> "Result":
         return self.results[(case, *self.key[1:])]
 
 
@@ -109,7 +109,7 @@ def points_under(ideal: str, of: str = ""):
 
 
 def over_normal(path: str):
-    return lambda result: result[path] / result.twin("fault-none")[path]
+    return lambda result: result[path] / result.counterpart("fault-none")[path]
 
 
 def plain_miss_p99_ms(result: Result) -> float:
@@ -123,7 +123,7 @@ def after_surge(result: Result) -> float:
 
 
 def recovered_share(result: Result) -> float:
-    one, two = (result.twin(f"budget/{n}")["hit_rate.bytes"] for n in (1, 2))
+    one, two = (result.counterpart(f"budget/{n}")["hit_rate.bytes"] for n in (1, 2))
     return (result["hit_rate.bytes"] - two) / (one - two)
 
 

@@ -18,8 +18,8 @@ enum class ReplicaId : uint64_t {};
 enum class Incarnation : uint64_t {};
 // Random, and drawn when a pool is created.
 enum class PoolId : uint64_t {};
-// The epoch that opened it, times 2^24, plus a count. So a later attachment of a node to a shard is greater.
-enum class AttachmentId : uint64_t {};
+// The epoch that opened it, times 2^24, plus a count. So a later session of a node to a shard is greater.
+enum class SessionId : uint64_t {};
 // A digest of the namespace's name.
 enum class NamespaceId : uint64_t {};
 // Each Clear begins a new generation of its namespace, numbered with the version of the pool's record in

@@ -13,7 +13,8 @@ inline constexpr uint32_t kMaxWantedReplicas = 16;
 // The most pieces that an object is cut into, not counting its parity (base/parity.h).
 inline constexpr uint32_t kMaxDataPieces = 4;
 
-// Names the few nodes on which the chunks of one prompt are placed (meta/leader/placement.h). Zero is none.
+// Names the few nodes on which the chunks of one prompt are placed (meta/leader/writes/placement.h). Zero is
+// none.
 enum class GroupId : uint32_t {};
 
 constexpr bool IsObjectSize(uint64_t size_bytes) { return size_bytes >= 1 && size_bytes <= kMaxObjectBytes; }

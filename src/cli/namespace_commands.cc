@@ -134,13 +134,13 @@ absl::Status SendClear(const NamespaceFlags& flags, const net::Identity& identit
   IsPrefixPattern(flags.pattern) ? clear.set_pattern(flags.pattern)
                                  : clear.set_name_space(Raw(HashNamespace(flags.pattern)));
   const auto is_final = [](const wire::Message& answer) {
-    return answer.horizons_size() + answer.dones_size() > 0;
+    return answer.cutoffs_size() + answer.dones_size() > 0;
   };
   for (const Instant deadline = Now() + flags.timeout;;) {
     const absl::StatusOr<wire::Message> answer = AskAny(*map, identity, request, deadline, is_final);
     KVTARN_TRY(answer.status());
     if (answer->dones().empty()) {
-      clear.set_horizon(answer->horizons(0).generation());
+      clear.set_cutoff(answer->cutoffs(0).generation());
       continue;
     }
     const std::string& refusal = answer->dones(0).refusal();

@@ -10,8 +10,8 @@
 #include "launch/process.h"
 #include "launch/programs.h"
 #include "monitor/routes.h"
-#include "node/memory_image.h"
-#include "node/run.h"
+#include "node/shell/memory/memory_image.h"
+#include "node/shell/run.h"
 
 namespace kvtarn::cli {
 namespace {

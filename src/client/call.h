@@ -6,7 +6,7 @@
 #include "base/probe.h"
 #include "client/counters.h"
 #include "client/known_nodes.h"
-#include "client/questions.h"
+#include "client/pending_requests.h"
 #include "peer/link_queue.h"
 #include "peer/mover.h"
 
@@ -26,7 +26,7 @@ struct Context {
   Mover& mover;
   LinkQueues& links;
   Counters& counters;
-  Questions questions;
+  PendingRequests pending_requests;
   KnownNodes nodes;
   std::atomic<bool> woken = false;  // Some call has been, since the actor last looked.
 };
@@ -76,7 +76,7 @@ class Call {
     Wake();
   }
 
-  // It has reported its result, and has no question or transfer left.
+  // It has reported its result, and has no request or transfer left.
   bool ended() const { return ended_; }
 
  protected:

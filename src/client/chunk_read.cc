@@ -331,7 +331,7 @@ void ChunkRead::FindFault(Instant now) {
 
 void ChunkRead::Complain(Instant now, const Source& source, bool wrong_object) {
   if (now < source.lease_until) ++context_.counters.guards_fired_under_lease;
-  wire::Complaint& complaint = *context_.questions.ToLeaderOf(key_.key).add_complaints();
+  wire::Complaint& complaint = *context_.pending_requests.ToLeaderOf(key_.key).add_complaints();
   ToWire(key_.key, complaint.mutable_key());
   complaint.set_replica(source.location.replica());
   complaint.set_wrong_object(wrong_object);

@@ -18,7 +18,7 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
                mover,
                links,
                counters,
-               Questions(settings.seeds, settings.timing, random, outbox()),
+               PendingRequests(settings.seeds, settings.timing, random, outbox()),
                KnownNodes(settings.timing)} {}
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
@@ -41,24 +41,23 @@ void ClientActor::Publish(CallStart start, PublishRequest request,
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
-  const auto request = [key](uint64_t tag, const std::optional<wire::Horizon>& horizon,
-                             wire::Message& batch) {
+  const auto request = [key](uint64_t tag, const std::optional<wire::Cutoff>& cutoff, wire::Message& batch) {
     wire::Remove& remove = *batch.add_removes();
     remove.set_tag(tag);
     ToWire(key, remove.mutable_key());
-    if (horizon) *remove.mutable_horizon() = horizon->birth();
+    if (cutoff) *remove.mutable_cutoff() = cutoff->birth();
   };
   Add(start.id,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, key, request, std::move(done)));
 }
 
 void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done) {
-  const auto request = [name_space](uint64_t tag, const std::optional<wire::Horizon>& horizon,
+  const auto request = [name_space](uint64_t tag, const std::optional<wire::Cutoff>& cutoff,
                                     wire::Message& batch) {
     wire::ClearNamespace& clear = *batch.add_clears();
     clear.set_tag(tag);
     clear.set_name_space(Raw(name_space));
-    if (horizon) clear.set_horizon(horizon->generation());
+    if (cutoff) clear.set_cutoff(cutoff->generation());
   };
   // Any server will do, and a shard's leader is one that is alive.
   Add(start.id,
@@ -94,12 +93,12 @@ void ClientActor::Close() {
 }
 
 void ClientActor::Receive(Instant now, const Address& from, const wire::Message& message) {
-  context_.questions.Receive(now, from, message);
+  context_.pending_requests.Receive(now, from, message);
   prober_.Receive(message);
 }
 
 void ClientActor::Disconnected(Instant now, const Address& peer) {
-  context_.questions.Disconnected(now, peer);
+  context_.pending_requests.Disconnected(now, peer);
 }
 
 Instant ClientActor::Poll(Instant now) {
@@ -116,7 +115,7 @@ Instant ClientActor::Poll(Instant now) {
   }
   if (calls_.empty()) context_.nodes.Trim();
   wake = std::min(wake, prober_.Poll(now));
-  wake = std::min(wake, context_.questions.Poll(now));
+  wake = std::min(wake, context_.pending_requests.Poll(now));
   // A restore that leaves the link's queue wakes the next, whose turn in the loop above may have passed.
   return context_.woken ? now : wake;
 }

@@ -42,7 +42,7 @@ class ClientActor final : public Actor {
   void Add(CallId id, std::unique_ptr<Call> call);
 
   Context context_;
-  Prober prober_{context_.nodes, context_.mover, context_.questions, context_.settings.timing};
+  Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing};
   PromptMemory prompts_;
   absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
 };

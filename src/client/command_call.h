@@ -1,4 +1,4 @@
-// Remove and Clear: one request, which is answered with a horizon and then repeated with that horizon until a
+// Remove and Clear: one request, which is answered with a cutoff and then repeated with that cutoff until a
 // server says that it is done.
 #pragma once
 
@@ -11,25 +11,25 @@ namespace kvtarn::client {
 
 class CommandCall final : public Call {
  public:
-  // Adds the request to a batch. `horizon` is the first that a leader has answered with, if any has.
+  // Adds the request to a batch. `cutoff` is the first that a leader has answered with, if any has.
   using Writer =
-      std::function<void(uint64_t tag, const std::optional<wire::Horizon>& horizon, wire::Message& batch)>;
+      std::function<void(uint64_t tag, const std::optional<wire::Cutoff>& cutoff, wire::Message& batch)>;
 
   // The request goes to the leader of `key`.
   CommandCall(Context& context, Instant now, Instant deadline, const Key& key, Writer request,
               std::function<void(bool)> done)
       : Call(context, deadline), request_(std::move(request)), done_(std::move(done)) {
-    tag_ = context_.questions.Ask(
-        now, key, [this](uint64_t tag, wire::Message& batch) { request_(tag, horizon_, batch); },
+    tag_ = context_.pending_requests.Ask(
+        now, key, [this](uint64_t tag, wire::Message& batch) { request_(tag, cutoff_, batch); },
         [this](Instant then, Answer answer) { Hear(then, answer); });
   }
 
  private:
   void Hear(Instant now, Answer answer) {
-    if (const auto* horizon = std::get_if<const wire::Horizon*>(&answer)) {
-      if (horizon_) return;
-      horizon_ = **horizon;
-      context_.questions.RepeatAt(tag_, now);
+    if (const auto* cutoff = std::get_if<const wire::Cutoff*>(&answer)) {
+      if (cutoff_) return;
+      cutoff_ = **cutoff;
+      context_.pending_requests.RepeatAt(tag_, now);
     } else if (const auto* done = std::get_if<const wire::Done*>(&answer)) {
       const std::string& refusal = (*done)->refusal();
       if (!refusal.empty()) KVTARN_LOG(kError, "the pool refused a request", {"reason", refusal});
@@ -51,12 +51,12 @@ class CommandCall final : public Call {
 
   void Settle(bool confirmed) {
     confirmed_ = confirmed;
-    context_.questions.Withdraw(tag_);
+    context_.pending_requests.Withdraw(tag_);
     Wake();
   }
 
   Writer request_;
-  std::optional<wire::Horizon> horizon_;
+  std::optional<wire::Cutoff> cutoff_;
   Tag tag_;
   bool confirmed_ = false;
   std::function<void(bool)> done_;

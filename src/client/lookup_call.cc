@@ -35,13 +35,13 @@ LookupCall::LookupCall(Context& context, Instant now, Instant deadline, const st
       ToWire(key, lookup.mutable_key());
       lookup.set_term_us(ToMicros(timing().lookup_lease));
     };
-    tags_.push_back(context_.questions.Ask(
+    tags_.push_back(context_.pending_requests.Ask(
         now, key, write, [this, i, key](Instant, Answer answer) { Settle(i, OutcomeOf(key, answer)); }));
   }
 }
 
 void LookupCall::Settle(size_t index, StopReason outcome) {
-  context_.questions.Withdraw(tags_[index]);
+  context_.pending_requests.Withdraw(tags_[index]);
   outcomes_[index] = outcome;
   if (--open_ == 0) Wake();
 }

@@ -65,7 +65,7 @@ Instant Prober::Report(Instant now) {
     if (node->failed_probe) addresses.push_back(node->address);
   }
   if (addresses == reported_ && now < report_due_) return report_due_;
-  questions_.ReportUnreachable(addresses);
+  pending_requests_.ReportUnreachable(addresses);
   reported_ = std::move(addresses);
   return report_due_ = reported_.empty() ? kNever : now + timing_.node_absent / 2;
 }

@@ -14,15 +14,15 @@
 #include <absl/container/btree_map.h>
 
 #include "client/known_nodes.h"
-#include "client/questions.h"
+#include "client/pending_requests.h"
 #include "peer/mover.h"
 
 namespace kvtarn::client {
 
 class Prober {
  public:
-  Prober(KnownNodes& nodes, Mover& mover, Questions& questions, const Timing& timing)
-      : nodes_(nodes), mover_(mover), questions_(questions), timing_(timing) {}
+  Prober(KnownNodes& nodes, Mover& mover, PendingRequests& pending_requests, const Timing& timing)
+      : nodes_(nodes), mover_(mover), pending_requests_(pending_requests), timing_(timing) {}
 
   void Receive(const wire::Message& message);
   Instant Poll(Instant now);
@@ -43,7 +43,7 @@ class Prober {
 
   KnownNodes& nodes_;
   Mover& mover_;
-  Questions& questions_;
+  PendingRequests& pending_requests_;
   const Timing timing_;
   absl::btree_map<Address, Probe> probes_;
   std::vector<Address> reported_;  // In the latest report.

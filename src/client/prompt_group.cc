@@ -35,9 +35,9 @@ void PromptMemory::Recall(std::span<const HashedKey> keys, PromptPosition& posit
   position.proposal = run_group_;
 }
 
-GroupSearch::GroupSearch(Questions& questions, PromptMemory& memory, PromptPosition position,
+GroupSearch::GroupSearch(PendingRequests& pending_requests, PromptMemory& memory, PromptPosition position,
                          const Key& last_key, Instant now, Instant give_up_at, std::function<void()> wake)
-    : questions_(questions),
+    : pending_requests_(pending_requests),
       memory_(memory),
       position_(position),
       last_key_(last_key),
@@ -46,7 +46,7 @@ GroupSearch::GroupSearch(Questions& questions, PromptMemory& memory, PromptPosit
     group_ = position_.proposal;
     return;
   }
-  // No leader knows a parent whose own publish is still asking. The same question will get the same answer.
+  // No leader knows a parent whose own publish is still asking. The same request will get the same answer.
   if (const auto earlier = memory_.searches_.find(*position_.parent); earlier != memory_.searches_.end())
     position_ = earlier->second;
   memory_.searches_[last_key_] = position_;
@@ -57,8 +57,8 @@ GroupSearch::GroupSearch(Questions& questions, PromptMemory& memory, PromptPosit
     ToWire(*position_.parent, request.mutable_key());
     request.set_proposal(Raw(position_.proposal));
   };
-  question_ =
-      questions_.Ask(now, *position_.parent, write, [this, wake = std::move(wake)](Instant, Answer answer) {
+  pending_request_ = pending_requests_.Ask(
+      now, *position_.parent, write, [this, wake = std::move(wake)](Instant, Answer answer) {
         const auto* found = std::get_if<const wire::GroupAnswer*>(&answer);
         End(found != nullptr && (*found)->group() != 0 ? GroupId{(*found)->group()} : position_.proposal);
         wake();
@@ -73,7 +73,7 @@ Instant GroupSearch::Poll(Instant now) {
 void GroupSearch::End(GroupId group) {
   if (group_) return;
   group_ = group;
-  questions_.Withdraw(question_);
+  pending_requests_.Withdraw(pending_request_);
   memory_.searches_.erase(last_key_);
 }
 

@@ -1,5 +1,5 @@
 // Finding the placement group for a publish, so that a prompt's chunks stay on few nodes
-// (meta/leader/placement.h). It is all advice: at worst a prompt goes on in a new group.
+// (meta/leader/writes/placement.h). It is all advice: at worst a prompt goes on in a new group.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/object.h"
-#include "client/questions.h"
+#include "client/pending_requests.h"
 
 namespace kvtarn::client {
 
@@ -44,8 +44,8 @@ class PromptMemory {
 // Asks the parent's leader, and does without its answer if that is slow to come. It must not move.
 class GroupSearch {
  public:
-  GroupSearch(Questions& questions, PromptMemory& memory, PromptPosition position, const Key& last_key,
-              Instant now, Instant give_up_at, std::function<void()> wake);
+  GroupSearch(PendingRequests& pending_requests, PromptMemory& memory, PromptPosition position,
+              const Key& last_key, Instant now, Instant give_up_at, std::function<void()> wake);
   GroupSearch(const GroupSearch&) = delete;
   ~GroupSearch() { End(position_.proposal); }
 
@@ -57,12 +57,12 @@ class GroupSearch {
  private:
   void End(GroupId group);
 
-  Questions& questions_;
+  PendingRequests& pending_requests_;
   PromptMemory& memory_;
   PromptPosition position_;
   Key last_key_;
   Instant give_up_at_;
-  Tag question_{};
+  Tag pending_request_{};
   std::optional<GroupId> group_;
 };
 

@@ -20,7 +20,7 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
                          PublishRequest request, std::function<void(std::vector<PutResult>)> done)
     : Call(context, deadline),
       done_(std::move(done)),
-      search_(context.questions, prompts, request.position,
+      search_(context.pending_requests, prompts, request.position,
               request.keys.empty() ? Key{} : request.keys.back().key, now,
               now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
       started_at_(now),

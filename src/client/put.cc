@@ -46,7 +46,7 @@ Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
     if (advancing && now < std::min(due_at_, publish_by)) return std::min(due_at_, publish_by);
     AskToPublish(now);
   }
-  if (phase_ != Phase::kCopying || question_ != Tag{}) return kNever;
+  if (phase_ != Phase::kCopying || pending_request_ != Tag{}) return kNever;
   if (now < due_at_) return due_at_;
   if (advancing) AskForClaim(now, true);
   return kNever;
@@ -68,7 +68,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };
-  question_ = context_.questions.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
+  pending_request_ = context_.pending_requests.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
     if (const auto* claim = std::get_if<const wire::ClaimAnswer*>(&answer)) {
       OnClaimAnswer(then, **claim);
     } else if (phase_ == Phase::kClaiming || answer == Answer(NoAnswer::kUnreachable)) {
@@ -81,9 +81,9 @@ void Put::AskForClaim(Instant now, bool renewal) {
 void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   const Duration repeat = context_.settings.timing.claim_term / 4;
   if (answer.outcome() == wire::ClaimAnswer::WAIT && phase_ == Phase::kClaiming) {
-    return context_.questions.RepeatAt(question_, now + repeat);
+    return context_.pending_requests.RepeatAt(pending_request_, now + repeat);
   }
-  context_.questions.Withdraw(question_);
+  context_.pending_requests.Withdraw(pending_request_);
 
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
     End(in_doubt_ ? PutResult::kUnknown : PutResult::kExists);
@@ -149,13 +149,13 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
     }
   }
   ToWire(ChecksumOf(sums, key_.binding), object_.mutable_checksum());
-  if (!unhurried_ || question_ != Tag{}) return AskToPublish(now);
+  if (!unhurried_ || pending_request_ != Tag{}) return AskToPublish(now);
   KVTARN_REACHED("publish_waits_for_its_call");
   phase_ = Phase::kSealed;
 }
 
 void Put::AskToPublish(Instant now) {
-  context_.questions.Withdraw(question_);
+  context_.pending_requests.Withdraw(pending_request_);
   phase_ = Phase::kPublishing;
   const auto write = [this](uint64_t tag, wire::Message& batch) {
     wire::Publish& publish = *batch.add_publishes();
@@ -164,10 +164,10 @@ void Put::AskToPublish(Instant now) {
     for (const Target& target : targets_) {
       wire::Publish::Seal& seal = *publish.add_seals();
       seal.set_replica(target.target.replica());
-      seal.set_attachment(target.seal->attachment);
+      seal.set_session(target.seal->session);
     }
   };
-  question_ = context_.questions.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
+  pending_request_ = context_.pending_requests.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
     if (const auto* publish = std::get_if<const wire::PublishAnswer*>(&answer)) {
       OnPublishAnswer(then, **publish);
     } else if (answer == Answer(NoAnswer::kUnreachable)) {
@@ -213,17 +213,17 @@ void Put::Avoid(Instant now, const Address& node) {
 
 void Put::DropAttempt() {
   if (phase_ == Phase::kClaiming || phase_ == Phase::kCopying || phase_ == Phase::kSealed) {
-    wire::Abandon& abandon = *context_.questions.ToLeaderOf(key_.key).add_abandons();
+    wire::Abandon& abandon = *context_.pending_requests.ToLeaderOf(key_.key).add_abandons();
     ToWire(key_.key, abandon.mutable_key());
     abandon.set_attempt(attempt_);
   }
-  context_.questions.Withdraw(question_);
+  context_.pending_requests.Withdraw(pending_request_);
   targets_.clear();
   phase_ = Phase::kResting;
 }
 
 void Put::End(PutResult result) {
-  context_.questions.Withdraw(question_);
+  context_.pending_requests.Withdraw(pending_request_);
   targets_.clear();
   phase_ = Phase::kEnded;
   result_ = result;

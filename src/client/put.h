@@ -72,7 +72,7 @@ class Put {
 
   Phase phase_ = Phase::kResting;
   Instant due_at_ = Instant::min();  // Of the next attempt, or of the claim's renewal.
-  Tag question_{};
+  Tag pending_request_{};
   int attempts_ = 0;
   bool unhurried_ = false;  // As the leader last said.
   uint64_t attempt_ = 0;

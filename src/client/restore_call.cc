@@ -81,7 +81,7 @@ void RestoreCall::Settle() {
     if (gap != StopReason::kNone) read.Fail(gap);
     if (!read.outcome()) continue;
     if (!past_gaps_ && read.outcome() != StopReason::kNone) gap = *read.outcome();
-    if (chunks_[i].lookup != Tag{}) context_.questions.Withdraw(chunks_[i].lookup);
+    if (chunks_[i].lookup != Tag{}) context_.pending_requests.Withdraw(chunks_[i].lookup);
     if (i == settled_) ++settled_;
   }
   const size_t announced = ready_;
@@ -140,7 +140,7 @@ void RestoreCall::LookUp(Instant now, Chunk& chunk, Duration term) {
   };
   // The lease counts from before we asked (R5).
   const auto listen = [this, &chunk, failed_relay, lease_until = now + term](Instant, Answer answer) {
-    context_.questions.Withdraw(chunk.lookup);
+    context_.pending_requests.Withdraw(chunk.lookup);
     const StopReason outcome = OutcomeOf(chunk.read.key(), answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
@@ -151,7 +151,7 @@ void RestoreCall::LookUp(Instant now, Chunk& chunk, Duration term) {
     if (failed_relay != ReplicaId{}) chunk.read.Redirected(hit);
     Wake();
   };
-  chunk.lookup = context_.questions.Ask(now, chunk.read.key(), write, listen);
+  chunk.lookup = context_.pending_requests.Ask(now, chunk.read.key(), write, listen);
 }
 
 // ---- Asking ----
@@ -330,7 +330,7 @@ void RestoreCall::Watch(Instant now, Request& request) {
                         ToSeconds(flowing) * static_cast<double>(request.bytes) > ToSeconds(lapse) * moved;
   if (trickles && !request.from_ssd && node.reported_at < now - timing().node_heartbeat) {
     node.reported_at = now;
-    context_.questions.ReportSlow(node.address);
+    context_.pending_requests.ReportSlow(node.address);
   }
   if (!stopped && 2 * transfer.bytes_moved >= request.bytes) return;
   const auto should_move = [&](const ChunkRange& range) {

@@ -39,18 +39,18 @@ struct Listing {
   std::string id;
   bool is_learner = false;
 };
-using Roster = std::map<std::string, Listing>;
+using Membership = std::map<std::string, Listing>;
 
-std::optional<Roster> ReadRoster(const Process& via) {
+std::optional<Membership> ReadMembership(const Process& via) {
   const std::optional<Json> list = IsInQuorum(via) ? Call(via, "/v3/cluster/member/list") : std::nullopt;
   if (!list) return std::nullopt;
-  Roster roster;
+  Membership membership;
   for (const Json& member : list->value("members", Json::array())) {
     for (const Json& url : member.value("peerURLs", Json::array())) {
-      roster[url] = {.id = member.value("ID", ""), .is_learner = member.value("isLearner", false)};
+      membership[url] = {.id = member.value("ID", ""), .is_learner = member.value("isLearner", false)};
     }
   }
-  return roster;
+  return membership;
 }
 
 // One of the other members, if they are a quorum without this one.
@@ -59,21 +59,23 @@ const Process* Sponsor(Launcher& launcher, const Process& member) {
   for (const Process* other : launcher.All(Role::kEtcd)) {
     if (other != &member && IsInQuorum(*other)) healthy.push_back(other);
   }
-  const std::optional<Roster> roster = healthy.empty() ? std::nullopt : ReadRoster(*healthy.front());
-  if (!roster) return nullptr;
+  const std::optional<Membership> membership =
+      healthy.empty() ? std::nullopt : ReadMembership(*healthy.front());
+  if (!membership) return nullptr;
   const size_t voters =
-      std::ranges::count_if(*roster, [](const auto& entry) { return !entry.second.is_learner; });
+      std::ranges::count_if(*membership, [](const auto& entry) { return !entry.second.is_learner; });
   return 2 * healthy.size() > voters ? healthy.front() : nullptr;
 }
 
-// Repeats `ask` until the sponsor's roster is as `wanted`, for a request that timed out may yet have worked.
-absl::Status ChangeRoster(Launcher& launcher, const Process& sponsor, const std::string& what,
-                          const std::function<bool(Roster&)>& wanted,
-                          const std::function<void(Roster&)>& ask) {
+// Repeats `ask` until the sponsor's membership is as `wanted`, for a request that timed out may yet have
+// worked.
+absl::Status ChangeMembership(Launcher& launcher, const Process& sponsor, const std::string& what,
+                              const std::function<bool(Membership&)>& wanted,
+                              const std::function<void(Membership&)>& ask) {
   return launcher.Await("etcd to " + what, kStepPatience, [&] {
-    std::optional<Roster> roster = ReadRoster(sponsor);
-    if (roster && wanted(*roster)) return true;
-    if (roster) ask(*roster);
+    std::optional<Membership> membership = ReadMembership(sponsor);
+    if (membership && wanted(*membership)) return true;
+    if (membership) ask(*membership);
     return false;
   });
 }
@@ -81,33 +83,35 @@ absl::Status ChangeRoster(Launcher& launcher, const Process& sponsor, const std:
 // The member must be stopped.
 absl::Status Readmit(Launcher& launcher, Process& member, const Process& sponsor) {
   const std::string peer = PeerUrl(member);
-  KVTARN_TRY(ChangeRoster(
-      launcher, sponsor, "remove " + member.name, [&](Roster& roster) { return !roster.contains(peer); },
-      [&](Roster& roster) {
-        Call(sponsor, "/v3/cluster/member/remove", {{"ID", roster[peer].id}});
+  KVTARN_TRY(ChangeMembership(
+      launcher, sponsor, "remove " + member.name,
+      [&](Membership& membership) { return !membership.contains(peer); },
+      [&](Membership& membership) {
+        Call(sponsor, "/v3/cluster/member/remove", {{"ID", membership[peer].id}});
       }));
   Wipe(member);
 
   std::vector<Process*> listed = launcher.All(Role::kEtcd);
-  const auto is_added = [&](Roster& roster) {
-    if (roster.contains(peer))
-      std::erase_if(listed, [&](Process* m) { return !roster.contains(PeerUrl(*m)); });
-    return roster.contains(peer);
+  const auto is_added = [&](Membership& membership) {
+    if (membership.contains(peer))
+      std::erase_if(listed, [&](Process* m) { return !membership.contains(PeerUrl(*m)); });
+    return membership.contains(peer);
   };
-  KVTARN_TRY(ChangeRoster(launcher, sponsor, "add " + member.name + " as a learner", is_added, [&](Roster&) {
-    Call(sponsor, "/v3/cluster/member/add", {{"peerURLs", {peer}}, {"isLearner", true}});
-  }));
-  // It copies the roster from whichever member it asks first, so each must have heard.
+  KVTARN_TRY(
+      ChangeMembership(launcher, sponsor, "add " + member.name + " as a learner", is_added, [&](Membership&) {
+        Call(sponsor, "/v3/cluster/member/add", {{"peerURLs", {peer}}, {"isLearner", true}});
+      }));
+  // It copies the membership from whichever member it asks first, so each must have heard.
   for (const Process* other : listed) {
     if (other != &member) IsInQuorum(*other);
   }
   KVTARN_TRY(Start(launcher, member, {InitialCluster(listed), "--initial-cluster-state=existing"}));
 
-  KVTARN_TRY(ChangeRoster(
+  KVTARN_TRY(ChangeMembership(
       launcher, sponsor, "promote " + member.name,
-      [&](Roster& roster) { return roster.contains(peer) && !roster[peer].is_learner; },
-      [&](Roster& roster) {
-        Call(sponsor, "/v3/cluster/member/promote", {{"ID", roster[peer].id}});
+      [&](Membership& membership) { return membership.contains(peer) && !membership[peer].is_learner; },
+      [&](Membership& membership) {
+        Call(sponsor, "/v3/cluster/member/promote", {{"ID", membership[peer].id}});
       }));
   return launcher.Await(member.name + " to serve", kStepPatience, [&] { return IsInQuorum(member); });
 }

@@ -100,8 +100,9 @@ void NameServers(const wire::ShardMap& map, Survey& survey) {
     std::erase_if(survey.meta, [](const Survey::Meta& m) { return m.name.empty(); });
   std::ranges::sort(survey.meta, {},
                     [](const Survey::Meta& m) { return std::tuple(m.name, m.address, !m.up); });
-  const auto twins = std::ranges::unique(survey.meta, {}, [](const auto& m) { return m.name + m.address; });
-  survey.meta.erase(twins.begin(), twins.end());
+  const auto counterparts =
+      std::ranges::unique(survey.meta, {}, [](const auto& m) { return m.name + m.address; });
+  survey.meta.erase(counterparts.begin(), counterparts.end());
 }
 
 using Reports = std::map<uint32_t, wire::MetaStatus::Shard>;  // By shard.

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "meta/control/steward.h"
+#include "meta/control/planner.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -23,23 +23,24 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
     : config_(std::move(config)),
       make_index_(std::move(make_index)),
       peers_(random.NewId<Incarnation>(), config_.timing, outbox),
-      keeper_(etcd, config_.timing,
-              {.changed = [this](Instant now, const PoolRecord& previous) { RecordChanged(now, previous); },
-               .answered =
-                   [this](Instant) {
-                     if (copies_) copies_->EtcdAnswered();
-                   }}),
-      roster_(config_, peers_, random),
-      clears_(keeper_.record(), peers_, random, outbox),
-      quota_changes_(keeper_.record(), peers_, outbox),
-      retirements_(keeper_.record(), peers_) {}
+      record_store_(
+          etcd, config_.timing,
+          {.changed = [this](Instant now, const PoolRecord& previous) { RecordChanged(now, previous); },
+           .answered =
+               [this](Instant) {
+                 if (copies_) copies_->EtcdAnswered();
+               }}),
+      membership_(config_, peers_, random),
+      clears_(record_store_.record(), peers_, random, outbox),
+      quota_changes_(record_store_.record(), peers_, outbox),
+      retirements_(record_store_.record(), peers_) {}
 
 void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   peers_.AdvanceClock(now);
   peers_.Track(record());
-  roster_.Follow(previous, record());
+  membership_.Follow(previous, record());
   review_due_ = true;
-  if (!roster_.enrolled()) return;
+  if (!membership_.enrolled()) return;
   if (!copies_) {
     KVTARN_LOG(kInfo, "joined the pool", {"shards", record().shards.size()},
                {"replicas", record().default_replicas}, {"servers", record().servers.size()});
@@ -74,7 +75,7 @@ void Replicator::Receive(Instant now, const wire::Replication& frame) {
   if (!copies_ || PoolId{frame.pool()} != record().id) return;
   peers_.AdvanceClock(now);
   if (frame.record_version() > record().version && !frame.record().empty())
-    keeper_.Overhear(now, frame.record());
+    record_store_.Overhear(now, frame.record());
   const bool was_stopping = peers_.Stopping(Incarnation{frame.from()});
   if (!peers_.Hear(frame)) return;
   review_due_ |= frame.stopping() && !was_stopping;
@@ -97,10 +98,10 @@ void Replicator::Advance(Instant now) {
 Instant Replicator::Flush(Instant now) {
   const bool heartbeat = peers_.Beat(now);
   review_due_ |= heartbeat;
-  if (!keeper_.reachable()) roster_.EtcdFailed();
+  if (!record_store_.reachable()) membership_.EtcdFailed();
   bool more = copies_ && copies_->Flush(now, heartbeat);
-  if (!keeper_.busy()) more |= TalkToEtcd(now);
-  if (copies_) peers_.Send({record(), keeper_.bytes(), !keeper_.reachable(), stop_by_ != kNever});
+  if (!record_store_.busy()) more |= TalkToEtcd(now);
+  if (copies_) peers_.Send({record(), record_store_.bytes(), !record_store_.reachable(), stop_by_ != kNever});
   if (stop_by_ != kNever) stopped_ = now >= stop_by_ || HasHandedOver();
   return more ? now : peers_.next_beat();
 }
@@ -108,27 +109,28 @@ Instant Replicator::Flush(Instant now) {
 // A plan may resign a backup or stop a leader, so none is made while etcd seems to be down: the shards then
 // go on as they are. Returns whether a plan was made, which may have begun work for the next turn.
 bool Replicator::TalkToEtcd(Instant now) {
-  const bool planned = review_due_ && keeper_.reachable();
+  const bool planned = review_due_ && record_store_.reachable();
   if (planned) {
     review_due_ = false;
     PoolRecord next = record();
-    if (copies_) Steward(next, *copies_, peers_, roster_, stop_by_ != kNever).Plan();
+    if (copies_) Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
     clears_.Plan(next);
     quota_changes_.Plan(next);
     retirements_.Plan(next);
-    roster_.Plan(next);
-    keeper_.Propose(std::move(next));
+    membership_.Plan(next);
+    record_store_.Propose(std::move(next));
   }
   // Rounds may rest on a glance only where no swap could have replaced their leader. A sole server still
   // takes one, so that it stops soon if it has wrongly been given up for dead.
-  const bool glance_will_do = roster_.Sole(record()) || KVTARN_MUTANT("lone_leader_trusts_a_glance");
+  const bool glance_will_do = membership_.Sole(record()) || KVTARN_MUTANT("lone_leader_trusts_a_glance");
   const bool rounds_wait = copies_ && copies_->WantsEtcdRead();
   bool proves = true;
-  if (!keeper_.busy() && keeper_.ReadDue(now, rounds_wait ? Duration::zero() : EtcdPollInterval())) {
-    rounds_wait && !glance_will_do ? keeper_.Read() : keeper_.Glance();
+  if (!record_store_.busy() &&
+      record_store_.ReadDue(now, rounds_wait ? Duration::zero() : EtcdPollInterval())) {
+    rounds_wait && !glance_will_do ? record_store_.Read() : record_store_.Glance();
     proves = rounds_wait;
   }
-  if (keeper_.busy() && copies_) copies_->EtcdAsked(proves);
+  if (record_store_.busy() && copies_) copies_->EtcdAsked(proves);
   return planned;
 }
 
@@ -146,7 +148,7 @@ void Replicator::Stop(Instant now) {
 }
 
 bool Replicator::HasHandedOver() const {
-  if (!copies_ || !keeper_.reachable()) return true;
+  if (!copies_ || !record_store_.reachable()) return true;
   const auto could_take_it = [&](Incarnation id) {
     return id != peers_.self() && peers_.Responsive(id) && !peers_.Stopping(id);
   };
@@ -157,8 +159,8 @@ bool Replicator::HasHandedOver() const {
 }
 
 std::optional<absl::Status> Replicator::outcome() const {
-  if (!keeper_.verdict().ok()) return keeper_.verdict();
-  if (roster_.dismissal()) return roster_.dismissal();
+  if (!record_store_.verdict().ok()) return record_store_.verdict();
+  if (membership_.dismissal()) return membership_.dismissal();
   if (stopped_) return absl::OkStatus();
   return std::nullopt;
 }
@@ -184,12 +186,12 @@ void Replicator::ListPeersInTouch(wire::Pong& pong) const {
 
 void Replicator::FillStatus(wire::MetaStatus& status) const {
   status.set_name(config_.name);
-  status.set_etcd_reachable(keeper_.reachable());
+  status.set_etcd_reachable(record_store_.reachable());
   if (!copies_) return;
   *status.mutable_map() = MapOf(record());
   status.set_in_sync(CountHeld(record(), peers_.self()));
   (*status.mutable_counters())["failovers"] = failovers_;
-  (*status.mutable_counters())["etcd_failed_calls"] = keeper_.failed_calls();
+  (*status.mutable_counters())["etcd_failed_calls"] = record_store_.failed_calls();
 
   size_t staying = 0;
   for (const ServerRecord& server : record().servers) {
@@ -210,7 +212,7 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
     const std::vector<Incarnation>& backups = record().shards[i].backups;
     const bool needs_etcd =
         backups.empty() || std::ranges::any_of(backups, [&](Incarnation id) { return peers_.Silent(id); });
-    out.set_stalled(copies_->Stuck(ShardId{i}) || (needs_etcd && !keeper_.reachable()));
+    out.set_stalled(copies_->Stuck(ShardId{i}) || (needs_etcd && !record_store_.reachable()));
   }
 }
 

@@ -4,10 +4,10 @@
 #include <optional>
 
 #include "meta/control/clears.h"
-#include "meta/control/keeper.h"
+#include "meta/control/membership.h"
 #include "meta/control/quota_changes.h"
+#include "meta/control/record_store.h"
 #include "meta/control/retirements.h"
-#include "meta/control/roster.h"
 #include "meta/replication/copies.h"
 
 namespace kvtarn::meta {
@@ -50,7 +50,7 @@ class Replicator {
 
   // It has stopped serving a shard, and etcd does not yet name the heir.
   bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
-  const PoolRecord& record() const { return keeper_.record(); }
+  const PoolRecord& record() const { return record_store_.record(); }
   Incarnation self() const { return peers_.self(); }
   // Why it would be a bad time to stop the next server, or nothing.
   std::string Unready() const;
@@ -67,8 +67,8 @@ class Replicator {
   const MetaConfig config_;
   MakeIndex make_index_;
   Peers peers_;
-  Keeper keeper_;
-  Roster roster_;
+  RecordStore record_store_;
+  Membership membership_;
   Clears clears_;
   QuotaChanges quota_changes_;
   Retirements retirements_;

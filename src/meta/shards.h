@@ -18,7 +18,7 @@ namespace kvtarn::meta {
 class Index;
 class Namespaces;
 enum class NodeId : uint32_t;
-struct Commons;
+struct SharedState;
 struct Leader;
 struct PoolRecord;
 
@@ -43,7 +43,7 @@ class Shards : public Replicated {
   // Call it before every Poll.
   void FollowQuotas(const PoolRecord& record, Incarnation self);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
-  // The server is behind, so for a while it does without what can be done without (Commons::overwhelmed).
+  // The server is behind, so for a while it does without what can be done without (SharedState::overwhelmed).
   void Overwhelmed();
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
@@ -70,13 +70,13 @@ class Shards : public Replicated {
   void SendDueFrees(NodeId node, const wire::Message& message);
   void Hear(const Address& from, const wire::Heartbeat& heartbeat);
   void Prefetch(const wire::Message& message) const;
-  void PrefetchGhost(uint32_t shard, uint64_t replica) const;
+  void PrefetchTombstone(uint32_t shard, uint64_t replica) const;
   // The leader of the shard, about to be used; or null.
   Leader* Wake(ShardId shard);
   Instant DoChores(Instant now);
   void SendWithdrawals();
 
-  std::unique_ptr<Commons> commons_;
+  std::unique_ptr<SharedState> shared_state_;
   std::vector<std::unique_ptr<Index>> indexes_;
   std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
   std::vector<Instant> polls_due_;                // By shard.

@@ -120,8 +120,7 @@ void AddNodes(const wire::MetaStatus& status, Counters& counters, Exposition& ou
             static_cast<double>(std::ranges::count_if(status.nodes(), &wire::NodeStatus::unreachable_by)));
   out.Counter("slow_transfers", "Transfers that clients found far slower than usual.",
               counters.Take("slow_transfers"));
-  out.Counter("attachment_events", "Attachments of a node to a shard.", "event",
-              counters.TakeAll("attachments_"));
+  out.Counter("session_events", "Sessions of a node to a shard.", "event", counters.TakeAll("sessions_"));
 }
 
 void AddQuotas(const wire::MetaStatus& status, Exposition& out) {

@@ -1,6 +1,6 @@
 #include "net/actor_loop.h"
 
-#include "net/porter.h"
+#include "net/io_thread.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <asio/dispatch.hpp>
@@ -69,7 +69,7 @@ class ActorLoop::Impl {
       Station& station = AddStation(*io);
       station.own_io = std::move(io);
       station.thread = std::jthread([this, &station] {
-        pthread_setname_np(pthread_self(), "kvtarn-porter");
+        pthread_setname_np(pthread_self(), "kvtarn-io");
         PreferShortWaits();
         RunEagerly(station.io, crowded_);
       });
@@ -77,7 +77,7 @@ class ActorLoop::Impl {
     admission_.emplace(std::move(listener), identity_, io_, std::bind_front(&Impl::Accept, this));
   }
 
-  void TuneDialled(Tune tune) { stations_.front()->porter.TuneDialled(tune); }
+  void TuneDialled(Tune tune) { stations_.front()->io_thread.TuneDialled(tune); }
 
   void Run(Actor& actor) {
     actor_ = &actor;
@@ -87,7 +87,7 @@ class ActorLoop::Impl {
     admission_.reset();
     for (const auto& station : stations_) {
       station->Stop();
-      station->porter.HangUpAll();  // Peers should not wait for our exit.
+      station->io_thread.HangUpAll();  // Peers should not wait for our exit.
     }
   }
 
@@ -101,7 +101,7 @@ class ActorLoop::Impl {
   }
 
   void CheckTokens() {
-    asio::post(io_, [this] { stations_.front()->porter.Sweep(); });
+    asio::post(io_, [this] { stations_.front()->io_thread.Sweep(); });
   }
 
   std::optional<std::string> rejection() const {
@@ -110,7 +110,7 @@ class ActorLoop::Impl {
   }
 
  private:
-  // A porter and the loop that it works on. The first is on the actor's own.
+  // An I/O thread and the loop that it works on. The first is on the actor's own.
   struct Station {
     ~Station() { Stop(); }
     void Stop() {
@@ -120,22 +120,22 @@ class ActorLoop::Impl {
 
     std::unique_ptr<asio::io_context> own_io;
     asio::io_context& io;
-    Porter porter;
+    IoThread io_thread;
     Shipment shipment;
     std::jthread thread;
   };
 
   Station& AddStation(asio::io_context& io) {
-    return *stations_.emplace_back(new Station{nullptr, io, Porter(io, identity_, inbox_)});
+    return *stations_.emplace_back(new Station{nullptr, io, IoThread(io, identity_, inbox_)});
   }
 
   void Accept(Caller caller) {
     const uint64_t id = ++last_line_;
     const size_t threads = stations_.size() - 1;
     const Address& onward = caller.hello.forward_to();
-    const bool own = threads == 0 || (stations_.front()->porter.size() < kOwnLines && onward.empty());
-    const size_t porter = own ? 0 : 1 + id % threads;
-    Station& station = *stations_[porter];
+    const bool own = threads == 0 || (stations_.front()->io_thread.size() < kOwnLines && onward.empty());
+    const size_t io_thread = own ? 0 : 1 + id % threads;
+    Station& station = *stations_[io_thread];
     if (!onward.empty()) {
       // Only to a server that this one has itself dialled and been admitted by, which makes it a peer.
       if (admitted_by_.contains(onward)) Spawn(station.io, Forward(station.io, std::move(caller), identity_));
@@ -144,10 +144,10 @@ class ActorLoop::Impl {
     auto line = std::make_shared<Line>();
     line->id = id;
     line->peer = kInboundMark + std::to_string(id);
-    line->porter = porter;
+    line->io_thread = io_thread;
     line->rights = std::move(caller.rights);
     asio::dispatch(station.io,
-                   [&station, line, stream = caller.stream] { station.porter.Accept(line, stream); });
+                   [&station, line, stream = caller.stream] { station.io_thread.Accept(line, stream); });
   }
 
   // From any thread. The turn is queued behind the events that are already due, so that it takes them all.
@@ -215,7 +215,7 @@ class ActorLoop::Impl {
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;
-    stations_[line.porter]->shipment.parcels.push_back({line.id, 0});
+    stations_[line.io_thread]->shipment.parcels.push_back({line.id, 0});
   }
 
   void Send(const Address& peer, wire::Message& batch) {
@@ -226,7 +226,7 @@ class ActorLoop::Impl {
     }
     const Line& line = *found->second;
     line.rights.SignTickets(batch);
-    auto& [parcels, frames] = stations_[line.porter]->shipment;
+    auto& [parcels, frames] = stations_[line.io_thread]->shipment;
     const size_t before = frames.size();
     if (identity_.name_space.empty()) {
       wire::AppendFrame(batch, frames);
@@ -241,7 +241,7 @@ class ActorLoop::Impl {
     line->peer = peer;
     line->known = true;
     line->id = ++last_line_;
-    stations_.front()->porter.Dial(
+    stations_.front()->io_thread.Dial(
         line, [this, peer](const absl::Status& outcome) { NoteHandshake(peer, outcome); });
     return line;
   }
@@ -253,9 +253,9 @@ class ActorLoop::Impl {
       Shipment& shipment = station.shipment;
       if (shipment.parcels.empty()) continue;
       if (station.own_io) {
-        asio::post(station.io, [&station, shipment] { station.porter.Send(shipment); });
+        asio::post(station.io, [&station, shipment] { station.io_thread.Send(shipment); });
       } else {
-        station.porter.Send(shipment);
+        station.io_thread.Send(shipment);
       }
       shipment.parcels.clear();
       shipment.frames.clear();

@@ -23,13 +23,13 @@ namespace kvtarn::net {
 
 enum Urgency { kReplication, kHeartbeats, kWorkUnderWay, kNewLookups, kNewPuts, kMonitoring, kUrgencies };
 
-// One connection, as far as both the actor's thread and its porter's know it.
+// One connection, as far as both the actor's thread and its I/O thread's know it.
 struct Line {
   std::array<std::atomic<uint32_t>, kUrgencies> waiting_bytes{};
   // The rest has cache lines of its own, which do not travel between the threads with every frame.
   alignas(64) Address peer;
   uint64_t id = 0;  // Never used again.
-  size_t porter = 0;
+  size_t io_thread = 0;
   bool known = false;  // To the actor's thread, which alone uses these two.
   bool hung_up = false;
   Rights rights;  // These two are fixed before its first frame.

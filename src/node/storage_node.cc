@@ -18,40 +18,41 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       incarnation_(random_.NewId<Incarnation>()),
       leaders_(config_.meta_servers, config_.timing, random_),
       table_(memory, LimitsFor(memory.size(), disks.size())),
-      attachments_(table_, outbox()),
-      intake_(table_, wire::MEMORY, config_.timing),
-      inquiries_(table_, attachments_, config_.timing),
+      sessions_(table_, outbox()),
+      reservation_queue_(table_, wire::MEMORY, config_.timing),
+      verdict_poller_(table_, sessions_, config_.timing),
       relays_(table_, config_.timing),
-      evictor_(table_, attachments_, config_.timing,
+      evictor_(table_, sessions_, config_.timing,
                [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
-      ssd_(table_, attachments_, evictor_, disks, config_.ssd, config_.timing,
+      ssd_(table_, sessions_, evictor_, disks, config_.ssd, config_.timing,
            {.checked = std::bind_front(&StorageNode::Rechecked, this),
             .failed = std::bind_front(&StorageNode::DriveFailed, this)}),
-      drainer_(table_, attachments_, config_.timing),
-      headroom_(table_.memory(), intake_, ssd_, drainer_),
+      drainer_(table_, sessions_, config_.timing),
+      headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
-      copier_(table_, attachments_, intake_, ssd_, inquiries_, relays_, mover, outbox(), config_.timing),
-      withdrawals_(table_, attachments_, intake_, ssd_, inquiries_) {}
+      copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, relays_, mover, outbox(),
+              config_.timing),
+      withdrawals_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_) {}
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
   const Address from = routes_.Receive(connection, message);
   if (routes_.TakeNewDetour()) next_heartbeat_ = {};  // That server is about to call this node absent.
   if (message.has_map() && JoinOrMatchPool(now, from, message.map())) {
-    if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for attachments.
+    if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for sessions.
     leaders_.Learn(message.map());
-    attachments_.Learn(leaders_.map());
+    sessions_.Learn(leaders_.map());
   }
   if (strangers_.contains(from)) return;
 
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
-  for (const auto& attached : message.attacheds()) attachments_.OnAttached(from, attached);
+  for (const auto& attached : message.attacheds()) sessions_.OnAttached(from, attached);
   for (const auto& order : message.copy_orders()) {
-    if (!attachments_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
+    if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
     const bool adds = order.purpose() != wire::CopyOrder::CHANGE_TIER;
     drainer_.draining() && adds ? copier_.Decline(now, order) : copier_.Begin(now, order);
   }
   for (const auto& verdict : message.verdicts()) {
-    if (attachments_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
+    if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
   }
   for (const auto& request : message.withdrawals()) withdrawals_.Begin(now, from, request);
 }
@@ -88,15 +89,15 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
 
 void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || ssd_.opening()) return;
-  if (!attachments_.OnInventoryRequest(from, request)) return;
-  // The old attachment's tickets can no longer be published. A sealed replica may have been already, and be
+  if (!sessions_.OnInventoryRequest(from, request)) return;
+  // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
   for (const ReplicaId id : table_.InShard(ShardId{request.scope().shard()})) {
     Replica& replica = *table_.Find(id);
     if (replica.state < ReplicaState::kSealed) {
-      KVTARN_REACHED("write_ended_by_attachment");
-      IntakeOf(replica).Cancel(replica);
-    } else if (replica.state == ReplicaState::kSealed && KVTARN_MUTANT("sealed_dropped_at_attachment")) {
+      KVTARN_REACHED("write_ended_by_session");
+      ReservationQueueOf(replica).Cancel(replica);
+    } else if (replica.state == ReplicaState::kSealed && KVTARN_MUTANT("sealed_dropped_at_session")) {
       table_.Drop(replica);
     }
   }
@@ -133,9 +134,9 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
 }
 
 void StorageNode::Free(Replica& replica) {
-  if (replica.state < ReplicaState::kSealed) return IntakeOf(replica).Cancel(replica);
+  if (replica.state < ReplicaState::kSealed) return ReservationQueueOf(replica).Cancel(replica);
   if (replica.state == ReplicaState::kPublished) {
-    if (table_.Find(replica.twin) == nullptr) counters_.set_evictions(counters_.evictions() + 1);
+    if (table_.Find(replica.counterpart) == nullptr) counters_.set_evictions(counters_.evictions() + 1);
     EvictorOf(replica).Forget(replica);
     ssd_.Freeing(replica);
   }
@@ -161,20 +162,20 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
     counters_.set_damaged_replicas(counters_.damaged_replicas() + 1);
     KVTARN_LOG(kError, "a replica no longer matches its checksum", {"key", ToString(replica.object.key)},
                {"tier", wire::Tier_Name(replica.tier)});
-    inquiries_.Add(now, replica.id);
+    verdict_poller_.Add(now, replica.id);
   }
   ReportOn(replica.object.key, replica.id);
 }
 
 void StorageNode::ReportOn(const Key& key, ReplicaId id) {
-  if (!attachments_.IsOpen(key)) return;
+  if (!sessions_.IsOpen(key)) return;
   // On MISSING a leader forgets that it removed the replica, and would adopt it again. It will ask anew.
   if (table_.Lingers(id)) return;
   const Replica* replica = table_.Find(key, id);
   if (replica == nullptr || replica->state < ReplicaState::kSealed) {
-    attachments_.Report(key, id, wire::ReplicaReport::MISSING);
+    sessions_.Report(key, id, wire::ReplicaReport::MISSING);
   } else {
-    attachments_.Report(key, id, replica->damaged ? wire::ReplicaReport::DAMAGED : wire::ReplicaReport::HELD);
+    sessions_.Report(key, id, replica->damaged ? wire::ReplicaReport::DAMAGED : wire::ReplicaReport::HELD);
   }
 }
 
@@ -189,12 +190,12 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 }
 
 Instant StorageNode::Poll(Instant now) {
-  intake_.Grant(now);
+  reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
-    intake_.Tick(now);
-    inquiries_.Tick(now);
-    ssd_.Tick(now, intake_);
+    reservation_queue_.Tick(now);
+    verdict_poller_.Tick(now);
+    ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, ssd_.prompt());
     relays_.Tick(now);
   }
@@ -217,7 +218,7 @@ Instant StorageNode::Poll(Instant now) {
 
 std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake) {
   const Key key = FromWire(request.key());
-  if (!attachments_.ServesReads(key)) return RefuseRead(wire::BUSY);
+  if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);
   if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
 
   Replica* replica = table_.Find(key, ReplicaId{request.replica()});
@@ -250,13 +251,13 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
                                                      ReservationEvents events) {
   const Object object = FromWire(request.object());
-  if (undecided_at_stop_ || drainer_.draining() || !attachments_.IsOpen(object.key)) return nullptr;
+  if (undecided_at_stop_ || drainer_.draining() || !sessions_.IsOpen(object.key)) return nullptr;
   const ReplicaId id{request.target().replica()};
-  auto reservation = intake_.Begin(now, id, object, Urgency::kPut, std::move(events));
+  auto reservation = reservation_queue_.Begin(now, id, object, Urgency::kPut, std::move(events));
   if (reservation) {
     reservation->replica().depth = request.depth();
     // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
-    inquiries_.Add(now, id);
+    verdict_poller_.Add(now, id);
   }
   return reservation;
 }
@@ -273,7 +274,7 @@ wire::WriteAnswer StorageNode::FinishWrite(std::unique_ptr<Reservation> reservat
     table_.Seal(replica, received_sum);
     answer.set_status(wire::OK);
     // The one that the write began under, since a new one would have cancelled it.
-    answer.set_attachment(Raw(attachments_.OpenAttachment(replica.object.key)));
+    answer.set_session(Raw(sessions_.OpenSession(replica.object.key)));
   }
   return answer;
 }
@@ -283,7 +284,7 @@ void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
   counters_.set_payload_bytes_received(counters_.payload_bytes_received() + bytes_received);
 }
 
-void StorageNode::BeginStop() { undecided_at_stop_ = inquiries_.Recent(); }
+void StorageNode::BeginStop() { undecided_at_stop_ = verdict_poller_.Recent(); }
 
 bool StorageNode::OwesWriters() {
   std::erase_if(*undecided_at_stop_, [&](ReplicaId id) {
@@ -313,7 +314,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
   heartbeat.set_unhurried(Unhurried(now));
-  for (const ShardId shard : attachments_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
+  for (const ShardId shard : sessions_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
   for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
   ReportFreed();
 }
@@ -330,7 +331,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_ssd_failed(config_.drives_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
-  stats.set_transfers(static_cast<uint32_t>(intake_.size()));
+  stats.set_transfers(static_cast<uint32_t>(reservation_queue_.size()));
   return stats;
 }
 
@@ -346,7 +347,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   *status.mutable_write_latency() = write_latency_;
   // Before the first map there is at least one.
   status.set_unattached_shards(
-      leaders_.shard_count() == 0 ? 1 : static_cast<uint32_t>(attachments_.Unattached().size()));
+      leaders_.shard_count() == 0 ? 1 : static_cast<uint32_t>(sessions_.Unattached().size()));
   return status;
 }
 

@@ -8,13 +8,13 @@
 #include <string>
 #include <vector>
 
-#include "node/copier.h"
-#include "node/drainer.h"
-#include "node/evictor.h"
-#include "node/headroom.h"
-#include "node/rechecker.h"
-#include "node/warm_restart.h"
-#include "node/withdrawals.h"
+#include "node/copies/copier.h"
+#include "node/eviction/drainer.h"
+#include "node/eviction/evictor.h"
+#include "node/eviction/headroom.h"
+#include "node/replicas/rechecker.h"
+#include "node/replicas/warm_restart.h"
+#include "node/sessions/withdrawals.h"
 #include "peer/leaders.h"
 #include "peer/routes.h"
 #include "wire/histogram.h"
@@ -87,8 +87,8 @@ class StorageNode final : public Actor {
   void ReportOn(const Key& key, ReplicaId id);
   void ReportFreed();
   void DriveFailed(DriveId drive);
-  Intake& IntakeOf(const Replica& replica) {
-    return replica.tier == wire::SSD ? ssd_.intake(replica.drive) : intake_;
+  ReservationQueue& ReservationQueueOf(const Replica& replica) {
+    return replica.tier == wire::SSD ? ssd_.reservation_queue(replica.drive) : reservation_queue_;
   }
   Evictor& EvictorOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
@@ -107,9 +107,9 @@ class StorageNode final : public Actor {
   Routes routes_{config_.timing, random_};
 
   ReplicaTable table_;
-  Attachments attachments_;
-  Intake intake_;
-  Inquiries inquiries_;
+  Sessions sessions_;
+  ReservationQueue reservation_queue_;
+  VerdictPoller verdict_poller_;
   Relays relays_;
   Evictor evictor_;
   SsdTier ssd_;

@@ -171,7 +171,7 @@ class Outgoing {
 
 void NoteAnswer(const wire::WriteAnswer& answer, PartResult& result) {
   if (wire::TransferStatus_IsValid(answer.status())) result.status = answer.status();
-  result.attachment = answer.attachment();
+  result.session = answer.session();
 }
 
 net::Task<bool> WriteAtOnce(Exchange& exchange, Pace& pace) {

@@ -54,9 +54,9 @@ struct PartResult {
   // The payload sum of the first `bytes` of the part. A read that broke off keeps its finished blocks.
   uint64_t bytes = 0;
   Checksum sum;
-  Checksum stored_sum;      // Read: what the node says that the whole replica sums to.
-  bool same_host = false;   // The node is on this host.
-  uint64_t attachment = 0;  // Write: under which the replica was sealed.
+  Checksum stored_sum;     // Read: what the node says that the whole replica sums to.
+  bool same_host = false;  // The node is on this host.
+  uint64_t session = 0;    // Write: under which the replica was sealed.
   // With `xor_with`, `sum` is of the bytes that crossed the network, and these are of the bytes in memory.
   Checksum xored_sum = {};                // Read: of what landed.
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.

@@ -124,7 +124,7 @@ def test_narrow_tokens_do_what_they_say(pool, victims):
 
 CHANGES = [
     f"removes {{ {VICTIM} }}",
-    f"clears {{ name_space: {namespace_id('theirs')} horizon: 1 }}",
+    f"clears {{ name_space: {namespace_id('theirs')} cutoff: 1 }}",
     f"claims {{ {key_field('new', 'theirs')} attempt: 1 size_bytes: 1 }}",
     f"publishes {{ object {{ {VICTIM} }} }}",
     f"abandons {{ {VICTIM} }}",
@@ -178,13 +178,13 @@ def test_a_known_replica_id_opens_no_other_namespace(pool):
         assert answer["read_answer"] in ([{"status": "NO_REPLICA"}], [{"status": "BUSY"}])
     assert ask(pool.address, f"lookups {{ tag: 1 {disguised} }}", **who) == {"lookup_answers": [{"tag": 1}]}
     complaint = f"complaints {{ {disguised} replica: {replica} wrong_object: true }}"
-    assert "horizons" in ask(pool.address, f"removes {{ {disguised} }} {complaint}", **who)
+    assert "cutoffs" in ask(pool.address, f"removes {{ {disguised} }} {complaint}", **who)
 
     def removed():
-        birth = ask(pool.address, f"removes {{ {disguised} }}", **who)["horizons"][0]["birth"][0]
-        horizon = f"horizon {{ epoch: {birth['epoch']} id: {birth['id']} }}"
+        birth = ask(pool.address, f"removes {{ {disguised} }}", **who)["cutoffs"][0]["birth"][0]
+        cutoff = f"cutoff {{ epoch: {birth['epoch']} id: {birth['id']} }}"
         with contextlib.suppress(TimeoutError):  # A leader gives up on a client that does not repeat itself.
-            return "dones" in ask(pool.address, f"removes {{ {disguised} {horizon} }}", timeout=5, **who)
+            return "dones" in ask(pool.address, f"removes {{ {disguised} {cutoff} }}", timeout=5, **who)
 
     wait_until(removed, "the disguised key to be removed")
 

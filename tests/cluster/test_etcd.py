@@ -19,7 +19,7 @@ def has_the_write(member) -> bool:
 
 
 def members(member) -> dict[str, dict]:
-    has_the_write(member)  # A linearizable read brings its roster up to date.
+    has_the_write(member)  # A linearizable read brings its membership up to date.
     return {entry["name"]: entry for entry in call(member, "cluster/member/list")["members"]}
 
 

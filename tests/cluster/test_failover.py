@@ -71,7 +71,7 @@ class Lease:
         return cls(key, asked + TERM, answered + TERM + MARGIN)
 
     def in_transit(self, pool) -> float:
-        """A joiner cannot tell how long its snapshot was on the way, so it counts that time again (R5)."""
+        """A learner cannot tell how long its snapshot was on the way, so it counts that time again (R5)."""
         shard = shard_of(self.key, len(read_map(pool)["shards"]))
         logs = "\n".join(line for _, lines in pool.logs() for line in lines)
         copies_us = re.findall(rf'"a shard was copied" shard={shard} took_us=(\d+)', logs)

@@ -54,7 +54,7 @@ ReadPart Read(FuzzedDataProvider& input, std::deque<std::vector<std::byte>>& buf
 WritePart Write(FuzzedDataProvider& input, std::string& talk) {
   wire::NodeMessage frame;
   frame.mutable_write_answer()->set_status(wire::OK);
-  frame.mutable_write_answer()->set_attachment(1);
+  frame.mutable_write_answer()->set_session(1);
   Say(frame, input, talk);
   return {.from = {std::as_bytes(std::span(Noise(0, PickSize(input))))}};
 }

@@ -1,6 +1,6 @@
 // A damaged SSD catalogue. The input says where to overwrite a real one, and where to cut it short. It must
 // still open, and every entry that comes out must be one that went in.
-#include "node/ssd/catalogue.h"
+#include "node/shell/disk/catalogue.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
 

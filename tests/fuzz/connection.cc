@@ -1,7 +1,7 @@
 // A node's connection after the handshake, through a real socket. Whatever is asked, the node seals only what
 // matches its sum, sends only the bytes of the replica that was named, and keeps nothing for a peer that has
 // gone.
-#include "node/connection.h"
+#include "node/shell/connection.h"
 
 #include <sys/socket.h>
 
@@ -154,7 +154,7 @@ class LoneNode {
     node_.Poll(Now());
     wire::InventoryRequest& request = *message.add_inventory_requests();
     request.set_incarnation(node_.outbox().To("meta").heartbeat().incarnation());
-    request.mutable_scope()->set_attachment(1);
+    request.mutable_scope()->set_session(1);
     *message.add_attacheds()->mutable_scope() = request.scope();
     node_.Receive(Now(), "meta", message);
     KVTARN_CHECK(node_.With([](auto& logic, Instant now) { return logic.Status(now); }).unattached_shards() ==

@@ -1,5 +1,5 @@
 // A client that overhears tickets and locations, and sends the nodes hostile reads and writes for them. It
-// uses a node's handles as node/connection.cc does, and keeps them for as long as it likes.
+// uses a node's handles as node/shell/connection.cc does, and keeps them for as long as it likes.
 #pragma once
 
 #include "base/check.h"

@@ -1,7 +1,7 @@
 // The label of an SSD folder. Only the very text that a node would write may name a pool.
 #include "base/files.h"
 #include "fuzz/target.h"
-#include "node/ssd/folder.h"
+#include "node/shell/disk/folder.h"
 
 namespace kvtarn::fuzz {
 

@@ -126,7 +126,7 @@ void Flow::NextPart(Instant now) {
   if (part_ < transfer_.writes.size()) return SendWrite(now);
   for (size_t i = 0; i < answers_.size(); ++i) {
     results_[i].status = answers_[i].status();
-    results_[i].attachment = answers_[i].attachment();
+    results_[i].session = answers_[i].session();
   }
   Finish(now);
 }

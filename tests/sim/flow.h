@@ -1,7 +1,7 @@
 // One transfer, at both its ends: the asker's (peer/socket_mover.cc in production) and the node's
-// (node/connection.cc). Real bytes cross in several steps, to and from the memory that the node's own handles
-// name, and anything may happen between two steps. So space that is reused too early gives wrong bytes here
-// too.
+// (node/shell/connection.cc). Real bytes cross in several steps, to and from the memory that the node's own
+// handles name, and anything may happen between two steps. So space that is reused too early gives wrong
+// bytes here too.
 #pragma once
 
 #include "base/parity.h"

@@ -75,14 +75,14 @@ void History::Sent(const Packet& packet) {
   }
   // A Remove acts at one moment, however often and however late it arrives.
   for (const auto& remove : message.removes()) {
-    if (!remove.has_horizon()) continue;
+    if (!remove.has_cutoff()) continue;
     Request& request = requests_.at(remove.tag());
-    if (request.horizon_at == kNotYet)
-      keys_[request.key].removable_until = request.horizon_at = scheduler_.now();
+    if (request.cutoff_at == kNotYet)
+      keys_[request.key].removable_until = request.cutoff_at = scheduler_.now();
   }
   // So does a Clear.
   for (const auto& clear : message.clears()) {
-    if (clear.horizon() != 0 && clears_with_horizon_.insert(clear.tag()).second)
+    if (clear.cutoff() != 0 && clears_with_cutoff_.insert(clear.tag()).second)
       clearable_until_[NamespaceId{clear.name_space()}] = scheduler_.now();
   }
   for (const auto& done : message.dones()) {

@@ -43,7 +43,7 @@ class History {
     Duration term{};
     ObjectFacts* object = nullptr;  // Of a publish.
     bool removes = false;
-    Time horizon_at = kNotYet;  // When its client first named a horizon.
+    Time cutoff_at = kNotYet;  // When its client first named a cutoff.
   };
   struct Sighting {
     Time from{};
@@ -88,7 +88,7 @@ class History {
   absl::flat_hash_map<uint64_t, Request> requests_;  // By tag, which each client's life begins at random.
   absl::node_hash_map<Key, KeyFacts> keys_;
   std::vector<Clear> clears_;
-  absl::flat_hash_set<uint64_t> clears_with_horizon_;  // Their tags.
+  absl::flat_hash_set<uint64_t> clears_with_cutoff_;  // Their tags.
   // A Clear may take the objects of Puts that had begun by then.
   absl::flat_hash_map<NamespaceId, Time> clearable_until_;
 };

@@ -299,7 +299,7 @@ void Nemesis::Echo(Process&) {
   }
 }
 
-// Heartbeats arrive from a life of a node that ended before the run. The node gets new attachments, and keeps
+// Heartbeats arrive from a life of a node that ended before the run. The node gets new sessions, and keeps
 // its memory.
 void Nemesis::Haunt(Process&) {
   const uint64_t incarnation = dice_.random().Next();

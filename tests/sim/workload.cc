@@ -21,9 +21,9 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
     if (!one_size) item.size_bytes = dice_.Between(kSmallestBytes, settings.object_bytes);
   }
   if (dice_.Chance(0.1)) {
-    twins_.assign(2, world.NewItem());
-    ++twins_[1].key.binding.low;
-    world.history.ExpectCollisions(twins_[0].key.key);
+    counterparts_.assign(2, world.NewItem());
+    ++counterparts_[1].key.binding.low;
+    world.history.ExpectCollisions(counterparts_[0].key.key);
   }
 
   // A run leaves out some kinds of call altogether, so that the rest get further.
@@ -56,7 +56,7 @@ void Workload::Arrive() {
 
 // Early keys are the hottest. Now and then two callers disagree on a key's size.
 ClientHost::Items Workload::Prompt() {
-  if (!twins_.empty() && !world_.calm && dice_.Chance(0.15)) return {dice_.Pick(twins_)};
+  if (!counterparts_.empty() && !world_.calm && dice_.Chance(0.15)) return {dice_.Pick(counterparts_)};
   const size_t first = dice_.random().Below(dice_.Between(1, items_.size()));
   const size_t count = dice_.Chance(0.5) ? 1 : dice_.Between(1, std::min<size_t>(4, items_.size() - first));
   ClientHost::Items prompt(items_.begin() + static_cast<int>(first),

@@ -35,8 +35,8 @@ class Workload {
   World& world_;
   Scheduler& dice_;
   std::vector<Item> items_;
-  std::vector<Item> twins_;      // Two keys with one digest, or none.
-  std::vector<Action> actions_;  // Each as often as it should be drawn.
+  std::vector<Item> counterparts_;  // Two keys with one digest, or none.
+  std::vector<Action> actions_;     // Each as often as it should be drawn.
   Duration gap_;
   uint64_t namespaces_ = 2;  // Or three, the last of which gets a quota.
   bool roomy_quota_ = false;

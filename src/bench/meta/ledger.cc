@@ -22,7 +22,7 @@ constexpr uint64_t kMostLossesShown = 10;
 constexpr uint32_t kGroupObjects = 32;
 constexpr uint32_t kGroupNodes = 8;
 
-// As the leaders would choose it, in a pool of this size (meta/leader/placement.h).
+// As the leaders would choose it, in a pool of this size (meta/leader/writes/placement.h).
 Object ShapeOf(const MetaBenchOptions& options) {
   const auto size_bytes = static_cast<uint32_t>(options.object_bytes);
   if (options.replicas > 0) return {.size_bytes = size_bytes, .wanted_replicas = options.replicas};
@@ -83,7 +83,7 @@ Ledger::Ledger(const MetaBenchOptions& options)
               static_cast<uint64_t>(2 * options.ramp * (options.puts_per_s + 1) * (options.seconds + 1000)),
           ~0U))),
       machines_(Map<Machine>(nodes_ + kSpareNodes)),
-      attachments_(Map<std::atomic<uint64_t>>(machines_.size() * meta::kMaxShards)) {
+      sessions_(Map<std::atomic<uint64_t>>(machines_.size() * meta::kMaxShards)) {
   header_->size = objects_;
   namespaces_.clear();
   for (uint32_t tenant = 0; tenant < options.tenants; ++tenant)
@@ -168,8 +168,8 @@ uint16_t Ledger::NodeAt(const std::string& address) {
   return static_cast<uint16_t>(port - 1);
 }
 
-std::atomic<uint64_t>& Ledger::Attachment(uint32_t node, ShardId shard) const {
-  return attachments_[Raw(shard) * machines_.size() + node];
+std::atomic<uint64_t>& Ledger::Session(uint32_t node, ShardId shard) const {
+  return sessions_[Raw(shard) * machines_.size() + node];
 }
 
 Ledger::Audit Ledger::TakeAudit(uint64_t quota_evictions) const {

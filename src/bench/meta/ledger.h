@@ -130,8 +130,8 @@ class Ledger {
   std::atomic<Life>& LifeOf(uint32_t node) const { return machines_[node].life; }
   // The published ones.
   std::atomic<uint32_t>& ReplicasAt(uint32_t node) const { return machines_[node].replicas; }
-  // Zero unless the node has an open attachment.
-  std::atomic<uint64_t>& Attachment(uint32_t node, ShardId shard) const;
+  // Zero unless the node has an open session.
+  std::atomic<uint64_t>& Session(uint32_t node, ShardId shard) const;
 
   // Objects that were put under a long lease, for their nodes to test.
   Mailbox& long_leases() const { return header_->long_leases; }
@@ -172,7 +172,7 @@ class Ledger {
   Header* header_;
   std::span<Row> rows_;
   std::span<Machine> machines_;
-  std::span<std::atomic<uint64_t>> attachments_;
+  std::span<std::atomic<uint64_t>> sessions_;
 };
 
 // Raises the value to `floor`, and returns what it was.

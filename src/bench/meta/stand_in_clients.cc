@@ -55,7 +55,7 @@ class StandInClients : public Actor {
     each(message.claim_answers(), std::bind_front(&StandInClients::Claimed, this));
     each(message.publish_answers(), std::bind_front(&StandInClients::Published, this));
     each(message.group_answers(), GotGroup);
-    each(message.horizons(), GotHorizon);
+    each(message.cutoffs(), GotCutoff);
     each(message.dones(), [](Instant, Batch&, Item& item, const wire::Done&) { return Done(item); });
     for (const wire::Deferral& deferral : message.deferrals()) {
       if (deferral.reason() == wire::Deferral::NOT_LEADER) leaders_.Doubt(ServerOn(from));
@@ -107,9 +107,9 @@ class StandInClients : public Actor {
     bool succeeded = false;  // A lookup has hit, or a claim has been granted.
     bool on_ssd = false;     // The first replica that a lookup named.
     uint64_t sent_in_epoch = 0;
-    uint64_t seals[Ledger::kMostHolders] = {};  // The attachments, in the order of the row's replicas.
+    uint64_t seals[Ledger::kMostHolders] = {};  // The sessions, in the order of the row's replicas.
     std::optional<uint16_t> failed_node;
-    std::optional<Birth> horizon;
+    std::optional<Birth> cutoff;
   };
 
   struct Batch {
@@ -386,13 +386,13 @@ class StandInClients : public Actor {
       for (uint32_t i = 0; i < ledger_.shape().wanted_replicas; ++i) {
         wire::Publish::Seal& seal = *publish.add_seals();
         seal.set_replica(row.replicas[i].id);
-        seal.set_attachment(item.seals[i]);
+        seal.set_session(item.seals[i]);
       }
     } else {
       wire::Remove& remove = *frame.add_removes();
       remove.set_tag(TagOf(id, batch, item));
       ToWire(key, remove.mutable_key());
-      if (item.horizon) ToWire(*item.horizon, remove.mutable_horizon());
+      if (item.cutoff) ToWire(*item.cutoff, remove.mutable_cutoff());
     }
   }
 
@@ -457,7 +457,7 @@ class StandInClients : public Actor {
       const uint16_t node = Ledger::NodeAt(target.node());
       if (ledger_.LifeOf(node) == Ledger::Life::kDead) return StartOver(batch, item, node);
       row.Seal(target.replica(), node, wire::MEMORY);
-      item.seals[i] = ledger_.Attachment(node, shard);
+      item.seals[i] = ledger_.Session(node, shard);
     }
     item.succeeded = true;
     // One that has had to start over is published at once, so that its wait is the servers' doing alone.
@@ -491,8 +491,8 @@ class StandInClients : public Actor {
     return Done(item);
   }
 
-  static bool GotHorizon(Instant, Batch&, Item& item, const wire::Horizon& answer) {
-    item.horizon = FromWire(answer.birth());
+  static bool GotCutoff(Instant, Batch&, Item& item, const wire::Cutoff& answer) {
+    item.cutoff = FromWire(answer.birth());
     ++item.attempt;
     return true;
   }

@@ -60,7 +60,8 @@ class StandInNodes : public Actor {
       *answer.mutable_scope() = withdrawal.scope();
       answer.set_id(withdrawal.id());
     }
-    // A node waits for its heartbeat only until a quarter of its headroom has gone (node/headroom.cc).
+    // A node waits for its heartbeat only until a quarter of its headroom has gone
+    // (node/eviction/headroom.cc).
     const auto slack_bytes =
         static_cast<int64_t>(std::min<uint64_t>(part_.options.node_memory_bytes / 32, 512 << 20));
     if (!part_.unhurried() || node.tiers[wire::MEMORY].excess * ledger_.shape().piece_bytes() > slack_bytes)
@@ -104,7 +105,7 @@ class StandInNodes : public Actor {
  private:
   struct Shard {
     uint64_t epoch = 0;
-    uint64_t attachment = 0;
+    uint64_t session = 0;
     bool attached = false;
     std::vector<ObjectNumber> listed;  // For an inventory. It may name some that have been freed.
     bool listed_all = false;
@@ -188,7 +189,7 @@ class StandInNodes : public Actor {
     Item* item = (FrameTo(node, Line(leaders_.LeaderOf(id), node.number)).*add)();
     item->mutable_scope()->set_shard(Raw(id));
     item->mutable_scope()->set_epoch(shard.epoch);
-    item->mutable_scope()->set_attachment(shard.attachment);
+    item->mutable_scope()->set_session(shard.session);
     ToWire(Ledger::KeyOf(object), item->mutable_key());
     return item;
   }
@@ -292,16 +293,16 @@ class StandInNodes : public Actor {
 
   bool Accepts(Node& node, const wire::Scope& scope) {
     const Shard* shard = Heed(node, scope);
-    return shard != nullptr && shard->attached && scope.attachment() == shard->attachment;
+    return shard != nullptr && shard->attached && scope.session() == shard->session;
   }
 
   void List(Node& node, const Address& line, const wire::InventoryRequest& request) {
     Shard* shard = Heed(node, request.scope());
-    if (shard == nullptr || request.scope().attachment() < shard->attachment) return;
-    if (request.scope().attachment() > shard->attachment) {
+    if (shard == nullptr || request.scope().session() < shard->session) return;
+    if (request.scope().session() > shard->session) {
       const ShardId id{request.scope().shard()};
-      ledger_.Attachment(node.number, id) = 0;
-      shard->attachment = request.scope().attachment();
+      ledger_.Session(node.number, id) = 0;
+      shard->session = request.scope().session();
       shard->attached = false;
       if (!shard->listed_all) ListAll(node);
     }
@@ -348,11 +349,11 @@ class StandInNodes : public Actor {
 
   void Attach(Node& node, const wire::Scope& scope) {
     Shard* shard = Heed(node, scope);
-    if (shard == nullptr || scope.attachment() != shard->attachment) return;
+    if (shard == nullptr || scope.session() != shard->session) return;
     shard->attached = true;
     shard->listed = std::vector<ObjectNumber>();
     shard->listed_all = false;
-    ledger_.Attachment(node.number, ShardId{scope.shard()}) = scope.attachment();
+    ledger_.Session(node.number, ShardId{scope.shard()}) = scope.session();
   }
 
   void Obey(Instant now, Node& node, const wire::Verdict& verdict) {
@@ -559,7 +560,8 @@ class StandInNodes : public Actor {
     const Node& node = *proposal.node;
     if (!Runs(node.number)) return;
     proposal.since = std::min(proposal.since, now);
-    const bool can_wait = proposal.motive == Motive::kMakeRoom && part_.unhurried();  // As node/evictor.cc.
+    const bool can_wait =
+        proposal.motive == Motive::kMakeRoom && part_.unhurried();  // As node/eviction/evictor.cc.
     const Duration patience = can_wait ? timing_.claim_term : timing_.resend;
     ResendAt(now + std::clamp(now - proposal.since, patience, 10 * timing_.resend), id, proposal);
     proposal.sent_in_epoch = EpochFor(proposal.object);

@@ -24,13 +24,13 @@ bool IsFairShare(size_t taken, size_t free) { return taken < free / 16; }
 // About what an entry adds to the record.
 size_t SizeOf(const std::string& tenant_or_pattern) { return 24 + tenant_or_pattern.size(); }
 
-// An entry with a later generation stays: a Clear of it is under way, whose horizon this one does not reach.
-void DropEntriesWithin(const std::string& pattern, Generation horizon, PoolRecord& record) {
+// An entry with a later generation stays: a Clear of it is under way, whose cutoff this one does not reach.
+void DropEntriesWithin(const std::string& pattern, Generation cutoff, PoolRecord& record) {
   absl::erase_if(record.namespaces, [&](const auto& entry) {
-    return Covers(pattern, entry.second.tenant) && entry.second.generation <= horizon;
+    return Covers(pattern, entry.second.tenant) && entry.second.generation <= cutoff;
   });
   absl::erase_if(record.prefixes, [&](const auto& entry) {
-    return entry.first != pattern && Covers(pattern, entry.first) && entry.second.generation <= horizon;
+    return entry.first != pattern && Covers(pattern, entry.first) && entry.second.generation <= cutoff;
   });
 }
 
@@ -59,8 +59,8 @@ bool Clears::HasRoomFor(const Request& request, const PoolRecord& record) {
 }
 
 bool Clears::Receive(const Address& from, const wire::ClearNamespace& clear) {
-  const bool first = clear.horizon() == 0;
-  const Generation horizon{KVTARN_MUTANT("clear_acts_twice") && !first ? record_.version : clear.horizon()};
+  const bool first = clear.cutoff() == 0;
+  const Generation cutoff{KVTARN_MUTANT("clear_acts_twice") && !first ? record_.version : clear.cutoff()};
   Request request{.from = from,
                   .tag = clear.tag(),
                   .name_space = NamespaceId{clear.name_space()},
@@ -69,7 +69,7 @@ bool Clears::Receive(const Address& from, const wire::ClearNamespace& clear) {
                   .narrow = clear.narrow(),
                   .expiry = peers_.awake() + kHeldFor,
                   .first = first,
-                  .horizon = horizon};
+                  .cutoff = cutoff};
   // Only a client that is not ours sends such a thing.
   if (!request.pattern.empty() &&
       (!IsPrefixPattern(request.pattern) || request.pattern.size() > kMaxKeyBytes))
@@ -99,8 +99,8 @@ void Clears::Plan(PoolRecord& next) {
   bool for_a_tenant = false;
   for (Request& request : waiting_) {
     if (request.recorded_by != 0 || request.refused || IsPaused(request)) continue;
-    // Either this server is behind, or the client has made its horizon up.
-    if (Raw(request.horizon) > next.version) continue;
+    // Either this server is behind, or the client has made its cutoff up.
+    if (Raw(request.cutoff) > next.version) continue;
     request.refused = !Apply(request, next);
     for_a_tenant |= request.narrow && !request.refused;
   }
@@ -109,7 +109,7 @@ void Clears::Plan(PoolRecord& next) {
 
 bool Clears::Apply(Request& request, PoolRecord& next) {
   if (EntryOf(request, next) == nullptr && !HasRoomFor(request, next)) return false;
-  if (!request.first && !request.pattern.empty()) DropEntriesWithin(request.pattern, request.horizon, next);
+  if (!request.first && !request.pattern.empty()) DropEntriesWithin(request.pattern, request.cutoff, next);
   Generations& entry =
       request.pattern.empty()
           ? next.namespaces.try_emplace(request.name_space, NamespaceRecord{{}, request.tenant}).first->second
@@ -120,7 +120,7 @@ bool Clears::Apply(Request& request, PoolRecord& next) {
     entry.generation = Generation{next.version + 1};
   } else {
     // The generation changes only if its entry has gone since the first request, as by a recovery of etcd.
-    entry.Raise({request.horizon, request.horizon});
+    entry.Raise({request.cutoff, request.cutoff});
   }
   return true;
 }
@@ -145,17 +145,17 @@ bool Clears::Answer(Request& request) {
     if (entry == nullptr) return false;
     if (request.first) {
       if (request.nonce == 0 || request.nonce != record_.clear_nonce) return false;
-      request.horizon = entry->generation;
-    } else if (entry->cleared_before < request.horizon) {
+      request.cutoff = entry->generation;
+    } else if (entry->cleared_before < request.cutoff) {
       return false;
     }
     request.recorded_by = record_.version;
   }
   if (request.first) {
-    if (!LeadersHave(request.recorded_by) && !KVTARN_MUTANT("clear_horizon_given_early")) return false;
-    wire::Horizon& answer = *outbox_.To(request.from).add_horizons();
+    if (!LeadersHave(request.recorded_by) && !KVTARN_MUTANT("clear_cutoff_given_early")) return false;
+    wire::Cutoff& answer = *outbox_.To(request.from).add_cutoffs();
     answer.set_tag(request.tag);
-    answer.set_generation(Raw(request.horizon));
+    answer.set_generation(Raw(request.cutoff));
   } else {
     if (!LeadersHave(request.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early")) return false;
     outbox_.To(request.from).add_dones()->set_tag(request.tag);

@@ -12,16 +12,16 @@ namespace kvtarn::meta {
 // A Clear takes two requests, and each is met by one swap:
 //   1. The first begins a new generation of the namespace, and voids nothing. When every leader knows of it,
 //   the
-//      client is told that generation: its horizon. Every ticket from before the call is now of an earlier
+//      client is told that generation: its cutoff. Every ticket from before the call is now of an earlier
 //      generation, and every ticket from now on is of this one or a later.
-//   2. The second raises `cleared_before` to the horizon.
+//   2. The second raises `cleared_before` to the cutoff.
 // So a first request that arrives again only begins a generation that nobody needs, and a second takes the
 // same objects whenever, wherever and however often it arrives.
 //
 // A prefix is cleared in the same way, and has generations of its own. A namespace's are the greatest of all
 // that cover it. Once a prefix has been cleared, the entries within it say nothing more, and are dropped.
 //
-// The horizon must come from a swap that was made after the first request arrived. A generation that merely
+// The cutoff must come from a swap that was made after the first request arrived. A generation that merely
 // looks new to this server may be old, if its record is out of date, and objects of it may have been stored
 // before the call began. So each swap carries a nonce, and only the server's own nonce counts.
 //
@@ -58,7 +58,7 @@ class Clears {
     bool narrow;  // It came with a tenant's token.
     Duration expiry;
     bool first;                // Of the two.
-    Generation horizon;        // For a first request, not known until it is recorded.
+    Generation cutoff;         // For a first request, not known until it is recorded.
     uint64_t nonce = 0;        // Of the latest swap that was proposed for a first request.
     uint64_t recorded_by = 0;  // A version of the record that meets the request.
     bool refused = false;

@@ -110,17 +110,17 @@ void Layout(Io& io, Kind& entry) {
     for (auto& replica : entry.record.replicas) io.Fields(replica.id, replica.slot, replica.tier);
   } else if constexpr (std::is_same_v<Bare, EraseRecord>) {
     io.Fields(entry.key);
-  } else if constexpr (std::is_same_v<Bare, SetAttachment>) {
-    io.Fields(entry.slot, entry.attachment.state, entry.attachment.id, entry.attachment.incarnation);
-    io.Text(entry.attachment.node);
-  } else if constexpr (std::is_same_v<Bare, SetGhost>) {
-    io.Fields(entry.replica, entry.ghost.key);
-    io.Deadline(entry.ghost.leased_until);
-    io.Fields(entry.ghost.stays);
-    io.Text(entry.ghost.node);
-  } else if constexpr (std::is_same_v<Bare, EraseGhost>) {
+  } else if constexpr (std::is_same_v<Bare, SetSession>) {
+    io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation);
+    io.Text(entry.session.node);
+  } else if constexpr (std::is_same_v<Bare, SetTombstone>) {
+    io.Fields(entry.replica, entry.tombstone.key);
+    io.Deadline(entry.tombstone.leased_until);
+    io.Fields(entry.tombstone.stays);
+    io.Text(entry.tombstone.node);
+  } else if constexpr (std::is_same_v<Bare, EraseTombstone>) {
     io.Fields(entry.replica);
-  } else if constexpr (std::is_same_v<Bare, SetHorizon>) {
+  } else if constexpr (std::is_same_v<Bare, SetCutoff>) {
     io.Fields(entry.birth);
   } else {
     static_assert(std::is_same_v<Bare, SetGrace>);
@@ -136,11 +136,11 @@ bool IsValid(const SetRecord& entry) {
          });
 }
 
-bool IsValid(const SetAttachment& entry) {
-  return Raw(entry.slot) < kMaxSlots && entry.attachment.state <= Attachment::State::kSuperseded;
+bool IsValid(const SetSession& entry) {
+  return Raw(entry.slot) < kMaxSlots && entry.session.state <= Session::State::kSuperseded;
 }
 
-bool IsValid(const SetGhost& entry) { return entry.ghost.stays <= Ghost::Until::kFreed; }
+bool IsValid(const SetTombstone& entry) { return entry.tombstone.stays <= Tombstone::Until::kFreed; }
 
 bool IsValid(const auto&) { return true; }
 

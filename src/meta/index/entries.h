@@ -31,17 +31,17 @@ struct EraseRecord {
   Key key;
 };
 
-struct SetAttachment {
+struct SetSession {
   Slot slot;
-  Attachment attachment;
+  Session session;
 };
 
-struct SetGhost {
+struct SetTombstone {
   ReplicaId replica;
-  Ghost ghost;
+  Tombstone tombstone;
 };
 
-struct EraseGhost {
+struct EraseTombstone {
   ReplicaId replica;
 };
 
@@ -52,12 +52,12 @@ struct SetGrace {
 };
 
 // No object that was born after this has been removed by a client.
-struct SetHorizon {
+struct SetCutoff {
   Birth birth;
 };
 
-using Entry =
-    std::variant<Lease, SetRecord, EraseRecord, SetAttachment, SetGhost, EraseGhost, SetGrace, SetHorizon>;
+using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,
+                           SetCutoff>;
 
 // Appends the entry to `bytes`.
 void Encode(Instant now, const Entry& entry, std::string& bytes);

@@ -4,7 +4,7 @@ namespace kvtarn::meta {
 namespace {
 
 // A snapshot's cursor is a phase in its top two bits, and a position within that phase.
-enum Phase : uint64_t { kAttachments, kGhosts, kRecords };
+enum Phase : uint64_t { kSessions, kTombstones, kRecords };
 constexpr int kPhaseShift = 62;
 
 uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift | position; }
@@ -17,31 +17,31 @@ void Index::Apply(Instant now, const Entry& entry) {
 
 bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries, uint32_t room) const {
   if (cursor == 0 && grace_until_) Encode(now, SetGrace{*grace_until_}, entries);
-  if (cursor == 0) Encode(now, SetHorizon{horizon_}, entries);
+  if (cursor == 0) Encode(now, SetCutoff{cutoff_}, entries);
   uint64_t position = cursor & ((uint64_t{1} << kPhaseShift) - 1);
 
-  if (cursor >> kPhaseShift == kAttachments) {
-    for (; position < attachments_.size() && room > 0; ++position, --room) {
-      Encode(now, SetAttachment{static_cast<Slot>(position), attachments_[position]}, entries);
+  if (cursor >> kPhaseShift == kSessions) {
+    for (; position < sessions_.size() && room > 0; ++position, --room) {
+      Encode(now, SetSession{static_cast<Slot>(position), sessions_[position]}, entries);
     }
-    cursor = CursorAt(kAttachments, position);
-    if (position < attachments_.size()) return true;
+    cursor = CursorAt(kSessions, position);
+    if (position < sessions_.size()) return true;
     position = 0;
   }
 
-  if (cursor >> kPhaseShift <= kGhosts) {
-    // The position is an id without its two lowest bits, so a few ghosts may be sent twice.
+  if (cursor >> kPhaseShift <= kTombstones) {
+    // The position is an id without its two lowest bits, so a few tombstones may be sent twice.
     // They are those of the last second or so of evictions, and few enough to go through for each part.
     std::vector<ReplicaId> unsent;
-    for (const auto& [replica, ghost] : ghosts_) {
+    for (const auto& [replica, tombstone] : tombstones_) {
       if (replica >= ReplicaId{position << 2}) unsent.push_back(replica);
     }
     std::ranges::partial_sort(unsent, unsent.begin() + std::min<size_t>(room + 1, unsent.size()));
     auto next = unsent.begin();
     for (; next != unsent.end() && room > 0; ++next, --room)
-      Encode(now, SetGhost{*next, ghosts_.at(*next)}, entries);
+      Encode(now, SetTombstone{*next, tombstones_.at(*next)}, entries);
     if (next != unsent.end()) {
-      cursor = CursorAt(kGhosts, Raw(*next) >> 2);
+      cursor = CursorAt(kTombstones, Raw(*next) >> 2);
       return true;
     }
     position = 0;
@@ -86,30 +86,30 @@ void Index::Do(Instant, const EraseRecord& entry) {
   records_.Erase(*position);
 }
 
-void Index::Do(Instant, const SetAttachment& entry) {
+void Index::Do(Instant, const SetSession& entry) {
   MakeSlot(entry.slot);
-  attachments_[Raw(entry.slot)] = entry.attachment;
+  sessions_[Raw(entry.slot)] = entry.session;
 }
 
-void Index::Do(Instant now, const SetGhost& entry) {
-  ExpireGhosts(now);
-  Ghost& ghost = ghosts_[entry.replica];
-  fading_.erase({ghost.leased_until, entry.replica});
-  const Instant before = std::exchange(ghost, entry.ghost).leased_until;
-  ghost.leased_until = std::max(ghost.leased_until, before);
-  if (!ghost.condemned()) fading_.emplace(ghost.leased_until, entry.replica);
+void Index::Do(Instant now, const SetTombstone& entry) {
+  ExpireTombstones(now);
+  Tombstone& tombstone = tombstones_[entry.replica];
+  fading_.erase({tombstone.leased_until, entry.replica});
+  const Instant before = std::exchange(tombstone, entry.tombstone).leased_until;
+  tombstone.leased_until = std::max(tombstone.leased_until, before);
+  if (!tombstone.condemned()) fading_.emplace(tombstone.leased_until, entry.replica);
 }
 
-void Index::Do(Instant, const EraseGhost& entry) {
-  const auto ghost = ghosts_.find(entry.replica);
-  if (ghost == ghosts_.end()) return;
-  fading_.erase({ghost->second.leased_until, entry.replica});
-  ghosts_.erase(ghost);
+void Index::Do(Instant, const EraseTombstone& entry) {
+  const auto tombstone = tombstones_.find(entry.replica);
+  if (tombstone == tombstones_.end()) return;
+  fading_.erase({tombstone->second.leased_until, entry.replica});
+  tombstones_.erase(tombstone);
 }
 
 void Index::Do(Instant, const SetGrace& entry) { grace_until_ = entry.until; }
 
-void Index::Do(Instant, const SetHorizon& entry) { horizon_ = entry.birth; }
+void Index::Do(Instant, const SetCutoff& entry) { cutoff_ = entry.birth; }
 
 void Index::Count(const Record& record, int change) {
   const Replicas& replicas = record.replicas;
@@ -131,18 +131,18 @@ Instant Index::Uncount(RecordTable::Position position) {
   return record.leased_until;
 }
 
-// The log may name an attachment before a snapshot has brought it.
+// The log may name a session before a snapshot has brought it.
 void Index::MakeSlot(Slot slot) {
   if (Raw(slot) < records_at_.size()) return;
-  attachments_.resize(Raw(slot) + 1);
+  sessions_.resize(Raw(slot) + 1);
   records_at_.resize(Raw(slot) + 1);
 }
 
-// A ghost whose lease is over means nothing, so each copy drops it by its own clock. Dropping two for each
-// one made keeps up.
-void Index::ExpireGhosts(Instant now) {
+// A tombstone whose lease is over means nothing, so each copy drops it by its own clock. Dropping two for
+// each one made keeps up.
+void Index::ExpireTombstones(Instant now) {
   for (int i = 0; i < 2 && !fading_.empty() && fading_.begin()->first <= now; ++i) {
-    ghosts_.erase(fading_.begin()->second);
+    tombstones_.erase(fading_.begin()->second);
     fading_.erase(fading_.begin());
   }
 }

@@ -37,43 +37,43 @@ class Index {
   uint64_t fragments() const { return fragments_; }
   uint64_t LiveLeases(Instant now) const { return census_.LiveAt(now); }
 
-  uint32_t slot_count() const { return static_cast<uint32_t>(attachments_.size()); }
-  const Attachment& attachment(Slot slot) const { return attachments_[Raw(slot)]; }
-  // How many records list the attachment.
+  uint32_t slot_count() const { return static_cast<uint32_t>(sessions_.size()); }
+  const Session& session(Slot slot) const { return sessions_[Raw(slot)]; }
+  // How many records list the session.
   uint32_t RecordsAt(Slot slot) const { return records_at_[Raw(slot)]; }
 
   // In an order that differs from process to process.
-  const absl::flat_hash_map<ReplicaId, Ghost>& ghosts() const { return ghosts_; }
+  const absl::flat_hash_map<ReplicaId, Tombstone>& tombstones() const { return tombstones_; }
 
   // Nothing until a leader has logged it.
   std::optional<Instant> grace_until() const { return grace_until_; }
-  Birth horizon() const { return horizon_; }
+  Birth cutoff() const { return cutoff_; }
 
  private:
   void Do(Instant now, const Lease& entry);
   void Do(Instant now, const SetRecord& entry);
   void Do(Instant now, const EraseRecord& entry);
-  void Do(Instant now, const SetAttachment& entry);
-  void Do(Instant now, const SetGhost& entry);
-  void Do(Instant now, const EraseGhost& entry);
+  void Do(Instant now, const SetSession& entry);
+  void Do(Instant now, const SetTombstone& entry);
+  void Do(Instant now, const EraseTombstone& entry);
   void Do(Instant now, const SetGrace& entry);
-  void Do(Instant now, const SetHorizon& entry);
+  void Do(Instant now, const SetCutoff& entry);
 
   void Count(const Record& record, int change);
   Instant Uncount(RecordTable::Position position);
   void MakeSlot(Slot slot);
-  void ExpireGhosts(Instant now);
+  void ExpireTombstones(Instant now);
 
   RecordTable records_;
   uint64_t short_records_ = 0;
   uint64_t fragments_ = 0;
   LeaseCensus census_;
-  std::vector<Attachment> attachments_;
+  std::vector<Session> sessions_;
   std::vector<uint32_t> records_at_;
-  absl::flat_hash_map<ReplicaId, Ghost> ghosts_;
-  absl::btree_set<std::pair<Instant, ReplicaId>> fading_;  // The ghosts that are not condemned.
+  absl::flat_hash_map<ReplicaId, Tombstone> tombstones_;
+  absl::btree_set<std::pair<Instant, ReplicaId>> fading_;  // The tombstones that are not condemned.
   std::optional<Instant> grace_until_;
-  Birth horizon_;
+  Birth cutoff_;
 };
 
 }  // namespace kvtarn::meta

@@ -1,5 +1,5 @@
-// What a shard holds: a record for each published object, the attachments that their replicas belong to, and
-// the ghosts of replicas that have left.
+// What a shard holds: a record for each published object, the sessions that their replicas belong to, and
+// the tombstones of replicas that have left.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -16,7 +16,7 @@ namespace kvtarn::meta {
 // Fan-out and repair add to those that the Put asked for.
 inline constexpr size_t kMaxReplicasPerRecord = 1024;
 
-// An attachment's place in its shard's table. It is reused once nothing refers to it.
+// A session's place in its shard's table. It is reused once nothing refers to it.
 enum class Slot : uint32_t {};
 inline constexpr uint32_t kMaxSlots = 1 << 20;
 
@@ -83,9 +83,9 @@ inline bool IsFragment(const Record& record) {
   return record.object.has_parity() && CountPieces(record) < record.object.data_pieces;
 }
 
-// One node's attachment to the shard (R11). A change of state speaks for all its replicas at once, so a node
+// One node's session to the shard (R11). A change of state speaks for all its replicas at once, so a node
 // comes and goes without the index being walked.
-struct Attachment {
+struct Session {
   enum class State : uint8_t {
     kEnded,       // Its replicas are lost, and wait to be swept.
     kOpening,     // Its inventory is being taken.
@@ -94,15 +94,15 @@ struct Attachment {
   };
 
   State state = State::kEnded;
-  AttachmentId id{};
+  SessionId id{};
   Incarnation incarnation{};
   std::string node;
 
-  bool operator==(const Attachment&) const = default;
+  bool operator==(const Session&) const = default;
 };
 
 // A replica that has left the index, and so gets no new lease, but may still be under an old one (R8).
-struct Ghost {
+struct Tombstone {
   // The last two condemn it: its node is to free it, and meanwhile it cannot be adopted.
   enum class Until : uint8_t {
     kLeaseEnds,
@@ -117,7 +117,7 @@ struct Ghost {
   Until stays = Until::kLeaseEnds;
   std::string node;
 
-  bool operator==(const Ghost&) const = default;
+  bool operator==(const Tombstone&) const = default;
 };
 
 }  // namespace kvtarn::meta

@@ -51,8 +51,8 @@ namespace kvtarn::meta {
   X(fan_out_copies)                                                                               \
   X(fan_out_reads) /* Readers sent to a fan-out copy. */                                          \
   X(copies_failed)                                                                                \
-  X(attachments_opened)                                                                           \
-  X(attachments_dropped)                                                                          \
+  X(sessions_opened)                                                                              \
+  X(sessions_dropped)                                                                             \
   X(requests_shed)                                                                                \
   X(requests_misdirected)                                                                         \
   X(received_frames) /* From clients and nodes. The rest count the items in them. */              \

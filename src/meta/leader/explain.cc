@@ -11,7 +11,7 @@ namespace {
 std::string SummariseRecord(const Leader& leader, const Record& record) {
   const Object& object = record.object;
   const uint32_t holders =
-      CountPieces(record, [&](const Replica& replica) { return leader.attachments.IsVisible(replica.slot); });
+      CountPieces(record, [&](const Replica& replica) { return leader.sessions.IsVisible(replica.slot); });
   if (object.has_parity()) {
     const std::string pieces = absl::StrFormat("It takes any %d of its %d pieces to read it",
                                                object.data_pieces, object.piece_count());
@@ -32,10 +32,11 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
   if (leader.claims.Live(key) != nullptr) return "A writer has claimed it, but has not yet published it.";
   if (const auto departure = leader.removals.Recall(key)) {
     return absl::StrFormat(
-        "It was %s %s ago%s.", NameOf(departure->cause), FormatDuration(leader.tenure.now() - departure->at),
+        "It was %s %s ago%s.", NameOf(departure->cause),
+        FormatDuration(leader.leadership.now() - departure->at),
         departure->cause == Cause::kOverQuota ? ", because its tenant was over its quota" : "");
   }
-  if (leader.tenure.rebuilding()) return "Its shard is being rebuilt, and no node has offered it so far.";
+  if (leader.leadership.rebuilding()) return "Its shard is being rebuilt, and no node has offered it so far.";
   return "It was never published, or it went longer ago than its leader remembers.";
 }
 
@@ -44,20 +45,20 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
 void Explain(Leader& leader, const Address& from, const wire::Explain& request) {
   const Key key = FromWire(request.key());
   const std::optional<Record> record = leader.removals.Find(key);
-  auto& explanation = leader.tenure.Say<wire::Explanation>(from);
+  auto& explanation = leader.leadership.Say<wire::Explanation>(from);
   if (!record) return explanation.set_summary(SummariseMiss(leader, key));
 
-  const Instant now = leader.tenure.now();
+  const Instant now = leader.leadership.now();
   explanation.set_summary(SummariseRecord(leader, *record));
   ToWire(record->object, explanation.mutable_object());
   explanation.set_leased_for_us(ToMicros(record->leased_until - now));
   if (record->used_at > kLongAgo)
     explanation.set_idle_us(ToMicros(std::max<Duration>(now - record->used_at, 1us)));
   for (const Replica& replica : record->replicas) {
-    const Node& node = leader.attachments.NodeOf(replica.slot);
+    const Node& node = leader.sessions.NodeOf(replica.slot);
     wire::Explanation::Replica& out = *explanation.add_replicas();
     out.set_node_name(node.name);
-    out.set_node_up(leader.attachments.IsReachable(replica.slot));
+    out.set_node_up(leader.sessions.IsReachable(replica.slot));
     ToWire(replica, node.address, out.mutable_location());
   }
 }
@@ -65,16 +66,16 @@ void Explain(Leader& leader, const Address& from, const wire::Explain& request) 
 // The counts come from running totals, not from the records. So an object that misses two holders may count
 // twice, until the sweeper has seen it; but the count is never zero while any object is short.
 void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
-  const Index& index = leader.tenure.index();
+  const Index& index = leader.leadership.index();
   uint64_t short_records = index.short_records(), awaiting_repair = short_records;
   for (uint32_t i = 0; i < index.slot_count(); ++i) {
     const uint64_t held = index.RecordsAt(Slot{i});
-    if (held == 0 || leader.attachments.IsReachable(Slot{i})) continue;
+    if (held == 0 || leader.sessions.IsReachable(Slot{i})) continue;
     short_records += held;
-    if (leader.attachments.IsEnded(Slot{i})) {
+    if (leader.sessions.IsEnded(Slot{i})) {
       awaiting_repair += held;
     } else {
-      status.add_unreachable_holders(index.attachment(Slot{i}).node);
+      status.add_unreachable_holders(index.session(Slot{i}).node);
     }
   }
   const uint64_t records = index.records().size();
@@ -83,8 +84,8 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
   status.set_objects(objects);
   status.set_under_replicated(std::min(short_records, objects));
   status.set_awaiting_repair(std::min(awaiting_repair, objects));
-  status.set_rebuilding(leader.tenure.rebuilding());
-  status.set_settled(!leader.tenure.rebuilding() && leader.inventories.settled());
+  status.set_rebuilding(leader.leadership.rebuilding());
+  status.set_settled(!leader.leadership.rebuilding() && leader.inventories.settled());
 }
 
 }  // namespace kvtarn::meta

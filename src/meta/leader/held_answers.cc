@@ -14,7 +14,7 @@ void Add(wire::Message& to, wire::ClaimAnswer* item) {
 void Add(wire::Message& to, wire::PublishAnswer* item) {
   to.mutable_publish_answers()->UnsafeArenaAddAllocated(item);
 }
-void Add(wire::Message& to, wire::Horizon* item) { to.mutable_horizons()->UnsafeArenaAddAllocated(item); }
+void Add(wire::Message& to, wire::Cutoff* item) { to.mutable_cutoffs()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Done* item) { to.mutable_dones()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Verdict* item) { to.mutable_verdicts()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Withdrawal* item) {

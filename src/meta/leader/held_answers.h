@@ -43,9 +43,8 @@ class HeldAnswers {
     Round round;
     Address peer;
     std::shared_ptr<Outbox::Arena> arena;
-    OneOf<wire::LookupAnswer, wire::ClaimAnswer, wire::PublishAnswer, wire::Horizon, wire::Done,
-          wire::Verdict, wire::Withdrawal, wire::InventoryRequest, wire::Attached, wire::CopyOrder,
-          wire::Explanation>
+    OneOf<wire::LookupAnswer, wire::ClaimAnswer, wire::PublishAnswer, wire::Cutoff, wire::Done, wire::Verdict,
+          wire::Withdrawal, wire::InventoryRequest, wire::Attached, wire::CopyOrder, wire::Explanation>
         item;
   };
 

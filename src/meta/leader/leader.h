@@ -2,20 +2,20 @@
 // decisions that need no state of their own are functions, in the files named beside them.
 #pragma once
 
-#include "meta/leader/claims.h"
-#include "meta/leader/confirmations.h"
-#include "meta/leader/copy_tickets.h"
-#include "meta/leader/fan_out.h"
-#include "meta/leader/groups.h"
-#include "meta/leader/inventories.h"
-#include "meta/leader/repairs.h"
-#include "meta/leader/sweeper.h"
+#include "meta/leader/copies/copy_tickets.h"
+#include "meta/leader/copies/repairs.h"
+#include "meta/leader/nodes/inventories.h"
+#include "meta/leader/reads/fan_out.h"
+#include "meta/leader/removal/sweeper.h"
+#include "meta/leader/writes/claims.h"
+#include "meta/leader/writes/confirmations.h"
+#include "meta/leader/writes/groups.h"
 
 namespace kvtarn::meta {
 
 struct Leader {
-  Leader(Commons& commons, Index& index, ShardId shard, Epoch epoch, Succession succession)
-      : tenure(commons, index, shard, epoch, succession) {}
+  Leader(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch, Succession succession)
+      : leadership(shared_state, index, shard, epoch, succession) {}
   Leader(const Leader&) = delete;
 
   // Acts on the timers that are due, and returns when the next one is.
@@ -27,24 +27,24 @@ struct Leader {
   // Chores are the work that grows with the index or the fleet: sending withdrawals, and walking the index to
   // sweep and repair it. They are done in small steps, which the server paces (time_budget.h).
   Instant ChoresDue() { return std::min(withdrawals.due(), WalkDue()); }
-  Instant WalkDue() { return sweeper.HasWork() ? tenure.now() : repairs.due(); }
+  Instant WalkDue() { return sweeper.HasWork() ? leadership.now() : repairs.due(); }
   void Walk() {
     if (sweeper.HasWork()) sweeper.Step();
     repairs.Step();
   }
 
-  Tenure tenure;
-  Attachments attachments{tenure};
-  Removals removals{tenure, attachments};
-  Claims claims{tenure, attachments, removals};
-  Groups groups{tenure, claims};
-  Confirmations confirmations{tenure, attachments};
-  CopyTickets copies{tenure, attachments, removals, confirmations};
-  Repairs repairs{tenure, attachments, removals, copies, confirmations};
-  Withdrawals withdrawals{tenure, attachments};
-  Inventories inventories{tenure, attachments, removals, claims, withdrawals};
-  Sweeper sweeper{tenure, attachments, removals};
-  FanOut fan_out{tenure, attachments};
+  Leadership leadership;
+  Sessions sessions{leadership};
+  Removals removals{leadership, sessions};
+  Claims claims{leadership, sessions, removals};
+  Groups groups{leadership, claims};
+  Confirmations confirmations{leadership, sessions};
+  CopyTickets copies{leadership, sessions, removals, confirmations};
+  Repairs repairs{leadership, sessions, removals, copies, confirmations};
+  Withdrawals withdrawals{leadership, sessions};
+  Inventories inventories{leadership, sessions, removals, claims, withdrawals};
+  Sweeper sweeper{leadership, sessions, removals};
+  FanOut fan_out{leadership, sessions};
   absl::btree_map<ReplicaId, Instant> rechecks;  // Until when further complaints are ignored.
   bool sends_withdrawals_next = false;
 };

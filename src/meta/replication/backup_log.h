@@ -1,4 +1,4 @@
-// A shard's log on a server that follows it, for one epoch: a backup, or a joiner that will become one.
+// A shard's log on a server that follows it, for one epoch: a backup, or a learner that will become one.
 #pragma once
 
 #include "meta/replicated.h"

@@ -105,7 +105,7 @@ void Copies::Receive(Instant now, const wire::Replication& frame) {
     if (copy == nullptr || !copy->backup || copy->listed ||
         copy->backup->joined_at() != dismissal.joined_at())
       continue;
-    KVTARN_REACHED("joiner_dismissed");
+    KVTARN_REACHED("learner_dismissed");
     if (!KVTARN_MUTANT("stale_backup_promoted")) DropBackup(ShardId{dismissal.shard()});
   }
 }
@@ -136,7 +136,7 @@ bool Copies::Advance(Instant now) {
     if (!copy.leader) continue;
     LeaderLog& log = *copy.leader;
     if (log.Commit() && copy.serving) index_->RoundDone(now, ShardId{i}, Round{log.committed()});
-    ready_for_change |= log.AdvanceJoiner();
+    ready_for_change |= log.AdvanceLearner();
 
     if (copy.heir == Incarnation{} || copy.yielded) continue;
     if (log.Drained() || peers_.awake() - copy.handover_began > timing_.copy_heartbeat)
@@ -169,8 +169,8 @@ bool Copies::Flush(Instant now, bool heartbeat) {
       if (!peers_.Gone(leader)) copy.backup->Acknowledge(*peers_.FrameTo(leader).add_acks());
     }
   }
-  for (auto& [joiner, ack] : std::exchange(dismissals_, {})) {
-    if (!peers_.Gone(joiner)) *peers_.FrameTo(joiner).add_dismissals() = std::move(ack);
+  for (auto& [learner, ack] : std::exchange(dismissals_, {})) {
+    if (!peers_.Gone(learner)) *peers_.FrameTo(learner).add_dismissals() = std::move(ack);
   }
   return more || budget_bytes <= 0;
 }

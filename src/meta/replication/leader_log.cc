@@ -9,7 +9,7 @@ namespace {
 // Of one shard, to one follower.
 constexpr uint64_t kMaxBytesInFlight = 512 << 10;
 constexpr uint64_t kCongestedBytes = 4 << 20;
-constexpr uint64_t kMaxJoinerBacklogBytes = 16 << 20;
+constexpr uint64_t kMaxLearnerBacklogBytes = 16 << 20;
 
 }  // namespace
 
@@ -46,9 +46,9 @@ bool LeaderLog::Seal() {
   return true;
 }
 
-// One part at a time, because the joiner's server has other shards' rounds to acknowledge behind it.
+// One part at a time, because the learner's server has other shards' rounds to acknowledge behind it.
 bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index, bool may_begin) {
-  if (joiner() == nullptr) return false;
+  if (learner() == nullptr) return false;
   Follower& follower = followers_.back();
   const bool begins = follower.joined_at == 0;
   if (follower.snapshot_end != 0 || follower.acked < follower.last_part || (begins && !may_begin))
@@ -67,7 +67,7 @@ bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index, bool may_begin) 
 }
 
 bool LeaderLog::InMidSnapshot() const {
-  return joiner() != nullptr && joiner()->joined_at != 0 && joiner()->snapshot_end == 0;
+  return learner() != nullptr && learner()->joined_at != 0 && learner()->snapshot_end == 0;
 }
 
 void LeaderLog::Send(int64_t& budget_bytes) {
@@ -97,13 +97,14 @@ void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
 }
 
 void LeaderLog::Nudge() {
-  if (const Follower* follower = joiner(); follower != nullptr && follower->standing != Standing::kProposed) {
+  if (const Follower* follower = learner();
+      follower != nullptr && follower->standing != Standing::kProposed) {
     const Duration patience = (follower->standing == Standing::kCopying ? 4 : 1) * timing_.copy_silence;
     const bool stuck =
         follower->joined_at != 0 &&
-        (Lag(follower->acked) > patience || tail_.Bytes(follower->acked, last()) > kMaxJoinerBacklogBytes);
+        (Lag(follower->acked) > patience || tail_.Bytes(follower->acked, last()) > kMaxLearnerBacklogBytes);
     if (stuck || peers_.Silent(follower->id) || peers_.Stopping(follower->id)) {
-      KVTARN_REACHED("joiner_given_up");
+      KVTARN_REACHED("learner_given_up");
       peers_.Shun(follower->id);
       followers_.pop_back();
     }
@@ -123,7 +124,7 @@ bool LeaderLog::Acknowledge(Instant now, Incarnation from, const wire::LogAck& a
   if (follower->standing == Standing::kCopying && follower->joined_at == 0) return false;
   if (ack.matched() < follower->acked || ack.matched() > last()) return true;
   if (follower->acked < follower->snapshot_end && ack.matched() >= follower->snapshot_end) {
-    // A joiner counts a lease from when it arrives (R5), so its leases end later than ours by at most this.
+    // A learner counts a lease from when it arrives (R5), so its leases end later than ours by at most this.
     KVTARN_LOG(kDebug, "a shard was copied", {"shard", shard_},
                {"took_us", ToMicros(now - follower->snapshot_began)});
   }
@@ -156,8 +157,8 @@ bool LeaderLog::Commit() {
   return advanced;
 }
 
-bool LeaderLog::AdvanceJoiner() {
-  if (joiner() == nullptr) return false;
+bool LeaderLog::AdvanceLearner() {
+  if (learner() == nullptr) return false;
   Follower& follower = followers_.back();
   if (follower.snapshot_end == 0 || follower.acked < follower.snapshot_end) return false;
   if (follower.standing == Standing::kCopying && Lag(follower.acked) < timing_.copy_silence / 2) {
@@ -172,10 +173,10 @@ bool LeaderLog::AdvanceJoiner() {
 
 void LeaderLog::Propose(const std::vector<Incarnation>& backups) {
   may_be_alone_ |= backups.empty();
-  if (joiner() == nullptr || joiner()->standing != Standing::kReady) return;
-  if (std::ranges::count(backups, joiner()->id) == 0) {
+  if (learner() == nullptr || learner()->standing != Standing::kReady) return;
+  if (std::ranges::count(backups, learner()->id) == 0) {
     followers_.pop_back();
-  } else if (!KVTARN_MUTANT("proposed_joiner_forgotten")) {
+  } else if (!KVTARN_MUTANT("proposed_learner_forgotten")) {
     followers_.back().standing = Standing::kProposed;
   }
 }
@@ -200,7 +201,7 @@ void LeaderLog::Invite(Incarnation id) {
   followers_.push_back({.id = id, .standing = Standing::kCopying});
 }
 
-const Follower* LeaderLog::joiner() const {
+const Follower* LeaderLog::learner() const {
   return followers_.empty() || followers_.back().standing == Standing::kListed ? nullptr : &followers_.back();
 }
 

@@ -9,7 +9,7 @@
 
 namespace kvtarn::meta {
 
-// A joiner passes through these in order. From kCounted on, rounds wait for it.
+// A learner passes through these in order. From kCounted on, rounds wait for it.
 enum class Standing {
   kCopying,
   kCounted,
@@ -33,7 +33,7 @@ struct Follower {
 };
 
 // Each batch is a round, and many may be in flight. A snapshot travels as batches too, between the others, so
-// a joiner needs no second stream and applies only what is committed.
+// a learner needs no second stream and applies only what is committed.
 class LeaderLog {
  public:
   // The index has applied all of `tail`. The first round will make the backups' logs equal to it.
@@ -49,20 +49,20 @@ class LeaderLog {
 
   // Begins the next round, if there is a reason to. Returns whether there was.
   bool Seal();
-  // After Seal. Does nothing unless a joiner is ready for one. Returns whether this began its snapshot.
+  // After Seal. Does nothing unless a learner is ready for one. Returns whether this began its snapshot.
   bool AddSnapshotPart(Instant now, Replicated& index, bool may_begin);
   // A snapshot has begun, and parts remain to be made.
   bool InMidSnapshot() const;
   // Stops when the budget is spent.
   void Send(int64_t& budget_bytes);
-  // Each heartbeat: prompts followers whose acknowledgement is late, and gives up joiners that are stuck.
+  // Each heartbeat: prompts followers whose acknowledgement is late, and gives up learners that are stuck.
   void Nudge();
   // Returns false if the sender is not one of the followers.
   bool Acknowledge(Instant now, Incarnation from, const wire::LogAck& ack);
   // Returns whether more rounds are done.
   bool Commit();
-  // Returns whether a joiner has just become ready.
-  bool AdvanceJoiner();
+  // Returns whether a learner has just become ready.
+  bool AdvanceLearner();
 
   uint64_t last() const { return tail_.last(); }
   uint64_t committed() const { return committed_; }
@@ -76,14 +76,14 @@ class LeaderLog {
   // Call it only after the answer's record has been adopted.
   void EtcdAnswered() { confirmed_ = asked_; }
 
-  // Before a swap that would give the shard these backups is sent. A ready joiner that it omits is let go.
+  // Before a swap that would give the shard these backups is sent. A ready learner that it omits is let go.
   void Propose(const std::vector<Incarnation>& backups);
   // A later record has been read, which decides every swap that was proposed.
   void Adopt(const std::vector<Incarnation>& backups);
 
-  // There is at most one joiner at a time. A backup cannot become one until its removal has been adopted.
+  // There is at most one learner at a time. A backup cannot become one until its removal has been adopted.
   void Invite(Incarnation id);
-  const Follower* joiner() const;
+  const Follower* learner() const;
   // Whether a batch has waited for this follower for too long.
   bool Stalled(Incarnation id) const;
 
@@ -100,7 +100,7 @@ class LeaderLog {
   std::string pending_;
   bool round_wanted_ = true;
   uint64_t committed_;
-  std::vector<Follower> followers_;  // The joiner is last.
+  std::vector<Follower> followers_;  // The learner is last.
   bool may_be_alone_;
   uint64_t asked_ = 0;
   uint64_t confirmed_ = 0;

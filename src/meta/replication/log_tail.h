@@ -12,7 +12,7 @@ namespace kvtarn::meta {
 // The entries of one round. Two batches with one sequence number and one `made_in` are the same batch.
 struct Batch {
   Epoch made_in{};
-  bool is_part = false;  // Of a snapshot, and so meant for one joiner alone.
+  bool is_part = false;  // Of a snapshot, and so meant for one learner alone.
   std::string entries;
   Instant learned_at{};  // On a backup.
   Duration sealed_at{};  // On a leader, by Peers::awake.

@@ -129,7 +129,7 @@ bool Quotas::HasRoomForCopy(const Quota& quota, uint64_t bytes) const {
 
 void Quotas::ChargeCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t bytes) {
   const auto [found, is_new] = copies_.try_emplace(copy, Copy{quota.id, bytes});
-  found->second.until = now + timing_.fan_out_idle * 3 / 2;  // As in node/relays.cc.
+  found->second.until = now + timing_.fan_out_idle * 3 / 2;  // As in node/copies/relays.cc.
   if (!is_new) return;
   KVTARN_REACHED("fan_out_copy_charged_to_quota");
   quota.copy_bytes += bytes;

@@ -10,7 +10,7 @@
 #include <memory>
 #include <vector>
 
-#include "node/replica.h"
+#include "node/replicas/replica.h"
 
 namespace kvtarn::node {
 

@@ -22,12 +22,12 @@ void Promoter::Poll(Instant now) {
   for (; !waiting_.empty() && asked_.size() < kWindowReplicas && window_bytes < most_bytes;
        waiting_.pop_front()) {
     const Replica* source = table_.Find(waiting_.front());
-    if (source == nullptr || source->damaged || table_.Find(source->twin) != nullptr ||
-        !attachments_.IsOpen(source->object.key) || !asked_.emplace(source->id, now).second) {
+    if (source == nullptr || source->damaged || table_.Find(source->counterpart) != nullptr ||
+        !sessions_.IsOpen(source->object.key) || !asked_.emplace(source->id, now).second) {
       continue;
     }
     window_bytes += source->object.piece_bytes();
-    attachments_.Tell(source->object.key, &wire::Message::add_copy_requests).set_source(Raw(source->id));
+    sessions_.Tell(source->object.key, &wire::Message::add_copy_requests).set_source(Raw(source->id));
   }
 }
 
@@ -35,9 +35,9 @@ uint64_t Promoter::Prune(Instant now) {
   uint64_t bytes = 0;
   for (auto it = asked_.begin(); it != asked_.end();) {
     const Replica* source = table_.Find(it->first);
-    const Replica* twin = source != nullptr ? table_.Find(source->twin) : nullptr;
-    const bool going = twin != nullptr ? twin->state < ReplicaState::kPublished
-                                       : source != nullptr && now - it->second < patience_;
+    const Replica* counterpart = source != nullptr ? table_.Find(source->counterpart) : nullptr;
+    const bool going = counterpart != nullptr ? counterpart->state < ReplicaState::kPublished
+                                              : source != nullptr && now - it->second < patience_;
     if (going) bytes += source->object.piece_bytes();
     it = going ? std::next(it) : asked_.erase(it);
   }

@@ -6,14 +6,14 @@
 #include <deque>
 
 #include "base/timing.h"
-#include "node/attachments.h"
+#include "node/sessions/sessions.h"
 
 namespace kvtarn::node {
 
 class Promoter {
  public:
-  Promoter(ReplicaTable& table, Attachments& attachments, const Timing& timing)
-      : table_(table), attachments_(attachments), patience_(timing.resend) {}
+  Promoter(ReplicaTable& table, Sessions& sessions, const Timing& timing)
+      : table_(table), sessions_(sessions), patience_(timing.resend) {}
 
   // Ignored if too many wait already: its readers will be back.
   void Add(ReplicaId id);
@@ -24,7 +24,7 @@ class Promoter {
   uint64_t Prune(Instant now);
 
   ReplicaTable& table_;
-  Attachments& attachments_;
+  Sessions& sessions_;
   Duration patience_;
   std::deque<ReplicaId> waiting_;
   absl::btree_map<ReplicaId, Instant> asked_;

@@ -11,7 +11,7 @@
 
 #include <deque>
 
-#include "node/replica_table.h"
+#include "node/replicas/replica_table.h"
 
 namespace kvtarn::node {
 

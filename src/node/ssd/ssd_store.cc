@@ -95,10 +95,11 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents, const 
       if (same == nullptr || !same->IsOn(drive_)) Erase(entry->replica);
     }
   }
-  // Replicas that were kept in memory remember their twins, which the catalogue does not.
+  // Replicas that were kept in memory remember their counterparts, which the catalogue does not.
   for (Replica* replica = table_.FirstAfter({}); replica != nullptr;
        replica = table_.FirstAfter(replica->id)) {
-    if (Replica* twin = table_.Find(replica->object.key, replica->twin)) twin->twin = replica->id;
+    if (Replica* counterpart = table_.Find(replica->object.key, replica->counterpart))
+      counterpart->counterpart = replica->id;
   }
   if (rejected > 0) {
     KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap, make no sense or are too many",

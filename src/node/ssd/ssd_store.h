@@ -8,8 +8,8 @@
 
 #include <optional>
 
-#include "node/reading.h"
-#include "node/recency.h"
+#include "node/eviction/recency.h"
+#include "node/replicas/reading.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
 #include "node/ssd/read_queue.h"

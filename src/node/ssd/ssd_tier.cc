@@ -16,24 +16,24 @@ SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
 
 }  // namespace
 
-SsdTier::Drive::Drive(ReplicaTable& table, Attachments& attachments, DriveId drive_id, Disk& disk,
+SsdTier::Drive::Drive(ReplicaTable& table, Sessions& sessions, DriveId drive_id, Disk& disk,
                       const SsdPolicy& policy, const Timing& timing, SsdStore::Events events)
     : id(drive_id),
-      intake(table, wire::SSD, timing, id),
-      evictor(table, attachments, timing),
+      reservation_queue(table, wire::SSD, timing, id),
+      evictor(table, sessions, timing),
       store(table, id, disk, timing, policy.scrub_period, RestoringInto(evictor, std::move(events))) {}
 
-SsdTier::SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor,
+SsdTier::SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor,
                  std::span<Disk* const> disks, SsdPolicy policy, const Timing& timing,
                  const SsdStore::Events& events)
     : table_(table),
       memory_evictor_(memory_evictor),
       policy_(policy),
       timing_(timing),
-      promoter_(table, attachments, timing),
+      promoter_(table, sessions, timing),
       pace_(timing) {
   for (Disk* disk : disks) {
-    drives_.emplace_back(table, attachments, static_cast<DriveId>(drives_.size()), *disk, policy, timing,
+    drives_.emplace_back(table, sessions, static_cast<DriveId>(drives_.size()), *disk, policy, timing,
                          events);
   }
 }
@@ -113,7 +113,7 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   const std::optional<DriveId> chosen = DriveFor(object);
   if (!chosen || !Budget(*chosen, now).CanFollow(now)) return nullptr;
   Drive& drive = drives_[Raw(*chosen)];
-  auto reservation = drive.intake.Begin(now, id, object, Urgency::kBackground, {});
+  auto reservation = drive.reservation_queue.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
   const uint64_t bytes = table_.drive(drive.id).space.Footprint(object.piece_bytes());
   drive.budget = Budget(drive.id, now);
@@ -129,7 +129,7 @@ bool SsdTier::TakesRepair(uint64_t size_bytes) const {
 }
 
 void SsdTier::Published(Replica& replica, Instant now) {
-  Replica* source = table_.Find(replica.twin);
+  Replica* source = table_.Find(replica.counterpart);
   if (source != nullptr) {
     replica.depth = source->depth;
     replica.merit = source->merit;
@@ -150,14 +150,14 @@ void SsdTier::Published(Replica& replica, Instant now) {
 }
 
 void SsdTier::Freeing(const Replica& replica) {
-  Replica* twin = table_.Find(replica.twin);
-  if (twin == nullptr && replica.demotion_skipped) {
+  Replica* counterpart = table_.Find(replica.counterpart);
+  if (counterpart == nullptr && replica.demotion_skipped) {
     KVTARN_REACHED("demotion_skipped");
     ++demotions_skipped_;
   }
-  if (twin == nullptr || twin->tier != wire::SSD) return;
-  twin->depth = replica.depth;
-  evictor(twin->drive).Used(*twin, replica.last_used);
+  if (counterpart == nullptr || counterpart->tier != wire::SSD) return;
+  counterpart->depth = replica.depth;
+  evictor(counterpart->drive).Used(*counterpart, replica.last_used);
 }
 
 void SsdTier::ReadBegins(Replica& replica, Instant now) {
@@ -184,23 +184,24 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits) {
   for (Drive& drive : drives_) {
     next = std::min(next, drive.store.Poll(now));
     if (!drive.store.usable()) continue;
-    drive.intake.Grant(now);
+    drive.reservation_queue.Grant(now);
     // Replicas that have been dropped count as room, which they will be once their entries are erased.
     const uint64_t capacity = table_.CapacityOf(drive.id);
     const uint64_t room = capacity - table_.drive(drive.id).bytes;
     const uint64_t headroom = draining ? 0 : capacity / (routine_waits ? 80 : 64);
-    next = std::min(next, drive.evictor.Poll(now, ShortfallOf(room, drive.intake.waiting_bytes(), headroom)));
+    next = std::min(
+        next, drive.evictor.Poll(now, ShortfallOf(room, drive.reservation_queue.waiting_bytes(), headroom)));
   }
   if (usable() && !draining && !routine_waits) promoter_.Poll(now);
   return next;
 }
 
-void SsdTier::Tick(Instant now, const Intake& writers) {
+void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
   const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
   pace_.Tick(now, crowded, Busy(1));
   for (Drive& drive : drives_) {
     drive.store.Tick(now);
-    drive.intake.Tick(now);
+    drive.reservation_queue.Tick(now);
     drive.evictor.Tick(now);
   }
 }

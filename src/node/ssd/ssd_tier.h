@@ -11,8 +11,8 @@
 #include <deque>
 #include <optional>
 
-#include "node/evictor.h"
-#include "node/intake.h"
+#include "node/eviction/evictor.h"
+#include "node/replicas/reservation_queue.h"
 #include "node/ssd/promoter.h"
 #include "node/ssd/ssd_store.h"
 #include "node/ssd/write_budget.h"
@@ -24,9 +24,8 @@ namespace kvtarn::node {
 class SsdTier {
  public:
   // The tier fills in `events.restored`.
-  SsdTier(ReplicaTable& table, Attachments& attachments, Evictor& memory_evictor,
-          std::span<Disk* const> disks, SsdPolicy policy, const Timing& timing,
-          const SsdStore::Events& events);
+  SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor, std::span<Disk* const> disks,
+          SsdPolicy policy, const Timing& timing, const SsdStore::Events& events);
 
   void Open(PoolId pool, Standings standings);
   // Whether that is so of any drive.
@@ -38,7 +37,7 @@ class SsdTier {
 
   SsdStore& store(DriveId drive) { return drives_[Raw(drive)].store; }
   const SsdStore& store(DriveId drive) const { return drives_[Raw(drive)].store; }
-  Intake& intake(DriveId drive) { return drives_[Raw(drive)].intake; }
+  ReservationQueue& reservation_queue(DriveId drive) { return drives_[Raw(drive)].reservation_queue; }
   Evictor& evictor(DriveId drive) { return drives_[Raw(drive)].evictor; }
 
   // For a replica in memory that is being proposed for eviction.
@@ -66,17 +65,17 @@ class SsdTier {
   // While `routine_waits` it asks for no promotion, and lets its headroom shrink a little.
   Instant Poll(Instant now, bool draining, bool routine_waits);
   // `writers` is the queue for space in memory.
-  void Tick(Instant now, const Intake& writers);
+  void Tick(Instant now, const ReservationQueue& writers);
 
   void FillStats(Instant now, wire::NodeStats& stats) const;
 
  private:
   struct Drive {
-    Drive(ReplicaTable& table, Attachments& attachments, DriveId drive_id, Disk& disk,
-          const SsdPolicy& policy, const Timing& timing, SsdStore::Events events);
+    Drive(ReplicaTable& table, Sessions& sessions, DriveId drive_id, Disk& disk, const SsdPolicy& policy,
+          const Timing& timing, SsdStore::Events events);
 
     const DriveId id;
-    Intake intake;
+    ReservationQueue reservation_queue;
     Evictor evictor;
     SsdStore store;
     std::optional<WriteBudget> budget;  // From the first write on.

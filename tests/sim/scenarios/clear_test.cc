@@ -49,7 +49,7 @@ TEST_F(Clear, RequestArrivesAfterItsCallHasFailed) {
   }
 }
 
-// Until that leader knows of the new generation, its tickets are of the old one, so the horizon must wait for
+// Until that leader knows of the new generation, its tickets are of the old one, so the cutoff must wait for
 // it.
 TEST_F(Clear, OneLeaderIsSlowToHearOfIt) {
   Boot({.shards = 3});

@@ -52,13 +52,13 @@ TEST_F(Handover, OutsidersRebuildOnceAMemberIsDeclaredDead) {
   EXPECT_TRUE(world().Await(kLongSilence, [&] { return Get(item) == StopReason::kNone; }));
 }
 
-TEST_F(Handover, LoneLeaderReadsEtcdUntilItsJoinerIsListed) {
+TEST_F(Handover, LoneLeaderReadsEtcdUntilItsLearnerIsListed) {
   Boot({});
   const Item item = Saved();
   MetaHost& lone = leader();
-  MetaHost& joiner = backup(0);
+  MetaHost& learner = backup(0);
   MetaHost& outsider = backup(1);
-  joiner.Kill();
+  learner.Kill();
   outsider.Kill();
   ASSERT_TRUE(RunUntil([&] { return shard().backups.empty(); }));
 
@@ -67,11 +67,11 @@ TEST_F(Handover, LoneLeaderReadsEtcdUntilItsJoinerIsListed) {
     proposed |= !desired.shards[0].backups.empty();
     return &server == &lone;
   };
-  joiner.Start();
+  learner.Start();
   ASSERT_TRUE(RunUntil([&] { return proposed; }));
   world().etcd.Cut(lone);
-  world().etcd.Cut(joiner);
-  Separate({&outsider}, {&lone, &joiner, &client()});
+  world().etcd.Cut(learner);
+  Separate({&outsider}, {&lone, &learner, &client()});
   outsider.Start();
   ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &outsider; }));
 
@@ -145,8 +145,8 @@ TEST_F(Handover, SwapThatAddsABackupLandsLate) {
   Boot({});
   MetaHost& old_leader = leader();
   MetaHost& steady = backup(0);
-  MetaHost& joiner = backup(1);
-  joiner.Kill();
+  MetaHost& learner = backup(1);
+  learner.Kill();
   ASSERT_TRUE(RunUntil([&] { return shard().backups.size() == 1; }));
 
   EtcdCluster::Landing late;
@@ -154,9 +154,9 @@ TEST_F(Handover, SwapThatAddsABackupLandsLate) {
     if (!late && desired.shards[0].backups.size() == 2) late = landing;
     return late != nullptr;
   };
-  joiner.Start();
+  learner.Start();
   ASSERT_TRUE(RunUntil([&] { return late != nullptr; }));
-  Separate({&joiner}, {&old_leader});
+  Separate({&learner}, {&old_leader});
   RunFor(4 * kTiming.copy_silence);
   const Item item = NewItem();
   const PutResult result = Put(item, 1s);
@@ -165,7 +165,7 @@ TEST_F(Handover, SwapThatAddsABackupLandsLate) {
   steady.CutPower();
   late();
   world().etcd.intercept = nullptr;
-  ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &joiner; }));
+  ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) == &learner; }));
   EXPECT_EQ(Get(item) == StopReason::kNone, result == PutResult::kStored);
 }
 

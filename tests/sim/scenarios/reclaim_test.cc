@@ -132,7 +132,7 @@ TEST_F(Reclaim, OnlyReplicaIsCorruptAndAlwaysLeased) {
                             [&] { return Lookup(item) == StopReason::kNone && !replica.held; }));
 }
 
-TEST_F(Reclaim, LeasedReplicaWhoseNodeMissedTheVerdictMeetsANewAttachment) {
+TEST_F(Reclaim, LeasedReplicaWhoseNodeMissedTheVerdictMeetsANewSession) {
   Boot({.nodes = 1, .replicas = 1});
   const Item item = NewItem();
   Hold([](const Packet& packet) { return Says(packet, wire::Verdict::PUBLISHED); });
@@ -169,7 +169,7 @@ TEST_F(Reclaim, LeasedReplicaIsLeftOutOfAnInventoryThatAnOldHeartbeatCaused) {
   EXPECT_EQ(ReplicasOf(item).size(), 1u);
 }
 
-TEST_F(Reclaim, FreeFromAnEarlierAttachmentArrivesAfterTheReplicaIsAdoptedAndLeased) {
+TEST_F(Reclaim, FreeFromAnEarlierSessionArrivesAfterTheReplicaIsAdoptedAndLeased) {
   Boot({.nodes = 1, .replicas = 1, .memory_bytes = 1000});
   const Item item = Saved();
   Hold([](const Packet& packet) { return Says(packet, wire::Verdict::FREE); });

@@ -1,4 +1,4 @@
-#include "meta/leader/fleet.h"
+#include "meta/leader/nodes/fleet.h"
 
 #include <gtest/gtest.h>
 

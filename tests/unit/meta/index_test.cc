@@ -29,12 +29,12 @@ class Entries {
       case 2:
         return EraseRecord{AnyKey()};
       case 3:
-        return SetAttachment{AnySlot(),
-                             {static_cast<Attachment::State>(random_.Below(4)), random_.NewId<AttachmentId>(),
-                              random_.NewId<Incarnation>(), std::string(random_.Below(40), 'n')}};
+        return SetSession{AnySlot(),
+                          {static_cast<Session::State>(random_.Below(4)), random_.NewId<SessionId>(),
+                           random_.NewId<Incarnation>(), std::string(random_.Below(40), 'n')}};
       case 4:
-        if (random_.Chance(0.2)) return EraseGhost{AnyGhost()};
-        return SetGhost{AnyGhost(), {AnyKey(), Soon(now), Ghost::Until::kFreed, "node"}};
+        if (random_.Chance(0.2)) return EraseTombstone{AnyTombstone()};
+        return SetTombstone{AnyTombstone(), {AnyKey(), Soon(now), Tombstone::Until::kFreed, "node"}};
       default:
         return SetRecord{AnyRecord(now)};
     }
@@ -49,7 +49,7 @@ class Entries {
  private:
   Instant Soon(Instant now) { return now + 1ms * (1 + random_.Below(10'000)); }
   Slot AnySlot() { return static_cast<Slot>(random_.Below(random_.Chance(0.5) ? 3 : kSlots)); }
-  ReplicaId AnyGhost() { return ReplicaId{random_.Below(2000) * 0x9e3779b97f4a7c15}; }
+  ReplicaId AnyTombstone() { return ReplicaId{random_.Below(2000) * 0x9e3779b97f4a7c15}; }
 
   Record AnyRecord(Instant now) {
     Record record{.object = {.key = AnyKey(),
@@ -176,7 +176,7 @@ TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {
     Entries entries(seed, 6'000);
     PagePool pages;
     Index leader(pages);
-    Index joiner(pages);
+    Index learner(pages);
     Model model;
     const auto change = [&](int count, bool joined) {
       std::string log;
@@ -186,7 +186,7 @@ TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {
         ApplyToModel(kStart, entry, model);
         Encode(kStart, entry, log);
       }
-      ASSERT_TRUE(!joined || Apply(joiner, kStart, log));
+      ASSERT_TRUE(!joined || Apply(learner, kStart, log));
     };
     leader.Apply(kStart, SetGrace{kStart + 5s});
     change(15'000, false);
@@ -197,17 +197,17 @@ TEST(Index, ASnapshotTakenWhileItChangesMakesAnEqualCopy) {
       std::string part;
       more = leader.Snapshot(kStart, cursor, part);
       EXPECT_LT(part.size(), 256 * 1024);
-      ASSERT_TRUE(Apply(joiner, kStart, part));
+      ASSERT_TRUE(Apply(learner, kStart, part));
       change(300, true);
     }
 
     EXPECT_GT(parts, 8);
-    ExpectMatches(kStart, joiner, model);
-    EXPECT_EQ(joiner.grace_until(), kStart + 5s);
-    EXPECT_TRUE(joiner.ghosts() == leader.ghosts());
-    ASSERT_EQ(joiner.slot_count(), leader.slot_count());
+    ExpectMatches(kStart, learner, model);
+    EXPECT_EQ(learner.grace_until(), kStart + 5s);
+    EXPECT_TRUE(learner.tombstones() == leader.tombstones());
+    ASSERT_EQ(learner.slot_count(), leader.slot_count());
     for (uint32_t i = 0; i < leader.slot_count(); ++i) {
-      ASSERT_EQ(joiner.attachment(Slot{i}), leader.attachment(Slot{i}));
+      ASSERT_EQ(learner.session(Slot{i}), leader.session(Slot{i}));
     }
   }
 }

@@ -227,7 +227,7 @@ TEST_F(LeaderTest, ABadReplicaDoesNotReturnWithANodeThatWasGivenUp) {
   EXPECT_FALSE(Holds(replicas[0]));
 }
 
-TEST_F(LeaderTest, ASpareGoesAloneAndOnlyIfItHasATwin) {
+TEST_F(LeaderTest, ASpareGoesAloneAndOnlyIfItHasACounterpart) {
   AddNodes({"a", "b"});
   const auto replicas = Put(1);
   const std::string node = replicas[0].node();

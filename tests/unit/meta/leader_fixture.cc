@@ -109,8 +109,8 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
   wire::Message reply;
   reply.set_node(name);
   for (const wire::InventoryRequest& request : message.inventory_requests()) {
-    if (request.scope().attachment() > node.attachment) {
-      node.attachment = request.scope().attachment();
+    if (request.scope().session() > node.session) {
+      node.session = request.scope().session();
       node.attached = false;
       node.listed.clear();
       for (const auto& [id, replica] : node.published) node.listed.push_back(replica);
@@ -125,10 +125,10 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
     page.set_last(end == node.listed.size());
   }
   for (const auto& attached : message.attacheds())
-    node.attached |= attached.scope().attachment() == node.attachment;
+    node.attached |= attached.scope().session() == node.session;
 
   for (const wire::Verdict& verdict : message.verdicts()) {
-    if (verdict.scope().attachment() != node.attachment) continue;
+    if (verdict.scope().session() != node.session) continue;
     node.verdicts.push_back(verdict);
     if (verdict.outcome() == wire::Verdict::PUBLISHED)
       node.published.insert(node.sealed.extract(verdict.replica()));
@@ -212,7 +212,7 @@ wire::Publish LeaderTest::Write(const wire::ClaimAnswer& ticket) {
     *replica.mutable_object() = publish.object();
     wire::Publish::Seal& seal = *publish.add_seals();
     seal.set_replica(target.replica());
-    seal.set_attachment(nodes_[target.node()].attachment);
+    seal.set_session(nodes_[target.node()].session);
   }
   return publish;
 }
@@ -235,7 +235,7 @@ wire::Message LeaderTest::BeginRemove(uint64_t key) {
   wire::Remove& remove = *message.add_removes();
   *remove.mutable_key() = KeyOf(key);
   const wire::Message answer = Send("remover", message);
-  *remove.mutable_horizon() = answer.horizons().at(0).birth();
+  *remove.mutable_cutoff() = answer.cutoffs().at(0).birth();
   return message;
 }
 

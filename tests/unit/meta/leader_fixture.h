@@ -25,7 +25,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     bool copies = true;   // Carries out copy orders at once.
     int pages = 1 << 30;  // Of inventory, that it will still send.
 
-    uint64_t attachment = 0;
+    uint64_t session = 0;
     bool attached = false;
     std::map<uint64_t, wire::Inventory::Replica> sealed;
     std::map<uint64_t, wire::Inventory::Replica> published;
@@ -67,7 +67,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   // Fills in the item's scope and key.
   template <typename Item>
   Item& About(const std::string& node, uint64_t key, Item* item) {
-    item->mutable_scope()->set_attachment(nodes_[node].attachment);
+    item->mutable_scope()->set_session(nodes_[node].session);
     *item->mutable_key() = KeyOf(key);
     return *item;
   }

@@ -1,4 +1,4 @@
-// Remove's horizon, and its wait for the nodes. tests/sim/scenarios/remove_test.cc has the races.
+// Remove's cutoff, and its wait for the nodes. tests/sim/scenarios/remove_test.cc has the races.
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -73,7 +73,7 @@ TEST_F(RemoveTest, StopsAskingOnceItsClientHas) {
   EXPECT_EQ(nodes_["a"].withdrawals, 0);
 }
 
-TEST_F(RemoveTest, EndsAClaimFromBeforeItsHorizonAndNoLaterOne) {
+TEST_F(RemoveTest, EndsAClaimFromBeforeItsCutoffAndNoLaterOne) {
   const wire::Publish earlier = Write(Claim(1, 1));
   const wire::Message remove = BeginRemove(1);
   Send("remover", remove);
@@ -84,10 +84,10 @@ TEST_F(RemoveTest, EndsAClaimFromBeforeItsHorizonAndNoLaterOne) {
   EXPECT_EQ(Publish(later)->outcome(), wire::PublishAnswer::STORED);
 }
 
-TEST_F(RemoveTest, AHorizonFromTheFutureDoesNothing) {
+TEST_F(RemoveTest, ACutoffFromTheFutureDoesNothing) {
   Put(1);
   wire::Message remove = BeginRemove(1);
-  remove.mutable_removes(0)->mutable_horizon()->set_epoch(2);
+  remove.mutable_removes(0)->mutable_cutoff()->set_epoch(2);
   EXPECT_TRUE(Send("remover", remove).dones().empty());
   EXPECT_EQ(Readable(1).size(), 2);
   EXPECT_EQ(nodes_["a"].withdrawals, 0);

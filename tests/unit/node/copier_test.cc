@@ -82,7 +82,7 @@ TEST_F(CopierTest, AStalledCopyIsCancelled) {
   EXPECT_TRUE(mover_.started[0].cancelled);
 }
 
-TEST_F(CopierTest, ACopySealedUnderAnEndedAttachmentIsNotOffered) {
+TEST_F(CopierTest, ACopySealedUnderAnEndedSessionIsNotOffered) {
   Order(1);
   EndTransfer(Arrive(1));
   AskInventory(1, 2);

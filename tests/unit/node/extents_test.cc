@@ -1,4 +1,4 @@
-#include "node/extents.h"
+#include "node/replicas/extents.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "node/replica_table.h"
+#include "node/replicas/replica_table.h"
 
 namespace kvtarn::node {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/host_memory.h"
+#include "node/shell/memory/host_memory.h"
 
 #include <gmock/gmock.h>
 

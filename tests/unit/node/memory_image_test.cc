@@ -1,11 +1,11 @@
-#include "node/memory_image.h"
+#include "node/shell/memory/memory_image.h"
 
 #include <gmock/gmock.h>
 
 #include <future>
 
 #include "base/random.h"
-#include "node/arena.h"
+#include "node/shell/memory/arena.h"
 #include "unit/node/ssd/scratch.h"
 
 namespace kvtarn::node {
@@ -29,7 +29,7 @@ class MemoryImageTest : public testing::Test {
       CatalogueEntry entry{ReplicaId{n}, {.size_bytes = 6 * kMiB - 5}};
       entry.extents = {{(12 + 3 * n) * kMiB, 3 * kMiB}, {3 * n * kMiB, 3 * kMiB}};
       entry.payload_sum = PayloadSum(BytesOf(entry, before_));
-      kept_.replicas.push_back({.entry = entry, .twin = ReplicaId{100 + n}, .idle = n * 1s});
+      kept_.replicas.push_back({.entry = entry, .counterpart = ReplicaId{100 + n}, .idle = n * 1s});
     }
   }
 
@@ -52,7 +52,7 @@ class MemoryImageTest : public testing::Test {
     for (const KeptReplica& replica : std::move(*image).Load(node, memory, kGranule).replicas) {
       const KeptReplica& saved = kept_.replicas.at(ids.emplace_back(Raw(replica.entry.replica)) - 1);
       EXPECT_EQ(PayloadSum(BytesOf(replica.entry, memory)), PayloadSum(BytesOf(saved.entry, before_)));
-      EXPECT_EQ(replica.twin, saved.twin);
+      EXPECT_EQ(replica.counterpart, saved.counterpart);
       EXPECT_EQ(replica.idle, saved.idle);
     }
     EXPECT_FALSE(fs::exists(folder_));

@@ -77,7 +77,7 @@ class NodeTest : public testing::Test {
     wire::Scope scope;
     scope.set_shard(n % 2);
     scope.set_epoch(epoch_);
-    scope.set_attachment(attachments_[n % 2]);
+    scope.set_session(sessions_[n % 2]);
     return scope;
   }
 
@@ -111,8 +111,8 @@ class NodeTest : public testing::Test {
     return proposed;
   }
 
-  void AskInventory(uint32_t shard, uint64_t attachment, uint32_t page = 0) {
-    attachments_[shard] = attachment;
+  void AskInventory(uint32_t shard, uint64_t session, uint32_t page = 0) {
+    sessions_[shard] = session;
     wire::Message message;
     auto& request = *message.add_inventory_requests();
     *request.mutable_scope() = ScopeOf(shard);
@@ -149,7 +149,7 @@ class NodeTest : public testing::Test {
     *withdrawal.mutable_scope() = ScopeOf(n);
     auto& removed = *withdrawal.add_removed();
     removed.mutable_key()->set_high(n);
-    removed.mutable_horizon()->set_id(n + 1);
+    removed.mutable_cutoff()->set_id(n + 1);
     Deliver(n, message);
   }
 
@@ -213,7 +213,7 @@ class NodeTest : public testing::Test {
   StorageNode node_;
   uint64_t incarnation_ = 0;
   uint64_t epoch_ = 1;
-  uint64_t attachments_[2] = {};
+  uint64_t sessions_[2] = {};
   wire::Message sent_;
   std::map<uint64_t, int> waits_ended_;
   std::map<uint64_t, int> cancels_;

@@ -1,4 +1,4 @@
-#include "node/recency.h"
+#include "node/eviction/recency.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/rechecker.h"
+#include "node/replicas/rechecker.h"
 
 #include <gtest/gtest.h>
 

@@ -249,18 +249,18 @@ TEST(Failover, ASwapThatAddsABackupMayLandLate) {
   TestPool pool(3, 1);
   ASSERT_TRUE(pool.Settle());
   const int leader = pool.LeaderOf(kShard);
-  const int joiner = (leader + 1) % 3;
-  pool.Kill(joiner);
+  const int learner = (leader + 1) % 3;
+  pool.Kill(learner);
   ASSERT_TRUE(pool.Settle());
   pool[leader].swaps_are_held = true;
-  pool.Start(joiner);
+  pool.Start(learner);
   ASSERT_LT(pool.RunUntil([&] { return !pool.held_swaps.empty(); }), 1s);
   pool[leader].cut_from_etcd = true;
   pool[(leader + 2) % 3].cut_from_etcd = true;
-  pool.Cut(leader, joiner);
+  pool.Cut(leader, learner);
   pool.Run(2s);
   pool.LandHeldSwaps();
-  ASSERT_EQ(pool.Holds(joiner), 1);
+  ASSERT_EQ(pool.Holds(learner), 1);
   pool.Kill(leader);
   pool.Kill((leader + 2) % 3);
   EXPECT_LT(pool.RunUntilServing(), 2s);
@@ -307,7 +307,7 @@ TEST(Rebuild, WaitsForAFenceWhileTheOldSetServesWithoutEtcd) {
   EXPECT_EQ(pool.ledger.rebuilds, 1);
 }
 
-TEST(Rebuild, ALoneLeaderThatCountsAJoinerStillReadsEtcd) {
+TEST(Rebuild, ALoneLeaderThatCountsALearnerStillReadsEtcd) {
   TestPool pool(1, 1);
   ASSERT_TRUE(pool.Settle());
   pool.Start(1);  // It stays listed, so the leader is not the pool's sole server.

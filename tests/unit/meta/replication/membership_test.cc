@@ -16,10 +16,10 @@ std::string Retire(TestPool& pool, int asked, int server, bool dead = false) {
 }
 
 // Sends one of a Clear's two requests, and returns the answer.
-wire::Message Clear(TestPool& pool, NamespaceId name_space, uint64_t horizon = 0) {
+wire::Message Clear(TestPool& pool, NamespaceId name_space, uint64_t cutoff = 0) {
   wire::ClearNamespace request;
   request.set_name_space(Raw(name_space));
-  request.set_horizon(horizon);
+  request.set_cutoff(cutoff);
   pool[0].told.clear();
   pool[0].replicator->Clear("client", request);
   pool.RunUntil([&] { return !pool[0].told.empty(); }, 1s);
@@ -118,7 +118,7 @@ TEST(Clear, IsAnsweredOnlyOnceEveryLeaderKnows) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
   pool[2].paused = true;
-  const uint64_t first = Clear(pool, kSpace).horizons().at(0).generation();
+  const uint64_t first = Clear(pool, kSpace).cutoffs().at(0).generation();
   EXPECT_EQ(pool.Leads(2), 0);
   EXPECT_EQ(pool[1].index->log().CurrentGeneration(kSpace), Generation{first});
   EXPECT_FALSE(pool[1].index->log().IsCleared(kSpace, Generation{}));
@@ -126,10 +126,10 @@ TEST(Clear, IsAnsweredOnlyOnceEveryLeaderKnows) {
   EXPECT_TRUE(pool[1].index->log().IsCleared(kSpace, Generation{}));
   EXPECT_FALSE(pool[1].index->log().IsCleared(kSpace, Generation{first}));
 
-  const uint64_t second = Clear(pool, kSpace).horizons().at(0).generation();
+  const uint64_t second = Clear(pool, kSpace).cutoffs().at(0).generation();
   ASSERT_EQ(Clear(pool, kSpace, second).dones_size(), 1);
   ASSERT_EQ(Clear(pool, kSpace, first).dones_size(), 1);       // A late repeat changes nothing.
-  EXPECT_EQ(Clear(pool, kSpace, UINT64_MAX).dones_size(), 0);  // Nor does a horizon that nobody gave.
+  EXPECT_EQ(Clear(pool, kSpace, UINT64_MAX).dones_size(), 0);  // Nor does a cutoff that nobody gave.
 
   for (int server = 0; server < 3; ++server) pool.Start(server);
   ASSERT_TRUE(pool.Settle());

@@ -1,4 +1,4 @@
-#include "node/ssd/catalogue.h"
+#include "node/shell/disk/catalogue.h"
 
 #include <gtest/gtest.h>
 

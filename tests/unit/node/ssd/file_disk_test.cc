@@ -1,4 +1,4 @@
-#include "node/ssd/file_disk.h"
+#include "node/shell/disk/file_disk.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/ssd/segments.h"
+#include "node/shell/disk/segments.h"
 
 #include <gtest/gtest.h>
 

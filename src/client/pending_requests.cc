@@ -1,0 +1,172 @@
+#include "client/pending_requests.h"
+
+#include <span>
+
+#include "base/probe.h"
+
+namespace kvtarn::client {
+
+PendingRequests::PendingRequests(std::vector<Address> seeds, const Timing& timing, Random& random,
+                                 Outbox& outbox)
+    : timing_(timing),
+      random_(random),
+      outbox_(outbox),
+      leaders_(std::move(seeds), timing, random),
+      routes_(timing, random),
+      last_tag_(random.Next() >> 16) {}  // An answer to an earlier life of this client fits no request.
+
+Tag PendingRequests::Ask(Instant now, const Key& key, Writer writer, Listener listener) {
+  const Tag tag{++last_tag_};
+  open_.emplace(tag, std::make_unique<PendingRequest>(
+                         PendingRequest{key, std::move(writer), std::move(listener), now, now, now}));
+  open_.at(tag)->asked_while_cut_off = routes_.cut_off();
+  schedule_.emplace(now, tag);
+  return tag;
+}
+
+void PendingRequests::RepeatAt(Tag tag, Instant when) {
+  PendingRequest& pending_request = *open_.at(tag);
+  pending_request.sends = 0;
+  pending_request.asked_at = pending_request.resend_at = when;
+  CheckAt(tag, pending_request, when);
+}
+
+void PendingRequests::Withdraw(Tag& tag) {
+  if (const auto it = open_.find(tag); it != open_.end()) {
+    schedule_.erase({it->second->check_at, tag});
+    open_.erase(it);
+  }
+  tag = {};
+}
+
+void PendingRequests::ReportSlow(const Address& node) {
+  for (const Address& server : leaders_.servers()) {
+    if (!refusing_.contains(server)) outbox_.To(server).add_slow_nodes(node);
+  }
+}
+
+void PendingRequests::ReportUnreachable(const std::vector<Address>& nodes) {
+  for (const Address& server : leaders_.servers()) {
+    if (refusing_.contains(server)) continue;
+    outbox_.To(server).mutable_unreachable_nodes()->mutable_addresses()->Assign(nodes.begin(), nodes.end());
+  }
+}
+
+void PendingRequests::Receive(Instant now, const Address& connection, const wire::Message& message) {
+  const Address from = routes_.Receive(connection, message);
+  refusing_.erase(from);
+  if (message.has_map() && leaders_.Learn(message.map())) {
+    for (auto& [tag, pending_request] : open_) {
+      if (EpochOf(pending_request->key) != pending_request->sent_in) CheckAt(tag, *pending_request, now);
+    }
+  }
+  for (const auto& answer : message.lookup_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.claim_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.publish_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.cutoffs()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.dones()) Deliver(now, answer.tag(), &answer);
+  for (const auto& answer : message.group_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& deferral : message.deferrals()) {
+    const auto it = open_.find(Tag{deferral.tag()});
+    if (it == open_.end()) continue;
+    if (deferral.reason() != wire::Deferral::NOT_LEADER) {
+      // A former leader's trouble is no reason to give up on its heir.
+      if (from != leaders_.LeaderOf(it->second->key)) continue;
+      const bool stalled = deferral.reason() == wire::Deferral::STALLED;
+      Deliver(now, deferral.tag(), stalled ? NoAnswer::kUnreachable : NoAnswer::kOverloaded);
+    } else {
+      // Either the map is old, or the leader that it names is still taking over.
+      KVTARN_REACHED("client_asked_a_server_that_does_not_lead");
+      leaders_.Doubt(from);
+      PendingRequest& pending_request = *it->second;
+      pending_request.resend_at =
+          now + random_.Jitter(timing_.resend * std::min(pending_request.sends, 10) / 10);
+      CheckAt(it->first, pending_request, pending_request.resend_at);
+    }
+  }
+}
+
+void PendingRequests::Disconnected(Instant now, const Address& connection) {
+  const std::optional<Address> server = routes_.Disconnected(connection);
+  if (!server) return;
+  const Address& peer = *server;
+  refusing_.try_emplace(peer, now);
+  if (!open_.empty()) leaders_.Doubt(peer);
+  for (auto& [tag, pending_request] : open_) {
+    if (pending_request->sent_to != peer) continue;
+    pending_request->resend_at = now + random_.Jitter(timing_.resend / 10);
+    CheckAt(tag, *pending_request, pending_request->resend_at);
+  }
+}
+
+Instant PendingRequests::Poll(Instant now) {
+  bool gave_up = false;
+  // One draw for all, so that requests which left in one frame are sent again in one.
+  const Instant next_check = now + random_.Jitter(timing_.resend);
+  while (!schedule_.empty() && schedule_.begin()->first <= now) {
+    const Tag tag = schedule_.begin()->second;
+    PendingRequest& pending_request = *open_.at(tag);
+    // One that was asked earlier gets the time that its caller allowed: the servers may only be paused.
+    const bool hopeless =
+        pending_request.asked_while_cut_off && routes_.cut_off() && !KVTARN_MUTANT("cut_off_client_waits");
+    if (hopeless) KVTARN_REACHED("client_is_cut_off");
+    if (!hopeless) Check(now, tag, pending_request);
+    CheckAt(tag, pending_request, next_check);
+    // One failure proves little: a connection can time out after the cut that broke it has healed.
+    if (hopeless || std::max(RefusingSince(pending_request.sent_to), pending_request.asked_at) <
+                        now - timing_.Failover()) {
+      Deliver(now, Raw(tag), NoAnswer::kUnreachable);
+      gave_up = true;
+    }
+  }
+  Instant wake = gave_up ? now : leaders_.Poll(now, outbox_);  // A call that was given up on needs a turn.
+  if (!schedule_.empty()) wake = std::min(wake, schedule_.begin()->first);
+  return std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));
+}
+
+void PendingRequests::Deliver(Instant now, uint64_t tag, Answer answer) {
+  const auto it = open_.find(Tag{tag});
+  if (it == open_.end()) return;
+  const Listener listener = it->second->listener;  // It may withdraw its own request.
+  listener(now, answer);
+}
+
+void PendingRequests::CheckAt(Tag tag, PendingRequest& pending_request, Instant when) {
+  schedule_.erase({pending_request.check_at, tag});
+  pending_request.check_at = when;
+  schedule_.emplace(when, tag);
+}
+
+// The map is doubted at a steady pace, so that a failover is noticed soon. The request itself backs off, so
+// that a leader which is merely behind is not pushed further behind.
+void PendingRequests::Check(Instant now, Tag tag, PendingRequest& pending_request) {
+  const Address& leader = leaders_.LeaderOf(pending_request.key);
+  if (const Epoch epoch = EpochOf(pending_request.key);
+      epoch != pending_request.sent_in || leader != pending_request.sent_to) {
+    pending_request.sent_to = leader;
+    pending_request.sent_in = epoch;
+    pending_request.sends = 0;
+    pending_request.resend_at = now;
+  }
+  if (leader.empty() || pending_request.sends > 0 || refusing_.contains(leader)) leaders_.Doubt(leader);
+  if (!leader.empty() && now >= pending_request.resend_at) {
+    pending_request.writer(Raw(tag), outbox_.To(leader));
+    pending_request.resend_at = now + timing_.ResendAfter(++pending_request.sends);
+  }
+}
+
+Epoch PendingRequests::EpochOf(const Key& key) const {
+  const uint32_t count = leaders_.shard_count();
+  return Epoch{count == 0 ? 0 : leaders_.map().shards(static_cast<int>(ShardOf(key, count))).epoch()};
+}
+
+Instant PendingRequests::RefusingSince(const Address& leader) const {
+  Instant since = Instant::min();
+  for (const Address& server : leader.empty() ? std::span(leaders_.servers()) : std::span(&leader, 1)) {
+    const auto found = refusing_.find(server);
+    since = std::max(since, found == refusing_.end() ? kNever : found->second);
+  }
+  return since;
+}
+
+}  // namespace kvtarn::client

@@ -1,0 +1,83 @@
+// The requests that a client has put to shard leaders and still wants answered. Each is sent to whoever
+// leads, and again when that changes or time passes, until its asker withdraws it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <variant>
+
+#include "peer/leaders.h"
+#include "peer/routes.h"
+
+namespace kvtarn::client {
+
+// Names a request; its answers repeat it. Zero is none.
+enum class Tag : uint64_t {};
+
+// The leader is shedding load. Or it has been stalled or has refused connections for longer than a failover
+// takes, or the client was already cut off from every server when the request was asked.
+enum class NoAnswer { kOverloaded, kUnreachable };
+
+using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,
+                            const wire::Cutoff*, const wire::Done*, const wire::GroupAnswer*, NoAnswer>;
+
+class PendingRequests {
+ public:
+  // Adds the request, with this tag, to a batch.
+  using Writer = std::function<void(uint64_t tag, wire::Message& batch)>;
+  // May be called many times, and may ask and withdraw.
+  using Listener = std::function<void(Instant now, Answer answer)>;
+
+  PendingRequests(std::vector<Address> seeds, const Timing& timing, Random& random, Outbox& outbox);
+
+  Tag Ask(Instant now, const Key& key, Writer writer, Listener listener);
+  // The leader has it in hand: stay silent until `when`, then ask again.
+  void RepeatAt(Tag tag, Instant when);
+  // Clears `tag`, which may be none.
+  void Withdraw(Tag& tag);
+  // The batch for the key's leader, for what needs no answer.
+  wire::Message& ToLeaderOf(const Key& key) { return outbox_.To(leaders_.LeaderOf(key)); }
+  // Tells every server, since each places and ranks replicas by itself.
+  void ReportSlow(const Address& node);
+  void ReportUnreachable(const std::vector<Address>& nodes);
+
+  void Receive(Instant now, const Address& connection, const wire::Message& message);
+  void Disconnected(Instant now, const Address& connection);
+  Instant Poll(Instant now);
+
+ private:
+  struct PendingRequest {
+    Key key;
+    Writer writer;
+    Listener listener;
+    Instant asked_at;
+    Instant check_at;  // When to wonder about it next.
+    Instant resend_at;
+    Address sent_to;
+    Epoch sent_in{};
+    int sends = 0;  // To that leader in that epoch, without an answer.
+    bool asked_while_cut_off = false;
+  };
+
+  void Deliver(Instant now, uint64_t tag, Answer answer);
+  void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
+  void Check(Instant now, Tag tag, PendingRequest& pending_request);
+  Epoch EpochOf(const Key& key) const;
+  // Or kNever. With no leader, since when every server has been.
+  Instant RefusingSince(const Address& leader) const;
+
+  const Timing timing_;
+  Random& random_;
+  Outbox& outbox_;
+  Leaders leaders_;
+  Routes routes_;
+  uint64_t last_tag_;
+  absl::btree_map<Tag, std::unique_ptr<PendingRequest>> open_;
+  absl::btree_set<std::pair<Instant, Tag>> schedule_;
+  // When a server's connection first failed, if it has not spoken since.
+  absl::btree_map<Address, Instant> refusing_;
+};
+
+}  // namespace kvtarn::client

@@ -1,0 +1,58 @@
+// Which processes are the pool's metadata servers: enrolling, retiring, and proving that one has stopped.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <optional>
+
+#include "base/random.h"
+#include "meta/control/record.h"
+#include "meta/meta_config.h"
+#include "meta/replication/peers.h"
+
+namespace kvtarn::meta {
+
+class Membership {
+ public:
+  Membership(const MetaConfig& config, const Peers& peers, Random& random)
+      : config_(config), peers_(peers), random_(random) {}
+
+  void Follow(const PoolRecord& previous, const PoolRecord& record);
+  // Time without etcd does not count against a challenged server, which could not have answered.
+  void EtcdFailed();
+
+  const MetaConfig& config() const { return config_; }
+  bool enrolled() const { return enrolled_; }
+  // Why this server must stop, once it must. OK if it has been retired.
+  const std::optional<absl::Status>& dismissal() const { return dismissal_; }
+  // The list of servers has stood for long enough that each has been heard, if it is up.
+  bool Settled() const { return peers_.awake() - changed_at_ >= config_.timing.copy_silence; }
+
+  // Creates the pool if need be and adds this server; later, answers challenges and removes retired servers.
+  void Plan(PoolRecord& next);
+
+  // Whether etcd marks this server as the only one, and will until it has seen a record later than `record`.
+  bool Sole(const PoolRecord& record) const;
+
+  // A server that this one cannot hear may be well, and serving, beyond a partition. So before giving it up
+  // for good, ask it through etcd. Returns whether it has ignored that for ten times the usual silence.
+  bool Challenge(Incarnation id, PoolRecord& next);
+
+ private:
+  struct Challenged {
+    uint64_t in_version = 0;
+    Duration since{};
+  };
+
+  void Enrol(PoolRecord& next);
+
+  const MetaConfig& config_;
+  const Peers& peers_;
+  Random& random_;
+  bool enrolled_ = false;
+  std::optional<absl::Status> dismissal_;
+  Duration changed_at_{};
+  absl::btree_map<Incarnation, Challenged> challenged_;  // The latest challenge seen of each server.
+};
+
+}  // namespace kvtarn::meta

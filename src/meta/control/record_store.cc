@@ -1,0 +1,83 @@
+#include "meta/control/record_store.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
+  if (earlier.version == 0) return true;
+  const auto follows = [](const ShardRecord& now, const ShardRecord& before) {
+    return now.epoch > before.epoch || (now.epoch == before.epoch && now.leader == before.leader);
+  };
+  return later.id == earlier.id && std::ranges::equal(later.shards, earlier.shards, follows);
+}
+
+}  // namespace
+
+void RecordStore::Read() { etcd_.Read(BeginCall()); }
+
+// Only etcd's log can show that etcd is behind, so an old answer is checked there.
+void RecordStore::Glance() {
+  etcd_.Glance([this, version_when_asked = record_.version, done = BeginCall()](
+                   Instant now, std::optional<std::string> value) {
+    const auto seen = value && *value != bytes_ ? ParseRecord(*value) : std::nullopt;
+    if (!seen || seen->version >= version_when_asked) return done(now, std::move(value));
+    KVTARN_REACHED("glance_was_stale");
+    Read();
+  });
+}
+
+void RecordStore::Propose(PoolRecord next) {
+  if (next == record_ && !undecided_) return;
+  if (undecided_) KVTARN_REACHED("swap_outcome_unknown");
+  undecided_ = true;
+  ++next.version;
+  etcd_.Swap(bytes_, Serialize(next), BeginCall());
+}
+
+Etcd::Done RecordStore::BeginCall() {
+  busy_ = true;
+  return [this, version_when_asked = record_.version](Instant now, std::optional<std::string> value) {
+    busy_ = false;
+    reachable_ = value.has_value();
+    call_ended_ = now;
+    if (!value) {
+      ++failed_calls_;
+      return;
+    }
+    Learn(now, *value, version_when_asked);
+    if (verdict_.ok()) events_.answered(now);
+  };
+}
+
+void RecordStore::Overhear(Instant now, const std::string& bytes) {
+  const auto heard = ParseRecord(bytes);
+  if (heard && heard->version > record_.version && CanFollow(*heard, record_)) Learn(now, bytes, 0);
+}
+
+void RecordStore::Learn(Instant now, const std::string& bytes, uint64_t at_least) {
+  if (!verdict_.ok() || bytes == bytes_) return;
+  auto learned = ParseRecord(bytes);
+  if (!learned) {
+    verdict_ = absl::FailedPreconditionError("the key kvtarn/pool in etcd does not hold a pool's record");
+    return;
+  }
+  if (learned->version >= at_least && learned->version < record_.version) return;  // A peer was quicker.
+  if (learned->version <= record_.version || !CanFollow(*learned, record_)) {
+    KVTARN_REACHED("etcd_found_behind");
+    verdict_ = absl::FailedPreconditionError(absl::StrCat(
+        "etcd is behind what this server has seen: it holds version ", learned->version,
+        " of the pool's record, which cannot follow version ", record_.version,
+        ". etcd has lost writes or been replaced; stop every metadata server and recover the pool"));
+    return;
+  }
+  const PoolRecord previous = std::exchange(record_, *std::move(learned));
+  bytes_ = bytes;
+  undecided_ = false;
+  events_.changed(now, previous);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,67 @@
+// This server's conversation with etcd, and the latest record that it knows.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <functional>
+
+#include "base/timing.h"
+#include "meta/control/etcd.h"
+#include "meta/control/record.h"
+
+namespace kvtarn::meta {
+
+// Nobody here asks whether a swap succeeded. The server proposes what it wants of the record that it has, and
+// then acts on whatever record comes next.
+class RecordStore {
+ public:
+  struct Events {
+    std::function<void(Instant now, const PoolRecord& previous)> changed;
+    // A call has ended well. If it brought a new record, `changed` came first.
+    std::function<void(Instant now)> answered;
+  };
+
+  RecordStore(Etcd& etcd, const Timing& timing, Events events)
+      : etcd_(etcd), timing_(timing), events_(std::move(events)) {}
+
+  const PoolRecord& record() const { return record_; }
+  const std::string& bytes() const { return bytes_; }
+  // An error once etcd has contradicted what this server had seen (R12). The record changes no more.
+  const absl::Status& verdict() const { return verdict_; }
+
+  bool busy() const { return busy_; }
+  // Whether the last call ended well, and so whether a swap has a fair chance.
+  bool reachable() const { return reachable_; }
+  uint64_t failed_calls() const { return failed_calls_; }
+
+  // Whether etcd has not been heard for `interval`, or it is time to try again after a failure.
+  bool ReadDue(Instant now, Duration interval) const {
+    return now - call_ended_ >= (reachable_ ? interval : timing_.copy_heartbeat);
+  }
+  // As in etcd.h. After a glance, the record may still be out of date.
+  void Read();
+  void Glance();
+  // Swaps `next` in. If it is no change, does so only to settle an earlier swap that might still land.
+  void Propose(PoolRecord next);
+
+  // Takes a record that a peer passed on. Whatever etcd once held is true, whoever brings it.
+  void Overhear(Instant now, const std::string& bytes);
+
+ private:
+  Etcd::Done BeginCall();
+  void Learn(Instant now, const std::string& bytes, uint64_t at_least);
+
+  Etcd& etcd_;
+  const Timing& timing_;
+  Events events_;
+  PoolRecord record_;
+  std::string bytes_;
+  absl::Status verdict_;
+  bool busy_ = false;
+  bool reachable_ = false;
+  bool undecided_ = false;  // A swap from the present version has been sent.
+  uint64_t failed_calls_ = 0;
+  Instant call_ended_{};
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,252 @@
+#include "meta/leader/copies/copy_tickets.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxTickets = 32'768;
+
+}  // namespace
+
+CopyTickets::~CopyTickets() {
+  for (const auto& [key, tickets] : tickets_) {
+    for (const CopyTicket& ticket : tickets) CountRepair(ticket, -1);
+  }
+}
+
+void CopyTickets::Order(const Object& object, const Replicas& sources, Slot target, Tier tier,
+                        Purpose purpose) {
+  KVTARN_CHECK(sources.size() == 1 || sources.size() == object.data_pieces);
+  uint32_t piece = object.PieceOf(sources.front().id);
+  if (sources.size() > 1) {
+    const auto is_it = [&](const Replica& source) { return object.PieceOf(source.id) == piece; };
+    for (piece = 0; std::ranges::any_of(sources, is_it);) ++piece;
+  }
+  const ReplicaId replica = object.NewReplicaId(piece, leadership_.shared_state().random.Next());
+  CopyTicket ticket{.replica = replica,
+                    .object = object.id,
+                    .target_node = sessions_.NodeIdOf(target),
+                    .target_session = sessions_.IdOf(target),
+                    .tier = tier,
+                    .purpose = purpose,
+                    .ordered_at = leadership_.now()};
+  for (const Replica& source : sources) ticket.sources.push_back({source, sessions_.NodeIdOf(source.slot)});
+  std::vector<CopyTicket>& tickets = tickets_[object.key];
+  tickets.reserve(object.wanted_replicas);
+  tickets.push_back(ticket);
+  ++size_;
+  Renew({object.key, replica});
+  CountRepair(ticket, +1);
+  Send(object, target, ticket);
+}
+
+void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
+  if (leadership_.shared_state().overwhelmed()) return;
+  const Key key = FromWire(request.key());
+  const std::optional<Record> record = removals_.Find(key);
+  const Replica* source = record ? record->Find(ReplicaId{request.source()}) : nullptr;
+  if (source == nullptr || source->slot != from || source->tier != Tier::kSsd) return;
+
+  for (const Replica& replica : record->replicas) {
+    if (replica.slot != from || replica.tier != Tier::kMemory) continue;
+    // Either the request is old, or the node has missed this replica's verdict or lost it. Its answer tells.
+    KVTARN_REACHED("copy_requested_of_tier_already_held");
+    sessions_.TellVerdict(from, record->object, replica.id, wire::Verdict::PUBLISHED);
+    return;
+  }
+  ChangeTier(record->object, *source);
+}
+
+bool CopyTickets::ChangeTier(const Object& object, const Replica& source) {
+  const CopyTicket* earlier = Find(object.key, [&](const CopyTicket& ticket) {
+    return ticket.Reads(source.id) && ticket.target_session == sessions_.IdOf(source.slot);
+  });
+  if (earlier != nullptr) {
+    Send(object, source.slot, *earlier);
+    return true;
+  }
+  if (size_ >= kMaxTickets) return false;
+  Order(object, {source}, source.slot, source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd,
+        wire::CopyOrder::CHANGE_TIER);
+  return true;
+}
+
+bool CopyTickets::IsDemoting(const Key& key) const {
+  return Find(key, [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; }) != nullptr;
+}
+
+void CopyTickets::CondemnDemotions(const Key& key) {
+  const auto demotes = [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; };
+  while (const CopyTicket* ticket = Find(key, demotes)) {
+    KVTARN_REACHED("removed_while_being_demoted");
+    removals_.Condemn(key, ticket->replica, leadership_.fleet()[ticket->target_node].name, Cause::kRemoved);
+    // An inventory may bring the object back, and a condemned replica must not be published even then (R8).
+    if (KVTARN_MUTANT("condemned_copy_published")) return;
+    End({key, ticket->replica});
+  }
+}
+
+bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
+  const Name name{FromWire(progress.key()), ReplicaId{progress.replica()}};
+  const CopyTicket* ticket = Find(name);
+  if (ticket == nullptr) return progress.state() == wire::CopyProgress::FAILED;
+  if (ticket->target_session != sessions_.IdOf(from)) return false;
+  switch (progress.state()) {
+    case wire::CopyProgress::ADVANCING:
+      Renew(name);
+      return true;
+    case wire::CopyProgress::SEALED:
+      return Publish(name, End(name), from);
+    default:
+      Fail(name, End(name));
+      return true;
+  }
+}
+
+bool CopyTickets::IsSource(const Key& key, ReplicaId replica) const {
+  const auto needs = [&](const CopyTicket& ticket) {
+    const bool fresh = leadership_.now() - ticket.ordered_at < leadership_.timing().claim_term / 2;
+    return ticket.Reads(replica) && (fresh || ticket.purpose != wire::CopyOrder::REPAIR);
+  };
+  return Find(key, needs) != nullptr;
+}
+
+bool CopyTickets::IsRepairing(const Key& key) const {
+  const auto repairs = [](const CopyTicket& ticket) { return ticket.purpose == wire::CopyOrder::REPAIR; };
+  return Find(key, repairs) != nullptr;
+}
+
+Instant CopyTickets::Poll() {
+  while (const std::optional<Name> name = lapses_.TakeDue(leadership_.now())) {
+    const CopyTicket* ticket = Find(*name);
+    if (ticket == nullptr || ticket->lapses_at > leadership_.now()) continue;
+    KVTARN_REACHED("copy_ticket_lapsed");
+    ++leadership_.counters().copies_failed;
+    End(*name);
+  }
+  return lapses_.next();
+}
+
+const CopyTickets::CopyTicket* CopyTickets::Find(const Key& key,
+                                                 absl::FunctionRef<bool(const CopyTicket&)> matches) const {
+  const auto tickets = tickets_.find(key);
+  if (tickets == tickets_.end()) return nullptr;
+  const auto ticket = std::ranges::find_if(tickets->second, matches);
+  return ticket == tickets->second.end() ? nullptr : &*ticket;
+}
+
+const CopyTickets::CopyTicket* CopyTickets::Find(const Name& name) const {
+  return Find(name.first, [&](const CopyTicket& ticket) { return ticket.replica == name.second; });
+}
+
+void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& ticket) {
+  auto& order = sessions_.Tell<wire::CopyOrder>(target);
+  ToWire(object, order.mutable_object());
+  for (const Source& source : ticket.sources) {
+    ToWire(source.replica, leadership_.fleet()[source.node].address,
+           order.has_source() ? order.add_xor_with() : order.mutable_source());
+  }
+  order.set_replica(Raw(ticket.replica));
+  order.set_tier(ToWire(ticket.tier));
+  order.set_purpose(ticket.purpose);
+}
+
+void CopyTickets::Renew(const Name& name) {
+  CopyTicket& ticket = *std::ranges::find(tickets_.at(name.first), name.second, &CopyTicket::replica);
+  ticket.lapses_at = leadership_.now() + leadership_.timing().claim_term;
+  lapses_.Set(ticket.lapses_at, name);
+}
+
+bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
+  std::optional<Record> record = removals_.Find(name.first);
+  const Replica replica{name.second, target, ticket.tier};
+  const bool stale = record && record->object.id != ticket.object &&
+                     !(record->object.IsParity(replica.id) && KVTARN_MUTANT("stale_parity_published"));
+  // Readers have been told that a fragment is a miss, and only an inventory may take that back.
+  const bool fragment = record && IsFragment(*record) && !KVTARN_MUTANT("repair_revives_fragment");
+  if (record && !stale && !fragment && record->object.has_parity()) ReplaceDuplicate(*record, replica);
+  if (!record || stale || fragment || !sessions_.MayAdd(*record, replica)) {
+    KVTARN_REACHED("copy_of_unpublished_object");
+    return false;
+  }
+  record->replicas.push_back(replica);
+  if (ticket.purpose == wire::CopyOrder::REPAIR) {
+    leadership_.Commit(SetRecord{*record});
+    // A drain lets the source go next, which must wait until this node knows that it holds the object.
+    ++leadership_.counters().repairs;
+    confirmations_.Await(record->object, {replica}, std::nullopt);
+    return true;
+  }
+
+  ++leadership_.counters().tier_changes;
+  sessions_.TellVerdict(target, record->object, replica.id, wire::Verdict::PUBLISHED)
+      .set_needs_no_answer(true);
+  // A demotion answered a proposal to evict its source. If nothing has happened since that would make the
+  // leader decline that proposal, it is granted now, in the same entry and the same frame.
+  const ReplicaId source = ticket.sources.front().replica.id;
+  const bool still_cold = std::max(record->used_at, record->leased_until) < ticket.ordered_at;
+  if (ticket.tier == Tier::kSsd && still_cold && record->Find(source) != nullptr &&
+      !IsSource(name.first, source) && !confirmations_.IsAwaiting(name.first)) {
+    KVTARN_REACHED("demoted_replica_freed_at_once");
+    removals_.Drop(
+        *record, Cause::kEvicted, [&](const Replica& each) { return each.id == source; }, source);
+  } else {
+    leadership_.Commit(SetRecord{*record});
+  }
+  return true;
+}
+
+// A piece that the object lacks is worth more on its node than one that another node has too.
+void CopyTickets::ReplaceDuplicate(Record& record, const Replica& rebuilt) {
+  const Object& object = record.object;
+  const auto elsewhere = [&](const Replica& replica) { return replica.slot != rebuilt.slot; };
+  const auto same = [&](const Replica& each) {
+    return object.PieceOf(each.id) == object.PieceOf(rebuilt.id);
+  };
+  if (std::ranges::all_of(record.replicas, elsewhere) || std::ranges::any_of(record.replicas, same) ||
+      CountPieces(record, elsewhere) < CountPieces(record))
+    return;
+  KVTARN_REACHED("repair_replaced_a_duplicate");
+  removals_.Drop(record, Cause::kDrained, std::not_fn(elsewhere));
+}
+
+// A repair from a bad source would fail for ever, so the source is rechecked.
+void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
+  KVTARN_REACHED("copy_failed");
+  ++leadership_.counters().copies_failed;
+  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+  const std::optional<Record> record = removals_.Find(name.first);
+  if (!record || confirmations_.IsAwaiting(name.first)) return;
+  for (const Replica& source : record->replicas) {
+    if (ticket.Reads(source.id) && sessions_.IsReachable(source.slot))
+      sessions_.TellVerdict(source.slot, record->object, source.id, wire::Verdict::RECHECK);
+  }
+}
+
+CopyTickets::CopyTicket CopyTickets::End(const Name& name) {
+  const auto tickets = tickets_.find(name.first);
+  const auto ticket = std::ranges::find(tickets->second, name.second, &CopyTicket::replica);
+  const CopyTicket ended = std::move(*ticket);
+  tickets->second.erase(ticket);
+  if (tickets->second.empty()) tickets_.erase(tickets);
+  --size_;
+  CountRepair(ended, -1);
+  return ended;
+}
+
+void CopyTickets::CountRepair(const CopyTicket& ticket, int change) {
+  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+  leadership_.shared_state().repairs += change;
+  repairs_under_way_ += change;
+  repairs_ended_ += change < 0;
+  // A node reads its sources one after another, so each of them is busy for only its share of the time.
+  const int whole = change * static_cast<int>(Node::kWholeRepair);
+  for (const Source& source : ticket.sources)
+    leadership_.fleet()[source.node].repairs += whole / static_cast<int>(ticket.sources.size());
+  leadership_.fleet()[ticket.target_node].repairs += whole;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,90 @@
+#include "meta/leader/leadership.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+
+Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch,
+                       Succession succession)
+    : shared_state_(shared_state), index_(index), shard_(shard), epoch_(epoch) {
+  ++shared_state.shards_led;
+  quotas().StartLeading(shard);
+  index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
+    namespaces().Add(name.name_space, name.generation, holdings);
+  });
+  // A copy with no SetGrace entry was inherited from a leader that died before its first round. That leader
+  // may have been rebuilding, so this one must.
+  if (succession == Succession::kInherited && index.grace_until()) return;
+  const bool needs_grace = succession != Succession::kFirst && !KVTARN_MUTANT("no_rebuild_grace");
+  Commit(SetGrace{needs_grace ? now() + timing().grace : kLongAgo});
+  Commit(SetCutoff{{.epoch = epoch}});  // What earlier leaders removed is forgotten.
+}
+
+Leadership::~Leadership() {
+  --shared_state_.shards_led;
+  quotas().StopLeading(shard_);
+  index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
+    namespaces().Subtract(name.name_space, name.generation, holdings);
+  });
+}
+
+void Leadership::Commit(const Entry& entry) {
+  encoded_.clear();
+  Encode(now(), entry, encoded_);
+  // A key's record is erased before it is given another object, so the counts change only with the number of
+  // records.
+  if (const auto* erase = std::get_if<EraseRecord>(&entry)) {
+    const Object object = index_.Find(erase->key).value().object;
+    namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(object));
+    if (Quota* quota = namespaces().QuotaOf(object.key.name_space))
+      quotas().Unfile(*quota, shard_, index_.records().Locate(object.key).value());
+  }
+  const uint64_t records = index_.records().size();
+  index_.Apply(now(), entry);
+  if (index_.records().size() > records) {
+    const Record& record = std::get<SetRecord>(entry).record;
+    namespaces().Add(record.object.key.name_space, record.object.generation, Holdings::Of(record.object));
+    if (!quotas().empty()) FileUnderQuota(index_.records().Locate(record.object.key).value(), record);
+  }
+  shared_state_.log.Append(shard_, encoded_);
+}
+
+// A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not
+// know what is leased.
+Instant Leadership::EvictableAt(const Record& record) const {
+  return std::max({record.used_at + timing().resend, record.leased_until, *index_.grace_until()});
+}
+
+bool Leadership::FileUnderQuota(RecordTable::Position position, const Record& record) {
+  Quota* quota = namespaces().QuotaOf(record.object.key.name_space);
+  if (quota == nullptr || quota->ordered() || quotas().IsFiled(*quota, shard_, position)) return false;
+  quotas().File(*quota, shard_, position, EvictableAt(record));
+  return true;
+}
+
+bool Leadership::Admits(Priority priority) const {
+  switch (priority) {
+    case Priority::kBackground:
+      return answers_.size() < 4'096 && !shared_state_.log.Congested(shard_);
+    case Priority::kNewPut:
+      return answers_.size() < 16'384 && !shared_state_.log.Congested(shard_);
+    case Priority::kLookup:
+      return answers_.size() < 32'768 && !shared_state_.log.Congested(shard_);
+    case Priority::kWorkUnderWay:
+      return answers_.size() < 65'536;
+  }
+  KVTARN_UNREACHABLE();
+}
+
+// A leader that has been cut off is stuck, and may hear clients again before it hears that it was replaced.
+// So they are first sent to look for an heir, and told to give up only once they have had time to find one.
+wire::Deferral::Reason Leadership::TurnAway() {
+  if (!shared_state_.log.Stuck(shard_)) return wire::Deferral::OVERLOADED;
+  const Duration failover = timing().Failover();
+  if (now() > last_turned_away_ + failover) first_turned_away_ = now();
+  last_turned_away_ = now();
+  return now() < first_turned_away_ + failover ? wire::Deferral::NOT_LEADER : wire::Deferral::STALLED;
+}
+
+}  // namespace kvtarn::meta

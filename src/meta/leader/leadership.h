@@ -1,0 +1,89 @@
+// One server's time as leader of one shard: the only ways in which its parts change the index or speak.
+#pragma once
+
+#include <string>
+
+#include "meta/index/index.h"
+#include "meta/leader/held_answers.h"
+#include "meta/leader/shared_state.h"
+
+namespace kvtarn::meta {
+
+// Whom to answer.
+struct Caller {
+  Address peer;
+  uint64_t tag = 0;
+
+  bool operator==(const Caller&) const = default;
+};
+
+class Leadership {
+ public:
+  Leadership(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch, Succession succession);
+  Leadership(const Leadership&) = delete;
+  ~Leadership();
+
+  ShardId shard() const { return shard_; }
+  Epoch epoch() const { return epoch_; }
+  const Index& index() const { return index_; }
+  SharedState& shared_state() const { return shared_state_; }
+  Instant now() const { return shared_state_.now; }
+  const Timing& timing() const { return shared_state_.timing; }
+  Fleet& fleet() const { return shared_state_.fleet; }
+  Namespaces& namespaces() const { return shared_state_.namespaces; }
+  Quotas& quotas() const { return shared_state_.quotas; }
+  Counters& counters() const { return shared_state_.counters; }
+
+  // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
+  bool rebuilding() const { return now() < *index_.grace_until(); }
+
+  Generation GenerationOf(NamespaceId name_space) const { return namespaces().CurrentGeneration(name_space); }
+  bool IsCleared(const Object& object) const {
+    return namespaces().IsCleared(object.key.name_space, object.generation);
+  }
+
+  // From when a quota may evict it, if it is not used again. This is also its rank among the tenant's
+  // objects.
+  Instant EvictableAt(const Record& record) const;
+  // Enters the record at that position in the eviction order of its quota, if it has one and is not there
+  // yet. Returns whether it did.
+  bool FileUnderQuota(RecordTable::Position position, const Record& record);
+
+  // Applies the entry to this copy and logs it for the others.
+  void Commit(const Entry& entry);
+
+  // An item to fill in. It is sent after the next round, or never.
+  template <typename Item>
+  Item& Say(const Address& peer) {
+    return answers_.Hold<Item>(now(), shared_state_.log.NextRound(shard_), peer, shared_state_.outbox);
+  }
+  template <typename Item>
+  Item& Answer(const Caller& caller) {
+    Item& item = Say<Item>(caller.peer);
+    item.set_tag(caller.tag);
+    return item;
+  }
+  void RoundDone(Instant at, Round round) {
+    answers_.Release(at, round, shared_state_.outbox, counters().lookup_latency);
+  }
+  void End() { answers_.Redirect(shared_state_.outbox, shared_state_.misdirected); }
+
+  // Work is shed in this order when rounds fall behind.
+  enum class Priority { kBackground, kNewPut, kLookup, kWorkUnderWay };
+  bool Admits(Priority priority) const;
+  // What to tell a client whose request is not admitted.
+  wire::Deferral::Reason TurnAway();
+
+ private:
+  SharedState& shared_state_;
+  Index& index_;
+  ShardId shard_;
+  Epoch epoch_;
+  HeldAnswers answers_;
+  std::string encoded_;  // Kept for its capacity.
+  // Of the latest spell in which it was stuck and clients kept asking.
+  Instant first_turned_away_ = kLongAgo;
+  Instant last_turned_away_ = kLongAgo;
+};
+
+}  // namespace kvtarn::meta

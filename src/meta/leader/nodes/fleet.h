@@ -1,0 +1,133 @@
+// The storage nodes, as this server hears them. It is no part of any shard: every server gets every
+// heartbeat.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/timing.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+// A node's place in the fleet's table. It means nothing to another server.
+enum class NodeId : uint32_t {};
+
+// What a lookup reads comes first, in one cache line.
+struct alignas(64) Node {
+  enum class Presence : uint8_t {
+    kPresent,
+    kAbsent,  // Silent: its replicas are hidden.
+    kGone,    // Silent for a grace period more: its replicas are lost.
+  };
+
+  static constexpr uint32_t kWholeRepair = 12;
+
+  bool present() const { return presence == Presence::kPresent; }
+  bool reachable() const { return present() && connected; }
+  bool takes_replicas() const { return reachable() && !draining; }
+  double capacity_bytes() const {
+    return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
+  }
+
+  Presence presence = Presence::kAbsent;
+  bool connected = false;
+  bool draining = false;
+  bool retired = false;  // An operator has called it dead, and it has not spoken since.
+  bool unhurried = false;
+  bool slow = false;     // This belongs to Stragglers.
+  uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
+  std::string address;   // Where it serves bytes.
+  // These two repeat `stats`.
+  uint64_t stated_bytes_per_s = 0;
+  uint64_t measured_bytes_per_s = 0;
+  Address connection;  // Where it hears this server.
+  std::string name;
+  std::string rack;
+  Incarnation incarnation{};
+  Incarnation former_incarnation{};
+  Duration silence{};
+  Duration arrived_after{};  // How long this server had been listening when the node last became present.
+  uint32_t unattached_shards = 0;
+  wire::NodeStats stats;
+  // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
+  std::vector<std::pair<ShardId, ReplicaId>> frees_due;
+  // These belong to FanOut.
+  Duration hot_load{};
+  Instant hot_load_at{};
+};
+
+class Fleet {
+ public:
+  static constexpr size_t kMaxNameBytes = 255;  // Also of an address or a rack.
+
+  explicit Fleet(const Timing& timing) : timing_(timing) {}
+
+  uint32_t size() const { return static_cast<uint32_t>(nodes_.size()); }
+  Node& operator[](NodeId id) { return nodes_[Raw(id)]; }
+  const Node& operator[](NodeId id) const { return nodes_[Raw(id)]; }
+  std::optional<NodeId> Find(const std::string& name) const;
+  // The node that arrived last with this address.
+  std::optional<NodeId> FindAt(const std::string& address) const;
+  // Finds a node that a session names. One that this server has not heard is absent from now.
+  NodeId Expect(const std::string& name);
+
+  struct Heard {
+    NodeId node;
+    bool arrived;  // It is new, has restarted, or was absent.
+  };
+  // Returns nothing for a heartbeat that is invalid or out of date.
+  std::optional<Heard> Hear(const Address& from, const wire::Heartbeat& heartbeat);
+  void Disconnected(const Address& connection);
+
+  // Lets time pass for the silent. Returns the nodes that have just gone.
+  std::vector<NodeId> Tick(Instant now);
+  Instant next_tick() const { return last_tick_ + timing_.node_heartbeat / 2; }
+
+  // How many nodes are present.
+  uint32_t heard() const { return heard_; }
+  // This server has only just started, and a session names a node whose first heartbeat is yet to come.
+  // That node is probably well, so it is too early to fail a request for want of it.
+  bool AwaitsFirstHeartbeats() const;
+  // Likewise: a node's connection has only just ended, as every node's does when a token is replaced.
+  bool AwaitsReconnection() const { return listened_ < reconnection_due_; }
+  // Likewise: it has just begun to hear nodes again after missing most. Connections recover one by one.
+  bool RecoversHearing() const { return listened_ < hearing_due_; }
+
+  // This server has listened for long enough that a node which it has not heard is really silent.
+  bool KnowsWhoIsAbsent() const { return listened_ >= timing_.node_absent; }
+
+  // So lately that a client's news of it may be older.
+  bool HasJustArrived(NodeId id) const { return listened_ < (*this)[id].arrived_after + timing_.node_absent; }
+
+  // Grows with every tick, and whenever a node arrives.
+  uint64_t version() const { return version_; }
+
+  void Report(wire::MetaStatus& status) const;
+
+ private:
+  NodeId Add(const std::string& name);
+  void Connect(NodeId id, const Address& connection);
+  void SetAddress(NodeId id, const std::string& address);
+  void Forget(NodeId id);
+
+  Timing timing_;
+  std::vector<Node> nodes_;  // A vacant place is gone, and has no name.
+  std::vector<NodeId> vacant_;
+  absl::flat_hash_map<std::string, NodeId> by_name_;
+  absl::flat_hash_map<std::string, NodeId> by_address_;
+  absl::flat_hash_map<Address, NodeId> by_connection_;
+  Instant last_tick_{};
+  Duration listened_{};
+  Duration reconnection_due_{};
+  Duration hearing_due_{};
+  uint32_t heard_ = 0;
+  uint32_t heard_in_doubt_ = UINT32_MAX;  // At the last tick, if that was under half.
+  uint64_t version_ = 0;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,195 @@
+#include "meta/leader/nodes/inventories.h"
+
+#include "base/probe.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// A page is half a millisecond's work, and all of a server's shards may be asking at once.
+constexpr size_t kPagesAwaited = 2;
+constexpr int kReplicasAtOnce = 32;
+constexpr int kMaxReplicasPerPage = 1'024;
+
+}  // namespace
+
+Inventories::Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims,
+                         const Withdrawals& withdrawals)
+    : leadership_(leadership),
+      sessions_(sessions),
+      removals_(removals),
+      claims_(claims),
+      withdrawals_(withdrawals) {
+  for (uint32_t i = 0; i < leadership.fleet().size(); ++i) {
+    if (leadership.fleet()[NodeId{i}].presence == Node::Presence::kGone) sessions.Drop(NodeId{i});
+    Review(NodeId{i});
+  }
+}
+
+bool Inventories::IsAttached(NodeId node) const {
+  const std::optional<Slot> slot = sessions_.OpenOf(node);
+  return slot && leadership_.index().session(*slot).incarnation == leadership_.fleet()[node].incarnation;
+}
+
+void Inventories::Review(NodeId node) {
+  if (!leadership_.fleet()[node].present() || IsAttached(node)) return;
+  // A restarted node may have lost everything, so its replicas are hidden now, not when its turn comes.
+  if (sessions_.OpenOf(node)) sessions_.Begin(node);
+  if (enlisted_.insert(node).second) waiting_.push_back(node);
+}
+
+void Inventories::Unattached(NodeId node) {
+  if (!IsAttached(node)) return Review(node);
+  if (leadership_.Admits(Leadership::Priority::kWorkUnderWay))
+    sessions_.Tell<wire::Attached>(*sessions_.OpenOf(node));
+}
+
+void Inventories::Receive(Slot from, const wire::Inventory& page) {
+  const auto taking = std::ranges::find(taking_, sessions_.IdOf(from), &Taking::session);
+  if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
+    return;
+  progressed_at_ = leadership_.now();
+
+  for (int begin = 0; begin < page.replicas_size(); begin += kReplicasAtOnce) {
+    const int end = std::min(begin + kReplicasAtOnce, page.replicas_size());
+    Prefetcher prefetcher;
+    for (int i = begin; i < end; ++i)
+      prefetcher.Add(leadership_.index().records(), FromWire(page.replicas(i).object().key()));
+    prefetcher.Finish();
+    for (int i = begin; i < end; ++i) Adopt(from, page.replicas(i));
+  }
+
+  if (!page.last()) {
+    KVTARN_REACHED("inventory_of_several_pages");
+    ++taking->page;
+    taking->asks = 0;
+    return Ask(from, *taking);
+  }
+  const NodeId node = taking->node;
+  enlisted_.erase(node);
+  taking_.erase(taking);
+  sessions_.Open(from);
+  sessions_.Tell<wire::Attached>(from);
+  Review(node);  // It may have restarted again.
+}
+
+void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
+  const Object object = FromWire(offered.object());
+  const Replica replica{ReplicaId{offered.id()}, slot, FromWire(offered.tier())};
+  if (ShardOf(object.key, leadership_.shared_state().shard_count) != leadership_.shard()) return;
+  std::optional<Record> record = removals_.Find(object.key);
+
+  if (const Replica* listed = record ? record->Find(replica.id) : nullptr) {
+    KVTARN_REACHED("replica_moved_to_new_session");
+    record->replicas[listed - record->replicas.data()] = replica;
+    return leadership_.Commit(SetRecord{*record});
+  }
+
+  const auto refuse = [&](Cause cause) {
+    ++leadership_.counters().replicas_not_adopted;
+    removals_.Condemn(object.key, replica.id, sessions_.NodeOf(slot).name, cause);
+  };
+  const auto& tombstones = leadership_.index().tombstones();
+  const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
+  if (tombstone.stays == Tombstone::Until::kFreed ||
+      (withdrawals_.Covers(object) && !KVTARN_MUTANT("adopted_while_withdrawn"))) {
+    return refuse(Cause::kRemoved);
+  }
+  if (tombstone.condemned() || !object.IsValid() || leadership_.IsCleared(object))
+    return refuse(Cause::kSuperseded);
+
+  // A node that was away may have been first to report, with an object that had been given up and put again.
+  const bool younger = record && record->object.id != object.id &&
+                       (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
+  if (younger &&
+      (leadership_.rebuilding() || IsFragment(*record) || KVTARN_MUTANT("superseded_after_grace"))) {
+    removals_.DropAll(*record, Cause::kSuperseded);
+    record.reset();
+  }
+  const bool foreign =
+      record && record->object != object && !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
+  if (foreign || (record && !sessions_.MayAdd(*record, replica))) {
+    KVTARN_REACHED("offered_replica_displaced");
+    return refuse(Cause::kSuperseded);
+  }
+
+  KVTARN_REACHED("replica_adopted");
+  ++leadership_.counters().replicas_adopted;
+  if (!record) record = Record{.object = object};
+  record->replicas.push_back(replica);
+  record->leased_until = std::max(record->leased_until, tombstone.leased_until);
+  leadership_.Commit(SetRecord{*record});
+  if (claims_.Live(object.key) != nullptr) {
+    KVTARN_REACHED("adoption_ends_claim");
+    claims_.EndUnpublished(object.key);
+  }
+}
+
+Instant Inventories::Poll() {
+  const Instant now = leadership_.now();
+  if (settled()) return kNever;
+  ProlongRebuild();
+  if (!leadership_.Admits(Leadership::Priority::kBackground))
+    return now + leadership_.timing().copy_heartbeat;
+
+  std::vector<NodeId> interrupted;
+  std::erase_if(taking_, [&](Taking& taking) {
+    const std::optional<Slot> slot = SlotOf(taking);
+    if (slot && taking.ask_at <= now) Ask(*slot, taking);
+    if (!slot) interrupted.push_back(taking.node);
+    return !slot;
+  });
+  for (const NodeId node : interrupted) {
+    KVTARN_REACHED("inventory_interrupted");
+    enlisted_.erase(node);
+    Review(node);
+  }
+
+  // A node that is slow to answer keeps its session, but not its turn.
+  auto awaited = static_cast<size_t>(std::ranges::count(taking_, 1, &Taking::asks));
+  for (; awaited < kPagesAwaited && !waiting_.empty(); waiting_.pop_front()) {
+    const NodeId node = waiting_.front();
+    if (!leadership_.fleet()[node].present()) {
+      enlisted_.erase(node);
+      continue;
+    }
+    // Always a new session, even if one is opening: whoever began that may have taken part of its
+    // inventory.
+    const Slot slot = sessions_.Begin(node);
+    Ask(slot, taking_.emplace_back(Taking{.node = node, .session = sessions_.IdOf(slot)}));
+    ++awaited;
+  }
+  return taking_.empty() ? kNever : std::ranges::min(taking_, {}, &Taking::ask_at).ask_at;
+}
+
+// A large shard's inventories outlast the grace period. Ending it then would call saved objects missing, and
+// let their keys be Put again. A node that is heard but gives no inventory holds it up for one more period at
+// most.
+void Inventories::ProlongRebuild() {
+  const Instant now = leadership_.now();
+  const Timing& timing = leadership_.timing();
+  const bool ending =
+      leadership_.rebuilding() && *leadership_.index().grace_until() - now < timing.node_absent;
+  if (!ending || now - progressed_at_ > timing.grace) return;
+  KVTARN_REACHED("rebuild_prolonged");
+  leadership_.Commit(SetGrace{now + 2 * timing.node_absent});
+}
+
+// Nothing if the inventory can no longer be finished.
+std::optional<Slot> Inventories::SlotOf(const Taking& taking) const {
+  const Node& node = leadership_.fleet()[taking.node];
+  const std::optional<Slot> slot = sessions_.CurrentOf(taking.node);
+  const bool intact = slot && node.present() && sessions_.IdOf(*slot) == taking.session &&
+                      leadership_.index().session(*slot).incarnation == node.incarnation;
+  return intact ? slot : std::nullopt;
+}
+
+void Inventories::Ask(Slot slot, Taking& taking) {
+  auto& request = sessions_.Tell<wire::InventoryRequest>(slot);
+  request.set_incarnation(Raw(leadership_.index().session(slot).incarnation));
+  request.set_page(taking.page);
+  taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
+  ++taking.asks;
+}
+
+}  // namespace kvtarn::meta

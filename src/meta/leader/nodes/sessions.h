@@ -1,0 +1,82 @@
+// The shard's sessions (R11), joined to the fleet's nodes: who holds a replica, whether it can be reached,
+// and how to address it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "meta/leader/leadership.h"
+
+namespace kvtarn::meta {
+
+class Sessions {
+ public:
+  explicit Sessions(Leadership& leadership);
+
+  // The node's session that is opening or open.
+  std::optional<Slot> CurrentOf(NodeId node) const;
+  std::optional<Slot> OpenOf(NodeId node) const;
+
+  bool IsEnded(Slot slot) const { return states_[Raw(slot)] == Session::State::kEnded; }
+  bool IsOpen(Slot slot) const { return states_[Raw(slot)] == Session::State::kOpen; }
+  SessionId IdOf(Slot slot) const { return ids_[Raw(slot)]; }
+  // These two are for a session that has not ended.
+  NodeId NodeIdOf(Slot slot) const { return nodes_[Raw(slot)]; }
+  Node& NodeOf(Slot slot) const { return leadership_.fleet()[NodeIdOf(slot)]; }
+
+  // Whether its replicas are handed out.
+  bool IsVisible(Slot slot) const { return IsOpen(slot) && NodeOf(slot).present(); }
+  bool IsReachable(Slot slot) const { return IsOpen(slot) && NodeOf(slot).reachable(); }
+
+  // Whether the replicas that `counts` accepts could still be read after the loss of any one rack.
+  bool OutliveAnyRack(const Record& record, absl::FunctionRef<bool(const Replica&)> counts) const;
+  // A node holds at most one piece of an object, perhaps in both its tiers. Otherwise its loss could cost
+  // two.
+  bool MayAdd(const Record& record, const Replica& replica) const;
+
+  // Supersedes the node's current session, if it has one, with a new one that is opening.
+  Slot Begin(NodeId node);
+  // The inventory is complete: whatever it did not take over from earlier sessions is lost.
+  void Open(Slot slot);
+  // The node is gone.
+  void Drop(NodeId node);
+
+  // Grows whenever a session that holds replicas ends.
+  uint64_t losses() const { return losses_; }
+
+  // An item for the session's node, with its scope set.
+  template <typename Item>
+  Item& Tell(Slot slot) {
+    Item& item = leadership_.Say<Item>(NodeOf(slot).connection);
+    item.mutable_scope()->set_shard(Raw(leadership_.shard()));
+    item.mutable_scope()->set_epoch(Raw(leadership_.epoch()));
+    item.mutable_scope()->set_session(Raw(IdOf(slot)));
+    return item;
+  }
+  wire::Verdict& TellVerdict(Slot slot, const Key& key, ReplicaId replica, wire::Verdict::Outcome outcome);
+  // For PUBLISHED and RECHECK, either of which may be the first that the node hears of the object's checksum.
+  wire::Verdict& TellVerdict(Slot slot, const Object& object, ReplicaId replica,
+                             wire::Verdict::Outcome outcome);
+
+ private:
+  static constexpr Slot kNoSlot{kMaxSlots};
+
+  void Set(Slot slot, NodeId node, const Session& session);
+  void Join(Slot slot, NodeId node);
+  void SetState(Slot slot, Session::State state);
+  void EndSuperseded(NodeId node);
+  Slot VacantSlot();
+
+  Leadership& leadership_;
+  // By slot. They repeat the index's table, packed so that all the shards' fit in a core's own cache.
+  std::vector<Session::State> states_;
+  std::vector<NodeId> nodes_;
+  std::vector<SessionId> ids_;
+  std::vector<Slot> current_;  // By node.
+  std::vector<Slot> superseded_;
+  std::vector<Slot> ended_;
+  uint64_t last_id_;
+  uint64_t losses_ = 0;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,49 @@
+// Keeping a node and the index agreed on one replica: the leader's verdict when it is asked, and the node's
+// report.
+#include "base/log.h"
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+
+void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
+  const auto tell = [&](wire::Verdict::Outcome outcome) {
+    leader.sessions.TellVerdict(from, key, replica, outcome);
+  };
+  const std::optional<Record> record = leader.removals.Find(key);
+  if (record && record->Find(replica) != nullptr)
+    return void(leader.sessions.TellVerdict(from, record->object, replica, wire::Verdict::PUBLISHED));
+
+  const Ticket* ticket = leader.claims.Live(key);
+  const bool claimed =
+      ticket != nullptr && std::ranges::count(ticket->targets, replica, &Ticket::Target::replica) > 0;
+  if (claimed || KVTARN_MUTANT("tickets_never_die") || leader.copies.HasTicket(key, replica) ||
+      leader.removals.FreeAt(replica) > leader.leadership.now()) {
+    return tell(wire::Verdict::PENDING);
+  }
+  KVTARN_REACHED("ticket_called_dead");
+  tell(wire::Verdict::FREE);
+}
+
+void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
+  const Key key = FromWire(report.key());
+  const ReplicaId id{report.replica()};
+  if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
+  leader.confirmations.NotHeld(key, id);
+
+  const bool damaged = report.state() == wire::ReplicaReport::DAMAGED;
+  const std::string& node = leader.sessions.NodeOf(from).name;
+  if (!damaged && leader.removals.Freed(id, node)) return;
+  std::optional<Record> record = leader.removals.Find(key);
+  const Replica* replica = record ? record->Find(id) : nullptr;
+  if (replica == nullptr && damaged) return GiveVerdict(leader, from, key, id);
+  if (replica == nullptr || replica->slot != from) return;
+
+  KVTARN_REACHED("replica_reported_bad");
+  KVTARN_LOG(kWarn, "a node has lost a replica", {"key", ToString(key)}, {"node", node},
+             {"state", damaged ? "damaged" : "missing"});
+  leader.removals.DropOne(*record, damaged ? Cause::kDamaged : Cause::kLost, id);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,134 @@
+// Deciding whether a replica may go, on its node's proposal.
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+#include "wire/histogram.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// One proposal, with the means to decline it.
+struct Proposal {
+  Leader& leader;
+  Slot from;
+  Key key;
+  ReplicaId replica;
+  Duration idle;  // As the node sees it.
+
+  void Keep(Instant used_at, Instant until) const {
+    const Instant now = leader.leadership.now();
+    wire::Verdict& verdict = leader.sessions.TellVerdict(from, key, replica, wire::Verdict::KEEP);
+    verdict.set_idle_us(ToMicros(std::min<Duration>(now - used_at, idle)));
+    verdict.set_retry_after_us(ToMicros(until - now));
+  }
+  void KeepBriefly() const { Keep(kLongAgo, leader.leadership.now() + leader.leadership.timing().resend); }
+};
+
+// The two clocks may differ a little in rate, and a read reaches the node after its lookup.
+bool UsedSinceNodeSaw(const Record& record, Instant now, Duration node_idle) {
+  const Duration idle = now - record.used_at;
+  return idle + idle / 16 + 2ms < node_idle;
+}
+
+// Once the replica has left the index it gets no new lease, however hot the object is.
+void Unlist(const Proposal& proposal, Record& record, Cause cause) {
+  Leader& leader = proposal.leader;
+  leader.removals.DropOne(record, cause, proposal.replica);
+  const Instant free_at = leader.removals.FreeAt(proposal.replica);
+  if (free_at > leader.leadership.now()) proposal.Keep(kLongAgo, free_at);
+}
+
+// The object must outlive the replica, so the replica first gets a successor.
+void Drain(const Proposal& proposal, Record& record) {
+  Leader& leader = proposal.leader;
+  if (!leader.repairs.CanSpare(record, *record.Find(proposal.replica))) {
+    leader.repairs.MakeWayFor(record, proposal.replica);
+    return proposal.KeepBriefly();
+  }
+  if (leader.confirmations.IsAwaiting(proposal.key)) return proposal.KeepBriefly();
+  KVTARN_REACHED("replica_drained");
+  Unlist(proposal, record, Cause::kDrained);
+}
+
+// Whether the object is as well protected without the replica, as after a drain or a node's return.
+bool IsSurplus(const Leader& leader, const Record& record, const Replica& replica) {
+  const auto other = [&](const Replica& each) { return each.id != replica.id; };
+  if (CountPieces(record, other) < record.object.wanted_replicas) return false;
+  return record.object.wanted_replicas == 1 || leader.sessions.OutliveAnyRack(record, other) ||
+         !leader.sessions.OutliveAnyRack(record, [](const Replica&) { return true; });
+}
+
+bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::Demotion demotion) {
+  if (demotion != wire::Eviction::TO_MATCH) return demotion == wire::Eviction::WANTED;
+  const auto on_ssd = [](const Replica& replica) { return replica.tier == Tier::kSsd; };
+  return std::ranges::any_of(record.replicas, on_ssd) || leader.copies.IsDemoting(record.object.key);
+}
+
+void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& request) {
+  Leader& leader = proposal.leader;
+  Counters& counters = leader.leadership.counters();
+  const Instant now = leader.leadership.now();
+  const Replica proposed = *record.Find(proposal.replica);
+  const auto other = [&](const Replica& replica) { return replica.id != proposal.replica; };
+  const bool has_counterpart = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
+    return other(replica) && replica.slot == proposal.from;
+  });
+  if (request.spare() && has_counterpart && proposed.tier == Tier::kSsd &&
+      !leader.copies.IsSource(proposal.key, proposed.id)) {
+    // Its object has been promoted, and may never be free of leases.
+    KVTARN_REACHED("promoted_replica_left_ssd");
+    return Unlist(proposal, record, Cause::kEvicted);
+  }
+  if (record.leased_until > now && !KVTARN_MUTANT("early_free")) {
+    KVTARN_REACHED("eviction_declined_under_lease");
+    ++counters.evictions_declined_leased;
+    return proposal.Keep(record.used_at, record.leased_until);
+  }
+  if (UsedSinceNodeSaw(record, now, proposal.idle) && !KVTARN_MUTANT("early_free")) {
+    ++counters.evictions_declined_used;
+    return proposal.Keep(record.used_at, now);
+  }
+
+  const bool alone = has_counterpart || IsSurplus(leader, record, proposed);
+  if (!alone && proposed.tier == Tier::kMemory && !IsFragment(record) &&
+      WantsDemotion(leader, record, request.demotion())) {
+    if (!leader.copies.ChangeTier(record.object, proposed)) proposal.KeepBriefly();
+    return;
+  }
+  const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE &&
+                    CountPieces(record, other) >= record.object.data_pieces;
+  const auto goes = [&](const Replica& replica) { return !(alone || lost) || !other(replica); };
+  const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
+    return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);
+  });
+  if ((request.spare() && !has_counterpart) || needed || leader.confirmations.IsAwaiting(proposal.key)) {
+    KVTARN_REACHED("eviction_declined_while_busy");
+    ++counters.evictions_declined_busy;
+    return proposal.KeepBriefly();
+  }
+  if (!alone && !lost && !IsFragment(record)) {
+    ++counters.evictions;
+    Observe(counters.eviction_age, proposal.idle);
+    leader.leadership.namespaces().ActivityOf(proposal.key.name_space).Evicted(proposal.idle);
+  }
+  leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes, proposal.replica);
+}
+
+}  // namespace
+
+void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
+  const Proposal proposal{leader, from, FromWire(request.key()), ReplicaId{request.replica()},
+                          FromMicros(request.idle_us())};
+  std::optional<Record> record = leader.removals.Find(proposal.key);
+  const Replica* listed = record ? record->Find(proposal.replica) : nullptr;
+  if (listed == nullptr || leader.leadership.rebuilding()) {
+    const Instant free_at = leader.removals.FreeAt(proposal.replica);
+    if (free_at > leader.leadership.now()) return proposal.Keep(kLongAgo, free_at);
+    return GiveVerdict(leader, from, proposal.key, proposal.replica);
+  }
+  if (listed->slot != from) return;
+  if (request.leaving()) return Drain(proposal, *record);
+  EvictCold(proposal, *record, request);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,226 @@
+#include "meta/leader/removal/removals.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kDeparturesRemembered = 1024;
+constexpr size_t kMaxStranded = 4096;
+constexpr int kRemindersPerTurn = 64;
+constexpr size_t kMaxFreesDue = 256;  // For one node.
+
+uint64_t& CounterOf(Counters& counters, Cause cause) {
+  switch (cause) {
+    case Cause::kEvicted:
+      return counters.replicas_evicted;
+    case Cause::kRemoved:
+      return counters.replicas_removed;
+    case Cause::kCleared:
+      return counters.replicas_cleared;
+    case Cause::kLost:
+      return counters.replicas_lost;
+    case Cause::kDamaged:
+      return counters.replicas_damaged;
+    case Cause::kDrained:
+      return counters.replicas_drained;
+    case Cause::kSuperseded:
+      return counters.replicas_not_adopted;
+    case Cause::kOverQuota:
+      return counters.replicas_over_quota;
+  }
+  KVTARN_UNREACHABLE();
+}
+
+}  // namespace
+
+std::string_view NameOf(Cause cause) {
+  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared",    "lost",
+                                         "damaged", "drained", "superseded", "evicted"};
+  return kNames[Raw(cause)];
+}
+
+Removals::Removals(Leadership& leadership, Sessions& sessions)
+    : leadership_(leadership), sessions_(sessions) {
+  for (const auto& [replica, tombstone] : leadership.index().tombstones()) {
+    if (tombstone.condemned()) reminders_.emplace(FreeAt(replica), replica);
+  }
+}
+
+std::optional<Record> Removals::Find(const Key& key) {
+  std::optional<Record> record = leadership_.index().Find(key);
+  if (record && !Tidy(*record)) record.reset();
+  return record;
+}
+
+bool Removals::IsTidy(const Record& record) const {
+  const auto lost = [&](const Replica& replica) { return sessions_.IsEnded(replica.slot); };
+  return std::ranges::none_of(record.replicas, lost) && !leadership_.IsCleared(record.object);
+}
+
+bool Removals::Tidy(Record& record) {
+  if (IsTidy(record)) return true;
+  Drop(record, Cause::kLost, [&](const Replica& replica) { return sessions_.IsEnded(replica.slot); });
+  if (leadership_.IsCleared(record.object)) DropAll(record, Cause::kCleared);
+  return !record.replicas.empty();
+}
+
+void Removals::DropOne(Record& record, Cause cause, ReplicaId replica) {
+  Drop(record, cause, [&](const Replica& listed) { return listed.id == replica; });
+}
+
+void Removals::DropAll(Record& record, Cause cause) {
+  Drop(record, cause, [](const Replica&) { return true; });
+}
+
+void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes,
+                    std::optional<ReplicaId> proposed) {
+  Replicas staying;
+  for (const Replica& replica : record.replicas) {
+    if (goes(replica)) {
+      Dispose(record, replica, cause, replica.id == proposed);
+    } else {
+      staying.push_back(replica);
+    }
+  }
+  if (staying.size() == record.replicas.size()) return;
+  const bool was_fragment = IsFragment(record);
+  record.replicas = std::move(staying);
+  const Object& object = record.object;
+  record.replicas.empty() ? leadership_.Commit(EraseRecord{object.key})
+                          : leadership_.Commit(SetRecord{record});
+  // To its readers, an object has gone as soon as too few of its pieces are left.
+  if (was_fragment || CountPieces(record) >= object.data_pieces) return;
+
+  KVTARN_LOG(kDebug, "object dropped", {"key", ToString(object.key)}, {"object", object.id},
+             {"reason", NameOf(cause)});
+  if (departures_.size() == kDeparturesRemembered) departures_.pop_back();
+  departures_.push_front({object.key, cause, leadership_.now()});
+}
+
+void Removals::Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed) {
+  const Key& key = record.object.key;
+  const std::string& node = leadership_.index().session(replica.slot).node;
+  ++CounterOf(leadership_.counters(), cause);
+  KVTARN_LOG(kDebug, "replica dropped", {"key", ToString(key)}, {"object", record.object.id},
+             {"replica", replica.id}, {"node", node}, {"reason", NameOf(cause)});
+
+  const bool leased = record.leased_until > leadership_.now() && !KVTARN_MUTANT("early_free");
+  if (cause == Cause::kLost) {
+    // Its node may yet come back with it, and find the lease still running.
+    if (leased && !KVTARN_MUTANT("deadline_forgotten_with_record")) {
+      KVTARN_REACHED("replica_lost_under_lease");
+      leadership_.Commit(SetTombstone{replica.id, {.key = key, .leased_until = record.leased_until}});
+    }
+  } else if (proposed && !leased) {
+    sessions_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE).set_needs_no_answer(true);
+  } else if (cause == Cause::kEvicted && !leased && CanWaitForHeartbeat(replica.slot)) {
+    KVTARN_REACHED("free_waits_for_heartbeat");
+    EraseFreed();
+    leadership_.Commit(
+        SetTombstone{replica.id, {.key = key, .stays = Tombstone::Until::kFreedOrNodeGone, .node = node}});
+    sessions_.NodeOf(replica.slot).frees_due.emplace_back(leadership_.shard(), replica.id);
+    // One heartbeat brings the node its FREE, and the next one confirms it.
+    lagging_.Set(
+        leadership_.now() + 2 * leadership_.timing().node_heartbeat + leadership_.timing().verdict_wait,
+        replica.id);
+  } else {
+    Condemn(key, replica.id, node, cause, leased ? record.leased_until : kLongAgo);
+  }
+}
+
+bool Removals::CanWaitForHeartbeat(Slot slot) const {
+  return sessions_.IsReachable(slot) && sessions_.NodeOf(slot).unhurried &&
+         sessions_.NodeOf(slot).frees_due.size() < kMaxFreesDue;
+}
+
+void Removals::SendDueFree(NodeId node, ReplicaId replica) {
+  const auto tombstone = leadership_.index().tombstones().find(replica);
+  const std::optional<Slot> slot = sessions_.OpenOf(node);
+  if (!slot || tombstone == leadership_.index().tombstones().end() || !tombstone->second.condemned()) return;
+  if (FreeAt(tombstone->second) > leadership_.now()) return;
+  sessions_.TellVerdict(*slot, tombstone->second.key, replica, wire::Verdict::FREE);
+}
+
+void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
+                       Instant leased_until) {
+  EraseFreed();
+  const bool barred = cause == Cause::kRemoved || cause == Cause::kDamaged;
+  const auto stays = barred ? Tombstone::Until::kFreed : Tombstone::Until::kFreedOrNodeGone;
+  leadership_.Commit(
+      SetTombstone{replica, {.key = key, .leased_until = leased_until, .stays = stays, .node = node}});
+  if (const std::optional<Slot> slot = SlotOf(node); slot && sessions_.IsOpen(*slot)) return Remind(replica);
+  reminders_.emplace(FreeAt(replica), replica);  // An inventory may have opened it by the end of this turn.
+}
+
+bool Removals::Freed(ReplicaId replica, const std::string& node) {
+  const auto tombstone = leadership_.index().tombstones().find(replica);
+  if (tombstone == leadership_.index().tombstones().end() || tombstone->second.node != node) return false;
+  if (FreeAt(tombstone->second) <= leadership_.now()) freed_.insert(replica);
+  return true;
+}
+
+void Removals::EraseFreed() {
+  for (const ReplicaId replica : std::exchange(freed_, {})) leadership_.Commit(EraseTombstone{replica});
+}
+
+Instant Removals::FreeAt(const Tombstone& tombstone) const {
+  return std::max(*leadership_.index().grace_until(), tombstone.leased_until);
+}
+
+Instant Removals::FreeAt(ReplicaId replica) const {
+  const Index& index = leadership_.index();
+  const auto tombstone = index.tombstones().find(replica);
+  return tombstone == index.tombstones().end() ? *index.grace_until() : FreeAt(tombstone->second);
+}
+
+std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
+  const auto found = std::ranges::find(departures_, key, &Departure::key);
+  return found == departures_.end() ? std::nullopt : std::optional(*found);
+}
+
+Instant Removals::Poll() {
+  const Instant now = leadership_.now();
+  for (Timers<ReplicaId>* timers : {&repeats_, &lagging_, &stranded_}) {
+    while (const std::optional<ReplicaId> replica = timers->TakeDue(now)) {
+      if (leadership_.index().tombstones().contains(*replica)) reminders_.emplace(now, *replica);
+    }
+  }
+  for (int i = 0; i < kRemindersPerTurn && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
+    if (!leadership_.Admits(Leadership::Priority::kBackground))
+      return now + leadership_.timing().copy_heartbeat;
+    const ReplicaId replica = reminders_.begin()->second;
+    reminders_.erase(reminders_.begin());
+    Remind(replica);
+  }
+  return reminders_.empty() ? kNever : std::max(reminders_.begin()->first, now + 1ms);
+}
+
+std::optional<Slot> Removals::SlotOf(const std::string& node) const {
+  const std::optional<NodeId> id = leadership_.fleet().Find(node);
+  return id ? sessions_.CurrentOf(*id) : std::nullopt;
+}
+
+void Removals::Remind(ReplicaId replica) {
+  if (freed_.contains(replica)) return EraseFreed();
+  const auto found = leadership_.index().tombstones().find(replica);
+  if (found == leadership_.index().tombstones().end() || !found->second.condemned()) return;
+  if (FreeAt(replica) > leadership_.now()) return void(reminders_.emplace(FreeAt(replica), replica));
+
+  const Tombstone& tombstone = found->second;
+  const std::optional<Slot> slot = SlotOf(tombstone.node);
+  if (!slot) {
+    KVTARN_REACHED("condemned_replica_outlives_its_node");
+    // If the node returns, its inventory will offer the replica, and that must not undo a Remove.
+    const bool stays = tombstone.stays == Tombstone::Until::kFreed && stranded_.size() < kMaxStranded &&
+                       !KVTARN_MUTANT("removal_forgotten_with_node");
+    if (stays) return stranded_.Set(leadership_.now() + leadership_.timing().grace, replica);
+    return leadership_.Commit(EraseTombstone{replica});
+  }
+  if (sessions_.IsReachable(*slot)) sessions_.TellVerdict(*slot, tombstone.key, replica, wire::Verdict::FREE);
+  repeats_.Set(leadership_.now() + leadership_.timing().verdict_wait, replica);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,83 @@
+// The one way in which a replica leaves the index, and the one place that lets a node free it (R7, R8).
+//
+// A replica that leaves becomes a tombstone, which keeps its lease's deadline. If it is to be freed the
+// tombstone is condemned: once the lease is over its node is told, by this leader or the next, until it
+// confirms.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+
+#include "meta/leader/nodes/sessions.h"
+#include "meta/leader/timers.h"
+
+namespace kvtarn::meta {
+
+enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained, kSuperseded, kOverQuota };
+
+std::string_view NameOf(Cause cause);
+
+class Removals {
+ public:
+  Removals(Leadership& leadership, Sessions& sessions);
+
+  // The key's record, once what is dead in it has been dropped: replicas of ended sessions, or all of an
+  // object whose namespace has been cleared. Every decision starts here.
+  std::optional<Record> Find(const Key& key);
+  // The same for a record in hand. Returns whether any of it is left.
+  bool Tidy(Record& record);
+  bool IsTidy(const Record& record) const;
+
+  // Takes the replicas that `goes` accepts out of the index, and out of `record`. The node of `proposed`
+  // has just asked to free it, and will ask until it is answered, so that one needs no tombstone unless it is
+  // leased.
+  void Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes,
+            std::optional<ReplicaId> proposed = std::nullopt);
+  void DropOne(Record& record, Cause cause, ReplicaId replica);
+  void DropAll(Record& record, Cause cause);
+
+  // Has a replica that is not in the index freed, as soon as that is safe.
+  void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
+               Instant leased_until = kLongAgo);
+  // For an entry of the node's `frees_due`, when its heartbeat has come.
+  void SendDueFree(NodeId node, ReplicaId replica);
+  // Its node says that it does not have the replica. Returns whether it was condemned, and so is not listed.
+  bool Freed(ReplicaId replica, const std::string& node);
+
+  // From when a replica that is not in the index is clear of every lease.
+  Instant FreeAt(ReplicaId replica) const;
+
+  struct Departure {
+    Key key;
+    Cause cause;
+    Instant at;
+  };
+  // How the key's object went, if that was recent.
+  std::optional<Departure> Recall(const Key& key) const;
+
+  Instant Poll();
+
+ private:
+  void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
+  Instant FreeAt(const Tombstone& tombstone) const;
+  bool CanWaitForHeartbeat(Slot slot) const;
+  std::optional<Slot> SlotOf(const std::string& node) const;
+  // Says FREE if it can, and sets the next reminder.
+  void Remind(ReplicaId replica);
+  void EraseFreed();
+
+  Leadership& leadership_;
+  Sessions& sessions_;
+  absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
+  // These become reminders at the first Poll after their time, which the fleet's ticks bring soon enough.
+  Timers<ReplicaId> repeats_;
+  Timers<ReplicaId> lagging_;   // Their first FREE waits for a heartbeat.
+  Timers<ReplicaId> stranded_;  // Their nodes have been given up.
+  // Tombstones whose nodes have confirmed. Erasing one is not worth a round, so it waits to share another's.
+  absl::btree_set<ReplicaId> freed_;
+  std::deque<Departure> departures_;
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,42 @@
+// Removing a key for a client. It takes two requests, so that no repeat can touch a later Put: the first
+// fixes a cutoff, and the second removes what was claimed before that.
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+
+void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
+  Leadership& leadership = leader.leadership;
+  const Caller caller{from, request.tag()};
+  if (leadership.rebuilding()) {
+    // The nodes that are still to report would all count as absent, and bring the key back.
+    KVTARN_REACHED("remove_deferred_while_rebuilding");
+    return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
+  }
+  const Birth cutoff = FromWire(request.cutoff());
+  // One from the future would have the nodes withdraw Puts that are yet to come.
+  if (const Birth now = leader.claims.NextBirth(); !request.has_cutoff() || cutoff > now) {
+    leadership.Commit(SetCutoff{now});
+    return ToWire(now, leadership.Answer<wire::Cutoff>(caller).mutable_birth());
+  }
+
+  const Key key = FromWire(request.key());
+  if (std::optional<Record> record = leader.removals.Find(key)) {
+    // An epoch beyond this one is from before a recovery that set the epochs back.
+    const Object& object = record->object;
+    if (object.birth() < cutoff || object.epoch > leadership.epoch() || KVTARN_MUTANT("remove_acts_twice")) {
+      leader.copies.CondemnDemotions(key);
+      leader.removals.DropAll(*record, Cause::kRemoved);
+    } else {
+      KVTARN_REACHED("remove_spared_a_later_put");
+    }
+  }
+  if (const Ticket* ticket = leader.claims.Live(key); ticket != nullptr && ticket->object.birth() < cutoff) {
+    KVTARN_REACHED("remove_ends_claim");
+    leader.claims.EndUnpublished(key);
+  }
+  leader.withdrawals.Await(key, cutoff, caller);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,53 @@
+#include "meta/leader/removal/sweeper.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr uint32_t kRowsPerStep = 1'024;
+constexpr uint32_t kChangesPerStep = 64;
+constexpr uint32_t kFilingsPerStep = 512;
+
+}  // namespace
+
+bool Sweeper::HasWork() {
+  const uint64_t generations = leadership_.namespaces().clears_version();
+  const bool cleared = std::exchange(generations_seen_, generations) != generations && ClearedRecords() > 0;
+  const bool lost = std::exchange(losses_seen_, sessions_.losses()) != sessions_.losses();
+  const Quotas& quotas = leadership_.quotas();
+  const bool unfiled = std::exchange(unfiled_seen_, quotas.unfiled_version()) != quotas.unfiled_version() &&
+                       quotas.HasUnfiled();
+  pass_wanted_ |= cleared || lost || unfiled;
+  return pass_wanted_ || cursor_ > 0;
+}
+
+void Sweeper::Step() {
+  const RecordTable& records = leadership_.index().records();
+  if (cursor_ == 0) pass_wanted_ = false;
+  uint32_t changes = 0, filings = 0;
+  for (uint32_t rows = 0; rows < kRowsPerStep && changes < kChangesPerStep && filings < kFilingsPerStep;
+       ++rows, ++cursor_) {
+    if (cursor_ >= records.end()) {
+      cursor_ = 0;
+      return;
+    }
+    if (!records.Holds(cursor_)) continue;
+    Record record = records.At(cursor_);
+    filings += leadership_.FileUnderQuota(cursor_, record);
+    if (removals_.IsTidy(record)) continue;
+    KVTARN_REACHED("record_swept");
+    removals_.Tidy(record);
+    ++changes;
+  }
+}
+
+uint64_t Sweeper::ClearedRecords() const {
+  uint64_t records = 0;
+  leadership_.index().records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
+    if (leadership_.namespaces().IsCleared(name.name_space, name.generation)) records += holdings.objects;
+  });
+  return records;
+}
+
+}  // namespace kvtarn::meta

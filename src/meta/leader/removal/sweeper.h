@@ -1,0 +1,33 @@
+// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. Nothing depends
+// on its speed, since Removals::Find drops the same when it comes across it.
+//
+// The same walk enters objects in the eviction order of their quota, when the quota or the leader is new.
+#pragma once
+
+#include "meta/leader/removal/removals.h"
+
+namespace kvtarn::meta {
+
+class Sweeper {
+ public:
+  Sweeper(Leadership& leadership, Sessions& sessions, Removals& removals)
+      : leadership_(leadership), sessions_(sessions), removals_(removals) {}
+
+  bool HasWork();
+  void Step();
+
+  // Records of cleared namespaces that are still in the index.
+  uint64_t ClearedRecords() const;
+
+ private:
+  Leadership& leadership_;
+  Sessions& sessions_;
+  Removals& removals_;
+  uint64_t losses_seen_ = 0;
+  std::optional<uint64_t> generations_seen_;
+  std::optional<uint64_t> unfiled_seen_;
+  RecordTable::Position cursor_ = 0;
+  bool pass_wanted_ = false;  // A whole one, after any that is under way.
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,103 @@
+#include "meta/leader/removal/withdrawals.h"
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "wire/convert.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr size_t kMaxAwaited = 256;
+// A client that still waits has repeated itself twice by then.
+constexpr int kResendsOfPatience = 12;
+
+}  // namespace
+
+void Withdrawals::Await(const Key& key, Birth cutoff, const Caller& remover) {
+  if (awaited_.size() >= kMaxAwaited && !awaited_.contains({key, cutoff}))
+    return Defer(leadership_.shared_state().outbox, remover.peer, remover.tag, wire::Deferral::OVERLOADED);
+  Awaited& awaited = awaited_[{key, cutoff}];
+  awaited.remover = remover;
+  awaited.give_up_at = leadership_.now() + kResendsOfPatience * leadership_.timing().resend;
+  next_give_up_ = std::min(next_give_up_, awaited.give_up_at);
+}
+
+void Withdrawals::Withdrawn(Slot from, const wire::Withdrawal& answer) {
+  if (!batch_ || batch_->id != answer.id() || !sessions_.IsOpen(from)) return;
+  batch_->answered.resize(leadership_.fleet().size());
+  batch_->answered[Raw(sessions_.NodeIdOf(from))] = true;
+}
+
+bool Withdrawals::Covers(const Object& object) const {
+  const auto later = awaited_.upper_bound({object.key, object.birth()});
+  return later != awaited_.end() && later->first.first == object.key;
+}
+
+size_t Withdrawals::Ask(NodeId node) {
+  KVTARN_CHECK(!awaited_.empty());
+  if (!batch_) BeginBatch();
+  if (++batch_->visited >= leadership_.fleet().size()) {
+    batch_->visited = 0;
+    batch_->ask_at = leadership_.now() + leadership_.timing().resend;
+  }
+  const std::optional<Slot> slot = sessions_.OpenOf(node);
+  if (!slot || !Owes(node)) return 0;
+  auto& withdrawal = sessions_.Tell<wire::Withdrawal>(*slot);
+  withdrawal.set_id(batch_->id);
+  for (const auto& [key, cutoff] : batch_->names) {
+    wire::Withdrawal::Removed& removed = *withdrawal.add_removed();
+    ToWire(key, removed.mutable_key());
+    ToWire(cutoff, removed.mutable_cutoff());
+  }
+  return batch_->names.size();
+}
+
+void Withdrawals::BeginBatch() {
+  batch_ = Batch{.id = leadership_.shared_state().random.Next()};
+  for (auto& [name, awaited] : awaited_) {
+    awaited.in_batch = true;
+    batch_->names.push_back(name);
+  }
+  if (batch_->names.size() > 1) KVTARN_REACHED("removes_shared_a_batch");
+}
+
+Instant Withdrawals::Poll() {
+  if (batch_ && IsComplete()) {
+    absl::erase_if(awaited_, [&](const auto& entry) {
+      const bool done = entry.second.in_batch || KVTARN_MUTANT("remove_confirmed_by_earlier_batch");
+      if (done) leadership_.Answer<wire::Done>(entry.second.remover);
+      return done;
+    });
+    batch_.reset();
+  }
+  if (leadership_.now() >= next_give_up_) GiveUpAbandoned();
+  return next_give_up_;
+}
+
+void Withdrawals::GiveUpAbandoned() {
+  absl::erase_if(awaited_, [&](const auto& entry) { return entry.second.give_up_at <= leadership_.now(); });
+  next_give_up_ = kNever;
+  bool batch_wanted = false;
+  for (const auto& [name, awaited] : awaited_) {
+    next_give_up_ = std::min(next_give_up_, awaited.give_up_at);
+    batch_wanted |= awaited.in_batch;
+  }
+  if (!batch_wanted) batch_.reset();
+}
+
+// A node that is present but not yet attached owes its answer too.
+bool Withdrawals::Owes(NodeId node) const {
+  const bool answered = Raw(node) < batch_->answered.size() && batch_->answered[Raw(node)];
+  return !answered && leadership_.fleet()[node].present();
+}
+
+bool Withdrawals::IsComplete() {
+  if (KVTARN_MUTANT("remove_confirmed_early")) return true;
+  const Fleet& fleet = leadership_.fleet();
+  for (uint32_t i = 0; i < fleet.size(); ++i, batch_->laggard = (batch_->laggard + 1) % fleet.size()) {
+    if (Owes(NodeId{batch_->laggard})) return false;
+  }
+  return fleet.KnowsWhoIsAbsent();
+}
+
+}  // namespace kvtarn::meta

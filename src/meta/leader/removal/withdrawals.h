@@ -1,0 +1,69 @@
+// Making a Remove final. The index cannot tell who holds a copy of a key: a FREE may have been lost, and a
+// copy may be durable before it is published. An inventory would bring any of them back. So every node that
+// is present is asked to withdraw the key, and the Remove is confirmed when they all have.
+//
+// That is a message to each node and an answer from each, so Removes share them. All those that are waiting
+// make one batch, and those that come while it is out wait for the next. However many clients remove keys,
+// a shard has one batch out at a time, and sends it as background work, a few nodes at each step.
+//
+// None of this is logged. The client repeats its Remove to the next leader, which starts again.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "meta/leader/nodes/sessions.h"
+
+namespace kvtarn::meta {
+
+class Withdrawals {
+ public:
+  Withdrawals(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
+
+  // The index must hold no object of the key from before `cutoff`. `remover` gets Done, if it goes on
+  // asking.
+  void Await(const Key& key, Birth cutoff, const Caller& remover);
+  void Withdrawn(Slot from, const wire::Withdrawal& answer);
+
+  // Whether the object is being withdrawn, and so must not be adopted from a node that has yet to hear.
+  bool Covers(const Object& object) const;
+
+  // From when there are nodes to ask.
+  Instant due() const { return awaited_.empty() ? kNever : batch_ ? batch_->ask_at : kLongAgo; }
+  // Once that is due, call this for each node of the fleet in turn, starting anywhere. It sends the node the
+  // batch if it owes an answer, and returns how many keys that was.
+  size_t Ask(NodeId node);
+
+  // Confirms a batch that every node has answered, and gives up the Removes whose clients have.
+  Instant Poll();
+
+ private:
+  using Name = std::pair<Key, Birth>;
+  struct Awaited {
+    Caller remover;
+    Instant give_up_at;
+    bool in_batch = false;
+  };
+  struct Batch {
+    uint64_t id;
+    std::vector<Name> names;
+    std::vector<bool> answered;  // By node.
+    uint32_t laggard = 0;        // Where the search for a node that owes its answer goes on.
+    uint32_t visited = 0;        // Nodes, since it last rested.
+    Instant ask_at = kLongAgo;
+  };
+
+  void BeginBatch();
+  bool Owes(NodeId node) const;
+  bool IsComplete();
+  void GiveUpAbandoned();
+
+  Leadership& leadership_;
+  Sessions& sessions_;
+  absl::btree_map<Name, Awaited> awaited_;
+  std::optional<Batch> batch_;     // While there is one, some Remove is in it.
+  Instant next_give_up_ = kNever;  // No later than any of theirs.
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,55 @@
+// What all the leaders on one server share.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "base/random.h"
+#include "base/timing.h"
+#include "meta/index/apply_queue.h"
+#include "meta/index/page_pool.h"
+#include "meta/leader/counters.h"
+#include "meta/leader/nodes/fleet.h"
+#include "meta/leader/nodes/reachability.h"
+#include "meta/leader/nodes/stragglers.h"
+#include "meta/leader/writes/placement.h"
+#include "meta/replicated.h"
+#include "meta/tenants/namespaces.h"
+#include "wire/actor.h"
+
+namespace kvtarn::meta {
+
+struct SharedState {
+  // Frames have lately come faster than they were served, as when this server has inherited another's shards.
+  // It then promotes nothing, which costs only reads from SSD, and copies shards to other servers slowly.
+  bool overwhelmed() const { return now < overwhelmed_until; }
+
+  const uint32_t shard_count;
+  const uint32_t default_replicas;
+  const Timing timing;
+  Random& random;
+  ShardLog& log;
+  Outbox& outbox;
+
+  PagePool pages{};
+  ApplyQueue unapplied{};
+  Fleet fleet{timing};
+  Stragglers stragglers{fleet};
+  Reachability reachability{fleet, timing};
+  Placement placement{fleet, random};
+  Quotas quotas{shard_count, timing};
+  Namespaces namespaces{log, quotas};
+  Counters counters{};
+  absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
+  bool fan_out = true;
+  // For FanOut: until when the nodes of the groups that were read last would be busy sending them.
+  std::array<std::pair<GroupId, Instant>, 4096> group_demands{};
+  uint32_t shards_led = 0;
+  // When a Put for so many whole copies last found too few nodes or racks.
+  absl::btree_map<uint32_t, Instant> unplaced{};
+  uint32_t repairs = 0;  // In progress.
+  Instant overwhelmed_until{};
+  Instant now{};  // Of the event being handled.
+};
+
+}  // namespace kvtarn::meta

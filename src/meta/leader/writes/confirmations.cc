@@ -1,0 +1,105 @@
+#include "meta/leader/writes/confirmations.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+
+void Confirmations::Await(const Object& object, const Replicas& replicas, std::optional<Caller> writer) {
+  const Key& key = object.key;
+  if (const auto earlier = awaited_.find(key); earlier != awaited_.end()) {
+    Awaited& awaited = earlier->second;
+    if (awaited.object.id != object.id) {
+      GiveUp(key);
+    } else if (writer && awaited.writer) {
+      KVTARN_REACHED("publish_repeated_while_confirming");
+      awaited.writer = std::move(writer);
+      return;
+    }
+  }
+  const auto [found, added] = awaited_.try_emplace(key);
+  Awaited& awaited = found->second;
+  awaited.object = object;
+  awaited.give_up_at = leadership_.now() + leadership_.timing().claim_term;
+  if (writer) awaited.writer = std::move(writer);
+  for (const Replica& replica : replicas) {
+    if (std::ranges::find(awaited.replicas, replica.id, &Unconfirmed::replica) != awaited.replicas.end())
+      continue;
+    awaited.replicas.push_back({replica.id, replica.slot, sessions_.IdOf(replica.slot)});
+  }
+  Tell(key, awaited);
+}
+
+void Confirmations::Held(const Key& key, ReplicaId replica) {
+  const auto found = awaited_.find(key);
+  if (found == awaited_.end()) return;
+  auto& replicas = found->second.replicas;
+  const auto confirmed = std::ranges::find(replicas, replica, &Unconfirmed::replica);
+  if (confirmed != replicas.end()) replicas.erase(confirmed);
+  const bool lacks_only_parity =
+      replicas.size() == 1 && found->second.object.IsParity(replicas.front().replica);
+  if (!replicas.empty() && !KVTARN_MUTANT("stored_after_one_node") &&
+      !(lacks_only_parity && KVTARN_MUTANT("stored_with_a_piece_missing")))
+    return;
+
+  // This answer needs no round of its own: a node hears of a publish only after one, so the entry is on every
+  // in-sync copy, and that stays true whoever leads.
+  if (const std::optional<Caller>& writer = found->second.writer) {
+    KVTARN_LOG(kDebug, "object stored", {"key", ToString(key)}, {"object", found->second.object.id},
+               {"pieces", found->second.object.data_pieces}, {"nodes", NodesOf(key)});
+    wire::PublishAnswer& answer = *leadership_.shared_state().outbox.To(writer->peer).add_publish_answers();
+    answer.set_tag(writer->tag);
+    answer.set_outcome(wire::PublishAnswer::STORED);
+  }
+  awaited_.erase(found);
+}
+
+void Confirmations::NotHeld(const Key& key, ReplicaId replica) {
+  const auto found = awaited_.find(key);
+  if (found == awaited_.end()) return;
+  const auto& replicas = found->second.replicas;
+  if (std::ranges::find(replicas, replica, &Unconfirmed::replica) != replicas.end()) GiveUp(key);
+}
+
+Instant Confirmations::Poll() {
+  while (const std::optional<Key> key = repeats_.TakeDue(leadership_.now())) {
+    const auto found = awaited_.find(*key);
+    if (found == awaited_.end() || found->second.repeat_at > leadership_.now()) continue;
+    if (leadership_.now() < found->second.give_up_at) {
+      Tell(*key, found->second);
+    } else {
+      GiveUp(*key);
+    }
+  }
+  return repeats_.next();
+}
+
+void Confirmations::Tell(const Key& key, Awaited& awaited) {
+  for (const auto& [replica, slot, session] : awaited.replicas) {
+    if (!sessions_.IsOpen(slot) || sessions_.IdOf(slot) != session) return GiveUp(key);
+    sessions_.TellVerdict(slot, awaited.object, replica, wire::Verdict::PUBLISHED);
+  }
+  awaited.repeat_at =
+      std::min(leadership_.now() + leadership_.timing().ResendAfter(++awaited.tells), awaited.give_up_at);
+  repeats_.Set(awaited.repeat_at, key);
+}
+
+void Confirmations::GiveUp(const Key& key) {
+  const auto awaited = awaited_.extract(key);
+  if (!awaited.mapped().writer) return;
+  KVTARN_REACHED("publish_unconfirmed");
+  ++leadership_.counters().publishes_unconfirmed;
+  leadership_.Answer<wire::PublishAnswer>(*awaited.mapped().writer)
+      .set_outcome(wire::PublishAnswer::UNCONFIRMED);
+}
+
+std::string Confirmations::NodesOf(const Key& key) const {
+  std::string names;
+  if (const std::optional<Record> record = leadership_.index().Find(key)) {
+    for (const Replica& replica : record->replicas)
+      absl::StrAppend(&names, names.empty() ? "" : ",", leadership_.index().session(replica.slot).node);
+  }
+  return names;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,52 @@
+// Tells nodes that their replicas are published, until they confirm it. Only then is a Put stored (R1): a
+// node that has not heard would leave the replica out of its next inventory.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "meta/leader/nodes/sessions.h"
+#include "meta/leader/timers.h"
+
+namespace kvtarn::meta {
+
+class Confirmations {
+ public:
+  Confirmations(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
+
+  // The replicas are in the object's record, and their sessions are open. `writer` gets a PublishAnswer.
+  void Await(const Object& object, const Replicas& replicas, std::optional<Caller> writer);
+
+  void Held(const Key& key, ReplicaId replica);
+  void NotHeld(const Key& key, ReplicaId replica);
+
+  bool IsAwaiting(const Key& key) const { return awaited_.contains(key); }
+
+  Instant Poll();
+
+ private:
+  struct Unconfirmed {
+    ReplicaId replica;
+    Slot slot;
+    SessionId session;
+  };
+
+  struct Awaited {
+    Object object;
+    absl::InlinedVector<Unconfirmed, kMaxDataPieces + 1> replicas;
+    std::optional<Caller> writer;
+    int tells = 0;
+    Instant repeat_at;
+    Instant give_up_at;
+  };
+
+  void Tell(const Key& key, Awaited& awaited);
+  void GiveUp(const Key& key);
+  std::string NodesOf(const Key& key) const;  // For the log.
+
+  Leadership& leadership_;
+  Sessions& sessions_;
+  absl::flat_hash_map<Key, Awaited> awaited_;
+  Timers<Key> repeats_;
+};
+
+}  // namespace kvtarn::meta

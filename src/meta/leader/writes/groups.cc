@@ -1,0 +1,34 @@
+#include "meta/leader/writes/groups.h"
+
+#include "base/probe.h"
+#include "wire/convert.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr uint8_t kMostFollowers = 3;
+
+}  // namespace
+
+void Groups::Answer(const Address& from, const wire::GroupRequest& request) {
+  wire::GroupAnswer& answer = *leadership_.shared_state().outbox.To(from).add_group_answers();
+  answer.set_tag(request.tag());
+  answer.set_group(request.proposal());
+
+  const Key key = FromWire(request.key());
+  const std::optional<Record> record = leadership_.index().Find(key);
+  const Ticket* ticket = claims_.Live(key);
+  if (!record && ticket == nullptr) return;
+
+  const Branches seen{static_cast<uint16_t>(key.low >> 16), static_cast<uint8_t>(request.proposal() >> 8), 1};
+  Branches& branches = branches_[key.low % branches_.size()];
+  if (branches.key != seen.key || branches.count == 0) {
+    branches = seen;
+  } else if (std::exchange(branches.last_proposal, seen.last_proposal) != seen.last_proposal) {
+    branches.count += branches.count <= kMostFollowers;
+  }
+  if (branches.count > kMostFollowers) return KVTARN_REACHED("shared_chunk_not_followed");
+  answer.set_group(Raw(record ? record->object.group : ticket->object.group));
+}
+
+}  // namespace kvtarn::meta

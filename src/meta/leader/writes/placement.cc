@@ -1,0 +1,233 @@
+#include "meta/leader/writes/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// With so many points on the ring for each node, nodes are candidates equally often to within about 6%.
+constexpr size_t kPointsPerNode = 8;
+constexpr size_t kCandidates = 32;
+constexpr size_t kMostCandidates = 256;  // When those will not do.
+
+constexpr double kMaxCorrection = 2;
+// A node that evicts at less than this share of the usual age is passed over while there are others.
+constexpr double kOverfull = 2.0 / 3;
+// So that a node which is one large object behind does not get the next thousand small ones.
+constexpr uint32_t kLeastTurnBytes = 1 << 20;
+constexpr double kNeverEvicts = std::numeric_limits<double>::infinity();
+constexpr size_t kWidest = 8;
+
+// These two are the same on every server.
+uint64_t HashOf(const std::string& text) { return PayloadSum({std::as_bytes(std::span(text))}).low | 1; }
+
+uint64_t Mix(uint64_t one, uint64_t other) {
+  const auto fold = [](__uint128_t product) { return static_cast<uint64_t>(product ^ product >> 64); };
+  constexpr __uint128_t kGolden = 0x9e3779b97f4a7c15;
+  return fold(kGolden * (one ^ fold(kGolden * (other + 1))));
+}
+
+}  // namespace
+
+// More nodes give a restore more links to draw on, and a prompt more ways to be lost. So the better an object
+// is protected, the wider its group may be. A pool that is no larger than a group is not divided.
+size_t Placement::WidthFor(size_t replicas, size_t nodes) {
+  return nodes <= kWidest ? kWidest : std::max(replicas, std::min(replicas + 4, kWidest));
+}
+
+void Placement::Hear(NodeId id) {
+  if (Raw(id) >= members_.size()) members_.resize(Raw(id) + 1);
+  Member& member = members_[Raw(id)];
+  const Node& node = fleet_[id];
+  if (member.name == 0) {
+    member.name = HashOf(node.name);
+    for (size_t point = 0; point < kPointsPerNode; ++point) ring_.emplace(Mix(member.name, ~point - 1), id);
+  }
+  has_racks_ |= !node.rack.empty();
+  member.rack = node.rack.empty() ? ~member.name : HashOf(node.rack);
+  member.capacity = std::max(node.capacity_bytes(), 1.0);
+  const uint64_t age_us = node.stats.eviction_age_us();
+  member.age = age_us == 0 ? kNeverEvicts : static_cast<double>(age_us) / 1e6;
+}
+
+void Placement::Forget(NodeId id) {
+  if (Raw(id) >= members_.size()) return;
+  const uint64_t name = std::exchange(members_[Raw(id)].name, 0);
+  for (size_t point = 0; point < kPointsPerNode; ++point) ring_.erase({Mix(name, ~point - 1), id});
+}
+
+std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_bytes, uint32_t copies,
+                                                  Filter suits) {
+  const size_t most =
+      copies > 0 ? copies : std::clamp(size_bytes / least_piece_bytes_, 1u, kMaxDataPieces) + 1;
+  // The number of pieces is not known yet, and an object that fits only in pieces would empty its nodes.
+  const auto fits = [&](NodeId id) { return fleet_[id].stats.memory_bytes() >= size_bytes && suits(id); };
+  Layout layout;
+  const bool placed = Widen(group, fits, [&](const Ranking& ranking, Filter accepts) {
+    const NodeList members = Gather(ranking, WidthFor(most, ranking.nodes.size()), most, accepts);
+    const size_t racks = CountRacks(members);
+    if (members.size() < copies || racks < std::min<size_t>(most, 2)) return false;
+
+    size_t replicas = most;
+    if (copies == 0) {
+      size_t nodes = 0;
+      for (auto id = ranking.nodes.begin(); id != ranking.nodes.end() && nodes <= most; ++id)
+        nodes += fleet_[*id].takes_replicas();
+      layout.data_pieces = DataPiecesFor(static_cast<uint32_t>(most - 1), nodes, racks);
+      replicas = layout.data_pieces + 1;
+    }
+    layout.nodes = TakeTurns(ranking, members, replicas, PieceBytes(size_bytes, layout.data_pieces));
+    return true;
+  });
+  if (!placed) return std::nullopt;
+  // Parity is seldom read, so no node should get more than its share of it.
+  std::swap(layout.nodes.back(), layout.nodes[random_.Below(layout.nodes.size())]);
+  return layout;
+}
+
+std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
+                                        Filter suits) {
+  const auto fits = [&](NodeId id) {
+    return std::ranges::find(holders, id) == holders.end() &&
+           fleet_[id].stats.memory_bytes() >= object.piece_bytes() && suits(id);
+  };
+  const auto fits_apart = [&](NodeId id) { return IsApart(id, holders) && fits(id); };
+  std::optional<NodeId> chosen;
+  const auto attempt = [&](const Ranking& ranking, Filter accepts) {
+    const size_t width = WidthFor(object.wanted_replicas, ranking.nodes.size());
+    NodeList members = Gather(ranking, width - std::min(width - 1, holders.size()), 0, accepts);
+    if (members.empty()) return false;
+    // On a full node a copy saves one object at the cost of another, so a node with room comes first.
+    const auto full = [&](NodeId id) { return members_[Raw(id)].age != kNeverEvicts; };
+    if (!std::ranges::all_of(members, full))
+      members.erase(std::remove_if(members.begin(), members.end(), full), members.end());
+    chosen = TakeTurns(ranking, members, 1, object.piece_bytes()).front();
+    return true;
+  };
+  if (!Widen(group, fits_apart, attempt) && has_racks_) Widen(group, fits, attempt);
+  return chosen;
+}
+
+bool Placement::Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
+  Ranking& ranking = recent_[Mix(Raw(group), 0) % recent_.size()];
+  if (ranking.group != group || ranking.fleet_version != fleet_.version()) Rank(group, kCandidates, ranking);
+
+  const auto usable = [&](NodeId id) { return fleet_[id].takes_replicas() && suits(id); };
+  const auto comfortable = [&](NodeId id) {
+    return members_[Raw(id)].age >= kOverfull * ranking.median_age && !fleet_[id].slow && usable(id);
+  };
+  if (attempt(ranking, comfortable) || attempt(ranking, usable)) return true;
+  if (ring_.size() <= kCandidates * kPointsPerNode) return false;
+  Ranking wider;
+  Rank(group, kMostCandidates, wider);
+  return attempt(wider, usable);
+}
+
+void Placement::Rank(GroupId group, size_t candidates, Ranking& ranking) const {
+  absl::InlinedVector<std::pair<double, NodeId>, kCandidates> scored;
+  absl::InlinedVector<double, kCandidates> ages;
+  double age_sum = 0;
+  double full_nodes = 0;
+  ranking.nodes.clear();
+  ranking.capacity = 0;
+  candidates = std::min(candidates, ring_.size() / kPointsPerNode);
+  for (auto point = ring_.lower_bound({Mix(0, Raw(group)), NodeId{}}); scored.size() < candidates; ++point) {
+    if (point == ring_.end()) point = ring_.begin();
+    const NodeId id = point->second;
+    if (std::ranges::find(ranking.nodes, id) != ranking.nodes.end()) continue;
+    ranking.nodes.push_back(id);
+    const Member& member = members_[Raw(id)];
+    const double draw = static_cast<double>((Mix(member.name, Raw(group)) >> 11) + 1) * 0x1.0p-53;
+    scored.emplace_back(-std::log(draw) / member.capacity, id);
+    ranking.capacity += member.capacity;
+    // A node that is given nothing has an age that says nothing.
+    if (!fleet_[id].takes_replicas() || fleet_[id].slow) continue;
+    ages.push_back(member.age);
+    if (member.age != kNeverEvicts) age_sum += member.age, ++full_nodes;
+  }
+
+  std::ranges::sort(scored);
+  std::ranges::transform(scored, ranking.nodes.begin(), &std::pair<double, NodeId>::second);
+  if (ages.empty()) ages.push_back(0);
+  const auto median = ages.begin() + (std::ssize(ages) - 1) / 2;
+  std::ranges::nth_element(ages, median);
+  ranking.median_age = *median;
+  ranking.mean_age = full_nodes > 0 ? age_sum / full_nodes : 0;
+  ranking.group = group;
+  ranking.fleet_version = fleet_.version();
+}
+
+// The first `width` candidates that are accepted, and as many later ones as it takes to span `racks`.
+NodeList Placement::Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const {
+  NodeList members;
+  size_t spanned = 0;
+  for (const NodeId id : ranking.nodes) {
+    if (members.size() >= width && spanned >= racks) break;
+    const bool apart = IsApart(id, members);
+    if ((members.size() >= width && !apart) || !accepts(id)) continue;
+    members.push_back(id);
+    spanned += apart;
+  }
+  return members;
+}
+
+size_t Placement::CountRacks(std::span<const NodeId> nodes) const {
+  size_t racks = 0;
+  for (size_t i = 0; i < nodes.size(); ++i) racks += IsApart(nodes[i], nodes.first(i));
+  return racks;
+}
+
+bool Placement::IsApart(NodeId node, std::span<const NodeId> others) const {
+  return std::ranges::none_of(others, [&](NodeId other) { return ShareRack(node, other); });
+}
+
+// The `count` nodes of the group whose turns come first, in different racks as far as there are any.
+NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, size_t count,
+                              uint32_t size_bytes) {
+  struct Turn {
+    NodeId node;
+    double length;
+  };
+  absl::InlinedVector<Turn, 12> turns;
+  double latest = 0;
+  double longest = 0;
+  for (const NodeId id : group) {
+    const Member& member = members_[Raw(id)];
+    const double correction =
+        member.age == kNeverEvicts || ranking.mean_age == 0
+            ? kMaxCorrection
+            : std::clamp(member.age / ranking.mean_age, 1 / kMaxCorrection, kMaxCorrection);
+    // A larger node is in more groups, until it is in all of them. Only from there on does it need more
+    // turns.
+    const double weight =
+        std::max(member.capacity, ranking.nodes.size() > kWidest ? ranking.capacity / kWidest : 0);
+    turns.push_back({id, std::max(size_bytes, kLeastTurnBytes) / (weight * correction)});
+    latest = std::max(latest, member.due);
+    longest = std::max(longest, turns.back().length);
+  }
+  // A node that has been idle is owed two or three turns at most, or it would get the whole of the next
+  // prompt.
+  for (const NodeId id : group) {
+    double& due = members_[Raw(id)].due;
+    if (due < latest - 3 * longest) due = latest - (2 + random_.Fraction()) * longest;
+  }
+
+  NodeList chosen;
+  while (chosen.size() < count) {
+    const auto next = std::ranges::min_element(turns, {}, [&](const Turn& turn) {
+      return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"),
+                       members_[Raw(turn.node)].due);
+    });
+    chosen.push_back(next->node);
+    // A little unevenness keeps the order changing, so that no two nodes always hold the same objects.
+    members_[Raw(next->node)].due += next->length * (0.9 + 0.2 * random_.Fraction());
+    turns.erase(next);
+  }
+  return chosen;
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,108 @@
+// Choosing nodes for new replicas, and how many pieces to cut an object into (journal/pieces.md).
+//
+// A prompt is worth nothing past its first missing chunk, so its chunks should fail together, and seldom.
+// They all name one placement group, a number that every server turns into the same few nodes without any
+// having to tell the others: a ring of hashes gives 32 candidates, however large the pool is, and rendezvous
+// hashing ranks those by capacity. The group is the first few that can be used just now, so a node that comes
+// or goes changes one member.
+//
+// Within a group nodes take turns, so that each gets bytes in proportion to its capacity, corrected by how
+// long its replicas last beside the others'. Turns, unlike dice, stripe each prompt evenly and keep every
+// node's replicas the same age; an object lasts only as long as it does on the node that evicts soonest. The
+// correction is bounded, so an empty node fills at a few times its share and is not flooded, and all the
+// leaders, which act on the same stale figures, do not herd.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/parity.h"
+#include "base/random.h"
+#include "meta/leader/nodes/fleet.h"
+
+namespace kvtarn::meta {
+
+using NodeList = absl::InlinedVector<NodeId, 12>;
+
+class Placement {
+ public:
+  using Filter = absl::FunctionRef<bool(NodeId)>;
+
+  Placement(const Fleet& fleet, Random& random) : fleet_(fleet), random_(random) {}
+
+  // How many nodes make a group, for objects of so many replicas in a pool of so many nodes.
+  static size_t WidthFor(size_t replicas, size_t nodes);
+
+  // After each of the node's heartbeats; and when it has gone.
+  void Hear(NodeId node);
+  void Forget(NodeId node);
+
+  struct Layout {
+    uint32_t data_pieces = 1;
+    NodeList nodes;  // One for each replica, in the order of their pieces.
+  };
+  // Nodes that `suits` accepts for a new object: for so many whole `copies` or, if that is zero, for as many
+  // pieces as its size and the pool allow. Nothing if more than one replica is wanted and the object could
+  // not outlive the loss of any one rack.
+  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits);
+
+  // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
+  // is in.
+  std::optional<NodeId> Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
+                               Filter suits);
+
+  // A node without a label is a rack of its own.
+  bool ShareRack(NodeId one, NodeId other) const {
+    return MemberOf(one).rack == MemberOf(other).rack || one == other;
+  }
+  bool has_racks() const { return has_racks_; }
+
+  // The simulator's objects are tiny.
+  void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
+
+ private:
+  // What placement needs of a node, packed so that a ranking touches few cache lines.
+  struct Member {
+    uint64_t name = 0;  // A hash. Zero unless it is on the ring.
+    uint64_t rack = 0;  // Likewise.
+    double capacity = 0;
+    double age = 0;  // At which it evicts, in seconds. Infinite while it has room.
+    double due = 0;  // When its next turn is, in bytes for each unit of weight.
+  };
+  // A group's candidates, the best first.
+  struct Ranking {
+    GroupId group{};
+    uint64_t fleet_version = 0;
+    std::vector<NodeId> nodes;
+    double capacity = 0;
+    double median_age = 0;
+    double mean_age = 0;  // Of those that are full, or zero.
+  };
+
+  Member MemberOf(NodeId node) const {
+    return Raw(node) < members_.size() ? members_[Raw(node)] : Member{.rack = Raw(node)};
+  }
+  void Rank(GroupId group, size_t candidates, Ranking& ranking) const;
+  // Calls `attempt` with ever more nodes to choose from, until it succeeds.
+  bool Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
+  NodeList Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const;
+  size_t CountRacks(std::span<const NodeId> nodes) const;
+  bool IsApart(NodeId node, std::span<const NodeId> others) const;
+  NodeList TakeTurns(const Ranking& ranking, const NodeList& group, size_t count, uint32_t size_bytes);
+
+  const Fleet& fleet_;
+  Random& random_;
+  uint32_t least_piece_bytes_ = kLeastPieceBytes;
+  bool has_racks_ = false;       // Some node has ever had a label.
+  std::vector<Member> members_;  // By node.
+  absl::btree_set<std::pair<uint64_t, NodeId>> ring_;
+  std::array<Ranking, 64> recent_;  // A prompt's chunks come together.
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,79 @@
+// Deciding a ticket (R2): publishing it for its writer, or rejecting it.
+#include "base/probe.h"
+#include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// The ticket's replicas, if each was sealed under a session that is still open (R11).
+std::optional<Replicas> SealedReplicas(const Leader& leader, const Ticket& ticket,
+                                       const wire::Publish& request) {
+  Replicas replicas;
+  for (const Ticket::Target& target : ticket.targets) {
+    const auto seal = std::ranges::find(request.seals(), Raw(target.replica), &wire::Publish::Seal::replica);
+    const std::optional<Slot> slot = leader.sessions.OpenOf(target.node);
+    if (seal == request.seals().end() || !slot || Raw(leader.sessions.IdOf(*slot)) != seal->session()) {
+      KVTARN_REACHED("publish_with_void_seal");
+      return std::nullopt;
+    }
+    replicas.push_back({target.replica, *slot, Tier::kMemory});
+  }
+  return replicas;
+}
+
+// The entry exists, but this leader may not know whether the nodes have heard, so it asks them again.
+void Repeat(Leader& leader, const Record& record, const Caller& caller) {
+  KVTARN_REACHED("publish_repeated");
+  const auto open = [&](const Replica& replica) { return leader.sessions.IsOpen(replica.slot); };
+  Replicas replicas;
+  std::ranges::copy_if(record.replicas, std::back_inserter(replicas), open);
+  if (CountPieces(record, open) < record.object.wanted_replicas) {
+    ++leader.leadership.counters().publishes_unconfirmed;
+    return leader.leadership.Answer<wire::PublishAnswer>(caller).set_outcome(
+        wire::PublishAnswer::UNCONFIRMED);
+  }
+  leader.confirmations.Await(record.object, replicas, caller);
+}
+
+void Reject(Leader& leader, const Caller& caller, bool never_published) {
+  KVTARN_REACHED("publish_rejected");
+  ++leader.leadership.counters().publishes_rejected;
+  auto& answer = leader.leadership.Answer<wire::PublishAnswer>(caller);
+  answer.set_outcome(wire::PublishAnswer::REJECTED);
+  answer.set_never_published(never_published);
+}
+
+}  // namespace
+
+void Publish(Leader& leader, const Address& from, const wire::Publish& request) {
+  const Caller caller{from, request.tag()};
+  const Object claimed = FromWire(request.object());
+  const Key& key = claimed.key;
+  const Ticket* ticket = leader.claims.Live(key);
+  if (ticket == nullptr || ticket->object.id != claimed.id) {
+    const std::optional<Record> record = leader.removals.Find(key);
+    if (record && record->object.id == claimed.id) return Repeat(leader, *record, caller);
+    ticket = leader.claims.Dead(claimed.id);
+    if (ticket == nullptr || !KVTARN_MUTANT("late_publish_accepted")) {
+      return Reject(leader, caller, ticket != nullptr);
+    }
+  }
+
+  // All but the checksum is taken from the ticket.
+  Object object = ticket->object;
+  object.checksum = claimed.checksum;
+  const std::optional<Replicas> replicas = SealedReplicas(leader, *ticket, request);
+  if (!replicas || object != claimed || leader.leadership.IsCleared(object)) {
+    leader.claims.EndUnpublished(key);
+    return Reject(leader, caller, /*never_published=*/true);
+  }
+  // A claim is granted only on a key with no record, and an adoption ends it, so this replaces nothing.
+  ++leader.leadership.counters().publishes;
+  leader.leadership.Commit(
+      SetRecord{{.object = object, .replicas = *replicas, .used_at = leader.leadership.now()}});
+  leader.confirmations.Await(object, *replicas, caller);
+  leader.claims.EndPublished(key);
+}
+
+}  // namespace kvtarn::meta

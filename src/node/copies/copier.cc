@@ -1,0 +1,242 @@
+#include "node/copies/copier.h"
+
+#include "base/parity.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kMostCopies = 1024;
+
+bool IsFanOut(const wire::CopyOrder& order) { return order.purpose() == wire::CopyOrder::FAN_OUT; }
+
+const wire::Location& SourceOf(const wire::CopyOrder& order, size_t index) {
+  return index == 0 ? order.source() : order.xor_with(static_cast<int>(index - 1));
+}
+
+}  // namespace
+
+void Copier::Begin(Instant now, const wire::CopyOrder& order) {
+  const ReplicaId id{order.replica()};
+  if (copies_.contains(id) || table_.Find(id) != nullptr) return;  // A repeat.
+  std::unique_ptr<Reservation> reservation = copies_.size() < kMostCopies ? Reserve(now, order) : nullptr;
+  if (!reservation) return Decline(now, order);
+  if (IsFanOut(order)) relays_.Ordered(now, order);
+  copies_[id] = {
+      .order = order, .reservation = std::move(reservation), .next_report = now + timing_.claim_term / 4};
+}
+
+std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder& order) {
+  const ReplicaId id{order.replica()};
+  if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
+    if (order.tier() != wire::MEMORY) return nullptr;
+    const bool fan_out = IsFanOut(order);
+    const size_t sources = 1 + order.xor_with().size();
+    if (sources > 1 && (fan_out || sources != order.object().data_pieces())) return nullptr;
+    if (fan_out && !relays_.HasRoomFor(order)) return nullptr;
+    if (!fan_out && !ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
+    auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()),
+                                                fan_out ? Urgency::kFanOut : Urgency::kBackground, {});
+    if (reservation) reservation->replica().cold = !fan_out && order.source().tier() == wire::SSD;
+    return reservation;
+  }
+
+  Replica* source = LocalSource(order);
+  if (source == nullptr || table_.Find(source->counterpart) != nullptr) return nullptr;
+  auto reservation = source->tier == wire::MEMORY
+                         ? ssd_.Reserve(now, id, *source)
+                         : reservation_queue_.Begin(now, id, source->object, Urgency::kBackground, {});
+  if (!reservation) return nullptr;
+  Replica& counterpart = reservation->replica();
+  source->counterpart = id;
+  counterpart.counterpart = source->id;
+  counterpart.payload_sum = source->payload_sum;
+  return reservation;
+}
+
+Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
+  Replica* source = table_.Find(FromWire(order.object().key()), ReplicaId{order.source().replica()});
+  const bool fit = source != nullptr && source->state == ReplicaState::kPublished && !source->damaged &&
+                   !source->withdrawn && (source->tier == wire::MEMORY) == (order.tier() == wire::SSD);
+  return fit ? source : nullptr;
+}
+
+void Copier::Decline(Instant now, const wire::CopyOrder& order) {
+  if (table_.Find(ReplicaId{order.replica()}) != nullptr) return;
+  if (IsFanOut(order)) relays_.Ordered(now, order);
+  Report(order, wire::CopyProgress::FAILED);
+}
+
+void Copier::Poll(Instant now, bool routine_waits) {
+  for (auto it = copies_.begin(); it != copies_.end();) {
+    it = Step(now, it->second, routine_waits) ? std::next(it) : copies_.erase(it);
+  }
+}
+
+bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
+  const ReplicaId id{copy.order.replica()};
+  if (!copy.reservation) {
+    const Replica* replica = table_.Find(id);
+    if (replica == nullptr || replica->state != ReplicaState::kSealed || IsFanOut(copy.order)) return false;
+    if (!TicketHolds(copy.order)) {
+      verdict_poller_.Add(now, id);
+      return false;
+    }
+    if (routine_waits && copy.order.purpose() == wire::CopyOrder::CHANGE_TIER) {
+      KVTARN_REACHED("tier_change_waits_for_heartbeat");
+    } else if (now >= copy.next_report) {
+      Report(copy.order, wire::CopyProgress::SEALED);
+      copy.next_report = now + timing_.resend;
+    }
+    return true;
+  }
+
+  if (copy.reservation->state() == Reservation::State::kEnded) {
+    relays_.Changed(id);
+    if (copy.transfer) {
+      mover_.Cancel(*copy.transfer);  // The space stays pinned until the mover has let go of it.
+    } else {
+      Report(copy.order, wire::CopyProgress::FAILED);
+    }
+    return copy.transfer.has_value();
+  }
+
+  if (copy.reservation->state() == Reservation::State::kOpen && !copy.transfer && !copy.on_disk) {
+    copy.order.purpose() == wire::CopyOrder::CHANGE_TIER ? ChangeTier(copy) : Fetch(now, copy);
+    if (!copy.reservation) return false;
+  }
+  if (now >= copy.next_report) {
+    const uint64_t moved = copy.transfer ? mover_.BytesMoved(*copy.transfer) : 0;
+    // A disk that stalls is for DiskHealth to judge.
+    if (moved > std::exchange(copy.bytes_moved, moved) || copy.on_disk) copy.reservation->Advanced(now);
+    Report(copy.order, wire::CopyProgress::ADVANCING);
+    copy.next_report = now + timing_.claim_term / 4;
+  }
+  return true;
+}
+
+void Copier::ChangeTier(Copy& copy) {
+  Replica* source = LocalSource(copy.order);
+  if (source == nullptr) {
+    Report(copy.order, wire::CopyProgress::FAILED);
+    return copy.reservation.reset();
+  }
+  copy.on_disk = true;
+  Replica& replica = copy.reservation->replica();
+  ssd_.store((source->tier == wire::SSD ? *source : replica).drive)
+      .Copy(*source, replica,
+            [this, id = replica.id](Instant now, bool copied) { TierChanged(now, id, copied); });
+}
+
+void Copier::TierChanged(Instant now, ReplicaId id, bool copied) {
+  const auto it = copies_.find(id);
+  if (it == copies_.end()) return;
+  Copy& copy = it->second;
+  const std::unique_ptr<Reservation> reservation = std::move(copy.reservation);
+  if (!copied || reservation->state() != Reservation::State::kOpen) {
+    KVTARN_REACHED("tier_change_failed");
+    return Report(copy.order, wire::CopyProgress::FAILED);
+  }
+  table_.Seal(reservation->replica(), reservation->replica().payload_sum);
+  copy.next_report = now;
+}
+
+void Copier::Fetch(Instant now, Copy& copy) {
+  const wire::CopyOrder& order = copy.order;
+  const ReplicaId id{order.replica()};
+  const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
+  ReadPart part{.into = copy.reservation->bytes()};
+  if (!copy.fetched_sums.empty()) part.xor_with = {AsConst(part.into)};
+  *part.request.mutable_key() = order.object().key();
+  part.request.set_replica(source.replica());
+  part.request.set_length(PieceBytesOf(order.object()));
+  part.request.set_relay(source.relay());
+  part.request.set_background(!IsFanOut(order));
+  if (IsFanOut(order)) {
+    // It goes before the readers who are waiting at its source, since it is what will relieve them.
+    part.request.set_due_us(-static_cast<int64_t>(ToMicros(timing_.max_lease)));
+    // Relayed bytes are unverified, which is safe since every reader verifies them for itself.
+    part.on_bytes = [this, replica = &copy.reservation->replica()](uint64_t bytes, const Checksum& sum) {
+      replica->payload_sum = sum;
+      replica->readable_bytes = static_cast<uint32_t>(bytes);
+      relays_.Changed(replica->id);
+    };
+  }
+
+  Transfer transfer{.node = source.node(), .began_at = now};
+  transfer.reads.push_back(std::move(part));
+  copy.transfer = mover_.Start(
+      std::move(transfer),
+      [this, id](Instant then, std::vector<PartResult> results) { Fetched(then, id, results.front()); });
+}
+
+void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
+  Copy& copy = copies_.at(id);
+  const wire::CopyOrder& order = copy.order;
+  const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
+  std::unique_ptr<Reservation> reservation = std::move(copy.reservation);
+  bytes_received_ += result.bytes;
+  relays_.Changed(id);
+
+  const bool whole = result.status == wire::OK && result.bytes == PieceBytesOf(order.object());
+  if (whole && result.sum == result.stored_sum && reservation->state() == Reservation::State::kOpen) {
+    copy.fetched_sums.push_back(result.sum);
+    if (std::ssize(copy.fetched_sums) <= order.xor_with_size()) {
+      reservation->Advanced(now);
+      copy.reservation = std::move(reservation);
+      copy.transfer.reset();
+      copy.bytes_moved = 0;
+      return;
+    }
+    if (order.xor_with().empty() || AddsUp(copy, result.xored_sum)) {
+      table_.Seal(reservation->replica(), order.xor_with().empty() ? result.sum : result.xored_sum);
+      copy.next_report = now;
+      return;
+    }
+    // Every source is what its node says it is, so no recheck would find the fault. The sources are in the
+    // order of their pieces, which makes this one the parity if that was among them.
+    KVTARN_REACHED("rebuilt_piece_does_not_add_up");
+    Complain(order, source, /*wrong_object=*/true);
+  }
+
+  KVTARN_REACHED("copy_failed");
+  Report(order, wire::CopyProgress::FAILED);
+  const bool bad_source = (whole && result.sum != result.stored_sum) || result.status == wire::NO_REPLICA ||
+                          result.status == wire::DAMAGED;
+  if (bad_source && !source.relay()) Complain(order, source, /*wrong_object=*/false);
+}
+
+// Whether the data pieces, the rebuilt one among them, are those that the writer's checksum was made from
+// (R13).
+bool Copier::AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const {
+  KVTARN_REACHED("piece_rebuilt");
+  const Object object = FromWire(copy.order.object());
+  std::vector<Checksum> sums(object.piece_count());
+  sums[object.PieceOf(ReplicaId{copy.order.replica()})] = rebuilt_sum;
+  for (size_t i = 0; i < copy.fetched_sums.size(); ++i) {
+    sums[object.PieceOf(ReplicaId{SourceOf(copy.order, i).replica()})] = copy.fetched_sums[i];
+  }
+  return MatchesPieces(object.checksum, std::span(sums).first(object.data_pieces)) ||
+         KVTARN_MUTANT("rebuilt_piece_unchecked");
+}
+
+void Copier::Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object) {
+  if (!TicketHolds(order)) return;
+  auto& complaint = *outbox_.To(sessions_.LeaderOf(FromWire(order.object().key()))).add_complaints();
+  *complaint.mutable_key() = order.object().key();
+  complaint.set_replica(source.replica());
+  complaint.set_wrong_object(wrong_object);
+}
+
+void Copier::Report(const wire::CopyOrder& order, wire::CopyProgress::State state) {
+  if (IsFanOut(order) || !TicketHolds(order)) return;
+  auto& progress = sessions_.Tell(FromWire(order.object().key()), &wire::Message::add_copy_progress);
+  progress.set_replica(order.replica());
+  progress.set_state(state);
+}
+
+bool Copier::TicketHolds(const wire::CopyOrder& order) const {
+  return sessions_.OpenSession(FromWire(order.object().key())) == SessionId{order.scope().session()};
+}
+
+}  // namespace kvtarn::node

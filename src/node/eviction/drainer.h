@@ -1,0 +1,38 @@
+// Empties a node: asks the leaders to move its replicas elsewhere, a window of them at a time.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/timing.h"
+#include "node/sessions/sessions.h"
+
+namespace kvtarn::node {
+
+class Drainer {
+ public:
+  Drainer(ReplicaTable& table, Sessions& sessions, const Timing& timing)
+      : table_(table), sessions_(sessions), timing_(timing) {}
+
+  bool draining() const { return draining_; }
+  void SetDraining(bool draining);
+
+  void Kept(const Replica& replica, const wire::Verdict& verdict, Instant now);
+  void Poll(Instant now);
+
+ private:
+  struct Leaving {
+    Instant since;
+    Instant next_ask;
+  };
+
+  void Refill(Instant now, uint64_t window_bytes);
+
+  ReplicaTable& table_;
+  Sessions& sessions_;
+  Timing timing_;
+  bool draining_ = false;
+  ReplicaId cursor_{};  // Goes round the table until it is empty.
+  absl::btree_map<ReplicaId, Leaving> window_;
+};
+
+}  // namespace kvtarn::node

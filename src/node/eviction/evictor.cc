@@ -1,0 +1,156 @@
+#include "node/eviction/evictor.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+// Bounds one turn's work, and so how long the data path can be kept waiting.
+constexpr int kMostStepsPerPoll = 512;
+
+}  // namespace
+
+Shortfall ShortfallOf(uint64_t free_bytes, uint64_t waiting_bytes, uint64_t headroom_bytes) {
+  const auto lack = [&](uint64_t bytes) { return bytes - std::min(bytes, free_bytes); };
+  return {.needed_bytes = lack(waiting_bytes),
+          .ahead_bytes = lack(waiting_bytes + headroom_bytes),
+          .ahead_limit = lack(waiting_bytes + 2 * headroom_bytes)};
+}
+
+void Evictor::Published(Replica& replica, Instant when) {
+  recency_.Used(replica, when);
+  recency_.Insert(replica);
+}
+
+void Evictor::Demoting(const Replica& replica) {
+  const auto it = proposals_.find(replica.id);
+  if (it != proposals_.end()) SetDemoting(it->second, FootprintOf(replica));
+}
+
+void Evictor::SetDemoting(Proposal& proposal, uint64_t bytes) {
+  demotions_ += (bytes > 0) - (proposal.demoting_bytes > 0);
+  demoting_bytes_ += bytes - std::exchange(proposal.demoting_bytes, bytes);
+}
+
+void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) {
+  if (!EndProposal(replica.id)) return;
+  silent_.erase(sessions_.LeaderOf(replica.object.key));
+  const Instant looked_up = now - FromMicros(verdict.idle_us());
+  if (looked_up > replica.last_used + timing_.resend) {  // It was read from another node.
+    replica.was_read = true;
+    recency_.Credit(replica);
+  }
+  recency_.Used(replica, looked_up);
+  SetAside(replica, now + std::clamp<Duration>(FromMicros(verdict.retry_after_us()), 1ms, timing_.grace));
+}
+
+void Evictor::Forget(const Replica& replica) {
+  recency_.Remove(replica);
+  if (EndProposal(replica.id)) silent_.erase(sessions_.LeaderOf(replica.object.key));
+}
+
+bool Evictor::EndProposal(ReplicaId id) {
+  const auto it = proposals_.find(id);
+  if (it == proposals_.end()) return false;
+  expected_bytes_ -= it->second.expected_bytes;
+  SetDemoting(it->second, 0);
+  proposals_.erase(it);
+  return true;
+}
+
+Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
+  writers_wait_ = shortfall.needed_bytes > 0;
+  for (const ReplicaId id : std::exchange(demoted_, {})) {
+    const auto proposal = proposals_.find(id);
+    if (proposal == proposals_.end()) continue;
+    Replica& spare = *table_.Find(id);
+    if (sessions_.IsOpen(spare.object.key)) Send(spare, proposal->second, now);
+  }
+
+  int steps = kMostStepsPerPoll;
+  for (; !aside_.empty() && aside_.begin()->first <= now && steps > kMostStepsPerPoll / 2; --steps) {
+    Replica* replica = table_.Find(aside_.begin()->second);
+    aside_.erase(aside_.begin());
+    if (replica != nullptr && replica->state == ReplicaState::kPublished) recency_.Insert(*replica);
+  }
+
+  for (; steps > 0 && proposals_.size() < shortfall.most_proposals; --steps) {
+    Replica* replica = recency_.Coldest();
+    if (replica == nullptr) break;
+    const uint64_t bytes = FootprintOf(*replica);
+    const bool ahead =
+        expected_bytes_ < shortfall.ahead_bytes && expected_bytes_ + bytes <= shortfall.ahead_limit;
+    const uint64_t slow_bytes = shortfall.await_demotions ? 0 : std::min(demoting_bytes_, expected_bytes_);
+    if (expected_bytes_ - slow_bytes >= shortfall.needed_bytes && !ahead) break;
+
+    recency_.Remove(*replica);
+    if (!CanAskAbout(*replica) || BeingCopied(*replica)) {
+      SetAside(*replica, now + timing_.resend);
+      continue;
+    }
+    Send(*replica, proposals_[replica->id] = {.expected_bytes = bytes}, now);
+    expected_bytes_ += bytes;
+    if (KVTARN_MUTANT("free_without_verdict")) {
+      EndProposal(replica->id);
+      table_.Drop(*replica);
+      return now;
+    }
+  }
+
+  if (steps == 0) return now + 1ms;
+  return aside_.empty() || shortfall.needed_bytes == 0 ? kNever : std::max(now, aside_.begin()->first);
+}
+
+void Evictor::Tick(Instant now, bool await_demotions) {
+  silent_.clear();
+  // A late answer more often means a leader that is behind than a lost proposal. If a thousand nodes then
+  // repeated theirs, and proposed others too, it would never catch up. So a node that can afford to, waits.
+  const bool can_wait = !writers_wait_ && Age(now) >= timing_.unhurried_age;
+  const Duration patience = can_wait ? timing_.claim_term : timing_.resend;
+  for (auto& [id, proposal] : proposals_) {
+    Replica& replica = *table_.Find(id);
+    if (BeingCopied(replica)) {  // That was the leader's answer.
+      proposal.sent = now;
+      if (!await_demotions) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
+      continue;
+    }
+    const bool due = now - proposal.sent >= patience;
+    if (due) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
+    if (proposal.expected_bytes > 0 || !sessions_.IsOpen(replica.object.key)) continue;
+    silent_.insert(sessions_.LeaderOf(replica.object.key));
+    if (!due) continue;
+    KVTARN_REACHED("eviction_repeated");
+    Send(replica, proposal, now);
+  }
+}
+
+uint64_t Evictor::ReportedAge(Instant now, uint64_t used_bytes, uint64_t capacity_bytes) const {
+  // Large objects leave gaps that come and go, so those do not count as room.
+  const bool full = used_bytes > capacity_bytes - capacity_bytes / 8;
+  return full ? std::max<uint64_t>(1, ToMicros(Age(now))) : 0;
+}
+
+bool Evictor::BeingCopied(const Replica& replica) const {
+  const Replica* counterpart = table_.Find(replica.counterpart);
+  return counterpart != nullptr && counterpart->state < ReplicaState::kPublished;
+}
+
+bool Evictor::CanAskAbout(const Replica& replica) const {
+  return sessions_.IsOpen(replica.object.key) && !silent_.contains(sessions_.LeaderOf(replica.object.key));
+}
+
+void Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
+  proposal.sent = now;
+  auto& eviction = sessions_.Tell(replica.object.key, &wire::Message::add_evictions);
+  eviction.set_replica(Raw(replica.id));
+  const Replica* counterpart = table_.Find(replica.counterpart);
+  eviction.set_spare(counterpart != nullptr && !counterpart->damaged);
+  // Lookups of a promoted object are for its replica in memory, and no reason to keep the one on SSD.
+  if (!eviction.spare() || replica.tier == wire::MEMORY)
+    eviction.set_idle_us(ToMicros(now - replica.last_used));
+  SetDemoting(proposal, 0);
+  if (counterpart == nullptr && demotion_of_) eviction.set_demotion(demotion_of_(replica, now));
+  if (eviction.demotion() == wire::Eviction::WANTED) SetDemoting(proposal, FootprintOf(replica));
+}
+
+}  // namespace kvtarn::node

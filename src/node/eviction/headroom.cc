@@ -1,0 +1,45 @@
+#include "node/eviction/headroom.h"
+
+namespace kvtarn::node {
+namespace {
+
+// A demotion takes a disk's time and not a round's, so it runs further ahead of the writers.
+constexpr uint64_t kMostDemotionHeadroom = uint64_t{2} << 30;
+constexpr size_t kMostDemotions = 256;
+
+}  // namespace
+
+uint64_t Headroom::WantedBytes() const {
+  if (drainer_.draining()) return 0;
+  const uint64_t capacity = memory_.capacity_bytes();
+  const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
+  return std::max(usual, ssd_.usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
+}
+
+bool Headroom::IsAmple() const {
+  return writers_.waiting_bytes() == 0 && memory_.free_bytes() >= WantedBytes() / 4 * 3;
+}
+
+Shortfall Headroom::Measure(bool only_needed) {
+  free_bytes_ = memory_.free_bytes();
+  waiting_bytes_ = writers_.waiting_bytes();
+  Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, only_needed ? 0 : WantedBytes());
+  if (!ssd_.takes_writes()) return shortfall;
+  shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
+  shortfall.await_demotions = !ssd_.behind();
+  if (ssd_.behind()) return shortfall;
+  shortfall.needed_bytes = std::min(shortfall.needed_bytes, ssd_.DemotionWindow());
+  shortfall.most_proposals = kMostDemotions;
+  return shortfall;
+}
+
+bool Headroom::Outdated() const {
+  const uint64_t free_now = memory_.free_bytes();
+  if (writers_.waiting_bytes() != waiting_bytes_) return true;
+  if (waiting_bytes_ > 0) return free_now != free_bytes_;
+  // Small writes share a batch of proposals.
+  const uint64_t wanted = WantedBytes();
+  return free_now < wanted && free_now + wanted / 8 < free_bytes_;
+}
+
+}  // namespace kvtarn::node

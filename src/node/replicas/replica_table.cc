@@ -1,0 +1,225 @@
+#include "node/replicas/replica_table.h"
+
+#include <bit>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+// A record with its share of every index, and of the allocator's and malloc's own tables.
+constexpr uint64_t kTableBytesPerGranule = 320;
+
+// The deliberate bugs that reuse space from under a reader or a writer.
+bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
+  return KVTARN_MUTANT("pins_ignored") ||
+         (KVTARN_MUTANT("late_write_accepted") && replica.readable_bytes < replica.object.piece_bytes());
+}
+
+}  // namespace
+
+TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
+  const auto records = [&](uint64_t per_thousand, uint64_t mebibytes) {
+    return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
+  };
+  const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
+  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) / drives : 0};
+}
+
+Pin::~Pin() {
+  if (replica_ == nullptr) return;
+  if (--replica_->pins == 0 && replica_->state == ReplicaState::kFreeing) table_->Erase(*replica_);
+}
+
+Pieces Pin::bytes(uint64_t offset, uint64_t length) const& {
+  KVTARN_CHECK(replica_->tier == wire::MEMORY && offset + length <= replica_->object.piece_bytes());
+  Pieces whole;
+  whole.reserve(replica_->extents.size());
+  for (const Extent& extent : replica_->extents) {
+    whole.push_back(table_->memory_.subspan(extent.offset, extent.length));
+  }
+  return Slice(whole, offset, length);
+}
+
+ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits)
+    : memory_(memory),
+      allocator_(memory.size(), limits.granule_bytes),
+      drives_(limits.drives),
+      replicas_per_drive_(limits.replicas_per_drive) {
+  KVTARN_CHECK(limits.drives <= kMaxDrives);
+}
+
+Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, DriveId drive) {
+  KVTARN_CHECK(tier == wire::MEMORY || Raw(drive) < drives_.size());
+  auto& slot = replicas_[id];
+  if (slot) return nullptr;
+  slot = std::make_unique<Replica>();
+  slot->id = id;
+  slot->object = object;
+  slot->tier = tier;
+  slot->drive = drive;
+  by_shard_[ShardIndexOf(object.key)].emplace(object.key.high, id);
+  return slot.get();
+}
+
+bool ReplicaTable::Reserve(Replica& replica) {
+  KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
+  if (replica.tier == wire::SSD && drive(replica.drive).replicas >= replicas_per_drive_) return false;
+  auto extents = SpaceOf(replica).Allocate(replica.object.piece_bytes());
+  if (!extents) return false;
+  CountOnSsd(replica, 1);
+  replica.extents = *std::move(extents);
+  replica.state = ReplicaState::kReserved;
+  reserved_bytes_ += replica.object.piece_bytes();
+  return true;
+}
+
+void ReplicaTable::Seal(Replica& replica, const Checksum& payload_sum) {
+  KVTARN_CHECK(replica.state == ReplicaState::kReserved);
+  replica.state = ReplicaState::kSealed;
+  replica.payload_sum = payload_sum;
+  replica.readable_bytes = replica.object.piece_bytes();
+}
+
+void ReplicaTable::Publish(Replica& replica) {
+  KVTARN_CHECK(replica.state == ReplicaState::kSealed);
+  replica.state = ReplicaState::kPublished;
+  reserved_bytes_ -= replica.object.piece_bytes();
+}
+
+void ReplicaTable::Drop(Replica& replica) {
+  KVTARN_CHECK(replica.state != ReplicaState::kFreeing);
+  if (replica.state == ReplicaState::kReserved || replica.state == ReplicaState::kSealed) {
+    reserved_bytes_ -= replica.object.piece_bytes();
+  }
+  if (replica.state != ReplicaState::kWaiting) CountOnSsd(replica, -1);
+  replica.state = ReplicaState::kFreeing;
+  if (FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
+  if (replica.pins == 0) Erase(replica);
+}
+
+void ReplicaTable::SetUnchecked(Replica& replica, bool unchecked) {
+  if (unchecked == replica.unchecked) return;
+  KVTARN_CHECK(replica.tier == wire::SSD && (!unchecked || replica.state != ReplicaState::kFreeing));
+  const int64_t change = unchecked - std::exchange(replica.unchecked, unchecked);
+  drives_[Raw(replica.drive)].unchecked_replicas += change;
+  drives_[Raw(replica.drive)].unchecked_bytes += change * replica.object.piece_bytes();
+}
+
+void ReplicaTable::Erase(Replica& replica) {
+  if (replica.catalogued) return drives_[Raw(replica.drive)].erasable.push_back(replica.id);
+  SetUnchecked(replica, false);
+  if (replica.exposed && !KVTARN_MUTANT("lent_pages_reused")) {
+    for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
+  }
+  if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
+  by_shard_[ShardIndexOf(replica.object.key)].erase({replica.object.key.high, replica.id});
+  replicas_.erase(ReplicaId{replica.id});
+}
+
+Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& object,
+                               const Checksum& payload_sum, const Extents& extents, DriveId drive) {
+  const bool on_ssd = tier == wire::SSD;
+  ExtentAllocator& space = on_ssd ? drives_[Raw(drive)].space : allocator_;
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.length;
+  if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
+      (on_ssd && drives_[Raw(drive)].replicas >= replicas_per_drive_) || replicas_.contains(id) ||
+      !space.Claim(extents)) {
+    return nullptr;
+  }
+  Replica& replica = *Add(id, object, tier, drive);
+  replica.payload_sum = payload_sum;
+  replica.extents = extents;
+  replica.state = ReplicaState::kPublished;
+  replica.catalogued = on_ssd;
+  replica.readable_bytes = object.piece_bytes();
+  CountOnSsd(replica, 1);
+  return &replica;
+}
+
+void ReplicaTable::Uncatalogued(DriveId drive, ReplicaId id) {
+  const auto it = replicas_.find(id);
+  // It was never restored from this drive, or has been abandoned.
+  if (it == replicas_.end() || !it->second->IsOn(drive)) return;
+  Replica& replica = *it->second;
+  KVTARN_CHECK(replica.state == ReplicaState::kFreeing && replica.pins == 0);
+  replica.catalogued = false;
+  Erase(replica);
+}
+
+void ReplicaTable::AbandonCatalogue(DriveId drive) {
+  std::vector<Replica*> gone;
+  for (const auto& [id, replica] : replicas_) {
+    if (!replica->IsOn(drive)) continue;
+    replica->catalogued = false;
+    SetUnchecked(*replica, false);
+    if (replica->state == ReplicaState::kFreeing && replica->pins == 0) gone.push_back(replica.get());
+  }
+  for (Replica* replica : gone) Erase(*replica);
+  drives_[Raw(drive)].erasable.clear();
+}
+
+bool ReplicaTable::Lingers(ReplicaId id) const {
+  const auto it = replicas_.find(id);
+  return it != replicas_.end() && it->second->state == ReplicaState::kFreeing && it->second->catalogued;
+}
+
+void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
+  if (replica.tier != wire::SSD) return;
+  Drive& drive = drives_[Raw(replica.drive)];
+  drive.replicas += count;
+  drive.bytes += count * drive.space.Footprint(replica.object.piece_bytes());
+}
+
+uint64_t ReplicaTable::CapacityOf(DriveId id) const {
+  const Drive& of = drive(id);
+  if (of.replicas < replicas_per_drive_ / 2 + 1) return of.space.capacity_bytes();
+  return std::min(of.space.capacity_bytes(),
+                  std::max(of.bytes, of.bytes / of.replicas * replicas_per_drive_));
+}
+
+Replica* ReplicaTable::Find(ReplicaId id) const {
+  const auto it = replicas_.find(id);
+  return it == replicas_.end() || it->second->state == ReplicaState::kFreeing ? nullptr : it->second.get();
+}
+
+Replica* ReplicaTable::Find(const Key& key, ReplicaId id) const {
+  Replica* replica = Find(id);
+  return replica != nullptr && replica->object.key == key ? replica : nullptr;
+}
+
+Replica* ReplicaTable::FirstAfter(ReplicaId id) const {
+  for (auto it = replicas_.upper_bound(id); it != replicas_.end(); ++it) {
+    if (it->second->state != ReplicaState::kFreeing) return it->second.get();
+  }
+  return nullptr;
+}
+
+std::vector<ReplicaId> ReplicaTable::InShard(ShardId shard) const {
+  std::vector<ReplicaId> ids;
+  for (const auto& [high, id] : by_shard_[Raw(shard)]) {
+    if (Find(id) != nullptr) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth cutoff) const {
+  std::vector<ReplicaId> ids;
+  const ShardIndex& index = by_shard_[ShardIndexOf(key)];
+  for (auto it = index.lower_bound({key.high, ReplicaId{}}); it != index.end() && it->first == key.high;
+       ++it) {
+    const Object& object = replicas_.at(it->second)->object;
+    if (object.key == key && object.birth() < cutoff) ids.push_back(it->second);
+  }
+  return ids;
+}
+
+void ReplicaTable::SetShardCount(uint32_t shard_count) {
+  by_shard_.assign(shard_count, {});
+  for (const auto& [id, replica] : replicas_)
+    by_shard_[ShardIndexOf(replica->object.key)].emplace(replica->object.key.high, id);
+}
+
+}  // namespace kvtarn::node

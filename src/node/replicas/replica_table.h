@@ -1,0 +1,141 @@
+// A node's replicas and the space that they take.
+//
+// Space is reused only after the replica has been dropped and its last pin has gone, and a pin is the only
+// way to reach the bytes. So whoever holds bytes holds the right ones, whatever any clock says (R4).
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/pieces.h"
+#include "node/replicas/replica.h"
+
+namespace kvtarn::node {
+
+class ReplicaTable;
+
+// Keeps a replica's record and space from being reused. Hold it until the kernel is done with the bytes.
+class [[nodiscard]] Pin {
+ public:
+  Pin(ReplicaTable& table, Replica& replica) : table_(&table), replica_(&replica) { ++replica.pins; }
+  Pin(Pin&& other) noexcept : table_(other.table_), replica_(std::exchange(other.replica_, nullptr)) {}
+  Pin& operator=(Pin&&) = delete;
+  ~Pin();
+
+  Replica& replica() const { return *replica_; }
+  // A range of a replica in memory.
+  Pieces bytes(uint64_t offset, uint64_t length) const&;
+  void bytes(uint64_t, uint64_t) const&& = delete;  // They would outlive a temporary pin.
+
+ private:
+  ReplicaTable* table_;
+  Replica* replica_;
+};
+
+// A node's records must fit in 2.5% of its memory plus a few tens of MiB, however small its objects are. The
+// memory tier keeps to its share by the size of its granule, a power of two, and the SSD by counting.
+struct TableLimits {
+  uint64_t granule_bytes = 1;
+  size_t drives = 0;
+  uint64_t replicas_per_drive = 0;
+};
+TableLimits LimitsFor(uint64_t memory_bytes, size_t drives);
+
+class ReplicaTable {
+ public:
+  // What the table knows of one SSD.
+  struct Drive {
+    ExtentAllocator space{0, 1};
+    uint64_t replicas = 0;  // That have space, and have not been dropped.
+    uint64_t bytes = 0;     // Their footprint.
+    uint64_t unchecked_replicas = 0;
+    uint64_t unchecked_bytes = 0;
+    std::vector<ReplicaId> erasable;
+  };
+
+  ReplicaTable(std::span<std::byte> memory, TableLimits limits);
+
+  // A new record, waiting for space. Null if the id is taken.
+  Replica* Add(ReplicaId id, const Object& object, wire::Tier tier, DriveId drive = {});
+  // False if there is no room.
+  bool Reserve(Replica& replica);
+  void Seal(Replica& replica, const Checksum& payload_sum);
+  void Publish(Replica& replica);
+  // A published replica from before a restart. Null if it makes no sense, or there is no room for it.
+  Replica* Restore(wire::Tier tier, ReplicaId id, const Object& object, const Checksum& payload_sum,
+                   const Extents& extents, DriveId drive = {});
+  // The record is gone at once, unless it is pinned or catalogued.
+  void Drop(Replica& replica);
+  // For a replica on SSD. One that is dropped stays unchecked for as long as a restart could bring it back.
+  void SetUnchecked(Replica& replica, bool unchecked);
+
+  // The SSDs. A catalogued replica keeps its space until its entry has been erased too, or a crash could
+  // leave an entry that points at another object's bytes.
+  void OpenDrive(DriveId drive, uint64_t capacity_bytes, uint64_t granule_bytes) {
+    drives_[Raw(drive)].space = {capacity_bytes, granule_bytes};
+  }
+  // Dropped replicas that only their entries still hold. Call Uncatalogued for each.
+  std::vector<ReplicaId> TakeErasable(DriveId drive) {
+    return std::exchange(drives_[Raw(drive)].erasable, {});
+  }
+  void Uncatalogued(DriveId drive, ReplicaId id);
+  // The drive has failed: no entry will be erased, and none of its space used again.
+  void AbandonCatalogue(DriveId drive);
+  // Whether the replica has been dropped, but a restart could still bring it back.
+  bool Lingers(ReplicaId id) const;
+
+  // None of these sees a replica that has been dropped.
+  Replica* Find(ReplicaId id) const;
+  Replica* Find(const Key& key, ReplicaId id) const;
+  Replica* FirstAfter(ReplicaId id) const;
+  std::vector<ReplicaId> InShard(ShardId shard) const;
+  // The key's replicas of objects born before `cutoff`, even those dropped and not yet gone.
+  std::vector<ReplicaId> BornBefore(const Key& key, Birth cutoff) const;
+  // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
+  void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
+    replace_ = std::move(replace);
+  }
+  // Called once, before InShard.
+  void SetShardCount(uint32_t shard_count);
+
+  const ExtentAllocator& space(wire::Tier tier, DriveId drive) const {
+    return tier == wire::SSD ? drives_[Raw(drive)].space : allocator_;
+  }
+  const ExtentAllocator& memory() const { return allocator_; }
+  const Drive& drive(DriveId id) const { return drives_[Raw(id)]; }
+  // What a drive can hold of objects like its present ones: less than its size, if the records run out first.
+  uint64_t CapacityOf(DriveId drive) const;
+  uint64_t reserved_bytes() const { return reserved_bytes_; }
+  uint64_t size() const { return replicas_.size(); }
+
+ private:
+  friend class Pin;
+
+  // In the order of Key::high, so that a key's replicas lie together.
+  using ShardIndex = absl::btree_set<std::pair<uint64_t, ReplicaId>>;
+
+  size_t ShardIndexOf(const Key& key) const {
+    return Raw(ShardOf(key, static_cast<uint32_t>(by_shard_.size())));
+  }
+  ExtentAllocator& SpaceOf(const Replica& replica) {
+    return replica.tier == wire::SSD ? drives_[Raw(replica.drive)].space : allocator_;
+  }
+  void CountOnSsd(const Replica& replica, int64_t count);
+  void Erase(Replica& replica);
+
+  std::span<std::byte> memory_;
+  std::function<void(std::span<std::byte>)> replace_;
+  ExtentAllocator allocator_;
+  absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
+  std::vector<ShardIndex> by_shard_{1};
+  uint64_t reserved_bytes_ = 0;
+  std::vector<Drive> drives_;
+  uint64_t replicas_per_drive_;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,103 @@
+#include "node/replicas/reservation_queue.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kLongestLine = 1024;
+
+}  // namespace
+
+Reservation::Reservation(ReservationQueue& reservation_queue, Pin pin, ReservationEvents events, Instant now)
+    : reservation_queue_(reservation_queue),
+      pin_(std::move(pin)),
+      events_(std::move(events)),
+      advanced_(now) {}
+
+Reservation::~Reservation() {
+  if (state() != State::kEnded) reservation_queue_.End(*this);
+  reservation_queue_.reservations_.erase(replica().id);
+}
+
+Reservation::State Reservation::state() const {
+  if (replica().state == ReplicaState::kWaiting) return State::kWaiting;
+  return replica().state == ReplicaState::kReserved ? State::kOpen : State::kEnded;
+}
+
+std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, const Object& object,
+                                                     Urgency urgency, ReservationEvents events) {
+  const uint64_t footprint = table_.space(tier_, drive_).Footprint(object.piece_bytes());
+  if (id == ReplicaId{} || !object.HasValidSize()) return nullptr;
+  if (line_.size() >= kLongestLine || footprint > table_.space(tier_, drive_).capacity_bytes())
+    return nullptr;
+  Replica* replica = table_.Add(id, object, tier_, drive_);
+  if (replica == nullptr) return nullptr;
+
+  auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(events), now);
+  reservations_.emplace(id, reservation.get());
+  const bool first = line_.empty() || urgency < line_.begin()->first.first;
+  if (!first || !table_.Reserve(*replica)) {
+    reservation->place_in_line_ = {urgency, arrivals_++};
+    line_.emplace(reservation->place_in_line_, reservation.get());
+    waiting_bytes_ += footprint;
+  }
+  return reservation;
+}
+
+void ReservationQueue::Grant(Instant now) {
+  while (!line_.empty()) {
+    Reservation& reservation = *line_.begin()->second;
+    if (!table_.Reserve(reservation.replica())) return;
+    LeaveLine(reservation);
+    reservation.Advanced(now);
+    if (reservation.events_.waited) reservation.events_.waited();
+  }
+}
+
+void ReservationQueue::Tick(Instant now) {
+  for (const auto& [id, reservation] : reservations_) {
+    const Duration idle = now - reservation->advanced_;
+    // A claim is renewed only while its bytes advance, so a longer wait would be for nothing.
+    if (reservation->state() == Reservation::State::kWaiting && idle >= timing_.claim_term) {
+      KVTARN_REACHED("write_found_no_space");
+      if (Replica* source = table_.Find(reservation->replica().counterpart))
+        source->found_no_ssd_space = source->tier == wire::MEMORY;
+      KVTARN_LOG(kWarn, "refused a write: nothing could be evicted in time",
+                 {"size_bytes", reservation->replica().object.piece_bytes()});
+      Cancel(reservation->replica());
+    } else if (reservation->state() == Reservation::State::kOpen && idle >= timing_.write_stall) {
+      KVTARN_REACHED("write_stalled");
+      KVTARN_LOG(kInfo, "cancelled a stalled write", {"key", ToString(reservation->replica().object.key)});
+      Cancel(reservation->replica());
+    }
+  }
+}
+
+bool ReservationQueue::IsCrowded(size_t lone_puts) const {
+  size_t puts = 0;
+  return std::ranges::any_of(
+      line_, [&](const auto& waiting) { return waiting.first.first == Urgency::kPut && ++puts > lone_puts; });
+}
+
+void ReservationQueue::Cancel(Replica& replica) {
+  Reservation& reservation = *reservations_.at(replica.id);
+  const bool had_space = reservation.state() == Reservation::State::kOpen;
+  End(reservation);
+  if (had_space && KVTARN_MUTANT("late_write_accepted")) return;
+  const auto& event = had_space ? reservation.events_.cancelled : reservation.events_.waited;
+  if (event) event();
+}
+
+void ReservationQueue::End(Reservation& reservation) {
+  if (reservation.state() == Reservation::State::kWaiting) LeaveLine(reservation);
+  table_.Drop(reservation.replica());
+}
+
+void ReservationQueue::LeaveLine(Reservation& reservation) {
+  line_.erase(reservation.place_in_line_);
+  waiting_bytes_ -= table_.space(tier_, drive_).Footprint(reservation.replica().object.piece_bytes());
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,89 @@
+// One tier's replicas whose bytes are yet to arrive, from a writer or from a copy: the queue for space, and
+// the watch for stalls.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/timing.h"
+#include "node/replicas/replica_table.h"
+
+namespace kvtarn::node {
+
+// Who gets space first.
+enum class Urgency { kFanOut, kPut, kBackground };
+
+// Both are called from inside the logic, so they must not call back into it.
+struct ReservationEvents {
+  std::function<void()> waited;     // The wait for space is over, one way or the other.
+  std::function<void()> cancelled;  // It had space and has lost it: stop writing, then destroy it.
+};
+
+class ReservationQueue;
+
+// The right to write one replica. It pins the space, so however late a writer stops, it harms nothing.
+// Destroying it unsealed gives the space back.
+class Reservation {
+ public:
+  enum class State { kWaiting, kOpen, kEnded };
+
+  Reservation(ReservationQueue& reservation_queue, Pin pin, ReservationEvents events, Instant now);
+  ~Reservation();
+
+  State state() const;
+  Replica& replica() const { return pin_.replica(); }
+  // Once it has been open: where the bytes go.
+  Pieces bytes() const { return pin_.bytes(0, replica().object.piece_bytes()); }
+  // Call well within each Timing::write_stall while bytes arrive.
+  void Advanced(Instant now) { advanced_ = now; }
+
+ private:
+  friend class ReservationQueue;
+
+  ReservationQueue& reservation_queue_;
+  Pin pin_;
+  ReservationEvents events_;
+  Instant advanced_;
+  std::pair<Urgency, uint64_t> place_in_line_;
+};
+
+class ReservationQueue {
+ public:
+  ReservationQueue(ReplicaTable& table, wire::Tier tier, const Timing& timing, DriveId drive = {})
+      : table_(table), tier_(tier), drive_(drive), timing_(timing) {}
+
+  // Null if the id is taken, the object can never fit, or too much is waiting already.
+  std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
+                                     ReservationEvents events);
+  // Drops a replica that is waiting or reserved.
+  void Cancel(Replica& replica);
+
+  // Gives free space to those who wait, strictly in turn, so that small objects cannot starve a large one.
+  void Grant(Instant now);
+  // Cancels what has waited or stalled for too long.
+  void Tick(Instant now);
+
+  // Whether more than `lone_puts` Puts wait for space.
+  bool IsCrowded(size_t lone_puts) const;
+  uint64_t waiting_bytes() const { return waiting_bytes_; }
+  size_t size() const { return reservations_.size(); }
+
+ private:
+  friend class Reservation;
+
+  void LeaveLine(Reservation& reservation);
+  void End(Reservation& reservation);
+
+  ReplicaTable& table_;
+  wire::Tier tier_;
+  DriveId drive_;
+  Timing timing_;
+  absl::btree_map<ReplicaId, Reservation*> reservations_;
+  absl::btree_map<std::pair<Urgency, uint64_t>, Reservation*> line_;
+  uint64_t arrivals_ = 0;
+  uint64_t waiting_bytes_ = 0;
+};
+
+}  // namespace kvtarn::node

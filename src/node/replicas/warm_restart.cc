@@ -1,0 +1,57 @@
+#include "node/replicas/warm_restart.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace kvtarn::node {
+
+std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
+  std::vector<const Replica*> keep;
+  for (const Replica* replica = table.FirstAfter({}); replica; replica = table.FirstAfter(replica->id)) {
+    if (replica->tier != wire::MEMORY || replica->state != ReplicaState::kPublished || replica->damaged)
+      continue;
+    if (!replica->withdrawn || KVTARN_MUTANT("withdrawn_memory_kept")) keep.push_back(replica);
+  }
+  std::ranges::stable_sort(keep, std::greater(), &Replica::rank);
+
+  std::vector<KeptReplica> kept;
+  kept.reserve(keep.size());
+  for (const Replica* replica : keep) {
+    kept.push_back({.entry = {replica->id, replica->object, replica->payload_sum, replica->extents},
+                    .counterpart = replica->counterpart,
+                    .idle = now - replica->last_used,
+                    .depth = replica->depth,
+                    .merit = replica->merit,
+                    .was_read = replica->was_read});
+  }
+  return kept;
+}
+
+Standings StandingsOnSsd(const ReplicaTable& table, Instant now) {
+  Standings standings;
+  for (const Replica* replica = table.FirstAfter({}); replica; replica = table.FirstAfter(replica->id)) {
+    if (replica->tier == wire::SSD && replica->state == ReplicaState::kPublished)
+      standings[replica->id] = {now - replica->last_used, now - replica->rank, replica->merit};
+  }
+  return standings;
+}
+
+void TakeUp(const std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now) {
+  if (KVTARN_MUTANT("memory_not_taken_up")) return;
+  // Coldest first, since a replica's rank depends on the age of the coldest.
+  for (auto kept = replicas.rbegin(); kept != replicas.rend(); ++kept) {
+    const CatalogueEntry& entry = kept->entry;
+    Replica* replica =
+        table.Restore(wire::MEMORY, entry.replica, entry.object, entry.payload_sum, entry.extents);
+    if (replica == nullptr) continue;
+    KVTARN_REACHED("memory_taken_up");
+    replica->counterpart = kept->counterpart;
+    replica->depth = kept->depth;
+    replica->merit = std::min(kept->merit, Recency::kMostMerit);
+    replica->was_read = kept->was_read;
+    evictor.Published(*replica, now - std::clamp<Duration>(kept->idle, {}, now.time_since_epoch()));
+  }
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,41 @@
+// Which replicas in memory outlive a node's process, and how the next process takes them up. Their bytes are
+// carried across by memory_image.h.
+//
+// The list is made once, after the logic has stopped for good, and is used once, before the next logic
+// starts. So it is never behind what the node has told a leader: a replica that was freed or withdrawn is not
+// in it. That is all that Remove's promise needs, and why memory needs no catalogue while the node runs. From
+// there on the replicas are like those on an SSD: offered in inventories, and not served until those are
+// checked (R11).
+#pragma once
+
+#include "node/eviction/evictor.h"
+#include "node/ssd/disk.h"
+
+namespace kvtarn::node {
+
+struct KeptReplica {
+  CatalogueEntry entry;  // Its extents are in memory.
+  ReplicaId counterpart{};
+  // Its standing in the order of eviction.
+  Duration idle{};
+  uint32_t depth = 0;
+  uint8_t merit = 0;
+  bool was_read = false;
+};
+
+struct KeptMemory {
+  PoolId pool{};
+  std::vector<KeptReplica>
+      replicas;  // The last to be evicted first, so that any head of the list is its best.
+  // The catalogue knows only when a replica came. Without these, the whole SSD would seem just used, and
+  // placement would take the node for a crowded one.
+  Standings on_ssd;
+};
+
+// Every replica in memory that an inventory would list, unless it is known to be damaged.
+std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now);
+Standings StandingsOnSsd(const ReplicaTable& table, Instant now);
+// Adds them to the table as published. Call before anything else is given memory.
+void TakeUp(const std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now);
+
+}  // namespace kvtarn::node

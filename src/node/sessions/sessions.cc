@@ -1,0 +1,119 @@
+#include "node/sessions/sessions.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::node {
+namespace {
+
+// After a restart every shard asks for a page at once, and they must all fit in the node's spare memory.
+constexpr uint64_t kReplicasPerPage = 256;
+
+}  // namespace
+
+void Sessions::Learn(const wire::ShardMap& map) {
+  if (shards_.empty() && map.shards_size() > 0) {
+    shards_.resize(map.shards_size());
+    table_.SetShardCount(shard_count());
+  }
+  for (uint32_t id = 0; id < std::min<uint32_t>(shard_count(), map.shards_size()); ++id) {
+    const auto& entry = map.shards(static_cast<int>(id));
+    if (Epoch{entry.epoch()} <= shards_[id].epoch || entry.leader().empty()) continue;
+    shards_[id].epoch = Epoch{entry.epoch()};
+    shards_[id].leader = entry.leader();
+  }
+}
+
+// Null if the scope is from a deposed leader. A leader's own word is fresher than any map.
+Sessions::Shard* Sessions::HearFrom(const Address& leader, const wire::Scope& scope) {
+  if (scope.shard() >= shard_count()) return nullptr;
+  Shard& shard = shards_[scope.shard()];
+  if (Epoch{scope.epoch()} < shard.epoch) {
+    KVTARN_REACHED("node_ignored_old_epoch");
+    return nullptr;
+  }
+  shard.epoch = Epoch{scope.epoch()};
+  shard.leader = leader;
+  return &shard;
+}
+
+bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
+  Shard* shard = HearFrom(from, request.scope());
+  const SessionId session{request.scope().session()};
+  if (shard == nullptr || session < shard->session || session == SessionId{}) return false;
+
+  const ShardId id{request.scope().shard()};
+  const bool begins = session > shard->session;
+  if (begins) {
+    shard->session = session;
+    shard->open = false;
+    shard->inventory = table_.InShard(id);
+    std::erase_if(shard->inventory,
+                  [&](ReplicaId replica) { return table_.Find(replica)->state != ReplicaState::kPublished; });
+  }
+  if (!shard->open) SendPage(id, request.page());
+  return begins;
+}
+
+void Sessions::SendPage(ShardId id, uint32_t page) {
+  const Shard& shard = shards_[Raw(id)];
+  const uint64_t begin = std::min<uint64_t>(page * kReplicasPerPage, shard.inventory.size());
+  const uint64_t end = std::min<uint64_t>(begin + kReplicasPerPage, shard.inventory.size());
+  wire::Inventory& inventory = *outbox_.To(shard.leader).add_inventories();
+  FillScope(id, inventory.mutable_scope());
+  inventory.set_page(page);
+  inventory.set_last(end == shard.inventory.size());
+  for (uint64_t i = begin; i < end; ++i) {
+    const Replica* replica = table_.Find(shard.inventory[i]);
+    if (replica == nullptr || replica->withdrawn) continue;
+    auto& listed = *inventory.add_replicas();
+    listed.set_id(Raw(replica->id));
+    listed.set_tier(replica->tier);
+    ToWire(replica->object, listed.mutable_object());
+  }
+}
+
+void Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
+  Shard* shard = HearFrom(from, attached.scope());
+  const SessionId session{attached.scope().session()};
+  if (shard == nullptr || session != shard->session || session == SessionId{}) return;
+  shard->open = shard->ever_open = true;
+  shard->inventory = std::vector<ReplicaId>();
+}
+
+bool Sessions::Accept(const Address& from, const wire::Scope& scope, const Key& key) {
+  const Shard* shard = HearFrom(from, scope);
+  if (shard == nullptr || shard != &ShardFor(key)) return false;
+  if (SessionId{scope.session()} != shard->session && !KVTARN_MUTANT("old_verdict_obeyed")) {
+    KVTARN_REACHED("node_ignored_other_session");
+    return false;
+  }
+  return shard->open;
+}
+
+SessionId Sessions::OpenSession(const Key& key) const {
+  return !shards_.empty() && ShardFor(key).open ? ShardFor(key).session : SessionId{};
+}
+
+bool Sessions::ServesReads(const Key& key) const { return !shards_.empty() && ShardFor(key).ever_open; }
+
+std::vector<ShardId> Sessions::Unattached() const {
+  std::vector<ShardId> unattached;
+  for (uint32_t id = 0; id < shard_count(); ++id) {
+    if (!shards_[id].open) unattached.push_back(ShardId{id});
+  }
+  return unattached;
+}
+
+void Sessions::Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state) {
+  auto& report = Tell(key, &wire::Message::add_replica_reports);
+  report.set_replica(Raw(replica));
+  report.set_state(state);
+}
+
+void Sessions::FillScope(ShardId id, wire::Scope* scope) const {
+  scope->set_shard(Raw(id));
+  scope->set_epoch(Raw(shards_[Raw(id)].epoch));
+  scope->set_session(Raw(shards_[Raw(id)].session));
+}
+
+}  // namespace kvtarn::node

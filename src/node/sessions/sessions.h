@@ -1,0 +1,72 @@
+// A node's standing with each shard: who leads it, and the session under which the two talk (R11).
+#pragma once
+
+#include <vector>
+
+#include "node/replicas/replica_table.h"
+#include "wire/actor.h"
+
+namespace kvtarn::node {
+
+class Sessions {
+ public:
+  Sessions(ReplicaTable& table, Outbox& outbox) : table_(table), outbox_(outbox) {}
+
+  // The first map fixes the number of shards. Until then every message is stale.
+  void Learn(const wire::ShardMap& map);
+
+  // Answers with a page. Returns whether the request ended a session and began another.
+  bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
+  void OnAttached(const Address& from, const wire::Attached& attached);
+
+  // Whether an item about `key` belongs to the open session and the newest epoch. Any other is dropped.
+  bool Accept(const Address& from, const wire::Scope& scope, const Key& key);
+
+  // Zero unless the key's shard is attached. Without a session a node takes no write and frees nothing.
+  SessionId OpenSession(const Key& key) const;
+  bool IsOpen(const Key& key) const { return OpenSession(key) != SessionId{}; }
+  // Whether the shard has checked an inventory since this process started.
+  bool ServesReads(const Key& key) const;
+  std::vector<ShardId> Unattached() const;
+
+  // These are for a key whose shard is attached.
+  const Address& LeaderOf(const Key& key) const { return ShardFor(key).leader; }
+  // Adds an item about a replica to the leader's batch, with its scope and key filled in:
+  //   Tell(key, &wire::Message::add_evictions).set_replica(id);
+  template <typename Item>
+  Item& Tell(const Key& key, Item* (wire::Message::*add)()) {
+    Item& item = TellLeaderOf(key, add);
+    ToWire(key, item.mutable_key());
+    return item;
+  }
+  // The same for an item that has only a scope.
+  template <typename Item>
+  Item& TellLeaderOf(const Key& key, Item* (wire::Message::*add)()) {
+    Item& item = *(outbox_.To(LeaderOf(key)).*add)();
+    FillScope(ShardOf(key, shard_count()), item.mutable_scope());
+    return item;
+  }
+  void Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state);
+
+ private:
+  struct Shard {
+    Epoch epoch{};
+    Address leader;
+    SessionId session{};
+    bool open = false;
+    bool ever_open = false;
+    std::vector<ReplicaId> inventory;  // Fixed while the session is being opened.
+  };
+
+  uint32_t shard_count() const { return static_cast<uint32_t>(shards_.size()); }
+  const Shard& ShardFor(const Key& key) const { return shards_[Raw(ShardOf(key, shard_count()))]; }
+  Shard* HearFrom(const Address& leader, const wire::Scope& scope);
+  void FillScope(ShardId id, wire::Scope* scope) const;
+  void SendPage(ShardId id, uint32_t page);
+
+  ReplicaTable& table_;
+  Outbox& outbox_;
+  std::vector<Shard> shards_;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,32 @@
+// Keeps asking the leaders about replicas whose fate is open: those with no verdict (R2), and withdrawn or
+// damaged ones.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/timing.h"
+#include "node/sessions/sessions.h"
+
+namespace kvtarn::node {
+
+class VerdictPoller {
+ public:
+  VerdictPoller(ReplicaTable& table, Sessions& sessions, const Timing& timing)
+      : table_(table), sessions_(sessions), wait_(std::min(timing.verdict_wait, timing.claim_term / 2)) {}
+
+  // Asks after each Timing::verdict_wait, until the replica is gone or is listed and sound. It asks sooner if
+  // that is what it takes to free a dead ticket's space for the next writer, who waits for only a claim term.
+  void Add(Instant now, ReplicaId id) { due_.emplace_back(now + wait_, id); }
+  void Tick(Instant now);
+  // Every replica whose fate is open, and some whose fate has been settled lately.
+  std::vector<ReplicaId> Recent() const;
+
+ private:
+  ReplicaTable& table_;
+  Sessions& sessions_;
+  Duration wait_;
+  std::deque<std::pair<Instant, ReplicaId>> due_;
+};
+
+}  // namespace kvtarn::node

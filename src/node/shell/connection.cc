@@ -1,0 +1,341 @@
+#include "node/shell/connection.h"
+
+#include "base/log.h"
+#include "net/handshake.h"
+#include "net/rejections.h"
+#include "wire/frame.h"
+
+namespace kvtarn::node {
+namespace {
+
+// A reader that takes nothing for this long is cut off, which ends its pins.
+constexpr Duration kPatience = net::kHandshakeTimeout;
+constexpr uint64_t kBatchBytes = 512 << 10;
+constexpr size_t kBatchFrames = 64;
+// A connection with work to do lets the others run after this much of it. A request counts as some bytes.
+constexpr uint64_t kTurnBytes = 2 << 20;
+constexpr uint64_t kRequestBytes = 16 << 10;
+constexpr size_t kMostLoans = 128;
+// Nobody waits longer than this for a turn on the link. A writer is reminded this often that it is in line.
+constexpr Duration kLongestWait = 1min;
+constexpr Duration kReminderPeriod = 250ms;
+// A request's word for its place in the line is believed this far.
+constexpr int64_t kFurthestDueMicros = 3'600'000'000;
+// A write takes the node's mutex this often, to say that it has not stalled.
+constexpr Duration kProgressPeriod = 50ms;
+
+Instant Ago(Instant now, uint64_t micros) {
+  return now - FromMicros(std::min<uint64_t>(micros, kFurthestDueMicros));
+}
+
+wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = false) {
+  wire::NodeMessage message;
+  wire::ReadAnswer& answer = *message.mutable_read_answer();
+  answer.set_status(slice.status);
+  if (slice.status == wire::OK) ToWire(slice.payload_sum, answer.mutable_payload_sum());
+  answer.set_holds_turn(holds_turn);
+  return message;
+}
+
+}  // namespace
+
+bool Connection::Stalled(Instant now) const { return !idle_ && stream_->waiting_since() < now - kPatience; }
+
+net::Task<void> Connection::Serve() {
+  same_host_ = link_.NoteConnection(*stream_);
+  bool healthy = true;
+  while (healthy) {
+    wire::NodeMessage request;
+    idle_ = !batch_ && !loans_ && !stream_->HasInput();
+    healthy = co_await stream_->ReadFrame(request, kMaxNodeFrameBytes);
+    idle_ = false;
+    if (healthy) healthy = co_await ServeRequest(request);
+
+    const bool full =
+        batch_ && (batch_->payload_bytes >= kBatchBytes || batch_->frames.size() >= kBatchFrames);
+    if (healthy && (full || !stream_->HasInput())) healthy = co_await Flush();
+    if (!batch_ && sending_ && !sending_->has_turn()) sending_.reset();
+    if ((turn_bytes_ += kRequestBytes) >= kTurnBytes) {
+      turn_bytes_ = 0;
+      co_await net::Yield();
+    }
+  }
+  batch_.reset();
+  loans_.reset();
+  sending_.reset();
+}
+
+net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
+  if (!rights_.Allows(request, node_.address(), [this] { return identity_.Tokens(); })) {
+    KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+    ++net::rejections.requests;
+    co_return false;
+  }
+  if (request.has_read()) co_return co_await ServeRead(request.read());
+  if (request.has_write()) co_return co_await ServeWrite(request.write());
+  if (request.has_receipt() && (loans_ || sending_)) {
+    if (sending_) sending_->EndTurn();
+    if (loans_)
+      node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
+    co_return true;
+  }
+  if (!request.has_status_request() && !request.has_drain()) co_return false;
+
+  wire::NodeMessage answer;
+  *answer.mutable_node_status() = node_.With([&](StorageNode& node, Instant now) {
+    if (request.has_drain()) node.SetDraining(!request.drain().cancel());
+    return node.Status(now);
+  });
+  Queue(answer);
+  co_return true;
+}
+
+net::Task<bool> Connection::ServeRead(const wire::Read& request) {
+  const Instant began = Now();
+  Reading::Slice slice;
+  SharedNode::Held<Reading> reading = node_.With([&](StorageNode& node, Instant now) {
+    auto opened = node.OpenRead(now, request, [this] { signal_.Raise(); });
+    slice = opened->Next(now);
+    return node_.Hold(std::move(opened));
+  });
+
+  if (!sending_) {
+    sending_ = std::make_unique<Pace>(link_.To(same_host_, request.local()),
+                                      request.background() ? Priority::kBackground : Priority::kRestore,
+                                      *stream_, signal_);
+  }
+
+  uint64_t queued_bytes = 0;
+  while (slice.status == wire::OK) {
+    const uint64_t bytes = SizeOf(slice.bytes);
+    if (bytes > 0 && queued_bytes == 0) {
+      // Only now, since a turn that waited for the disk would be lost to the link.
+      slice.status = co_await AwaitTurn(request, began);
+      if (slice.status == wire::BROKEN) co_return false;
+      if (slice.status != wire::OK) break;
+      if (slice.lendable && MayLend(request.length())) {
+        co_return co_await Lend(std::move(reading), std::move(slice), request.background() ? kNever : began);
+      }
+      Queue(ReadAnswerFor(slice, sending_->has_turn()));
+    }
+    if (bytes > 0) {
+      if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
+      batch_->pieces.insert(batch_->pieces.end(), slice.bytes.begin(), slice.bytes.end());
+      batch_->payload_bytes += bytes;
+      if ((queued_bytes += bytes) == request.length()) {
+        batch_->readings.emplace_back(reading.release());
+        if (!request.background()) batch_->reads_began.push_back(began);
+        co_return true;
+      }
+    }
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+    if (bytes == 0) co_await signal_.Wait();
+    slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now); });
+  }
+  if (queued_bytes > 0) co_return false;
+  Queue(ReadAnswerFor(slice));
+  co_return true;
+}
+
+// The requests of one transfer share a turn, which their receipt ends. A relay takes none: its bytes leave as
+// they come.
+net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began) {
+  if (sending_->has_turn() || request.relay() || request.length() < kUnscheduledBytes) co_return wire::OK;
+  const bool sent = co_await Flush();
+  if (!sent) co_return wire::BROKEN;
+  const std::chrono::microseconds due_in(
+      std::clamp(request.due_us(), -kFurthestDueMicros, kFurthestDueMicros));
+  sending_->SetPlace(request.background() ? Ago(began, request.waited_us()) : began + due_in);
+  const Duration patience =
+      request.optional() ? std::min(FromMicros(request.patience_us()), kLongestWait) : kLongestWait;
+  const bool has_turn = co_await sending_->NextTurn(Now() + patience);
+  if (has_turn) co_return wire::OK;
+  sending_->EndTurn();
+  co_return stream_->aborted() ? wire::BROKEN : wire::BEHIND;
+}
+
+// A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
+// stored in them later. So they go only to peers that may read everything anyway.
+bool Connection::MayLend(uint64_t bytes) const {
+  return rights_.unlimited() && stream_->tls() == nullptr && bytes >= net::kLeastLoanBytes &&
+         (!loans_ || loans_->readings.size() < kMostLoans);
+}
+
+net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Instant began) {
+  bool sent = co_await Flush();
+  if (!sent) co_return false;
+  if (!loans_) loans_ = node_.Hold(std::make_unique<Loans>());
+  loans_->readings.emplace_back(reading.release());
+
+  wire::NodeMessage answer = ReadAnswerFor(slice, sending_->has_turn());
+  answer.mutable_read_answer()->set_lent(true);
+  stream_->QueueFrame(answer);
+  uint64_t sent_bytes = 0;
+  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
+  net::Lender lender;
+  sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, *sending_, &lender);
+  node_.With([&](StorageNode& node, Instant now) {
+    node.CountPayload(sent_bytes, 0);
+    if (began != kNever) node.TimeRead(now - began);
+  });
+  co_return sent;
+}
+
+net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
+  const Instant began = Now();
+  const uint64_t size_bytes = PieceBytesOf(request.object());
+  if (size_bytes > kMaxObjectBytes) co_return false;
+  if (request.in_steps() || size_bytes >= kBatchBytes) {
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+  }
+  // Space that is reserved is lost to the cache, so the wait for a turn comes first.
+  Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_);
+  if (request.in_steps()) {
+    pace.SetPlace(Ago(began, request.waited_us()));
+    const bool sound =
+        co_await AwaitTurn(pace, began + std::min(FromMicros(request.patience_us()), kLongestWait), nullptr);
+    if (!sound) co_return false;
+    if (!pace.has_turn()) {
+      pace.EndTurn();
+      co_return co_await Answer(wire::BEHIND);
+    }
+  }
+
+  Room room;
+  const bool healthy = co_await Reserve(request, room);
+  if (!healthy) co_return false;
+  if (room.bytes.empty()) {
+    room.reservation.reset();
+    pace.EndTurn();
+    if (request.in_steps()) co_return co_await Answer(wire::BUSY);
+    co_return co_await RefuseWrite(request);
+  }
+
+  uint64_t uncounted_bytes = 0;
+  Instant reported = Now();
+  const Progress progress = [&](uint64_t bytes) {
+    uncounted_bytes += bytes;
+    if (Now() - reported < kProgressPeriod) return;
+    node_.With([&](StorageNode& node, Instant now) {
+      room.reservation->Advanced(reported = now);
+      node.CountPayload(0, std::exchange(uncounted_bytes, 0));
+    });
+  };
+  PayloadSummer summer(0, size_bytes);
+  wire::NodeMessage end;
+  auto receiving = request.in_steps()
+                       ? ReceiveInSteps(std::move(room.bytes), summer, progress, pace)
+                       : ReceivePayload(*stream_, std::move(room.bytes), summer, progress, pace);
+  bool whole = co_await std::move(receiving);
+  pace.EndTurn();
+  if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
+  whole = whole && end.has_write_end();
+  turn_bytes_ += size_bytes;
+
+  wire::NodeMessage answer;
+  node_.With([&](StorageNode& node, Instant now) {
+    node.CountPayload(0, uncounted_bytes);
+    if (whole) node.TimeWrite(now - began);
+    std::unique_ptr<Reservation> owned(room.reservation.release());
+    if (whole)
+      *answer.mutable_write_answer() = node.FinishWrite(std::move(owned), summer.sum(), end.write_end());
+  });
+  if (whole) Queue(answer);
+  co_return whole;
+}
+
+net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {
+  const auto waiting = [&] {
+    if (!room.reservation) return false;
+    if (room.reservation->state() == Reservation::State::kOpen) room.bytes = room.reservation->bytes();
+    return room.reservation->state() == Reservation::State::kWaiting;
+  };
+  bool must_wait = node_.With([&](StorageNode& node, Instant now) {
+    room.reservation = node_.Hold(node.BeginWrite(
+        now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }}));
+    return waiting();
+  });
+  while (must_wait) {
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+    co_await signal_.Wait();
+    must_wait = node_.With([&](StorageNode&, Instant) { return waiting(); });
+  }
+  co_return true;
+}
+
+// It begins with a turn.
+net::Task<bool> Connection::ReceiveInSteps(Pieces space, PayloadSummer& summer, Progress progress,
+                                           Pace& pace) {
+  const uint64_t size_bytes = SizeOf(space);
+  bool sound = true;
+  for (uint64_t offset = 0; sound && offset < size_bytes;) {
+    if (offset > 0) sound = co_await AwaitTurn(pace, Now() + kLongestWait, progress);
+    if (!sound || !pace.has_turn()) co_return false;
+    const uint64_t bytes = pace.StepOf(size_bytes - offset);
+    sound = co_await Answer(wire::SEND, bytes);
+    if (sound) sound = co_await ReceivePayload(*stream_, Slice(space, offset, bytes), summer, progress, pace);
+    offset += bytes;
+  }
+  co_return sound;
+}
+
+// The first reminder goes at once, so that the writer can give its own link's turn to another copy. A wait is
+// this node's doing, so it counts as progress.
+net::Task<bool> Connection::AwaitTurn(Pace& pace, Instant until, Progress progress) {
+  for (Duration wait{};; wait = kReminderPeriod) {
+    const bool has_turn = co_await pace.NextTurn(std::min(Now() + wait, until));
+    if (has_turn || Now() >= until) co_return true;
+    if (progress) progress(0);
+    const bool told = co_await Answer(wire::WAIT);
+    if (!told) co_return false;
+  }
+}
+
+// To a write, at once.
+net::Task<bool> Connection::Answer(wire::TransferStatus status, uint64_t step_bytes) {
+  wire::NodeMessage message;
+  message.mutable_write_answer()->set_status(status);
+  message.mutable_write_answer()->set_step_bytes(step_bytes);
+  stream_->QueueFrame(message);
+  return stream_->Flush();
+}
+
+net::Task<bool> Connection::RefuseWrite(const wire::Write& request) {
+  wire::NodeMessage message;
+  bool whole = co_await stream_->Skip(PieceBytesOf(request.object()));
+  if (whole) whole = co_await stream_->ReadFrame(message, kMaxNodeFrameBytes);
+  if (!whole || !message.has_write_end()) co_return false;
+  turn_bytes_ += PieceBytesOf(request.object());
+  message.mutable_write_answer()->set_status(wire::BUSY);
+  Queue(message);
+  co_return true;
+}
+
+void Connection::Queue(const wire::NodeMessage& answer) {
+  if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
+  std::string& frame = batch_->frames.emplace_back();
+  wire::AppendFrame(answer, frame);
+  batch_->pieces.push_back(std::as_bytes(std::span(frame)));
+}
+
+net::Task<bool> Connection::Flush() {
+  if (!batch_) co_return true;
+  uint64_t sent_bytes = 0;
+  const Progress progress = [&](uint64_t bytes) { sent_bytes += bytes; };
+  auto sending = sending_ ? SendPayload(*stream_, std::move(batch_->pieces), nullptr, progress, *sending_)
+                          : stream_->Write(std::move(batch_->pieces));
+  const bool sent = co_await std::move(sending);
+  turn_bytes_ += sent_bytes;
+  // The kernel has its own copy by now, so the pins can go.
+  node_.With([&](StorageNode& node, Instant now) {
+    const std::unique_ptr<Batch> batch(batch_.release());
+    for (const Instant began : batch->reads_began) node.TimeRead(now - began);
+    node.CountPayload(std::min(sent_bytes, batch->payload_bytes), 0);
+  });
+  co_return sent;
+}
+
+}  // namespace kvtarn::node

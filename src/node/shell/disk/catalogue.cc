@@ -1,0 +1,192 @@
+#include "node/shell/disk/catalogue.h"
+
+#include <sqlite3.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/log.h"
+#include "node/shell/disk/catalogue.pb.h"
+#include "wire/convert.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr char kFile[] = "catalogue.db";
+
+using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
+
+// Null on failure. SQLite takes a null statement for misuse, so its next step fails.
+Statement Prepare(sqlite3* database, const char* sql) {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(database, sql, -1, &statement, nullptr);
+  return {statement, sqlite3_finalize};
+}
+
+bool RunAndReset(const Statement& statement) {
+  return sqlite3_step(statement.get()) == SQLITE_DONE && sqlite3_reset(statement.get()) == SQLITE_OK;
+}
+
+int64_t RowSum(ReplicaId replica, const void* bytes, size_t size) {
+  return static_cast<int64_t>(XXH3_64bits_withSeed(bytes, size, Raw(replica)));
+}
+
+std::string Encode(const CatalogueEntry& entry, uint64_t sequence) {
+  CatalogueRow row;
+  row.set_sequence(sequence);
+  ToRow(entry, &row);
+  return row.SerializeAsString();
+}
+
+struct SequencedEntry {
+  uint64_t sequence;
+  CatalogueEntry entry;
+};
+
+std::optional<SequencedEntry> Decode(const Statement& select) {
+  const auto replica = static_cast<ReplicaId>(sqlite3_column_int64(select.get(), 0));
+  const void* bytes = sqlite3_column_blob(select.get(), 1);
+  const int size = sqlite3_column_bytes(select.get(), 1);
+  CatalogueRow row;
+  if (bytes == nullptr || RowSum(replica, bytes, size) != sqlite3_column_int64(select.get(), 2) ||
+      !row.ParseFromArray(bytes, size)) {
+    return std::nullopt;
+  }
+  return SequencedEntry{row.sequence(), FromRow(replica, row)};
+}
+
+}  // namespace
+
+void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
+  ToWire(entry.object, row->mutable_object());
+  ToWire(entry.payload_sum, row->mutable_payload_sum());
+  for (const Extent& extent : entry.extents) {
+    row->add_extents(extent.offset);
+    row->add_extents(extent.length);
+  }
+}
+
+CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
+  CatalogueEntry entry{replica, FromWire(row.object()), FromWire(row.payload_sum())};
+  for (int i = 0; i + 1 < row.extents_size(); i += 2) {
+    entry.extents.push_back({row.extents(i), row.extents(i + 1)});
+  }
+  return entry;
+}
+
+absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
+                                          std::vector<CatalogueEntry>& entries) {
+  Catalogue catalogue;
+  absl::Status status = catalogue.Connect(folder);
+  if (status.ok()) status = catalogue.Scan(entries);
+  if (status.ok()) return catalogue;
+  // A full or failing disk may be better tomorrow, so its catalogue is left alone.
+  if (!absl::IsDataLoss(status)) return status;
+
+  KVTARN_LOG(kWarn, "SSD catalogue is damaged; keeping the entries that are intact",
+             {"entries", entries.size()}, {"folder", folder.string()},
+             {"error", std::string(status.message())});
+  catalogue.database_.reset();
+  Destroy(folder);
+  status = catalogue.Connect(folder);
+  if (status.ok()) status = catalogue.Commit({.added = entries});
+  if (!status.ok()) return status;
+  return catalogue;
+}
+
+void Catalogue::Destroy(const std::filesystem::path& folder) {
+  for (const char* suffix : {"-wal", "-journal", ""}) {
+    std::error_code ignored;
+    std::filesystem::remove(folder / (std::string(kFile) + suffix), ignored);
+  }
+}
+
+absl::Status Catalogue::Commit(const Changes& changes) {
+  if (Execute("BEGIN") && Apply(changes) && Execute("COMMIT")) return absl::OkStatus();
+  const absl::Status error = LastError();
+  Execute("ROLLBACK");
+  return absl::IsDataLoss(error) ? absl::UnavailableError(error.message()) : error;
+}
+
+absl::Status Catalogue::Connect(const std::filesystem::path& folder) {
+  sqlite3* database = nullptr;
+  const int opened =
+      sqlite3_open_v2((folder / kFile).c_str(), &database,
+                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  database_ = {database, sqlite3_close};
+  // Exclusive locking does away with the shared-memory file, which a bad disk would turn into SIGBUS.
+  const bool ready =
+      opened == SQLITE_OK &&
+      Execute(
+          "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+          "PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF;"
+          "CREATE TABLE IF NOT EXISTS replicas (id INTEGER PRIMARY KEY, row BLOB, sum INTEGER)");
+  return ready ? absl::OkStatus() : LastError();
+}
+
+absl::Status Catalogue::Scan(std::vector<CatalogueEntry>& entries) {
+  std::vector<SequencedEntry> rows;
+  bool garbled = false;
+  const Statement select = Prepare(database_.get(), "SELECT id, row, sum FROM replicas");
+  if (!select) return LastError();
+  int step;
+  while ((step = sqlite3_step(select.get())) == SQLITE_ROW) {
+    std::optional<SequencedEntry> row = Decode(select);
+    garbled |= !row;
+    if (row) rows.push_back(std::move(*row));
+  }
+  const absl::Status scanned = step == SQLITE_DONE ? absl::OkStatus() : LastError();
+
+  std::ranges::sort(rows, {}, &SequencedEntry::sequence);
+  if (!rows.empty()) last_sequence_ = rows.back().sequence;
+  entries.reserve(rows.size());
+  for (SequencedEntry& row : rows) entries.push_back(std::move(row.entry));
+  if (!scanned.ok()) return scanned;
+  if (garbled) return absl::DataLossError("a row does not match its checksum");
+
+  // Damage that a scan does not meet, as in the list of free pages, would fail a commit later.
+  const Statement check =
+      Prepare(database_.get(), "SELECT 1 FROM pragma_quick_check WHERE quick_check = 'ok'");
+  if (sqlite3_step(check.get()) != SQLITE_ROW) return absl::DataLossError("SQLite's own check failed");
+  // This changes nothing, but finds out whether a change would be refused.
+  return Execute("DELETE FROM replicas WHERE id = 0") ? absl::OkStatus() : LastError();
+}
+
+bool Catalogue::Apply(const Changes& changes) {
+  const Statement erase = Prepare(database_.get(), "DELETE FROM replicas WHERE id = ?");
+  for (const ReplicaId replica : changes.erased) {
+    sqlite3_bind_int64(erase.get(), 1, static_cast<int64_t>(Raw(replica)));
+    if (!RunAndReset(erase)) return false;
+  }
+  const Statement insert = Prepare(database_.get(), "INSERT OR REPLACE INTO replicas VALUES (?, ?, ?)");
+  for (const CatalogueEntry& entry : changes.added) {
+    const std::string row = Encode(entry, ++last_sequence_);
+    sqlite3_bind_int64(insert.get(), 1, static_cast<int64_t>(Raw(entry.replica)));
+    sqlite3_bind_blob64(insert.get(), 2, row.data(), row.size(), SQLITE_TRANSIENT);
+    sqlite3_bind_int64(insert.get(), 3, RowSum(entry.replica, row.data(), row.size()));
+    if (!RunAndReset(insert)) return false;
+  }
+  return true;
+}
+
+bool Catalogue::Execute(const char* sql) {
+  return sqlite3_exec(database_.get(), sql, nullptr, nullptr, nullptr) == SQLITE_OK;
+}
+
+absl::Status Catalogue::LastError() const {
+  const std::string message = absl::StrCat("catalogue: ", sqlite3_errmsg(database_.get()));
+  switch (sqlite3_errcode(database_.get())) {
+    case SQLITE_CORRUPT:
+    case SQLITE_NOTADB:
+    case SQLITE_READONLY:  // One bit in the header is enough.
+    case SQLITE_ERROR:     // The statements are fixed, so it is the stored schema or format that is wrong.
+      return absl::DataLossError(message);
+    case SQLITE_FULL:
+      return absl::ResourceExhaustedError(message);
+    default:
+      return absl::UnavailableError(message);
+  }
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,140 @@
+#include "node/shell/disk/file_disk.h"
+
+#include "base/log.h"
+
+namespace kvtarn::node {
+namespace {
+
+// 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
+constexpr size_t kServingBuffers = 96;
+constexpr size_t kReservedBuffers = 12;
+constexpr size_t kBuffersPerThread = 4;
+constexpr int kThreads = 4;
+
+// Takes out the entries whose bytes went with a lost or shortened file.
+std::vector<ReplicaId> RemoveLost(const Segments& segments, std::vector<CatalogueEntry>& entries) {
+  std::vector<ReplicaId> lost;
+  std::erase_if(entries, [&](const CatalogueEntry& entry) {
+    if (std::ranges::all_of(entry.extents, [&](const Extent& extent) { return segments.Survived(extent); })) {
+      return false;
+    }
+    lost.push_back(entry.replica);
+    return true;
+  });
+  return lost;
+}
+
+}  // namespace
+
+FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused)
+    : folder_(std::move(folder)),
+      wanted_bytes_(wanted_bytes),
+      post_(std::move(post)),
+      refused_(std::move(refused)),
+      serving_buffers_(std::make_shared<Staging>(kServingBuffers, kReservedBuffers)) {
+  for (int i = 0; i < kThreads; ++i)
+    threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
+}
+
+FileDisk::~FileDisk() {
+  threads_.clear();
+  if (!vouched_for_ || !committer_) return;
+  committer_.reset();
+  absl::Status status = segments_->Sync();
+  segments_.reset();
+  if (status.ok()) status = folder_.MarkClean();
+  if (!status.ok()) {
+    KVTARN_LOG(kWarn, "SSD could not be closed cleanly, and will be checked after the next start",
+               {"error", std::string(status.message())});
+  }
+}
+
+void FileDisk::Open(PoolId pool, Opened opened) {
+  Enqueue([this, pool, opened = std::move(opened)](Staging&) {
+    if (absl::Status admitted = folder_.Admit(pool); !admitted.ok()) return refused_(std::move(admitted));
+    auto contents = std::make_shared<absl::StatusOr<DiskContents>>(OpenFiles(pool));
+    post_([opened, contents](Instant now) { opened(now, std::move(*contents)); });
+  });
+}
+
+absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
+  const std::string path = folder_.path().string();
+  if (folder_.pool() == PoolId{}) {
+    KVTARN_LOG(kInfo, "SSD folder is new, or has lost its label; starting empty", {"folder", path});
+    Catalogue::Destroy(folder_.path());
+    if (absl::Status labelled = folder_.Label(pool); !labelled.ok()) return labelled;
+  }
+
+  const absl::StatusOr<bool> clean = folder_.TakeCleanMark();
+  if (!clean.ok()) return clean.status();
+  DiskContents contents{.closed_cleanly = *clean};
+  absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder_.path(), contents.entries);
+  if (!catalogue.ok()) return catalogue.status();
+  std::unique_ptr<IoQueue> ring = MakeRingQueue();
+  const bool has_ring = ring != nullptr;
+  auto segments =
+      Segments::Open(folder_.path(), wanted_bytes_, has_ring ? std::move(ring) : MakeThreadQueue());
+  if (!segments.ok()) return segments.status();
+  segments_ = *std::move(segments);
+  contents.capacity_bytes = segments_->capacity_bytes();
+
+  const std::vector<ReplicaId> lost = RemoveLost(*segments_, contents.entries);
+  if (!lost.empty()) {
+    KVTARN_LOG(kWarn, "SSD files are shorter than their catalogue says; dropping what is gone",
+               {"replicas", lost.size()}, {"folder", path});
+    if (absl::Status erased = catalogue->Commit({.erased = lost}); !erased.ok()) return erased;
+  }
+  if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
+  committer_ = std::make_unique<Committer>(*segments_, *std::move(catalogue));
+  KVTARN_LOG(kInfo, "SSD is open", {"folder", path}, {"bytes", contents.capacity_bytes},
+             {"replicas", contents.entries.size()}, {"io", has_ring ? "io_uring" : "threads"},
+             {"direct", segments_->direct() ? "yes" : "no"});
+  return contents;
+}
+
+void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
+  Enqueue([this, entry = std::move(entry), payload = std::move(payload),
+           done = OnActor(std::move(done))](Staging& buffers) {
+    const absl::Status written = WritePayload(*segments_, buffers, entry, payload);
+    written.ok() ? committer_->Add(entry, done) : done(written);
+  });
+}
+
+void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
+  Enqueue([this, entry = std::move(entry), into = std::move(into), done = OnActor(std::move(done))](
+              Staging& buffers) { done(ReadPayload(*segments_, buffers, *serving_buffers_, entry, into)); });
+}
+
+void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
+
+std::unique_ptr<DiskRead> FileDisk::Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
+                                         std::function<void()> wake) {
+  return std::make_unique<ReadAhead>(*segments_, *serving_buffers_, *serving_buffers_, replica,
+                                     std::move(extents), offset, length, std::move(wake));
+}
+
+void FileDisk::Enqueue(Job job) {
+  std::lock_guard lock(mutex_);
+  jobs_.push_back(std::move(job));
+  enqueued_.notify_one();
+}
+
+void FileDisk::Work(const std::stop_token& stop) {
+  const auto buffers = std::make_shared<Staging>(kBuffersPerThread, 0);
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    if (!enqueued_.wait(lock, stop, [this] { return !jobs_.empty(); })) return;
+    const Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    job(*buffers);
+  }
+}
+
+Committer::Done FileDisk::OnActor(Done done) {
+  return [this, done = std::move(done)](const absl::Status& status) {
+    post_([done, status](Instant now) { done(now, status); });
+  };
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,60 @@
+// The production Disk: a folder with a label, a catalogue and segment files.
+#pragma once
+
+#include <thread>
+
+#include "node/shell/disk/committer.h"
+#include "node/shell/disk/folder.h"
+#include "node/shell/disk/streaming.h"
+#include "node/ssd/disk.h"
+
+namespace kvtarn::node {
+
+// Whole payloads are copied and summed on a few threads of its own, so a change of tier never delays a
+// client. The destructor waits for the work that has begun, and drops the rest.
+class FileDisk final : public Disk {
+ public:
+  // Hands an event to the node's actor, from any thread.
+  using Post = std::function<void(std::function<void(Instant now)> event)>;
+
+  // Told, on any thread, that the folder is another pool's. Open then never ends.
+  using Refused = std::function<void(absl::Status why)>;
+
+  FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused);
+  ~FileDisk() override;
+
+  // The logic has stopped, and had nothing unchecked. The next Open will then say that it was closed cleanly.
+  void VouchForContents() { vouched_for_ = true; }
+
+  std::string name() const override { return folder_.path().string(); }
+  void Open(PoolId pool, Opened opened) override;
+  void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
+  void Load(CatalogueEntry entry, Pieces into, Done done) override;
+  void Erase(ReplicaId replica, Done done) override;
+  std::unique_ptr<DiskRead> Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
+                                 std::function<void()> wake) override;
+
+ private:
+  using Job = std::function<void(Staging& buffers)>;
+
+  absl::StatusOr<DiskContents> OpenFiles(PoolId pool);
+  void Enqueue(Job job);
+  void Work(const std::stop_token& stop);
+  Committer::Done OnActor(Done done);
+
+  Folder folder_;
+  const uint64_t wanted_bytes_;
+  const Post post_;
+  const Refused refused_;
+  const std::shared_ptr<Staging> serving_buffers_;
+  std::unique_ptr<Segments> segments_;
+  std::unique_ptr<Committer> committer_;
+  bool vouched_for_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable_any enqueued_;
+  std::deque<Job> jobs_;  // Bounded by the logic.
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace kvtarn::node

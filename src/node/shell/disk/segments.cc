@@ -1,0 +1,141 @@
+#include "node/shell/disk/segments.h"
+
+#include <absl/strings/str_format.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <mutex>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "node/shell/disk/folder.h"
+
+namespace kvtarn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path SegmentPath(const fs::path& folder, uint64_t index) {
+  return folder / absl::StrFormat("segment-%04d", index);
+}
+
+// How much the segments may take, leaving room for the catalogue and for the machine's other files.
+uint64_t RoomFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t segment_bytes) {
+  uint64_t held = 0;
+  for (uint64_t index = 0; index * segment_bytes < wanted_bytes; ++index) {
+    struct stat file;
+    if (stat(SegmentPath(folder, index).c_str(), &file) == 0) held += static_cast<uint64_t>(file.st_size);
+  }
+  std::error_code error;
+  const uint64_t available = fs::space(folder, error).available;
+  if (error) return wanted_bytes;
+  const uint64_t headroom = std::min(available, (uint64_t{16} << 20) + available / 50);
+  return std::min(wanted_bytes, held + available - headroom);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Segments>> Segments::Open(const fs::path& folder, uint64_t wanted_bytes,
+                                                         std::unique_ptr<IoQueue> queue,
+                                                         uint64_t segment_bytes) {
+  const uint64_t room = RoomFor(folder, wanted_bytes, segment_bytes);
+  const uint64_t capacity = room / kSectorBytes * kSectorBytes;
+  if (capacity == 0) return absl::ResourceExhaustedError("the disk is full: no room in " + folder.string());
+  if (room < wanted_bytes) {
+    KVTARN_LOG(kWarn, "SSD is too full for what the node should donate; using what there is",
+               {"folder", folder.string()}, {"wanted_bytes", wanted_bytes}, {"bytes", capacity});
+  }
+
+  std::unique_ptr<Segments> segments(new Segments(segment_bytes, std::move(queue)));
+  uint64_t index = 0;
+  for (; segments->capacity_bytes_ < capacity; ++index) {
+    const uint64_t bytes = std::min(segment_bytes, capacity - segments->capacity_bytes_);
+    if (absl::Status added = segments->AddFile(SegmentPath(folder, index), bytes); !added.ok()) return added;
+  }
+  segments->unsynced_ = std::make_unique<std::atomic<bool>[]>(index);
+  for (std::error_code ignored; fs::remove(SegmentPath(folder, index), ignored);) ++index;
+  return segments;
+}
+
+Segments::Segments(uint64_t segment_bytes, std::unique_ptr<IoQueue> queue)
+    : segment_bytes_(segment_bytes), queue_(std::move(queue)) {}
+
+absl::Status Segments::AddFile(const fs::path& path, uint64_t bytes) {
+  net::Fd fd(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  struct stat before;
+  if (fd.get() < 0 || fstat(fd.get(), &before) != 0) return FileError("open", path);
+  const auto length = static_cast<off_t>(bytes);
+  // Without preallocation the file is sparse, and a full disk shows later, as failed writes.
+  if ((fallocate(fd.get(), 0, 0, length) != 0 && errno != EOPNOTSUPP) ||
+      (before.st_size != length && (ftruncate(fd.get(), length) != 0 || fsync(fd.get()) != 0))) {
+    return FileError("allocate", path);
+  }
+
+  // Some file systems accept the flag and then refuse the I/O.
+  alignas(kSectorBytes) std::byte sector[kSectorBytes];
+  if (fcntl(fd.get(), F_SETFL, O_DIRECT) != 0 ||
+      (pread(fd.get(), sector, sizeof sector, 0) < 0 && errno == EINVAL)) {
+    fcntl(fd.get(), F_SETFL, 0);
+    direct_ = false;
+  }
+  files_.push_back({path, std::move(fd), static_cast<uint64_t>(std::min(before.st_size, length))});
+  capacity_bytes_ += bytes;
+  return absl::OkStatus();
+}
+
+bool Segments::Survived(const Extent& extent) const {
+  if (extent.offset > capacity_bytes_ || extent.length > capacity_bytes_ - extent.offset) return false;
+  const uint64_t end = extent.offset + extent.length;
+  for (uint64_t index = extent.offset / segment_bytes_; index * segment_bytes_ < end; ++index) {
+    if (files_[index].surviving_bytes < std::min(segment_bytes_, end - index * segment_bytes_)) return false;
+  }
+  return true;
+}
+
+void Segments::Move(IoDirection direction, const Extents& extents, uint64_t offset,
+                    std::span<std::byte> bytes, std::function<void(absl::Status)> done) {
+  // Every part holds a reference, and the last to let go reports.
+  struct Join {
+    std::function<void(absl::Status)> done;
+    std::once_flag failed;
+    absl::Status status;
+    ~Join() { done(std::move(status)); }
+  };
+  const auto join = std::make_shared<Join>();
+  join->done = std::move(done);
+
+  for (const Extent& extent : extents) {
+    while (offset < extent.length && !bytes.empty()) {
+      const uint64_t index = (extent.offset + offset) / segment_bytes_;
+      const uint64_t position = (extent.offset + offset) % segment_bytes_;
+      const uint64_t length = std::min({extent.length - offset, segment_bytes_ - position, bytes.size()});
+      KVTARN_CHECK(index < files_.size());
+      auto finished = [this, join, direction, index](int error) {
+        const bool writes = direction == IoDirection::kWrite;
+        if (writes) unsynced_[index] = true;
+        if (error == 0) return;
+        std::call_once(join->failed, [&] {
+          join->status = FileError(writes ? "write" : "read", files_[index].path, error);
+        });
+      };
+      queue_->Submit({direction, files_[index].fd.get(), position, bytes.first(length), std::move(finished)});
+      bytes = bytes.subspan(length);
+      offset += length;
+    }
+    if (bytes.empty()) return;
+    offset -= extent.length;
+  }
+  KVTARN_CHECK(bytes.empty());
+}
+
+absl::Status Segments::Sync() {
+  for (size_t index = 0; index < files_.size(); ++index) {
+    if (!unsynced_[index].exchange(false)) continue;
+    if (fdatasync(files_[index].fd.get()) != 0) return FileError("sync", files_[index].path);
+    if (!direct_) posix_fadvise(files_[index].fd.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,352 @@
+#include "node/shell/memory/memory_image.h"
+
+#include <absl/strings/str_format.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <cstring>
+
+#include "base/files.h"
+#include "base/log.h"
+#include "base/parallel.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "net/clock.h"
+#include "node/shell/disk/catalogue.h"
+#include "node/shell/disk/folder.h"
+#include "node/shell/memory/arena.h"
+#include "node/shell/memory/memory_image.pb.h"
+
+namespace kvtarn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kTable[] = "table";
+constexpr char kPartPrefix[] = "part-";
+// A file takes one writer at a time, so this is also the most threads that are of any use.
+constexpr uint64_t kMostParts = 32;
+// What each thread holds twice while it copies. A multiple of the huge page, so that giving it up frees it.
+constexpr uint64_t kStretchBytes = 4 << 20;
+constexpr Duration kLockPatience = 5min;
+constexpr Duration kLockPause = 20ms;
+
+fs::path PartPath(const fs::path& folder, uint64_t index) {
+  return folder / absl::StrFormat("%s%02d", kPartPrefix, index);
+}
+
+size_t Threads() { return std::min<size_t>(kMostParts, std::thread::hardware_concurrency()); }
+
+struct stat StatOf(const net::Fd& file) {
+  struct stat facts = {};
+  fstat(file.get(), &facts);
+  return facts;
+}
+
+// Anybody can make files in /dev/shm. Another user's would put bytes of their choosing into the pool.
+absl::StatusOr<net::Fd> OpenOwnFile(const fs::path& path, int flags = 0) {
+  net::Fd file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC | flags, 0600));
+  if (file.get() < 0 && errno == ENOENT && flags == 0)
+    return absl::NotFoundError("there is no " + path.string());
+  if (file.get() < 0) return FileError("open", path);
+  const struct stat facts = StatOf(file);
+  if (!S_ISREG(facts.st_mode) || facts.st_uid != geteuid() || (facts.st_mode & 077) != 0) {
+    return absl::UnavailableError(path.string() + " is not a file that belongs to this user alone");
+  }
+  return file;
+}
+
+// `call` is pread or pwrite.
+template <typename Call, typename Bytes>
+bool MoveAll(Call call, const net::Fd& file, Bytes bytes, uint64_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t count = call(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count <= 0) return false;
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+  return true;
+}
+
+absl::Status WriteTable(const net::Fd& file, const fs::path& path, const ImageTable& table) {
+  std::string text = table.SerializeAsString();
+  const uint64_t hash = XXH3_64bits(text.data(), text.size());
+  text.append(reinterpret_cast<const char*>(&hash), sizeof hash);
+  return MoveAll(pwrite, file, std::span(text), 0) ? absl::OkStatus() : FileError("write", path);
+}
+
+// Leaves the file empty.
+absl::StatusOr<ImageTable> TakeTable(const net::Fd& file) {
+  std::string text(std::min<uint64_t>(StatOf(file).st_size, INT_MAX), '\0');
+  const bool read = MoveAll(pread, file, std::span(text), 0);
+  if (ftruncate(file.get(), 0) != 0) return absl::UnavailableError("its table cannot be emptied");
+  if (text.empty()) return absl::DataLossError("it was never finished");
+
+  const size_t size = text.size() - std::min(text.size(), sizeof(uint64_t));
+  const uint64_t hash = XXH3_64bits(text.data(), size);
+  ImageTable table;
+  if (!read || size == 0 || std::memcmp(&hash, &text[size], sizeof hash) != 0 ||
+      !table.ParseFromArray(text.data(), static_cast<int>(size)) || table.part_bytes() == 0) {
+    return absl::DataLossError("its table is damaged");
+  }
+  return table;
+}
+
+void ToStored(const KeptReplica& kept, ImageTable::Replica* stored) {
+  stored->set_id(Raw(kept.entry.replica));
+  ToRow(kept.entry, stored->mutable_row());
+  stored->set_counterpart(Raw(kept.counterpart));
+  stored->set_idle_us(ToMicros(kept.idle));
+  stored->set_depth(kept.depth);
+  stored->set_merit(kept.merit);
+  stored->set_was_read(kept.was_read);
+}
+
+KeptReplica FromStored(const ImageTable::Replica& stored) {
+  return {.entry = FromRow(ReplicaId{stored.id()}, stored.row()),
+          .counterpart = ReplicaId{stored.counterpart()},
+          .idle = FromMicros(stored.idle_us()),
+          .depth = stored.depth(),
+          .merit = static_cast<uint8_t>(stored.merit()),
+          .was_read = stored.was_read()};
+}
+
+// Writes what `extents`, which are sorted, cover of one part of the memory, and gives all of that part up.
+absl::Status SavePart(const fs::path& path, std::span<std::byte> memory, Extent part,
+                      const std::vector<Extent>& extents) {
+  const absl::StatusOr<net::Fd> file = OpenOwnFile(path, O_CREAT | O_EXCL);
+  absl::Status status = file.status();
+  const auto end_of = [](const Extent& extent) { return extent.offset + extent.length; };
+  for (uint64_t begin = part.offset; begin < end_of(part); begin += kStretchBytes) {
+    const uint64_t end = std::min(begin + kStretchBytes, end_of(part));
+    auto extent = std::ranges::upper_bound(extents, begin, {}, end_of);
+    for (; status.ok() && extent != extents.end() && extent->offset < end; ++extent) {
+      const uint64_t from = std::max(begin, extent->offset);
+      const auto bytes = memory.subspan(from, std::min(end, end_of(*extent)) - from);
+      if (!MoveAll(pwrite, *file, bytes, from - part.offset)) status = FileError("write", path);
+    }
+    Arena::ReplacePages(memory.subspan(begin, end - begin));
+  }
+  return status;
+}
+
+// Fills `into` from the entry's extents in the parts, and gives those up. Returns whether the bytes are
+// right.
+bool LoadReplica(const std::vector<net::Fd>& parts, uint64_t part_bytes, const CatalogueEntry& entry,
+                 std::span<std::byte> into) {
+  PayloadSummer summer(0, into.size());
+  for (Extent left : entry.extents) {
+    while (left.length > 0 && !into.empty()) {
+      const uint64_t part = left.offset / part_bytes, at = left.offset % part_bytes;
+      const auto bytes = into.first(std::min({left.length, part_bytes - at, kStretchBytes, into.size()}));
+      if (part >= parts.size() || !MoveAll(pread, parts[part], bytes, at)) return false;
+      fallocate(parts[part].get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(at),
+                std::ssize(bytes));
+      summer.Add(bytes);
+      into = into.subspan(bytes.size());
+      left = {left.offset + bytes.size(), left.length - bytes.size()};
+    }
+  }
+  return into.empty() && summer.sum() == entry.payload_sum;
+}
+
+std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& table,
+                                      std::span<std::byte> memory, uint64_t granule_bytes) {
+  std::vector<net::Fd> parts;
+  for (uint64_t index = 0; index < kMostParts; ++index) {
+    absl::StatusOr<net::Fd> part = OpenOwnFile(PartPath(folder, index));
+    parts.push_back(part.ok() ? *std::move(part) : net::Fd());
+  }
+
+  // The memory is empty, so each replica gets one extent, right after the last.
+  ExtentAllocator space(memory.size(), granule_bytes);
+  std::vector<KeptReplica> replicas;
+  std::vector<Extent> places;
+  for (const ImageTable::Replica& stored : table.replicas()) {
+    KeptReplica kept = FromStored(stored);
+    if (!kept.entry.object.HasValidSize()) continue;
+    const std::optional<Extents> place = space.Allocate(kept.entry.object.piece_bytes());
+    if (!place) break;
+    replicas.push_back(std::move(kept));
+    places.push_back(place->front());
+  }
+
+  InParallel(replicas.size(), Threads(), [&](size_t i) {
+    CatalogueEntry& entry = replicas[i].entry;
+    const auto into = memory.subspan(places[i].offset, entry.object.piece_bytes());
+    entry.extents = LoadReplica(parts, table.part_bytes(), entry, into) ? Extents{places[i]} : Extents{};
+  });
+  if (const size_t bad =
+          std::erase_if(replicas, [](const auto& kept) { return kept.entry.extents.empty(); })) {
+    KVTARN_LOG(kWarn, "replicas kept from before the restart do not match their checksums; dropping them",
+               {"replicas", bad});
+  }
+  return replicas;
+}
+
+}  // namespace
+
+absl::StatusOr<MemoryImage> MemoryImage::Create(const fs::path& folder) {
+  std::error_code ignored;  // Opening the table tells the story.
+  fs::create_directories(folder, ignored);
+  absl::StatusOr<net::Fd> table = OpenOwnFile(folder / kTable, O_CREAT | O_EXCL);
+  KVTARN_TRY(table.status());
+  if (flock(table->get(), LOCK_EX) != 0) return FileError("lock", folder / kTable);
+  return MemoryImage(folder, *std::move(table));
+}
+
+absl::StatusOr<MemoryImage> MemoryImage::OpenUnlocked(const fs::path& folder) {
+  absl::StatusOr<net::Fd> table = OpenOwnFile(folder / kTable);
+  KVTARN_TRY(table.status());
+  return MemoryImage(folder, *std::move(table));
+}
+
+absl::StatusOr<MemoryImage> MemoryImage::Open(const fs::path& folder) {
+  absl::StatusOr<MemoryImage> image = OpenUnlocked(folder);
+  KVTARN_TRY(image.status());
+  for (const Instant give_up_at = Now() + kLockPatience;
+       flock(image->table_.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (Now() >= give_up_at) {
+      return absl::FailedPreconditionError(
+          absl::StrFormat("another node is still saving its memory in %s; stop it, or give this one a "
+                          "--memory-dir of its own",
+                          folder.string()));
+    }
+    std::this_thread::sleep_for(kLockPause);
+  }
+  if (StatOf(image->table_).st_nlink == 0) return absl::NotFoundError("the image has just been deleted");
+  return image;
+}
+
+// It follows the one table that it opened, so it cannot take a later image for the one that it was watching.
+absl::Status MemoryImage::Release(const fs::path& folder, Duration after) {
+  absl::StatusOr<MemoryImage> image = OpenUnlocked(folder);
+  if (!image.ok()) return absl::IsNotFound(image.status()) ? absl::OkStatus() : image.status();
+  for (Instant due = kNever;; std::this_thread::sleep_for(kLockPause)) {
+    if (flock(image->table_.get(), LOCK_EX) != 0) return FileError("lock", folder / kTable);
+    const struct stat table = StatOf(image->table_);
+    if (table.st_nlink == 0) return absl::OkStatus();
+    due = std::min(due, Now() + after);
+    if (table.st_size == 0 || Now() >= due) break;
+    flock(image->table_.get(), LOCK_UN);
+  }
+  image->Delete();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> MemoryImage::RoomIn(const fs::path& folder) {
+  std::error_code error;
+  fs::path nearest = fs::absolute(folder, error);
+  while (!fs::exists(nearest, error) && nearest.has_relative_path()) nearest = nearest.parent_path();
+  if (access((nearest / ".").c_str(), W_OK) != 0) return FileError("write in", nearest);
+  const uint64_t available = fs::space(nearest, error).available;
+  if (error) return FileError("measure", nearest, error.value());
+  return available - available / 10;
+}
+
+uint64_t MemoryImage::size_bytes() const {
+  uint64_t bytes = 0;
+  for (uint64_t index = 0; index < kMostParts; ++index) {
+    if (const auto part = OpenOwnFile(PartPath(folder_, index)); part.ok())
+      bytes += StatOf(*part).st_blocks * 512;
+  }
+  return bytes;
+}
+
+std::string MemoryImage::Origin(const std::string& node) const {
+  return absl::StrCat(node, "\n", ReadFile("/proc/sys/kernel/random/boot_id").value_or(""),
+                      Fingerprint(folder_, {kPartPrefix}));
+}
+
+void MemoryImage::Save(const std::string& node, KeptMemory kept, std::span<std::byte> memory,
+                       Duration keep_for) && {
+  const Instant began = Now();
+  const uint64_t room = RoomIn(folder_).value_or(0);
+  ImageTable table;
+  std::vector<Extent> extents;
+  uint64_t bytes = 0;
+  for (const KeptReplica& replica : kept.replicas) {
+    // A page or two more than its length, for where it begins and ends and for its row in the table.
+    bytes += replica.entry.object.piece_bytes() + 2 * kSectorBytes;
+    if (bytes > room) break;
+    ToStored(replica, table.add_replicas());
+    extents.insert(extents.end(), replica.entry.extents.begin(), replica.entry.extents.end());
+  }
+  if (const size_t left_out = kept.replicas.size() - table.replicas_size(); left_out > 0) {
+    KVTARN_LOG(kWarn, "--memory-dir has no room for the coldest replicas", {"replicas", left_out},
+               {"folder", folder_.string()}, {"room", FormatSize(room)});
+  }
+  if (extents.empty()) return Delete();
+  std::ranges::sort(extents, {}, &Extent::offset);
+
+  const uint64_t part_bytes = (memory.size() / kMostParts / kStretchBytes + 1) * kStretchBytes;
+  std::vector<absl::Status> results((memory.size() + part_bytes - 1) / part_bytes);
+  InParallel(results.size(), Threads(), [&](size_t index) {
+    const Extent part{index * part_bytes, std::min(part_bytes, memory.size() - index * part_bytes)};
+    results[index] = SavePart(PartPath(folder_, index), memory, part, extents);
+  });
+
+  for (const auto& [id, standing] : kept.on_ssd) {
+    ImageTable::Standing& stored = *table.add_on_ssd();
+    stored.set_id(Raw(id));
+    stored.set_idle_us(ToMicros(standing.idle));
+    stored.set_rank_us(ToMicros(standing.rank));
+    stored.set_merit(standing.merit);
+  }
+  table.set_origin(Origin(node));
+  table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
+  table.set_pool(Raw(kept.pool));
+  table.set_part_bytes(part_bytes);
+  absl::Status status = WriteTable(table_, folder_ / kTable, table);
+  if (!status.ok()) Delete();
+  for (const absl::Status& result : results) status.Update(result);
+  if (!status.ok()) {
+    KVTARN_LOG(kWarn, "not all of the memory could be kept", {"error", std::string(status.message())});
+    return;
+  }
+  KVTARN_LOG(kInfo, "memory is kept for the next start", {"folder", folder_.string()},
+             {"replicas", table.replicas_size()}, {"bytes", size_bytes()}, {"for", FormatDuration(keep_for)},
+             {"took_ms", (Now() - began) / 1ms});
+}
+
+KeptMemory MemoryImage::Load(const std::string& node, std::span<std::byte> memory,
+                             uint64_t granule_bytes) && {
+  const Instant began = Now();
+  absl::StatusOr<ImageTable> table = TakeTable(table_);
+  if (table.ok() && table->origin() != Origin(node)) {
+    table =
+        absl::DataLossError("it is another node's, is from before a reboot, or has been changed or copied");
+  } else if (table.ok() && ToMicros(began.time_since_epoch()) > table->expires_us()) {
+    table = absl::DataLossError("it has expired");
+  }
+
+  KeptMemory kept;
+  if (table.ok()) {
+    kept = {PoolId{table->pool()}, LoadReplicas(folder_, *table, memory, granule_bytes)};
+    for (const ImageTable::Standing& stored : table->on_ssd()) {
+      kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
+                                             static_cast<uint8_t>(stored.merit())};
+    }
+  }
+  Delete();
+  if (table.ok()) {
+    KVTARN_LOG(kInfo, "memory is back from before the restart", {"replicas", kept.replicas.size()},
+               {"of", table->replicas_size()}, {"took_ms", (Now() - began) / 1ms});
+  } else {
+    KVTARN_LOG(kWarn, "discarding the memory kept from before the restart", {"folder", folder_.string()},
+               {"why", std::string(table.status().message())});
+  }
+  return kept;
+}
+
+// The table goes last, so that whoever is cut short in here leaves what the next one looks for.
+void MemoryImage::Delete() {
+  InParallel(kMostParts, Threads(), [&](size_t index) { unlink(PartPath(folder_, index).c_str()); });
+  unlink((folder_ / kTable).c_str());
+  rmdir(folder_.c_str());
+}
+
+}  // namespace kvtarn::node

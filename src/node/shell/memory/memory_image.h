@@ -1,0 +1,66 @@
+// Carries a node's memory from one process to the next, as files in a folder that is normally on a tmpfs.
+//
+// A running node does not use the folder. Its memory is anonymous, so it has huge pages, can be lent to
+// sockets safely, and goes back to the kernel if the node crashes. A node that is told to stop *moves* its
+// replicas into the files, and the next one moves them back: each side gives up a stretch as soon as it has
+// been copied, so the machine never needs the memory twice. journal/warm-restart.md has the reasons.
+//
+//   table      The list of replicas, with a hash. It is written last, and is empty while there is no image.
+//   part-NN    The bytes, at the offsets that they had in memory. There are several so that threads can share
+//   the work.
+//
+// Whoever uses the folder holds a lock on the table.
+//
+// An image must never be loaded once its node has served again, or a key that was removed in between would
+// come back. So:
+//
+// 1. A node takes the lock before it gives up its port. Its successor then waits for the image, and cannot
+//    start without it and leave it to a later one.
+// 2. Every start empties the table, whether or not it has any use for it, before it serves.
+// 3. The table names the files that it was written with, so a copy of the folder is worth nothing.
+// 4. An image expires, which covers a node that has been running with another folder.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+
+#include "net/socket.h"
+#include "node/replicas/warm_restart.h"
+
+namespace kvtarn::node {
+
+class MemoryImage {
+ public:
+  // Makes the folder and an empty image in it.
+  static absl::StatusOr<MemoryImage> Create(const std::filesystem::path& folder);
+  // The image that a node left there, once that node has finished it. NotFound if there is none.
+  static absl::StatusOr<MemoryImage> Open(const std::filesystem::path& folder);
+  // Deletes the image, unless a node loads it first. One that was never finished goes at once.
+  static absl::Status Release(const std::filesystem::path& folder, Duration after);
+  // How many bytes an image may take there: most of what is free, since engines need /dev/shm too.
+  static absl::StatusOr<uint64_t> RoomIn(const std::filesystem::path& folder);
+
+  // The memory that loading or deleting it would give back.
+  uint64_t size_bytes() const;
+
+  // Moves in as much of the head of `kept` as there is room for, and leaves `memory` empty. A failure costs
+  // the replicas that it touches, and is logged.
+  void Save(const std::string& node, KeptMemory kept, std::span<std::byte> memory, Duration keep_for) &&;
+  // Moves as much of the head as fits to the start of `memory`, which is untouched so far, and deletes the
+  // image. What it returns has been verified, and has extents of this granule.
+  KeptMemory Load(const std::string& node, std::span<std::byte> memory, uint64_t granule_bytes) &&;
+
+ private:
+  MemoryImage(std::filesystem::path folder, net::Fd table)
+      : folder_(std::move(folder)), table_(std::move(table)) {}
+
+  static absl::StatusOr<MemoryImage> OpenUnlocked(const std::filesystem::path& folder);
+  std::string Origin(const std::string& node) const;
+  void Delete();
+
+  std::filesystem::path folder_;
+  net::Fd table_;
+};
+
+}  // namespace kvtarn::node

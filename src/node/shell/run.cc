@@ -1,0 +1,184 @@
+#include "node/shell/run.h"
+
+#include <malloc.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/log.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "node/shell/data_server.h"
+#include "node/shell/disk/file_disk.h"
+#include "node/shell/memory/arena.h"
+#include "node/shell/memory/host_memory.h"
+#include "node/shell/memory/memory_image.h"
+#include "peer/socket_mover.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kConnectionsToOtherNodes = 256;
+constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
+constexpr Duration kTimeToFinishPuts = 3s;
+constexpr Duration kTimeToFinishTransfers = 3s;
+
+// Leaves out those on bad drives. A folder that is in use is an error.
+absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
+  std::vector<Folder> folders;
+  for (const std::string& path : options.ssd_folders) {
+    absl::StatusOr<Folder> folder = Folder::Lock(path);
+    if (absl::IsFailedPrecondition(folder.status())) return folder.status();
+    folder.ok() ? folders.push_back(*std::move(folder)) : LogSsdFailure(path, folder.status());
+  }
+  return folders;
+}
+
+net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
+  const auto status = [&node](Instant) {
+    return node.With([](StorageNode& logic, Instant now) { return logic.Status(now); });
+  };
+  const auto unready = [status](Instant now) {
+    return status(now).unattached_shards() > 0 ? "it is not attached to every shard" : "";
+  };
+  return {unready, status};
+}
+
+// Maps the node's memory, and fills it with what the last process kept, if anything.
+absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, size_t drives,
+                                                  KeptMemory& kept) {
+  absl::StatusOr<MemoryImage> image = MemoryImage::Open(options.memory_folder);
+  if (absl::IsFailedPrecondition(image.status())) return image.status();
+  if (!image.ok() && !absl::IsNotFound(image.status())) {
+    KVTARN_LOG(kWarn, "ignoring what is in --memory-dir", {"error", std::string(image.status().message())});
+  }
+  // A refusal leaves the image alone, for a start with a better setting.
+  KVTARN_TRY(CheckMemoryFits(options.memory_bytes, image.ok() ? image->size_bytes() : 0));
+  absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options.memory_bytes);
+  KVTARN_TRY(arena.status());
+
+  const uint64_t granule_bytes = LimitsFor(options.memory_bytes, drives).granule_bytes;
+  if (image.ok()) kept = std::move(*image).Load(options.name, (*arena)->bytes(), granule_bytes);
+  const Extent last = kept.replicas.empty() ? Extent{} : kept.replicas.back().entry.extents.back();
+  (*arena)->TouchFrom(last.offset + last.length);
+
+  const uint64_t room = MemoryImage::RoomIn(options.memory_folder).value_or(0);
+  if (options.keep_memory > 0s && room < options.memory_bytes) {
+    KVTARN_LOG(kWarn, "--memory-dir is too small for all of the memory to outlive a restart",
+               {"folder", options.memory_folder}, {"room", FormatSize(room)});
+  }
+  return arena;
+}
+
+// Takes no more Puts, and waits for the verdicts on those that it has taken. Reads go on meanwhile.
+void FinishPuts(SharedNode& node) {
+  const Instant deadline = Now() + kTimeToFinishPuts;
+  node.With([](StorageNode& logic, Instant) { logic.BeginStop(); });
+  while (node.With([&](StorageNode& logic, Instant now) { return now < deadline && logic.OwesWriters(); }))
+    std::this_thread::sleep_for(5ms);
+}
+
+// Serves until `wait_for_stop` returns. `kept` is what `memory` holds at the start, and then at the end.
+absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std::span<std::byte> memory,
+                   KeptMemory& kept, net::Fd listener, net::Window<wire::NodeStatus>& window,
+                   const std::function<void()>& wait_for_stop) {
+  // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
+  // link needs the kernel's own tuning more.
+  if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
+    net::LimitReceiveBuffers(listener, 128 << 10);
+  }
+  Link link(options.max_bytes_per_s);
+  const bool lends = options.identity.tls_dir.empty();
+  net::Workers workers(options.threads, lends ? net::Workers::Bursts::kShort : net::Workers::Bursts::kLong);
+  net::ActorLoop loop(options.identity);
+  loop.TuneDialled(net::RetransmitPromptly);  // They carry heartbeats, beside payload.
+  SharedNode* shared = nullptr;
+  const auto post = [&](std::function<void(Instant)> event) {
+    loop.Post([&shared, event = std::move(event)](Instant) {
+      shared->With([&](StorageNode&, Instant now) { event(now); });
+    });
+  };
+  absl::Status refusal;
+  const auto refused = [&](absl::Status why) {
+    post([&refusal, why](Instant) {
+      refusal = why;
+      kill(getpid(), SIGTERM);
+    });
+  };
+  std::deque<FileDisk> drives;
+  std::vector<Disk*> disks;
+  for (Folder& folder : folders) {
+    disks.push_back(&drives.emplace_back(std::move(folder), options.ssd_bytes / options.ssd_folders.size(),
+                                         post, refused));
+  }
+  SocketMover mover(loop, workers, link, options.identity, kConnectionsToOtherNodes);
+  SharedNode node({.name = options.name,
+                   .address = options.address,
+                   .rack = options.rack,
+                   .meta_servers = options.meta_servers,
+                   .link_bytes_per_s = options.max_bytes_per_s,
+                   .ssd = options.ssd_policy,
+                   .drives_failed_at_start = static_cast<uint32_t>(options.ssd_folders.size() - disks.size()),
+                   .seed = FreshSeed()},
+                  memory, loop, mover, disks);
+  shared = &node;
+  node.With([&](StorageNode& logic, Instant) {
+    logic.table().OnExposedSpaceFreed(Arena::ReplacePages);
+    logic.RestoreMemory(std::move(kept));
+  });
+  DataServer server(node, link, workers, options.identity, std::move(listener));
+  std::jthread actor([&] { loop.Run(node); });
+  KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},
+             {"memory", FormatSize(options.memory_bytes)}, {"threads", workers.size()});
+
+  {
+    const auto open = window.Open(loop, ViewOf(node));
+    wait_for_stop();
+  }
+  KVTARN_LOG(kInfo, "node is finishing its transfers");
+  FinishPuts(node);
+  server.Finish(kTimeToFinishTransfers);
+  loop.Stop();
+  actor.join();
+  workers.Stop();
+  node.With([&](StorageNode& logic, Instant now) {
+    for (size_t i = 0; i < drives.size(); ++i) {
+      if (logic.drive(i).sound()) drives[i].VouchForContents();
+    }
+    kept = logic.KeepMemory(now);
+  });
+  return refusal;
+}
+
+}  // namespace
+
+absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
+                     const NodeHooks& hooks) {
+  // Left to itself, malloc raises this, and then keeps what the catalogue and other passing lists took.
+  mallopt(M_MMAP_THRESHOLD, 256 << 10);
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
+  auto folders = LockSsdFolders(options);
+  KVTARN_TRY(folders.status());
+  KeptMemory kept;
+  const auto arena = TakeMemory(options, folders->size(), kept);
+  KVTARN_TRY(arena.status());
+
+  std::optional<MemoryImage> image;
+  const auto wait_for_stop = [&] {
+    if (hooks.wait_for_stop() == Stop::kForGood || options.keep_memory == 0s) return;
+    // Now, while the node still has its port (memory_image.h).
+    if (absl::StatusOr<MemoryImage> created = MemoryImage::Create(options.memory_folder); created.ok()) {
+      image = *std::move(created);
+    } else {
+      KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
+    }
+  };
+  const absl::Status status = Serve(options, *std::move(folders), (*arena)->bytes(), kept,
+                                    std::move(listener), window, wait_for_stop);
+  // Only now, with every connection closed, so that no peer waits for the node while it copies.
+  if (image && !kept.replicas.empty()) hooks.on_keeping_memory();
+  if (image) std::move(*image).Save(options.name, std::move(kept), (*arena)->bytes(), options.keep_memory);
+  return status;
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,65 @@
+#include "client/pending_requests.h"
+
+#include <gtest/gtest.h>
+
+namespace kvtarn::client {
+namespace {
+
+// One request, put to "old", which leads the only shard.
+class PendingRequestsTest : public testing::Test {
+ protected:
+  PendingRequestsTest() {
+    Lead("old", 1);
+    tag_ = pending_requests_.Ask(
+        now_, Key{}, [](uint64_t, wire::Message&) {}, [this](Instant, Answer answer) { heard_ = answer; });
+    Pass(10ms);
+  }
+
+  void Lead(const Address& server, uint64_t epoch) {
+    wire::Message message;
+    auto& shard = *message.mutable_map()->add_shards();
+    shard.set_leader(server);
+    shard.set_epoch(epoch);
+    pending_requests_.Receive(now_, server, message);
+  }
+
+  void Shed(const Address& server) {
+    wire::Message message;
+    wire::Deferral& deferral = *message.add_deferrals();
+    deferral.set_tag(Raw(tag_));
+    deferral.set_reason(wire::Deferral::OVERLOADED);
+    pending_requests_.Receive(now_, server, message);
+  }
+
+  void Pass(Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) pending_requests_.Poll(now_);
+  }
+
+  Instant now_ = Instant() + 1h;
+  Random random_{1};
+  Outbox outbox_;
+  PendingRequests pending_requests_{{"old", "new"}, Timing{}, random_, outbox_};
+  Tag tag_{};
+  std::optional<Answer> heard_;
+};
+
+TEST_F(PendingRequestsTest, AFailoverGetsItsTimeHoweverLongTheRequestHadWaited) {
+  Pass(2s);
+  pending_requests_.Disconnected(now_, "old");
+  Pass(1s);
+  EXPECT_FALSE(heard_);
+  pending_requests_.Disconnected(now_, "old");
+  Pass(500ms);
+  EXPECT_EQ(heard_, Answer(NoAnswer::kUnreachable));
+}
+
+TEST_F(PendingRequestsTest, OnlyThePresentLeaderCanShedIt) {
+  Lead("new", 2);
+  Shed("old");
+  EXPECT_FALSE(heard_);
+  Shed("new");
+  EXPECT_EQ(heard_, Answer(NoAnswer::kOverloaded));
+}
+
+}  // namespace
+}  // namespace kvtarn::client

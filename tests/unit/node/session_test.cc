@@ -1,0 +1,95 @@
+// Whose word a node takes (R11).
+#include <gmock/gmock.h>
+
+#include "unit/node/node_fixture.h"
+
+namespace kvtarn::node {
+namespace {
+
+using wire::Verdict;
+
+TEST_F(NodeTest, ADeposedLeaderFreesNothing) {
+  Put(1);
+  const wire::Message late = VerdictOn(1, Verdict::FREE);
+  epoch_ = 2;
+  Rule(1, Verdict::PUBLISHED);
+  Deliver(1, late);
+  EXPECT_TRUE(Holds(1));
+}
+
+TEST_F(NodeTest, ANewSessionVoidsEarlierVerdicts) {
+  Put(1);
+  const wire::Message late = VerdictOn(1, Verdict::FREE);
+  AskInventory(1, 2);
+  Rule(1, Verdict::FREE);  // Too early.
+  Attach(1);
+  Deliver(1, late);
+  EXPECT_TRUE(Holds(1));
+}
+
+TEST_F(NodeTest, AWithdrawnReplicaIsServedAndAskedAboutButNeverOffered) {
+  Put(1);
+  Withdraw(1);
+  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
+  Pass(1s);
+  TakeSent();
+  AskInventory(1, 2);
+  EXPECT_EQ(TakeSent().inventories(0).replicas_size(), 0);
+  Attach(1);
+  Pass(1s);
+  EXPECT_GT(TakeSent().verdict_requests_size(), 0);
+  EXPECT_TRUE(Holds(1));
+}
+
+TEST_F(NodeTest, NoPutOvertakesAnInventory) {
+  Put(1, 10);
+  Put(2, 10);
+  ASSERT_EQ(Finish(Begin(3, 10)), wire::OK);
+  auto arriving = Begin(5, 10);
+
+  AskInventory(1, 2);
+  const wire::Inventory inventory = TakeSent().inventories(0);
+  ASSERT_EQ(inventory.replicas_size(), 1);
+  EXPECT_EQ(inventory.replicas(0).id(), 1);
+  EXPECT_EQ(Finish(std::move(arriving)), wire::BUSY);
+  EXPECT_EQ(Begin(7), nullptr);
+  EXPECT_NE(Begin(8), nullptr);
+  Pass(1s);
+  EXPECT_THAT(TakeSent().heartbeat().unattached_shards(), testing::Contains(1));
+
+  // The sealed one may have been published and leased, so it waits for a verdict.
+  Attach(1);
+  Pass(1s);
+  EXPECT_TRUE(Holds(3));
+  EXPECT_EQ(TakeSent().verdict_requests(0).scope().session(), 2);
+}
+
+TEST_F(NodeTest, AnInventoryComesInPages) {
+  for (uint64_t n = 1; n <= 2048; ++n) Put(2 * n, 1);
+  std::set<uint64_t> listed;
+  for (const uint32_t page : {0, 0, 1, 2, 3, 4, 5, 6, 7}) {
+    TakeSent();
+    AskInventory(0, 2, page);
+    EXPECT_EQ(sent_.inventories(0).last(), page == 7);
+    for (const auto& replica : sent_.inventories(0).replicas()) listed.insert(replica.id());
+  }
+  EXPECT_EQ(listed.size(), 2048);
+}
+
+TEST_F(NodeTest, IgnoresAnInventoryRequestForAnotherIncarnation) {
+  ++incarnation_;
+  AskInventory(0, 2);
+  EXPECT_EQ(TakeSent().inventories_size(), 0);
+}
+
+TEST_F(NodeTest, NeverMixesTwoPools) {
+  Put(1);
+  Deliver(1, MapOf(2));
+  AskInventory(1, 2);
+  Pass(1s);
+  EXPECT_EQ(sent_.inventories_size(), 0);
+  EXPECT_EQ(sent_.heartbeat().pool(), 1);
+}
+
+}  // namespace
+}  // namespace kvtarn::node
