@@ -29,7 +29,7 @@ The hard part is that an engine's process often holds another protobuf, Abseil o
 | `auditwheel` alone | It gives each library's *file* a private name, but the loader binds *symbols* by name, first come first served. With a trap named `RAND_bytes` and two of its kin loaded beforehand, the client called the trap and died. |
 | **`auditwheel`, then rename the symbols** | Chosen. `patchelf` puts `kvtarn_` before every symbol of the libraries that the module loads, in them and in all their users. The same test passes. |
 
-The wheel is 21 MB, of which etcd is about a third. Most of its libraries come with libcurl, which only the servers load.
+The wheel is 22 MB, of which etcd is about a third. Most of its libraries come with libcurl, which only the servers load.
 
 ## etcd
 
@@ -46,6 +46,11 @@ into the engine's own stock image. The chart runs etcd from it as well.
 They were nearly a fifth of the source in the program that a storage node runs. Now `kvtarn bench` replaces itself with `kvtarn-bench`, from the
 same folder. Each finds the other by its own name, so a copy of both runs from anywhere.
 
+## Debian 13 breaks easily
+
+Its Abseil includes less and deprecates more, and the source stopped compiling there twice more in one day. Only `./dev test install`
+sees that, and it is too long for every change. Run it before a release.
+
 ## clang-tidy
 
 It comes from PyPI, at one version, so that Debian 12 and 13 find the same things. It runs beside the compiler in the preset `tidy`, so ninja
@@ -61,5 +66,6 @@ A wide set of checks was tried first, on `src/` and the Python module. It made 1
 | 9 | An assignment in a condition | Off, since it is our idiom for `if ((error = ...))`. The compiler's own warning is on, and found the one without parentheses. |
 | 20 | Others | Read one by one, and off where the code was right. |
 
-What stays on finds nothing today, and is there for tomorrow's mistakes: a use after a move, a dangling view, a sliced object, swapped
+Within an hour, what stays on had found two risky lines in new code: a `std::move` of a forwarding reference, and a `|` between two conditions.
+It also looks for a use after a move, a dangling view, a sliced object, swapped
 arguments, and a coroutine that captures or that holds a lock while it waits. The tests' own C++ is left out, to save a third of the time.
