@@ -3,8 +3,9 @@
 *How a node measures its link and paces its heartbeats has since been replaced by [one order for the link](one-order.md).*
 
 Two things had been seen on real machines and never explained: a node behind 800 streams was [called absent](fan-out.md), and
-[1,800 nodes](scaling.md) on a congested network had failovers though nothing had died. **The first is now rare. The second is
-gone from our cases with long queues, and is still there where many packets are lost or round trips pass a second.**
+[1,800 nodes](scaling.md) on a congested network had failovers though nothing had died. **Neither now happens in
+ten minutes of lossy or full links in a small pool: [the last section](#spare-connections) has the final design and figures.** Round trips
+of about a second still depose a server.
 
 ## Making it happen
 
@@ -96,3 +97,32 @@ of each, so we ran four pools of 450 nodes side by side through the same floods:
 With new nodes, one server logged 1 to 5 absences in the heavy floods, against 115 to 149. Failovers are about halved. The failures
 vary too much to credit anything, and the third row hints that patience does harm once rounds take over 1.2 s and leaders shed.
 Metadata servers whose links are as full as that need links of their own.
+
+## Spare connections
+
+At a mere 1% loss, 63 shards later failed over in 80 s with nothing dead. The table above had shown a cure, prompt retransmission,
+and had also shown that a busy connection cannot afford it. The way out was to stop asking one connection to do both jobs.
+
+| | |
+|---|---|
+| Heartbeats over UDP | Not built. It needs another port to be opened, and a second way to authenticate. |
+| Ask the third server before a failover | Not built. It changes the protocol, and the result below left nothing for it to cure. |
+| **Three spare connections, for heartbeats alone** (29358d7) | They retransmit promptly, and take turns, but only while an echo is overdue. No failover in a minute of each of three cases. But at 1% loss, 75 shards were still copied again. |
+| **A backup that still echoes may hold up a round for 900 ms** (a21a9ff) | None was copied again at 1% loss. This reverses the choice above: an echo now tells a lost packet from a death. In six runs of ten minutes there was one failover, with every link full and deep queues. |
+| **A peer whose echo is overdue does not set the limit** (ce9ad9f) | It had the best record of lateness, because its late echo had yet to come. A unit test shows that this deposes a server. That it caused the one failover **is an inference**: the run kept no times. |
+
+`tools/measure-congestion CASE --seconds 600`, at 4eea2a5, with three metadata servers and five nodes. The six cases ran side by side,
+once each, in network namespaces on one machine with 32 cores (AMD EPYC) and Linux 6.18. They kept its cores busy, so the waits in
+[the results](../docs/results/liveness.jsonl) say little.
+
+| Ten minutes of | Failovers | Absences | Called silent, in about 500 runs of `status` | Shards copied again | Of 24,000 restores, failed | Of as many Puts, not `stored` |
+|---|---|---|---|---|---|---|
+| 1% loss on every link (`all-lossy`) | 0 | 0 | 0 | 0 | 0 | 0 |
+| Every link full, 100 ms queues (`all-deep`) | 0 | 0 | 0 | 0 | 0 | 0 |
+| Every link full, 6 ms queues (`all-shallow`) | 0 | 0 | 0 | 0 | 0 | 0 |
+| Readers on the servers' links (`meta-deep`) | 0 | 0 | 0 | 3 | 0 | 6 |
+| The same, 2% lost (`meta-shallow`) | 0 | 0 | 0 | 17 | 0 | 6 |
+| 100 readers of one node (`node-shallow`) | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Up to 2% of the runs of `status` said that some machine reached a server only through another, which was true. A server that was really
+paused was failed over after 0.33 s of silence. The floods on real machines, and 1,800 nodes at 1% loss, were not tried again.

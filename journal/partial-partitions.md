@@ -64,3 +64,8 @@ nodes than a Put has attempts. A dead node does not condemn its rack, since the 
 
 Without rack labels there is nothing to infer. With 6 of 24 nodes cut off, the simulator's first publish ran out of its 5 s, at 1.5 s for
 each round of discoveries. So once a call has met one silent node, it gives the others half as long.
+
+`tests/faults/partitions.py` cuts two of five nodes off for 15 s, in network namespaces on a busy machine. With pieces and with two whole
+copies alike, one publish took 1.5 s, no other took over 1 s, and none of about 850 Puts failed. `status` named the rack, and Puts used it
+again within 0.6 s of the healing ([results](../docs/results/partitions.jsonl)). Before, with whole copies, four of five publishes took over a
+second, up to 4.6 s, and `status` named nothing.
