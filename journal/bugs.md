@@ -79,6 +79,10 @@ No test has ever seen a client return a wrong byte.
   after the cut. By then it had taken over from a killed leader, and the other holder had been stopped, so reads failed for 0.3 s.
   For 3 s after it begins to hear nodes again, a server now has a reader ask again if it can reach no holder. *Found by*
   `./dev test faults`, in one pool of twelve at 420 s. *Missed by* the simulator, which lets any read fail once faults have begun.
+- **In mid-upgrade, there was no way round to a metadata server of the last release.** A new caller and a new relay agreed on the new
+  protocol, which the far server then refused. So while that server had lost its callers, every restore failed, and its nodes were called
+  absent. The relay now offers only what it has itself agreed with that server. *Found by* `./dev test faults --last-release`, in three pools
+  of four on its first run across two protocols. *Missed by* the tests of upgrades, which cut no link, and those of detours, which had one release.
 
 ## Remove and Clear
 

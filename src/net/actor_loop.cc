@@ -241,8 +241,10 @@ class ActorLoop::Impl {
     line->peer = peer;
     line->known = true;
     line->id = ++last_line_;
-    stations_.front()->io_thread.Dial(
-        line, [this, peer](const absl::Status& outcome) { NoteHandshake(peer, outcome); });
+    stations_.front()->io_thread.Dial(line, [this, line](const absl::Status& outcome) {
+      NoteHandshake(line->peer, outcome);
+      if (outcome.ok() && admission_) admission_->NoteVersion(line->peer, line->agreed_version);
+    });
     return line;
   }
 

@@ -150,13 +150,18 @@ Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity) {
   co_return co_await stream.StartTls(*tls, no_host);
 }
 
-Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello) {
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello,
+                                  VersionWith version_with) {
   const absl::Status secured = co_await AcceptTls(stream, identity);
   if (absl::IsInvalidArgument(secured)) co_await Protest(stream, kTlsWanted);
   if (!secured.ok()) co_return std::nullopt;
   const bool heard = co_await stream.ReadFrame(hello, kMaxHandshakeBytes);
   if (!heard && stream.HasInput()) co_await Protest(stream, "that was not the greeting of kvtarn's protocol");
   if (!heard) co_return std::nullopt;
+  if (version_with && !hello.forward_to().empty()) {
+    if (hello.oldest_version() == 0) hello.set_oldest_version(hello.version());
+    hello.set_version(std::min(hello.version(), version_with(hello.forward_to())));
+  }
 
   const std::vector<std::string> tokens = identity.Tokens();
   wire::Welcome welcome;

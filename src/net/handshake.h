@@ -23,8 +23,12 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
 // Starts TLS on a connection that the peer opened, if this server uses it.
 Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity);
 
+// The newest version in which this server can talk to another.
+using VersionWith = std::function<uint32_t(const std::string& server)>;
+
 // The server's side, which begins with that. Returns what the peer may do, unless it must go, and
-// leaves its greeting in `hello`.
-Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello);
+// leaves its greeting in `hello`. A peer that asks to be passed on gets no version that the far server lacks.
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello,
+                                  VersionWith version_with = nullptr);
 
 }  // namespace kvtarn::net
