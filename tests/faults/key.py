@@ -1,5 +1,6 @@
 """Everything that a run did with one key, and that the servers said of it."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -25,21 +26,23 @@ class Key:
         nodes = self.copies or 2
         return len(failed) >= nodes and len(set(map(rack_of, failed))) >= min(nodes, 2)
 
-    def layouts(self, time: float) -> list[Store] | None:
-        """Where each object that it can have held by then was stored. None if the logs may lack one."""
-        if any(result == "unknown" and call.begin <= time for call, result in self.puts.values()):
+    def layouts(self, since: float, time: float) -> list[Store] | None:
+        """Where each object that was put between those times was stored. None if the logs may lack one."""
+        unknown = [call for call, result in self.puts.values() if result == "unknown"]
+        if any(call.begin <= time and since <= call.end for call in unknown):
             return None
-        return [store for store in self.stores if store.time <= time] or None
+        return [store for store in self.stores if since <= store.time <= time] or None
 
-    def cannot_outlive(self, failed: set[str], time: float) -> bool:
+    def cannot_outlive(self, failed: set[str], time: float, since: float = -math.inf) -> bool:
         """Whether the failure of these nodes can have left too little of it.
 
         They must be beyond its redundancy. So must those of the nodes that it was stored on which have
         either failed, or given their replica up for any reason, perhaps to one that has failed since.
+        Objects that were put before `since` are known to be out of the question.
         """
         if not self.is_beyond_redundancy(failed):
             return False
-        if (layouts := self.layouts(time)) is None:
+        if (layouts := self.layouts(since, time)) is None:
             return True
         return any(
             self.is_beyond_redundancy(failed & store.nodes | self.left(store, time)) for store in layouts

@@ -82,7 +82,8 @@ class KeyCheck:
             nodes = store.nodes - {""} | self._key.left(store, store.time + self._skew)
             wanted = self._key.copies or store.pieces + 1
             racks = min(wanted, 2) if self._key.copies else wanted
-            if len(nodes) < wanted or len(set(map(rack_of, nodes))) < racks:
+            cut_up = self._key.copies and store.pieces > 1
+            if cut_up or len(nodes) < wanted or len(set(map(rack_of, nodes))) < racks:
                 yield "stored", f"an object of {store.pieces} pieces was stored on {sorted(nodes)} alone"
             self._tally[f"objects stored: in {store.pieces} + {wanted - store.pieces}"] += 1
 
@@ -244,9 +245,10 @@ class KeyCheck:
         out = self._outages.nodes_out_of_reach(call.begin - self._skew, call.end + self._skew) | rotten
         if reason == "corrupt" and not rotten:
             return None
-        if out and self._key.cannot_outlive(out | self._gone(born, call.end), call.end + self._skew):
+        failed, since = out | self._gone(born, call.end), self._held_since(born, call.begin, call.end)
+        if out and self._key.cannot_outlive(failed, call.end + self._skew, since):
             return "too many holders out"
-        if reason in _TOO_SLOW and self._links.cannot_carry(call):
+        if reason in _TOO_SLOW and self._links.cannot_carry(call, self._key):
             return "more than a link carries"
         return None
 
@@ -272,9 +274,12 @@ class KeyCheck:
                     return name
         if "evicted" in reasons and self._full and not leased:
             return "evicted"
-        born = self._born(begin)
+        # A Put that was stored saw its own object, whatever had become of earlier ones.
+        own = all(witness.kind == "publish" and id(witness) in self._put_began for witness in witnesses)
+        born = put_began if own else self._born(begin)
+        since = self._held_since(born, begin, end)
         # That each replica was given up for a reason is checked apart, in checker.py.
-        if reasons & {"lost", "damaged"} and self._key.cannot_outlive(self._gone(born, end), end):
+        if reasons & {"lost", "damaged"} and self._key.cannot_outlive(self._gone(born, end), end, since):
             return "lost"
         # A shard that is being rebuilt knows nothing of replicas that it never hears of, so it logs none.
         if (rebuilt := self._outages.first_rebuild(born, end)) is not None:
@@ -289,6 +294,11 @@ class KeyCheck:
         if put := self._stored.before(time - self._skew):
             return put.begin - self._skew
         return min((put.begin for put, _ in self._key.puts.values()), default=time) - self._skew
+
+    def _held_since(self, born: float, seen: float, end: float) -> float:
+        """No object from before this can be the one that was `seen`: it needs a vacant key or a rebuild."""
+        vacated = any(not drop.node and born <= drop.time <= seen + self._skew for drop in self._key.drops)
+        return -math.inf if vacated or self._outages.rebuilding(born, end) else born
 
     def _gone(self, begin: float, end: float) -> set[str]:
         """The nodes that gave up a replica in that time, whenever the leader noticed.

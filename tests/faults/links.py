@@ -12,6 +12,7 @@ from key import Key
 
 # Of a link's rate, what is left for reads: packets have headers, and repairs and Puts are promised a tenth.
 READS_SHARE = 1448 / 1514 * 0.9
+EDGE_S = 1  # A read that had a free link for longer than this cannot blame the cap.
 
 Name = tuple[str, str]
 
@@ -28,27 +29,34 @@ class Links:
         self._reads = sorted(reads, key=lambda call: call.begin)
         self._begins = [call.begin for call in self._reads]
 
-    def cannot_carry(self, call: Call) -> bool:
-        caps = [cap for cap in self._caps if cap.begin <= call.end and call.begin <= cap.end]
+    def cannot_carry(self, call: Call, key: Key) -> bool:
+        """Only a cap that was there for all but a moment of the call can be why it went without that key."""
+        caps = [
+            cap for cap in self._caps if cap.begin - EDGE_S <= call.begin and call.end <= cap.end + EDGE_S
+        ]
+        caps = [cap for cap in caps if cap.begin <= call.end and call.begin <= cap.end]
         slow = {name for cap in caps for name in cap.targets if name.startswith("store")}
-        return call.kind != "lookup" and any(self.load(call, cap, slow) > 1 for cap in caps)
+        name = next(name for name in call.keys if self._keys[call.namespace, name] is key)
+        return call.kind != "lookup" and any(
+            self._share(call, name, cap, slow) and self.load(call, cap, slow) > 1 for cap in caps
+        )
 
     def load(self, call: Call, cap: Fault, slow: set[str]) -> float:
         """The bytes that were wanted over the link by the call's deadline, for each that it could carry.
 
         They are counted from the start of the call, or of any earlier read if that makes it more. A read that
-        was over when the call began, or that had less time, counts only for what it got.
+        was over when the call began, or that had less time, counts only for what it got. One that went on
+        after the deadline, or began before the cap, counts for the part of its time that lay between them.
         """
-        if not self._bytes(call, cap, slow, wanted=True):
-            return 0
         due = call.begin + call.timeout
         first = bisect.bisect_left(self._begins, max(cap.begin, call.begin) - call.timeout)
         worst = total = 0
         for read in reversed(self._reads[first : bisect.bisect_right(self._begins, call.end)]):
-            total += self._bytes(
-                read, cap, slow, wanted=read.end >= call.begin and read.timeout >= call.timeout
-            )
-            if read.begin <= call.begin and cap.begin <= read.end:
+            if read.end < cap.begin:
+                continue
+            wanted = read.end >= call.begin and read.timeout >= call.timeout
+            total += self._bytes(read, cap, slow, wanted) * _part(read, cap.begin, max(due, call.end))
+            if read.begin <= call.begin:
                 seconds = due - max(read.begin, cap.begin)
                 worst = max(worst, total / (seconds * cap.mbit_per_s * 1e6 / 8 * READS_SHARE))
         return worst
@@ -62,17 +70,19 @@ class Links:
                 if read.past_gaps:
                     continue
                 break
-            if read.process.client in cap.targets:
-                total += key.size
-            elif not slow.isdisjoint(cap.targets):
-                total += key.size * self._share(
-                    key, self._missing((read.namespace, name), read), read, cap, slow
-                )
+            total += key.size * self._share(read, name, cap, slow)
         return total
 
-    @staticmethod
-    def _share(key: Key, missing: set[str], read: Call, cap: Fault, slow: set[str]) -> float:
-        """How much of the object had to come from behind that link, if its holders shared the work evenly."""
+    def _share(self, read: Call, name: str, cap: Fault, slow: set[str]) -> float:
+        """How much of the object had to cross that link.
+
+        Holders that are not slow give all that they have, and the slow ones share the rest evenly.
+        """
+        if read.process.client in cap.targets:
+            return 1
+        if slow.isdisjoint(cap.targets):
+            return 0
+        key, missing = self._keys[read.namespace, name], self._missing((read.namespace, name), read)
         if not key.cannot_outlive(missing | slow, read.end):
             return 0
         store = max((s for s in key.stores if s.time <= read.end), key=lambda store: store.time, default=None)
@@ -81,7 +91,15 @@ class Links:
         # A replica that was made again is on some node that the logs name only when they drop it.
         later = {d.node for d in key.drops if d.node and d.object == store.object and d.time > read.end}
         holders = (store.nodes - key.left(store, read.begin) | later) - missing
-        return len(holders & set(cap.targets)) / max(len(holders), store.pieces)
+        lacking = max(0, store.pieces - len(holders - slow))
+        return lacking / store.pieces * len(holders & set(cap.targets)) / max(len(holders & slow), lacking, 1)
+
+
+def _part(read: Call, begin: float, end: float) -> float:
+    """Of the read's time, how much lay between those two."""
+    if begin <= read.begin and read.end <= end:
+        return 1
+    return (min(read.end, end) - max(read.begin, begin)) / (read.end - read.begin)
 
 
 def _was_stored(key: Key, read: Call) -> bool:

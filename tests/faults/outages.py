@@ -13,6 +13,7 @@ HEARTBEAT_S = 0.25  # A node was last heard at most this long before its fault b
 ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
+FROZEN_S = 1  # A node that stalls this long may seem absent.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
 # With these, the metadata servers go on hearing every process.
@@ -71,7 +72,10 @@ class Outages:
 
     def __init__(self, history: History) -> None:
         self._faults: dict[str, list[Fault]] = defaultdict(list)
-        for fault in [*history.faults, *_dead_ends(history.faults)]:
+        # A brief stall may set off a failover, but it puts nothing out of service.
+        brief = [f for f in history.faults if f.kind == "stall" and f.end - f.begin <= FROZEN_S]
+        lasting = [fault for fault in history.faults if fault not in brief]
+        for fault in [*lasting, *_dead_ends(lasting)]:
             for target in fault.targets:
                 self._faults[target].append(fault)
         self._out = {
@@ -92,8 +96,9 @@ class Outages:
                 for f in self._faults.get(process.client, [])
             )
         ]
-        self._frozen = _lingering([(a, b) for a, b in starved if b - a > ABSENT_S * 2 / 3])
+        self._frozen = _lingering([(a, b) for a, b in starved if b - a > FROZEN_S])
         suspected = _lingering([(a, b) for a, b in starved if b - a > SUSPECT_S])
+        suspected += _lingering([(f.begin, f.end) for f in brief if _METAS.intersection(f.targets)])
 
         cuts = [f for f in history.faults if f.kind == "cut" and "meta" in " ".join(f.targets)]
         self._deaf = _lingering([(f.begin, f.end) for f in cuts])

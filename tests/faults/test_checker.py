@@ -65,8 +65,8 @@ class Story:
         self.history.whole_at.append(time)
         return self
 
-    def slow(self, mbit_per_s: float, *hosts: str, until: float = 30):
-        self.history.faults += [Fault("slow", [host], 1, until, mbit_per_s) for host in hosts]
+    def slow(self, mbit_per_s: float, *hosts: str, since: float = 1, until: float = 30):
+        self.history.faults += [Fault("slow", [host], since, until, mbit_per_s) for host in hosts]
         return self
 
     def crowd(self, time: float, readers: int, took: float = 4, **more):
@@ -122,7 +122,26 @@ def large(on: str = "a", namespace: str = "single", **more) -> Story:
     return Story(on, namespace=namespace, key=key, **more)
 
 
+def with_a_bystander() -> Story:
+    """A read past gaps wants a chunk from a crowded link, and goes without one on another node too."""
+    story, other = large().slow(80, "store-a").crowd(10, 20), Story("b", namespace="single")
+    story.history.calls += other.history.calls
+    story.history.stores += other.history.stores
+    read = next(call for call in story.history.calls if call.stopped_by)
+    read.keys, read.results, read.past_gaps = [*read.keys, "k"], [None, None], True
+    return story
+
+
 ALLOWED = {
+    "more than two slow pieces' links carry": large("a b c d e", "usual", pieces=4)
+    .slow(80, "store-a", "store-b")
+    .crowd(10, 75),
+    "a crowd on a link that is capped as it begins": large().slow(80, "store-a", since=10.1).crowd(10, 8),
+    "a long stall of the reader's machine": Story().fault("stall", 1, 3, "client-a").miss(2, "timeout"),
+    "a failover without etcd, after a brief stall": Story()
+    .fault("kill", 1, 9, "etcd-a", "etcd-b")
+    .fault("stall", 2, 2.3, "meta-c")
+    .miss(3, "timeout"),
     "a piece lost since the pool was whole": bereft().whole(0.5).fault("cut", 10, 15, "store-b").miss(12),
     "two pieces lost before the pool was whole": bereft()
     .fault("kill", 4, 5, "store-b")
@@ -200,6 +219,33 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "a crowd on a link that is freed at once": (
+        "saved",
+        large().slow(80, "store-a", until=10.1).crowd(10, 20),
+    ),
+    "a lone read on a link that is capped at the last moment": (
+        "saved",
+        large().slow(80, "store-a", since=14.99).crowd(10, 0),
+    ),
+    "a crowd that was served before the cap": (
+        "saved",
+        large().slow(80, "store-a", since=9.9).hit(9.5, took=1).crowd(9.6, 20, took=0.1),
+    ),
+    "a crowd that comes just before the deadline": ("saved", large().slow(80, "store-a").crowd(14.9, 20)),
+    "no more than two slow pieces' links carry, with the other three read in full": (
+        "saved",
+        large("a b c d e", "usual", pieces=4).slow(80, "store-a", "store-b").crowd(10, 55),
+    ),
+    "a chunk that did not need the crowded link": ("saved", with_a_bystander()),
+    "a brief stall of the reader's machine": (
+        "saved",
+        Story().fault("stall", 1, 1.3, "client-a").miss(3, "timeout"),
+    ),
+    "one piece away, and a brief stall of another": (
+        "saved",
+        in_pieces().fault("kill", 1, 5, "store-a").fault("stall", 1, 1.3, "store-b").miss(3),
+    ),
+    "stored in pieces, though whole copies were asked for": ("stored", Story("a b c", 2, "brief")),
     "one piece away, after the repair of another": (
         "saved",
         bereft().whole(8).fault("cut", 10, 15, "store-b").miss(12),
@@ -229,6 +275,28 @@ FORBIDDEN = {
     "one piece away, after another was evicted": (
         "saved",
         in_pieces().drop(1, "evicted", "store-a").fault("cut", 2, 5, "store-b").miss(4),
+    ),
+    "one piece away, and a node that had none, of a key that was evicted once": (
+        "saved",
+        in_pieces().evict(1).put(2, 2).fault("pause", 3, 5, "store-a", "store-f").miss(4),
+    ),
+    "one piece away, and a node that had none, of a key whose Put once said unknown": (
+        "saved",
+        in_pieces()
+        .evict(1)
+        .put(1.5, 2, "unknown")
+        .put(2, 3)
+        .fault("pause", 3, 5, "store-a", "store-f")
+        .miss(4),
+    ),
+    "one piece's loss takes the rest, of a key that was evicted once": (
+        "saved",
+        in_pieces()
+        .evict(1)
+        .put(2, 2)
+        .fault("kill", 3, 4, "store-c")
+        .drop(5, "lost", "store-c", None)
+        .miss(9),
     ),
     "one rack away": ("saved", in_racks().fault("cut", 1, 5, "store-a1", "store-a2").miss(3)),
     "stored without its parity": ("stored", Story("a b c d", pieces=4)),
