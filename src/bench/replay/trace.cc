@@ -117,10 +117,11 @@ void Route(Trace& trace, uint32_t servers, uint32_t clients) {
     bool continued = false;
   };
   absl::flat_hash_map<uint64_t, Chunk> known;
+  const uint32_t clients_each = clients / servers;
   Random random(1);
   for (Request& request : trace) {
     const auto server = static_cast<uint32_t>(random.Fraction() * servers);
-    uint32_t client = server + servers * static_cast<uint32_t>(random.Fraction() * (clients / servers));
+    uint32_t client = server + servers * static_cast<uint32_t>(random.Fraction() * clients_each);
     const bool loyal = random.Chance(kLoyalty);
     const auto deepest = std::find_if(request.ids.rbegin(), request.ids.rend(),
                                       [&](uint64_t id) { return known.contains(id); });
