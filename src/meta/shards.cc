@@ -352,8 +352,7 @@ void Shards::Discard(ShardId shard) {
 
 bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) {
   if (!leaders_[Raw(shard)]) shared_state_->unapplied.Flush();
-  return indexes_[Raw(shard)]->Snapshot(now, cursor, entries,
-                                        Index::kItemsPerPart / (shared_state_->overwhelmed() ? 8 : 1));
+  return indexes_[Raw(shard)]->Snapshot(now, cursor, entries);
 }
 
 void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) {

@@ -6,6 +6,7 @@ namespace {
 // A snapshot's cursor is a phase in its top two bits, and a position within that phase.
 enum Phase : uint64_t { kSessions, kTombstones, kRecords };
 constexpr int kPhaseShift = 62;
+constexpr uint32_t kItemsPerPart = 512;
 
 uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift | position; }
 
@@ -15,10 +16,11 @@ void Index::Apply(Instant now, const Entry& entry) {
   std::visit([&](const auto& kind) { Do(now, kind); }, entry);
 }
 
-bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries, uint32_t room) const {
+bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const {
   if (cursor == 0 && grace_until_) Encode(now, SetGrace{*grace_until_}, entries);
   if (cursor == 0) Encode(now, SetCutoff{cutoff_}, entries);
   uint64_t position = cursor & ((uint64_t{1} << kPhaseShift) - 1);
+  uint32_t room = kItemsPerPart;
 
   if (cursor >> kPhaseShift == kSessions) {
     for (; position < sessions_.size() && room > 0; ++position, --room) {

@@ -22,9 +22,8 @@ class Index {
 
   void Apply(Instant now, const Entry& entry);
 
-  // As Replicated::Snapshot, with `room` for so many items.
-  static constexpr uint32_t kItemsPerPart = 512;
-  bool Snapshot(Instant now, uint64_t& cursor, std::string& entries, uint32_t room = kItemsPerPart) const;
+  // As Replicated::Snapshot.
+  bool Snapshot(Instant now, uint64_t& cursor, std::string& entries) const;
 
   std::optional<Record> Find(const Key& key) const {
     const auto position = records_.Locate(key);

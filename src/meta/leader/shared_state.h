@@ -21,7 +21,7 @@ namespace kvtarn::meta {
 
 struct SharedState {
   // Frames have lately come faster than they were served, as when this server has inherited another's shards.
-  // It then promotes nothing, which costs only reads from SSD, and copies shards to other servers slowly.
+  // It then promotes nothing, which costs only reads from SSD.
   bool overwhelmed() const { return now < overwhelmed_until; }
 
   const uint32_t shard_count;
