@@ -88,3 +88,25 @@ Each figure is 2 s of one run, and each group is another virtual machine, so com
 From the two workloads, a lookup costs the deciding thread about 2.5 µs, its two backups' share included, and a Put with its eviction
 about 30. The profile is flat, and looks like cache misses: eight frames for each Put, each about another node. What is left to try
 is fewer frames. A node hears from a server only every 20 ms even at 5x, so batching them would delay Puts by about that much.
+
+## Pieces, and all the rest of the work
+
+**Problem.** Everything above was measured on a load that left out fan-out, renewals, demotions and promotions (13589a5 added them). Pieces
+then put each object on five nodes. At the target the three servers now receive about 460,000 items a second, of which 125,000 are lookups.
+
+| Tried | Found |
+|---|---|
+| A hot chunk's sources indexed by node (f1e8c35) | Kept. A lookup had visited every node with a copy. |
+| Routine messages share the heartbeat (48591c3) | Kept. In one trial on eight real nodes, a Put and its eviction cost 13.5 frames before and 3.5 once the nodes were unhurried. |
+| Backups apply on their own thread (ee36ede) | Kept. That was a quarter of the deciding thread in a profile of loading. |
+| Most of a turn for lookups; no promotions when behind; patient proposals (b0ddf99) | Kept, on reasoning. The run with the old turns was disturbed by the host, so there is no fair comparison. |
+| Slower copying of shards when behind (b0ddf99) | Removed. The returning server is what ends the overload. Recovery had taken 47 s, and two runs with this did not end in their time limits. That this was why **is an inference**. |
+| No repeat of PUBLISHED when behind | Never landed. A Put took 1.07 s after a kill, which is when a leader gives up on a confirmation. A node with an old map answers the old leader, so the repeat is needed. |
+| jemalloc; a larger thread cache and huge pages in glibc | Never landed. Median lookups of 1.9 to 2.8 ms with them and 2.5 to 2.9 without, at 3 M objects. |
+| Several deciding threads | Not built. Leaders share the fleet, placement, namespaces and quotas, and each would have to be divided or locked. |
+
+The profile is flat: no function has more than 4%, and the allocator has 14% in all. Three servers saturate at about one and a half times the
+target, which is just what the survivors of a failure are given. [So the target takes six.](../docs/results/metadata.md)
+
+What is left to try: several deciding threads; one tombstone for an evicted object, where there are now four; and one order for all
+the pieces of a promotion or of a fan-out copy.
