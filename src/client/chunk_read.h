@@ -7,6 +7,15 @@
 //
 // No block is ever asked of two sources at once, since a bad one could overwrite bytes that had already been
 // summed. A block that has landed stays as it is until the whole chunk starts over, with nothing on its way.
+//
+// The reason is that bytes are summed as they land, and the buffer is not read again to verify it. If a late
+// range were simply asked of a second source as well:
+//   1. The second source delivers it. Its bytes are right, and are added to the sum.
+//   2. The first, whose replica is damaged, wakes up and writes its own bytes over them.
+//   3. The sum matches the writer's checksum, and the caller gets wrong bytes.
+// So a late range is first cancelled, and its blocks are wanted again only when it has come back through
+// Finish. A block goes from wanted to asked (Take), and from there to landed or back to wanted (Finish). When
+// all have landed, Verify either ends the read, or finds whom to blame and starts over.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -163,7 +163,14 @@ bool Clears::Answer(Request& request) {
   return true;
 }
 
-// Earlier leaders are fenced, and later ones will learn that they lead from a later record.
+// Both requests wait for this. If the second did not, a leader that had yet to hear would serve a cleared
+// object after the Clear had returned. If the first did not:
+//   1. The client is given its cutoff while one shard's leader still has the old generation.
+//   2. That leader goes on issuing tickets of the old generation.
+//   3. The second request, which may arrive at any time, voids those objects too. So what it takes would
+//      depend on when it arrives.
+// It is enough to ask the leaders that this record names. Earlier ones are fenced, and later ones will learn
+// that they lead from a later record.
 bool Clears::LeadersHave(uint64_t version) const {
   return std::ranges::all_of(record_.shards, [&](const ShardRecord& shard) {
     return shard.leader == peers_.self() || peers_.Gone(shard.leader) ||

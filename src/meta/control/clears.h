@@ -11,8 +11,7 @@ namespace kvtarn::meta {
 
 // A Clear takes two requests, and each is met by one swap:
 //   1. The first begins a new generation of the namespace, and voids nothing. When every leader knows of it,
-//   the
-//      client is told that generation: its cutoff. Every ticket from before the call is now of an earlier
+//      the client is told that generation: its cutoff. Every ticket from before the call is now of an earlier
 //      generation, and every ticket from now on is of this one or a later.
 //   2. The second raises `cleared_before` to the cutoff.
 // So a first request that arrives again only begins a generation that nobody needs, and a second takes the
@@ -29,9 +28,8 @@ namespace kvtarn::meta {
 //   - Room in the record, and places among the requests that wait here. A tenant may take more of either only
 //     while it has less than a sixteenth of what is still free, so some is always left for the next.
 //   - etcd's disk. Each swap leaves a copy of the whole record there until etcd next compacts, and has every
-//   node
-//     fetch the map again. So tenants' swaps are paced. One swap meets all the requests that are waiting, so
-//     one tenant's flood delays another's request by one pause and no more.
+//     node fetch the map again. So tenants' swaps are paced. One swap meets all the requests that are
+//     waiting, so one tenant's flood delays another's request by one pause and no more.
 // The pool's own token is held to none of this, but only to the size of the record.
 //
 // A request is held for a few seconds at most. Whoever still wants it by then has asked again.

@@ -37,7 +37,10 @@ void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Re
   deferral.set_reason(reason);
 }
 
-// A client takes a deferred publish never to have happened, so it gets no word.
+// A deferral tells a client that its request had no effect. A lookup or a claim can be sent away like that,
+// since a lease or a ticket that nobody has heard of harms nobody. A publish cannot: its entry may have
+// reached the next leader, and the object would be seen after its writer was told otherwise (R3). So it gets
+// no word, like everything else here, and its writer asks again.
 void HeldAnswers::Redirect(Outbox& outbox, absl::btree_set<Address>& redirected) {
   for (const Held& held : std::exchange(held_, {})) {
     if (const auto* lookup = std::get_if<wire::LookupAnswer*>(&held.item)) {

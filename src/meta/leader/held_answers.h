@@ -1,5 +1,17 @@
 // What a leader has decided to say, kept back until a round shows that it still led when it decided, and that
 // every in-sync copy has the entries behind the decision (R9).
+//
+// A leader changes its index at once, and cannot tell at that moment whether it has been replaced. If it
+// answered at once too:
+//   1. Leader A is cut off from its backup B, which takes the shard over.
+//   2. A, knowing nothing of that, grants a reader a lease on a key.
+//   3. B has no entry for that lease. It evicts the key, and the space is reused while the reader reads.
+// So A's answer waits here for the next round, which begins after the decision and carries its entries. B
+// either acknowledges that round, and then has the lease if it takes over, or has stopped acknowledging
+// (backup_log.h), and then the answer is never sent. A miss changes nothing, but waits all the same, because
+// B may have stored the key in the meantime. So do orders to nodes.
+//
+// Rounds are done in order, so what is held is a queue.
 #pragma once
 
 #include <absl/container/btree_set.h>

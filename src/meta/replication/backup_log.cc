@@ -13,8 +13,13 @@ bool BackupLog::Accept(Instant now, const wire::LogBatch& batch, Replicated& ind
   if (batch.sequence() > matched_ + 1) {
     gap_ = true;
   } else if (batch.sequence() == matched_ + 1) {
-    // An unconfirmed batch goes only when the leader contradicts it. It may be committed without either of us
-    // knowing, and this copy may be the next to lead.
+    // The tail may already hold a batch of this number, from an earlier leader. It goes only if this leader's
+    // was made in another epoch. To drop it as soon as the epoch changed would lose it:
+    //   1. Leader A has every backup's acknowledgement of batch 7, answers a client, and dies before its next
+    //      batch can tell them that 7 is committed.
+    //   2. B takes over, and dies before it has sent 7 again.
+    //   3. This copy is the next to lead, and is the only one left that has 7.
+    // To keep it regardless would be wrong too. If A's 7 reached only this copy, B has made a different 7.
     const Epoch made_in{batch.made_in()};
     if (tail_.last() > matched_ && tail_[matched_ + 1].made_in != made_in &&
         !KVTARN_MUTANT("stale_tail_kept")) {

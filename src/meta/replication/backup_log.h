@@ -23,7 +23,12 @@ class BackupLog {
   void Acknowledge(wire::LogAck& ack);
 
   // From before this server proposes to replace the leader until that swap is decided, it takes no batch.
-  // That is what fences the leader (R9).
+  // That is what fences the leader (R9). To stop only on hearing that the swap had succeeded would be too
+  // late:
+  //   1. This server sends the swap, and etcd applies it. etcd's answer is delayed.
+  //   2. The old leader, which was only slow, sends a batch, and this server acknowledges it.
+  //   3. The old leader finishes that round and answers clients, in an epoch that etcd has ended.
+  // A round needs every backup, so one that has resigned is enough to stop them all.
   void set_resigned(bool resigned) { resigned_ = resigned; }
 
   // For the next epoch.

@@ -142,6 +142,14 @@ bool LeaderLog::Acknowledge(Instant now, Incarnation from, const wire::LogAck& a
   return true;
 }
 
+// A round is done when every server that could be the next leader has it. That is more than the listed
+// backups:
+//   1. This leader proposes a swap that lists a learner, and the call times out.
+//   2. It finishes a round without the learner, and answers a client.
+//   3. The swap takes effect after all. This leader dies, and the learner takes over without that round.
+// So a learner is waited for from kCounted on, which is before it can be proposed. In the same way, a leader
+// that has proposed to drop its last backup may be alone from then on, and its rounds also wait for a read of
+// etcd.
 bool LeaderLog::Commit() {
   if (tail_.base() == last()) return false;
   uint64_t done = may_be_alone_ && !KVTARN_MUTANT("lone_leader_skips_etcd") ? confirmed_ : last();

@@ -2,6 +2,16 @@
 //
 // Space is reused only after the replica has been dropped and its last pin has gone, and a pin is the only
 // way to reach the bytes. So whoever holds bytes holds the right ones, whatever any clock says (R4).
+//
+// A lease is not enough for that, since a reader can be slower than its lease:
+//   1. A read finds a replica, takes a pin, and starts to send its bytes.
+//   2. The lease runs out. The leader says FREE, and the replica is dropped.
+//   3. A writer wants the space, and would overwrite bytes that have yet to be sent.
+// After step 2 the replica is kFreeing. Find no longer sees it, so no new read begins, and the writer gets
+// its space only when the last pin goes. Two more things can hold on to the space after that:
+//   - An entry in an SSD's catalogue. The space waits until the entry has been erased (see OpenDrive).
+//   - The kernel, if pages were lent to a socket and it is not known to have finished with them. The replica
+//     is then `exposed`, and its space gets new pages before it is reused.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -74,8 +84,11 @@ class ReplicaTable {
   // For a replica on SSD. One that is dropped stays unchecked for as long as a restart could bring it back.
   void SetUnchecked(Replica& replica, bool unchecked);
 
-  // The SSDs. A catalogued replica keeps its space until its entry has been erased too, or a crash could
-  // leave an entry that points at another object's bytes.
+  // The SSDs. A catalogued replica keeps its space until its entry has been erased too. Otherwise:
+  //   1. Replica A is dropped, and the erasure of its entry is queued.
+  //   2. Replica B is given A's sectors, and its payload reaches the disk.
+  //   3. The power fails before the erasure is durable.
+  //   4. The node restarts, finds A's entry, and offers B's bytes as A.
   void OpenDrive(DriveId drive, uint64_t capacity_bytes, uint64_t granule_bytes) {
     drives_[Raw(drive)].space = {capacity_bytes, granule_bytes};
   }

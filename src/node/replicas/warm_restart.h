@@ -6,6 +6,11 @@
 // in it. That is all that Remove's promise needs, and why memory needs no catalogue while the node runs. From
 // there on the replicas are like those on an SSD: offered in inventories, and not served until those are
 // checked (R11).
+//
+// A list that was saved while the node still ran would not do:
+//   1. The list is saved, with a replica of some key in it.
+//   2. The key is removed. The node withdraws the replica and says so, and the Remove is confirmed.
+//   3. The node restarts from the list. Its inventory offers the replica, and the key is back.
 #pragma once
 
 #include "node/eviction/evictor.h"

@@ -160,12 +160,22 @@ void CopyTickets::Renew(const Name& name) {
   lapses_.Set(ticket.lapses_at, name);
 }
 
+// A copy takes time, and its ticket does not lock the record, so what was true at the order is checked again
+// here. For example:
+//   1. A node is ordered to rebuild a lost piece of an object, and reads the others.
+//   2. The object is evicted. (A repair holds its sources back from that only at first: see IsSource.)
+//   3. The key is put again, perhaps with other bytes.
+//   4. The node reports that it has sealed the piece. The key has a record, but the piece belongs to the
+//      earlier Put, and would spoil every read that used it (R13).
+// So the record must be of the ticket's own object. Returns false if the copy is not listed; a verdict then
+// frees it.
 bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
   std::optional<Record> record = removals_.Find(name.first);
   const Replica replica{name.second, target, ticket.tier};
   const bool stale = record && record->object.id != ticket.object &&
                      !(record->object.IsParity(replica.id) && KVTARN_MUTANT("stale_parity_published"));
-  // Readers have been told that a fragment is a miss, and only an inventory may take that back.
+  // The object may also have lost more pieces while this one was made. Readers have then been told that it is
+  // a miss, and only an inventory may take that back.
   const bool fragment = record && IsFragment(*record) && !KVTARN_MUTANT("repair_revives_fragment");
   if (record && !stale && !fragment && record->object.has_parity()) ReplaceDuplicate(*record, replica);
   if (!record || stale || fragment || !sessions_.MayAdd(*record, replica)) {

@@ -73,6 +73,18 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   Review(node);  // It may have restarted again.
 }
 
+// What a node offers may be old news, since it may have been away for any length of time. The first of these
+// that applies decides:
+//   1. The index lists the replica already. It moves to the new session, and so survives the end of the old
+//      one.
+//   2. It is condemned, or its object has been removed or cleared. It is refused: a FREE may be on its way,
+//      or a client may have been told that the key is gone.
+//   3. The key holds another object. That one stays, since its writer may have been told that it is stored.
+//      The exception is a younger object that is offered during a rebuild, or in place of a fragment.
+//   4. The record has no room for it, or its node holds another piece of the object. It is refused.
+//   5. It is adopted, with any lease that its tombstone kept. A claim on the key ends, or its publish would
+//      replace an object that readers can now see.
+// A refused replica is condemned, so its node is told to free it once no lease can remain.
 void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const Object object = FromWire(offered.object());
   const Replica replica{ReplicaId{offered.id()}, slot, FromWire(offered.tier())};
@@ -98,7 +110,11 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   if (tombstone.condemned() || !object.IsValid() || leadership_.IsCleared(object))
     return refuse(Cause::kSuperseded);
 
-  // A node that was away may have been first to report, with an object that had been given up and put again.
+  // In a rebuild, the order in which nodes report must not decide between two objects:
+  //   1. A node is away for so long that its object is given up, and the key is put again on other nodes.
+  //   2. Every copy of the shard is lost.
+  //   3. The node returns and is the first to report, so the old object is adopted.
+  //   4. The others offer the younger object, which is the one that a writer was last told is stored.
   const bool younger = record && record->object.id != object.id &&
                        (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
   if (younger &&

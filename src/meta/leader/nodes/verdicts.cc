@@ -7,6 +7,13 @@
 
 namespace kvtarn::meta {
 
+// A node that has sealed a replica cannot tell a writer that died from a verdict that was lost (R2):
+//   1. The writer publishes. The leader lists the replica, and its PUBLISHED is lost on the way to the node.
+//   2. A reader is granted a lease on it.
+//   3. The node has heard nothing for a while. If it freed the replica now, it would break that lease.
+// So the node asks, and there are three answers. PUBLISHED, if the replica is listed. PENDING, if a live
+// ticket may yet list it, or a lease from when it was listed may still run. Otherwise FREE, which no publish
+// can contradict: a ticket never comes back to life, and no other leader can publish it.
 void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
   const auto tell = [&](wire::Verdict::Outcome outcome) {
     leader.sessions.TellVerdict(from, key, replica, outcome);

@@ -3,6 +3,17 @@
 // A replica that leaves becomes a tombstone, which keeps its lease's deadline. If it is to be freed the
 // tombstone is condemned: once the lease is over its node is told, by this leader or the next, until it
 // confirms.
+//
+// The deadline has to outlive the record, and be in the log. Otherwise:
+//   1. A reader is granted a lease, and begins to read a replica.
+//   2. The replica leaves the index, because its key is removed or its node is given up for dead.
+//   3. The node, which still has it, asks about it. This leader or the next finds no record, and says FREE.
+//   4. The read fails, though its lease has not run out.
+// So whatever says FREE of a replica that is not listed asks FreeAt first. A rebuilt index has lost its
+// tombstones along with its leases, so FreeAt is never before the end of the grace period (R10).
+//
+// Leases depend on clocks, and are there only so that a read succeeds. That its bytes are right depends on no
+// clock: see node/replicas/replica_table.h.
 #pragma once
 
 #include <absl/container/btree_set.h>

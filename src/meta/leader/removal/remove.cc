@@ -1,5 +1,14 @@
 // Removing a key for a client. It takes two requests, so that no repeat can touch a later Put: the first
 // fixes a cutoff, and the second removes what was claimed before that.
+//
+// One request would not do, because a client that has no answer sends it again:
+//   1. A Remove is carried out, and its answer is slow. The client sends it again, and then gets the answer.
+//   2. The client puts the key anew, and is told that it is stored.
+//   3. The repeat arrives, perhaps at another leader, and removes the new object.
+// A cutoff is a place in the order in which the shard issues tickets. It is fixed after the call began and
+// before it returns. So it is later than every Put that had ended by the call, and earlier than every Put
+// that begins after it. The second request takes the same objects however often it arrives, and a repeat of
+// the first takes nothing. No leader has to remember which Removes it has seen.
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"

@@ -26,7 +26,12 @@ class Withdrawals {
   void Await(const Key& key, Birth cutoff, const Caller& remover);
   void Withdrawn(Slot from, const wire::Withdrawal& answer);
 
-  // Whether the object is being withdrawn, and so must not be adopted from a node that has yet to hear.
+  // Whether the object is being withdrawn, and so must not be adopted from a node that has yet to hear:
+  //   1. A node that had been given up returns with a replica that the index no longer lists.
+  //   2. A Remove of its key finds nothing to drop, and waits for the nodes.
+  //   3. The node's inventory, which was taken before it heard, offers the replica.
+  //   4. The node withdraws it and answers. If step 3 had adopted it, the Remove would now be confirmed with
+  //      the key in the index.
   bool Covers(const Object& object) const;
 
   // From when there are nodes to ask.

@@ -1,5 +1,10 @@
 // Tells nodes that their replicas are published, until they confirm it. Only then is a Put stored (R1): a
 // node that has not heard would leave the replica out of its next inventory.
+//
+// If the writer were answered as soon as the entry was committed:
+//   1. The writer is told that its object is stored. The verdicts to the nodes are lost.
+//   2. Every copy of the shard is lost, and a new leader rebuilds the index from inventories.
+//   3. To the nodes the replicas are merely sealed, so they offer none, and are later told to free them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -6,7 +6,11 @@
 namespace kvtarn::meta {
 namespace {
 
-// The ticket's replicas, if each was sealed under a session that is still open (R11).
+// The ticket's replicas, if each was sealed under a session that is still open (R11). An older seal says
+// nothing of what the node has now:
+//   1. A node seals a replica in memory, and tells the writer so.
+//   2. It restarts without it, and gets a new session. Its inventory is complete, and lacks the replica.
+//   3. The writer's publish arrives, and would list a replica that does not exist.
 std::optional<Replicas> SealedReplicas(const Leader& leader, const Ticket& ticket,
                                        const wire::Publish& request) {
   Replicas replicas;

@@ -24,7 +24,12 @@ void Committer::Erase(ReplicaId replica, Done done) {
 }
 
 void Committer::Run(const std::stop_token& stop) {
-  // A failed flush may have dropped the pages of any write, and the next flush would not say so.
+  // Payloads are flushed before the entries that name them, so a power cut leaves at worst bytes that nothing
+  // names. The first failure of a flush is kept for good, and fails every later commit. Otherwise:
+  //   1. A payload is written, and is to be committed with the next group.
+  //   2. This group's flush fails. The kernel may drop that payload's pages too, and reports the error only
+  //      once.
+  //   3. The next group's flush succeeds, and an entry is committed for bytes that never reached the disk.
   absl::Status flushed;
   while (true) {
     std::unique_lock lock(mutex_);

@@ -7,7 +7,7 @@
 //
 //   table      The list of replicas, with a hash. It is written last, and is empty while there is no image.
 //   part-NN    The bytes, at the offsets that they had in memory. There are several so that threads can share
-//   the work.
+//              the work.
 //
 // Whoever uses the folder holds a lock on the table.
 //
