@@ -190,6 +190,32 @@ TEST_F(RestoreCallTest, ShedsAtOnceOnlyWhatCouldNotBeginInTime) {
   for (const Outcome* outcome : ahead) EXPECT_TRUE(IsWhole(outcome->result));
 }
 
+TEST_F(RestoreCallTest, ATinyRestoreWaitsForNoTurn) {
+  pace_ = {{"a", 0}};
+  for (int i = 0; i < 3; ++i) Restore(100 * kMiB);
+  Pass(3ms);
+  const size_t before = running_.size();
+  Restore(kUnscheduledBytes);
+  Pass(3ms);
+  ASSERT_EQ(running_.size(), before) << "every turn is taken";
+  Restore(kUnscheduledBytes - 1);
+  Pass(3ms);
+  EXPECT_EQ(running_.size(), before + 1);
+}
+
+TEST_F(RestoreCallTest, GivesUpEarlyOnAChunkThatTheLinkCannotCarryInTime) {
+  pace_ = {{"a", kMiB}};
+  const Outcome& hopeless = Restore(100 * kMiB, 50ms);
+  Pass(1s);
+  ASSERT_TRUE(hopeless.result);
+  EXPECT_EQ(hopeless.result->stopped_by, StopReason::kOverloaded);
+  EXPECT_LE(hopeless.took, 25ms);
+
+  const Outcome& just_in_time = Restore(100 * kMiB, 120ms);
+  Pass(1s);
+  EXPECT_TRUE(IsWhole(just_in_time.result));
+}
+
 TEST_F(RestoreCallTest, AShortRestorePassesLongOnesThatAreOverdue) {
   pace_ = {{"a", kMiB}};
   for (int i = 0; i < 3; ++i) Restore(100 * kMiB);
