@@ -320,6 +320,40 @@ No fault test, simulator check or checker was changed, and all 46 deliberate bug
 | The test of Ctrl-C orders its signal by the GIL | The call is not cancelled: caught. Signals are never looked at: **missed**, by the old test too | As strict, but weak: the call ended by itself. Since 0db298c it catches both. |
 | Helpers moved to the harness; `tests/mutants/run` refuses unknown names | | As strict, by reading. `peak_memory` sees a peak of 200 MiB. |
 
+### The checker for pieces, racks and slow links (802226a, 0da1c45, 764c817)
+
+Somebody who wrote none of it compared it with the checker at 371d929, and wrote histories of broken pools for it to excuse. The rules
+for strands, racks and repairs held. Twelve histories were excused that should not have been. 2e80714 forbids them.
+
+| It allowed | It now needs |
+|---|---|
+| A cap that ended as the read began, or began as it ended (two histories) | The cap to cover the read, but for a second at each end |
+| Bytes that were delivered before the cap, or asked for just before the deadline (two) | Only the part of each read that lay between the two |
+| A fifth of an object charged to each of two slow nodes, when an eighth would do | Holders that are not slow to give all that they have |
+| A chunk on a free link to fail with a crowded one in the same call | That very chunk to need the link |
+| On ten machines, a stall of 0.25 s to count as 4 s out of service (two) | A stall of over 1 s, as on one machine |
+| An earlier object's nodes, or an earlier "unknown" Put, to count against the key's next object (three) | A vacant key or a rebuild since the last Put |
+| Pieces where whole copies were asked for | Never allowed |
+
+The first five rows were looser than the checker at 371d929. On the records of eight earlier runs the narrower rules added one objection.
+It fell within the failure that e58468d mends. With the new rules, one run each caught `racks_ignored` (`stored`, `saved`, `winners`) and
+`absent_means_gone` (`replicas`, `kept`). One run of 60 s missed `stored_with_a_piece_missing`, whose catcher is the simulator. No bug
+was planted for slow links, so only written histories try that rule.
+
+Two excuses are still wider than the promise, though no wider than they were. After a rebuild, a node that was only asked to stop
+counts as having lost its memory, and no repair is credited. And a node that has dropped any replica of an object, even by moving it
+to SSD, may have passed it to any other node. So in a pool with SSDs, any two failed nodes excuse most misses.
+
+No promise was narrowed to fit a failed check. Promise 2 says "too many of its nodes" in place of "every replica", because that is what
+pieces are; one node may fail, as before. The new exceptions, for quotas and for kept memory that is rolled back, came with those features.
+38eb24a adds that three metadata servers cannot carry the target load through a failover. That is a measured miss, and is stated as one.
+
+| Rewritten test | Verdict |
+|---|---|
+| `test_vllm.py` (1104220), by reading | Every old test has a successor, and one is **weaker**. Two ranks in bfloat16 had to answer bit for bit as the server that saved. Now they must agree to within 0.1 of a log-probability; only `test_mover.py` still compares bits. Most servers now run with `always_load`, which is not the default. |
+| `restore_call_test.cc` and `link_queue_test.cc`, for the tests that facb6e2 deleted | Two assertions had no successor: a tiny restore never waits, and a hopeless one is not carried on with. With both behaviours broken, every test of `RestoreCall` passed. Each now has a test, which fails then. The rest have successors, or went with their mechanism: reports of crowding, and Puts going before repairs. |
+| `ADiskThatHangsIsBypassedAndThenGivenUp` has a writer waiting (fde08de), by reading | As strict. Its assertions and times are the same. |
+
 ## Still open
 
 - The checker objects to a restore that is rightly shed behind a slow link, as above. Telling those from needless ones would take the
