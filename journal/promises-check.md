@@ -342,7 +342,7 @@ was planted for slow links, so only written histories try that rule.
 
 Two excuses are still wider than the promise, though no wider than they were. After a rebuild, a node that was only asked to stop
 counts as having lost its memory, and no repair is credited. And a node that has dropped any replica of an object, even by moving it
-to SSD, may have passed it to any other node. So in a pool with SSDs, any two failed nodes excuse most misses.
+to SSD, may have passed it to any other node. So once two of its pieces have gone to SSD, the failure of any two nodes in different racks excuses its miss.
 
 No promise was narrowed to fit a failed check. Promise 2 says "too many of its nodes" in place of "every replica", because that is what
 pieces are; one node may fail, as before. The new exceptions, for quotas and for kept memory that is rolled back, came with those features.
