@@ -33,7 +33,7 @@ absl::Status Put(Client& client, const ObjectFlags& flags) {
       break;
     case PutResult::kRefused:
       return absl::UnavailableError(
-          "the pool is out of reach, has no room for this, or has fewer nodes up than replicas; "
+          "the pool is out of reach, has no room for this, or has too few nodes or racks up; "
           "see `kvtarn status`");
     case PutResult::kUnknown:
       return absl::UnavailableError("the outcome was lost; it is safe to try again");

@@ -30,7 +30,9 @@ absl::StatusOr<std::string> MakeToken(TokenFlags& flags) {
   }
   const std::vector<std::string> tokens = net::Identity{.token = flags.pool.token}.Tokens();
   if (tokens.empty() || !Credential::Parse(tokens.front()).scope.empty()) {
-    return absl::InvalidArgumentError("give the pool's own token, with --token-file or --dir");
+    return absl::InvalidArgumentError(
+        "give the pool's own token, with --token-file, or with the --dir of a pool that was started with "
+        "one");
   }
   const Scope scope = flags.monitor        ? Scope{Scope::Level::kMonitor}
                       : flags.read.empty() ? Scope{Scope::Level::kWrite, flags.write}

@@ -331,7 +331,7 @@ std::string Brief(const Report& report) {
   constexpr std::string_view kLines[] = {
       "{setup/store}, {setup/traffic}, seed {setup/seed}: {setup/load_gbit_per_s} Gbit/s for {setup/seconds} "
       "s, "
-      "{restores/count} restores, {wrong_chunks} wrong chunks",
+      "{restores/count} restores, {wrong_chunks} wrong chunks; valid: {valid}",
       "p99 {wait_ms/p99} ms, p50 {wait_ms/p50} ms; plain miss p99 {plain_miss_ms/p99} ms; failed "
       "{restores/errors}"
       " ({restores/errors_within_link_limit} within the link limit)",
