@@ -137,6 +137,19 @@ class TestEachModel:
         pytest.fail("no load failed")
 
 
+def test_two_ranks_in_bfloat16_answer_bit_for_bit_as_from_their_own_cache(tmp_path, shared_pool):
+    folder = tiny_models.save(example.small_llama(), tmp_path / "model")
+    settings = connector(shared_pool.address, wait_for_saves=True)
+    with running(
+        *(Server(folder, tmp_path / f"{n}.log", settings, "--dtype=bfloat16", TP2) for n in (1, 2))
+    ) as (first, second):
+        prompt = new_prompt(800, seed="ranks")
+        first.ask(prompt)
+        kept_in_place, restored = first.ask(prompt), second.ask(prompt)
+    assert restored.cached_tokens == 3 * CHUNK
+    assert restored == kept_in_place
+
+
 @pytest.mark.parametrize("model", ["gemma3_text", "qwen3_next"])
 def test_a_hybrid_model_keeps_all_its_own_cache(model, tmp_path, shared_pool):
     folder = tiny_models.save(tiny_models.build(model), tmp_path / "model")
