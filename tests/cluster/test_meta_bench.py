@@ -39,5 +39,10 @@ def test_removes_a_drain_and_a_repair_are_carried_through(tmp_path):
     assert removes["finished"] and removes["longest_remove_ms"] != "inf"
     assert drain["finished"] and drain["copies"] > 0
     assert node["finished"] and node["copies"] > 0
-    assert report["demotions_per_s"] > 0
     assert report["fault_lookup_p99_ms"] > 0
+
+
+def test_nodes_demote_while_their_write_budget_lasts(tmp_path):
+    # The default budget is spent in the warm-up, and its debt can outlast the one second that is measured.
+    flags = ["--objects=5000", "--puts=50", "--chunk-ms=1", "--drive-writes-per-day=1000"]
+    assert bench_meta(tmp_path, *SMALL, *flags)["demotions_per_s"] > 0
