@@ -31,6 +31,10 @@ No test has ever seen a client return a wrong byte.
 
 ## Saved objects
 
+- **A tenant at its quota lost objects to make room for fan-out copies that were never made.** A leader that had been replaced, and
+  did not know it, planned the copies and counted them at once. Their orders waited for a round that never ended. It evicted for them,
+  or its report made its heir do so. A copy now counts from when its order leaves. *Found by* the simulator (`saved`, seeds 360999 and
+  371911 at 150762a, two of the first 400,000). *Missed by* the 10,000 seeds of the default suite.
 - **A repair brought back an object that had been called a miss.** A second piece was lost while the first was being rebuilt, so
   lookups missed, and then the repair was published. A repair is no longer added to a fragment. *Found by* the simulator (`revived`,
   1 seed in 30,000). *Missed by* the model, which has no property about a miss that is taken back.

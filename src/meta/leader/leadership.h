@@ -65,6 +65,13 @@ class Leadership {
   }
   void RoundDone(Instant at, Round round) {
     answers_.Release(at, round, shared_state_.outbox, counters().lookup_latency);
+    for (; !planned_copies_.empty() && planned_copies_.front().first <= round; planned_copies_.pop_front())
+      quotas().ChargeCopy(planned_copies_.front().second);
+  }
+  // Counts a fan-out copy toward the quota, from when what has been said so far is sent.
+  void ChargeCopy(Quota& quota, ReplicaId copy, uint64_t bytes) {
+    quotas().PlanCopy(now(), quota, copy, bytes);
+    planned_copies_.emplace_back(shared_state_.log.NextRound(shard_), copy);
   }
   void End() { answers_.Redirect(shared_state_.outbox, shared_state_.misdirected); }
 
@@ -80,6 +87,7 @@ class Leadership {
   ShardId shard_;
   Epoch epoch_;
   HeldAnswers answers_;
+  std::deque<std::pair<Round, ReplicaId>> planned_copies_;
   std::string encoded_;  // Kept for its capacity.
   // Of the latest spell in which it was stuck and clients kept asking.
   Instant first_turned_away_ = kLongAgo;

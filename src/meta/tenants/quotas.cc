@@ -124,15 +124,21 @@ void Quotas::Enqueue(Quota& quota) {
 }
 
 bool Quotas::HasRoomForCopy(const Quota& quota, uint64_t bytes) const {
-  return quota.copy_bytes + bytes <= ShareOf(quota) / 2;
+  return quota.planned_copy_bytes + bytes <= ShareOf(quota) / 2;
 }
 
-void Quotas::ChargeCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t bytes) {
+void Quotas::PlanCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t bytes) {
   const auto [found, is_new] = copies_.try_emplace(copy, Copy{quota.id, bytes});
   found->second.until = now + timing_.fan_out_idle * 3 / 2;  // As in node/copies/relays.cc.
-  if (!is_new) return;
+  if (is_new) quota.planned_copy_bytes += bytes;
+}
+
+void Quotas::ChargeCopy(ReplicaId copy) {
+  const auto found = copies_.find(copy);
+  if (found == copies_.end() || std::exchange(found->second.charged, true)) return;
   KVTARN_REACHED("fan_out_copy_charged_to_quota");
-  quota.copy_bytes += bytes;
+  Quota& quota = *Find(found->second.quota);
+  quota.copy_bytes += found->second.bytes;
   Changed(quota);
 }
 
@@ -142,8 +148,10 @@ void Quotas::ExpireCopies(Instant now) {
   absl::btree_map<uint64_t, uint64_t> expired_bytes;  // By quota, so that a simulation can be replayed.
   absl::erase_if(copies_, [&](const auto& entry) {
     const Copy& copy = entry.second;
-    if (copy.until <= now) expired_bytes[copy.quota] += copy.bytes;
-    return copy.until <= now;
+    if (copy.until > now) return false;
+    Find(copy.quota)->planned_copy_bytes -= copy.bytes;
+    if (copy.charged) expired_bytes[copy.quota] += copy.bytes;
+    return true;
   });
   for (const auto& [id, bytes] : expired_bytes) {
     Quota& quota = *Find(id);

@@ -41,8 +41,9 @@ struct Quota {
   uint64_t id = 0;  // A digest of that.
   uint64_t limit_bytes = 0;
   Holdings held;
-  uint64_t copy_bytes = 0;  // Of fan-out copies.
-  uint64_t evictions = 0;   // Since this server started.
+  uint64_t planned_copy_bytes = 0;  // Of fan-out copies.
+  uint64_t copy_bytes = 0;          // Of those of them that have been ordered.
+  uint64_t evictions = 0;           // Since this server started.
   EvictionOrder order;
 
   bool due = false;         // It is in the queue for a review.
@@ -75,8 +76,10 @@ class Quotas {
 
   // Fan-out copies get half of a quota at most, as they get half of a node.
   bool HasRoomForCopy(const Quota& quota, uint64_t bytes) const;
-  // A reader has been sent to the copy. It counts for as long as its node will now keep it.
-  void ChargeCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t bytes);
+  // A reader is to be sent to the copy. It is remembered for as long as its node will then keep it.
+  void PlanCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t bytes);
+  // Its order has left. Only now does it count, since a leader that has been replaced never sends its orders.
+  void ChargeCopy(ReplicaId copy);
 
   // ---- The eviction order ----
 
@@ -117,6 +120,7 @@ class Quotas {
     uint64_t quota = 0;
     uint64_t bytes = 0;
     Instant until{};
+    bool charged = false;
   };
 
   Quota* Find(uint64_t id);

@@ -103,7 +103,7 @@ void FanOut::Send(Tree& tree, const Object& object, std::optional<NodeId> local,
   if (!at_home) Charge(NodeOf(source), object, leadership_.now());
   leadership_.counters().fan_out_reads += source.is_copy();
   if (Quota* quota = source.is_copy() ? leadership_.namespaces().QuotaOf(object.key.name_space) : nullptr)
-    leadership_.quotas().ChargeCopy(leadership_.now(), *quota, source.replica.id, object.piece_bytes());
+    leadership_.ChargeCopy(*quota, source.replica.id, object.piece_bytes());
 
   auto& locations = *answer.mutable_locations();
   if (std::ranges::count(locations, Raw(source.replica.id), &wire::Location::replica) == 0) {
