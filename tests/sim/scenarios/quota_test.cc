@@ -167,6 +167,26 @@ TEST_F(Quota, FanOutCopiesCountTowardItAndGetHalfOfItAtMost) {
   EXPECT_EQ(leader().Status().quotas(0).used_bytes(), 2 * kStoredBytes);
 }
 
+TEST_F(Quota, NothingIsEvictedForAFanOutCopyWhoseOrderHasNotLeft) {
+  BootWithLimit(4,
+                {.metas = 3, .nodes = 12, .clients = 12, .memory_bytes = 100'000, .link_bytes_per_s = 2000});
+  for (size_t i = 0; i < world().clients.size(); ++i) {
+    client(i).settings.local_node = world().nodes[i].name();
+    Restart({&client(i)});
+  }
+  const Items items = Save(4);
+  RunFor(1s);
+  Hold([](const Packet& packet) { return packet.message->has_replication(); });
+  for (ClientHost& reader : world().clients) reader.Restore({items.back()}, 5s, [](auto) {});
+  RunFor(50ms);
+  ASSERT_GT(leader().Status().counters().at("fan_out_copies"), 0);
+  EXPECT_EQ(leader().Status().quotas(0).evictions(), 0);
+  StopHolding();
+  Release();
+  RunFor(1s);
+  EXPECT_GT(leader().Status().quotas(0).evictions(), 0);
+}
+
 TEST_F(Quota, AChangeThatArrivesAgainUndoesNoLaterOne) {
   BootWithLimit(0);
   world().network.filter = [this](const Packet& packet) {
