@@ -25,6 +25,9 @@ if(KVTARN_SANITIZE)
   # ThreadSanitizer does not model fences. Asio's only repeat what its mutex gives.
   add_compile_definitions(ASIO_DISABLE_FENCED_BLOCK)
 endif()
+if(KVTARN_SANITIZE MATCHES fuzzer)
+  set_source_files_properties(${PROJECT_SOURCE_DIR}/src/base/probe.cc PROPERTIES COMPILE_DEFINITIONS KVTARN_FUZZING)
+endif()
 if(KVTARN_SANITIZE STREQUAL thread)
   # This macro changes the layout of protobuf's maps, which must match Debian's library. libstdc++ still has to know.
   add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)

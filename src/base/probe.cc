@@ -2,9 +2,22 @@
 
 #ifdef KVTARN_PROBES
 
+#include <atomic>
+#include <cstdio>
 #include <cstdlib>
 
+#include "base/check.h"
+
 namespace kvtarn {
+namespace {
+
+#ifdef KVTARN_FUZZING
+constexpr bool kFuzzing = true;
+#else
+constexpr bool kFuzzing = false;
+#endif
+
+}  // namespace
 
 std::map<std::string, uint64_t, std::less<>>& ReachedBranches() {
   thread_local std::map<std::string, uint64_t, std::less<>> reached;
@@ -21,6 +34,15 @@ void NoteReached(std::string_view branch) {
 bool MutantIsOn(std::string_view bug) {
   static const char* const kChosen = std::getenv("KVTARN_MUTANT");
   return kChosen != nullptr && bug == kChosen;
+}
+
+// A deliberate bug is there to try the checks that look from outside, so it must be let run until they see
+// it. A fuzzer plays peers that lie, and an invariant may take it that they do not.
+void InvariantBroken(const char* condition, const char* file, int line) {
+  const char* const mutant = std::getenv("KVTARN_MUTANT");
+  if (!kFuzzing && (mutant == nullptr || *mutant == '\0')) CheckFailed(condition, file, line);
+  static std::atomic_flag reported;
+  if (!reported.test_and_set()) std::fprintf(stderr, "an invariant is broken: %s:%d\n", file, line);
 }
 
 }  // namespace kvtarn

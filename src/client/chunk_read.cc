@@ -14,6 +14,10 @@ constexpr int kMaxRedirections = 3;
 
 uint32_t BlocksIn(uint64_t bytes) { return static_cast<uint32_t>((bytes + BlockBytes() - 1) / BlockBytes()); }
 
+[[maybe_unused]] bool AllAre(const auto& blocks, auto state) {
+  return std::ranges::all_of(blocks, [&](auto block) { return block == state; });
+}
+
 }  // namespace
 
 ChunkRead::ChunkRead(Context& context, const HashedKey& key, uint32_t depth, BufferFor buffer_for)
@@ -73,6 +77,7 @@ void ChunkRead::Redirected(const wire::LookupAnswer* answer) {
 }
 
 void ChunkRead::Begin(const Object& object) {
+  KVTARN_INVARIANT(ranges_out_ == 0);
   if (restarts_++ > kMaxRestarts) return Fail(last_failure_);
   if (!object_) buffer_ = buffer_for_(object.size_bytes);
   if (SizeOf(buffer_) != object.size_bytes) return Fail(StopReason::kSize);
@@ -212,6 +217,8 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   const uint64_t shares =
       range.relay ? 1 : std::max<uint64_t>(1, (BytesOf(range) + target_bytes / 2) / target_bytes);
   range.blocks = static_cast<uint32_t>((range.blocks + shares - 1) / shares);
+  KVTARN_INVARIANT(AllAre(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
+                          Block::kWanted));
   Mark(range, 0, Block::kAsked);
   ++ranges_out_;
 
@@ -221,6 +228,8 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   ReadPart part{.into = Slice(pieces_[range.piece].memory, offset, length)};
   if (source.piece != range.piece) {
     KVTARN_REACHED("client_rebuilt_a_range_from_parity");
+    KVTARN_INVARIANT(OthersLanded(range.piece, range.first_block) &&
+                     OthersLanded(range.piece, range.first_block + range.blocks - 1));
     context_.counters.bytes_rebuilt += length;
     for (const Piece& other : pieces_) {
       if (&other != &pieces_[range.piece])
@@ -240,6 +249,8 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
 void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result, bool cancelled) {
   --ranges_out_;
   if (outcome_) return;
+  KVTARN_INVARIANT(
+      AllAre(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks), Block::kAsked));
   Source& source = *FindSource(range.replica);
   if (result.bytes > 0) {
     pieces_[range.piece].sum += source.piece == range.piece ? result.sum : result.xored_sum;
@@ -250,7 +261,7 @@ void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result
   Mark(range, 0, Block::kLanded);
   if (result.status == wire::OK) source.was_left = false;
   if (result.bytes < BytesOf(range)) {
-    if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_stripe");
+    if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_range");
     Mark(range, BlocksIn(result.bytes), Block::kWanted);
     if (!cancelled || result.status != wire::BROKEN) Blame(now, source, result.status);
   }
@@ -288,6 +299,8 @@ void ChunkRead::LeaveRelay(Source& source) {
 }
 
 void ChunkRead::Verify(Instant now) {
+  KVTARN_INVARIANT(
+      std::ranges::all_of(pieces_, [](const Piece& piece) { return AllAre(piece.blocks, Block::kLanded); }));
   absl::InlinedVector<Checksum, kMaxDataPieces> sums;
   for (const Piece& piece : pieces_) sums.push_back(piece.sum);
   if (ChecksumOf(sums, key_.binding) == object_->checksum || KVTARN_MUTANT("no_checksum")) {

@@ -1,5 +1,6 @@
 #include "meta/leader/held_answers.h"
 
+#include "base/probe.h"
 #include "wire/histogram.h"
 
 namespace kvtarn::meta {
@@ -55,6 +56,7 @@ void HeldAnswers::Redirect(Outbox& outbox, absl::btree_set<Address>& redirected)
 
 void HeldAnswers::Release(Instant now, Round done, Outbox& outbox, wire::Histogram& lookup_latency) {
   for (; !held_.empty() && held_.front().round <= done; held_.pop_front()) {
+    KVTARN_INVARIANT(held_.size() == 1 || held_[0].round <= held_[1].round);
     if (std::holds_alternative<wire::LookupAnswer*>(held_.front().item)) {
       Observe(lookup_latency, now - held_.front().since);
     }

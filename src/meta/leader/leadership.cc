@@ -4,6 +4,15 @@
 #include "base/probe.h"
 
 namespace kvtarn::meta {
+namespace {
+
+// A record lists at least one replica, and is erased before its key is given another object.
+[[maybe_unused]] bool MaySet(const Index& index, const Record& record) {
+  const std::optional<Record> earlier = index.Find(record.object.key);
+  return !record.replicas.empty() && (!earlier || earlier->object.id == record.object.id);
+}
+
+}  // namespace
 
 Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch,
                        Succession succession)
@@ -30,6 +39,8 @@ Leadership::~Leadership() {
 }
 
 void Leadership::Commit(const Entry& entry) {
+  KVTARN_INVARIANT(!std::holds_alternative<SetRecord>(entry) ||
+                   MaySet(index_, std::get<SetRecord>(entry).record));
   encoded_.clear();
   Encode(now(), entry, encoded_);
   // A key's record is erased before it is given another object, so the counts change only with the number of

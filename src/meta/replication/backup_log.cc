@@ -33,6 +33,7 @@ bool BackupLog::Accept(Instant now, const wire::LogBatch& batch, Replicated& ind
     ++matched_;
   }
 
+  KVTARN_INVARIANT(tail_.base() <= matched_ && matched_ <= tail_.last());
   for (; tail_.base() < std::min(matched_, batch.committed()); tail_.PopFront()) {
     const Batch& next = tail_[tail_.base() + 1];
     if (!next.entries.empty() && !index.Apply(next.learned_at, shard_, next.entries)) return false;

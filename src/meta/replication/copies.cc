@@ -156,6 +156,8 @@ bool Copies::Flush(Instant now, bool heartbeat) {
     Copy& copy = copies_[i];
     if (copy.leader) {
       const bool sealed = copy.leader->Seal();
+      // A leader that may have named its successor has stopped for good.
+      KVTARN_INVARIANT(!copy.yielded || (!copy.serving && !sealed));
       if (KVTARN_MUTANT("answer_before_round") && sealed && copy.serving) {
         index_->RoundDone(now, ShardId{i}, Round{copy.leader->last()});
         more = true;

@@ -162,6 +162,10 @@ bool LeaderLog::Commit() {
   const bool advanced = done > committed_;
   if (advanced) committed_ = done;
   while (tail_.base() < std::min(committed_, everywhere)) tail_.PopFront();
+  KVTARN_INVARIANT(tail_.base() <= committed_ && committed_ <= last());
+  // A learner that etcd may come to list has every round that is done.
+  KVTARN_INVARIANT(learner() == nullptr || learner()->standing < Standing::kReady ||
+                   learner()->acked >= committed_);
   return advanced;
 }
 

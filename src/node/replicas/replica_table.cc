@@ -29,6 +29,7 @@ TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
 
 Pin::~Pin() {
   if (replica_ == nullptr) return;
+  KVTARN_INVARIANT(replica_->pins > 0);
   if (--replica_->pins == 0 && replica_->state == ReplicaState::kFreeing) table_->Erase(*replica_);
 }
 
@@ -108,6 +109,7 @@ void ReplicaTable::SetUnchecked(Replica& replica, bool unchecked) {
 }
 
 void ReplicaTable::Erase(Replica& replica) {
+  KVTARN_INVARIANT(replica.state == ReplicaState::kFreeing && replica.pins == 0);
   if (replica.catalogued) return drives_[Raw(replica.drive)].erasable.push_back(replica.id);
   SetUnchecked(replica, false);
   if (replica.exposed && !KVTARN_MUTANT("lent_pages_reused")) {

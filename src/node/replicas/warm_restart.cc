@@ -38,6 +38,7 @@ Standings StandingsOnSsd(const ReplicaTable& table, Instant now) {
 }
 
 void TakeUp(const std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now) {
+  KVTARN_INVARIANT(table.memory().free_bytes() == table.memory().capacity_bytes());
   if (KVTARN_MUTANT("memory_not_taken_up")) return;
   // Coldest first, since a replica's rank depends on the age of the coldest.
   for (auto kept = replicas.rbegin(); kept != replicas.rend(); ++kept) {

@@ -113,6 +113,8 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents, const 
 }
 
 void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
+  // Nobody can read what the disk is to write to, and nobody can write to what it is to read.
+  KVTARN_INVARIANT(from.state >= ReplicaState::kSealed && to.state == ReplicaState::kReserved);
   const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
   Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});

@@ -236,7 +236,7 @@ TEST_F(Reclaim, ReadResumesAtAnotherReplicaWhenItsNodeDies) {
   std::ranges::find_if(world().nodes, half_way)->Kill();
   ASSERT_TRUE(RunUntil([&] { return stopped_by.has_value(); }));
   EXPECT_EQ(stopped_by, StopReason::kNone);
-  EXPECT_TRUE(Reached("client_resumed_a_broken_stripe"));
+  EXPECT_TRUE(Reached("client_resumed_a_broken_range"));
 }
 
 TEST_F(Reclaim, LongInventoriesAndSnapshotsSurviveLossAndFailover) {

@@ -182,6 +182,8 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
     KVTARN_REACHED("copy_of_unpublished_object");
     return false;
   }
+  // Whatever condemns a copy also ends its ticket, so no FREE of this one can be on its way.
+  KVTARN_INVARIANT(!leadership_.index().tombstones().contains(replica.id));
   record->replicas.push_back(replica);
   if (ticket.purpose == wire::CopyOrder::REPAIR) {
     leadership_.Commit(SetRecord{*record});

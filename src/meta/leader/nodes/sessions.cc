@@ -5,6 +5,21 @@
 #include "wire/convert.h"
 
 namespace kvtarn::meta {
+namespace {
+
+// What must hold whenever FREE is said (R8), whichever way the leader came to it.
+[[maybe_unused]] bool IsClearOfLeases(const Leadership& leadership, const Key& key, ReplicaId replica) {
+  const Index& index = leadership.index();
+  const std::optional<Record> record = index.Find(key);
+  if (record && record->Find(replica) != nullptr && record->leased_until > leadership.now()) return false;
+  const auto tombstone = index.tombstones().find(replica);
+  if (tombstone != index.tombstones().end() && tombstone->second.key == key &&
+      tombstone->second.leased_until > leadership.now())
+    return false;
+  return !leadership.rebuilding();
+}
+
+}  // namespace
 
 using State = Session::State;
 
@@ -75,6 +90,8 @@ void Sessions::Drop(NodeId node) {
 wire::Verdict& Sessions::TellVerdict(Slot slot, const Key& key, ReplicaId replica,
                                      wire::Verdict::Outcome outcome) {
   KVTARN_CHECK(outcome != wire::Verdict::PUBLISHED && outcome != wire::Verdict::RECHECK);
+  KVTARN_INVARIANT(outcome != wire::Verdict::FREE ||
+                   (IsOpen(slot) && IsClearOfLeases(leadership_, key, replica)));
   wire::Verdict& verdict = Tell<wire::Verdict>(slot);
   ToWire(key, verdict.mutable_key());
   verdict.set_replica(Raw(replica));

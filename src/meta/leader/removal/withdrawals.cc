@@ -11,6 +11,11 @@ constexpr size_t kMaxAwaited = 256;
 // A client that still waits has repeated itself twice by then.
 constexpr int kResendsOfPatience = 12;
 
+[[maybe_unused]] bool HoldsEarlier(const Index& index, const Key& key, Birth cutoff) {
+  const std::optional<Record> record = index.Find(key);
+  return record && record->object.birth() < cutoff;
+}
+
 }  // namespace
 
 void Withdrawals::Await(const Key& key, Birth cutoff, const Caller& remover) {
@@ -66,6 +71,7 @@ Instant Withdrawals::Poll() {
     absl::erase_if(awaited_, [&](const auto& entry) {
       const bool done = entry.second.in_batch || KVTARN_MUTANT("remove_confirmed_by_earlier_batch");
       if (done) leadership_.Answer<wire::Done>(entry.second.remover);
+      KVTARN_INVARIANT(!HoldsEarlier(leadership_.index(), entry.first.first, entry.first.second));
       return done;
     });
     batch_.reset();

@@ -73,6 +73,7 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
     return Reject(leader, caller, /*never_published=*/true);
   }
   // A claim is granted only on a key with no record, and an adoption ends it, so this replaces nothing.
+  KVTARN_INVARIANT(!leader.leadership.index().Find(key));
   ++leader.leadership.counters().publishes;
   leader.leadership.Commit(
       SetRecord{{.object = object, .replicas = *replicas, .used_at = leader.leadership.now()}});
