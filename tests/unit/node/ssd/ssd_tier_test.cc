@@ -332,7 +332,11 @@ TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
   EXPECT_EQ(Stats().ssd_bytes(), 0);
   EXPECT_NE(TakeSent().heartbeat().incarnation(), incarnation_);
   EXPECT_EQ(OpenReplica(109)->Next(now_).status, wire::NO_REPLICA);
-  const auto also_waiting = Begin(6);  // The first has been refused, and an idle node is slow to ask again.
+  // The first writer has been refused. A node that none waits for still asks again, but less often.
+  Pass(timing_.claim_term);
+  EXPECT_THAT(TakeSent().evictions(),
+              testing::Contains(testing::Property(&wire::Eviction::demotion, wire::Eviction::UNABLE)));
+  const auto also_waiting = Begin(6);
   Pass(timing_.resend);
   EXPECT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::UNABLE);
   Crank();  // It wakes up after all.
