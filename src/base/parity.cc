@@ -10,7 +10,9 @@ Checksum SumOfSums(std::span<const Checksum> piece_sums) { return PayloadSum({st
 
 // A line at a time, spelled out: at -O2 the compiler leaves a plain loop to go byte by byte.
 void XorInto(std::byte* into, std::span<const std::byte> bytes) {
-  using Line = uint64_t __attribute__((vector_size(64), aligned(1), may_alias));
+  // The attributes go on the name. On the type, Clang ignores `aligned`, and then assumes 64.
+  using Line __attribute__((vector_size(64), aligned(1), may_alias)) = uint64_t;
+  static_assert(sizeof(Line) == 64 && alignof(Line) == 1);
   size_t at = 0;
   for (; at + sizeof(Line) <= bytes.size(); at += sizeof(Line))
     *reinterpret_cast<Line*>(into + at) ^= *reinterpret_cast<const Line*>(bytes.data() + at);
