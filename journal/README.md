@@ -43,6 +43,7 @@ If you read only three, read the first of each of the first three tables.
 | [busy-is-not-dead](busy-is-not-dead.md) | Why was a server on a full link taken for dead, and what stops that without slowing a failover? |
 | [fan-out](fan-out.md) | How do 900 readers get one prompt? |
 | [scaling](scaling.md) | Do waits grow with the pool? |
+| [real-machines](real-machines.md) | What did real machines show that one could not, and was the yardstick sound? |
 | [measuring-the-wait](measuring-the-wait.md) | How is a restore timed, and a peer driven, fairly? |
 
 ## Knowing that it is right

@@ -1,40 +1,24 @@
-"""Draws kept reports of `kvtarn bench replay`. Run it through tools/plot."""
+"""Draws the results that are kept in docs/results/fleet. Run it through tools/plot."""
 
 import argparse
+import csv
 import json
 import math
 from pathlib import Path
 
 import matplotlib.pyplot as plt
-from matplotlib.lines import Line2D
-from matplotlib.ticker import FormatStrFormatter
+from matplotlib.ticker import FormatStrFormatter, NullFormatter
 
 DOCS = Path(__file__).resolve().parents[2] / "docs"
-COLOURS = {"kvtarn": "#0072b2", "mooncake": "#e69f00", "redis": "#d55e00", "sockets": "#777777"}
-OTHER_COLOURS = ["#009e73", "#cc79a7", "#56b4e9", "#000000"]
-
-# A title, how to get the figure from a report, the scale, and where to rule a line.
-PANELS = [
-    ("p99 wait, in floors", lambda r: float(r["wait_floors"]["p99"]), "log", 1),
-    ("CPU-seconds per GB", lambda r: r["cpu_s_per_gb"].get("total", math.nan), "linear", 0),
-    (
-        "Hit rate, points above LRU",
-        lambda r: 100 * (r["hit_rate"]["bytes"] - r["hit_rate"]["ideal_lru"]),
-        "linear",
-        0,
-    ),
-]
+RESULTS = DOCS / "results/fleet"
+BLUE, SKY, ORANGE, RED, GREY = "#0072b2", "#56b4e9", "#e69f00", "#d55e00", "#777777"
 
 
-def conditions(report) -> str:
-    setup = report["setup"]
-    lines = [setup["traffic"].split("_")[0], f"{setup['load_gbit_per_s']:.3g} Gbit/s"]
-    lines += [f"{setup['replicas']} replicas"] * (setup["replicas"] > 1)
-    lines += [f"{setup['machines']} machines"] * (setup["machines"] > 1)
-    return "\n".join(lines)
+def reports(name: str) -> list[dict]:
+    return [json.loads(line) for line in (RESULTS / name).read_text().splitlines()]
 
 
-def draw_points(axes, x, y, **style):
+def dot(axes, x: float, y: float, **style) -> None:
     """An infinite value is an arrowhead at the top edge."""
     if math.isinf(y):
         axes.plot(x, 1, "^", transform=axes.get_xaxis_transform(), clip_on=False, **style)
@@ -42,65 +26,55 @@ def draw_points(axes, x, y, **style):
         axes.plot(x, y, "o", **style)
 
 
-def draw_comparison(reports):
-    """Every run is a dot, so the worse ones show."""
-    groups = list(dict.fromkeys(map(conditions, reports)))
-    stores = list(dict.fromkeys(report["setup"]["store"] for report in reports))
-    others = iter(OTHER_COLOURS * len(stores))
-    colours = {store: COLOURS.get(store) or next(others) for store in stores}
-    figure, panels = plt.subplots(
-        len(PANELS), sharex=True, figsize=(max(7, 1.1 * len(groups)), 7), height_ratios=[2, 1, 1]
-    )
-    for axes, (title, measure, scale, rule) in zip(panels, PANELS, strict=True):
-        axes.set_yscale(scale)
-        axes.yaxis.set_major_formatter(FormatStrFormatter("%g"))
-        axes.set_title(title, loc="left")
-        axes.axhline(rule, color="black", linewidth=0.6)
-        for report in reports:
-            store = report["setup"]["store"]
-            x = groups.index(conditions(report)) + 0.6 * ((stores.index(store) + 0.5) / len(stores) - 0.5)
-            draw_points(
-                axes,
-                x,
-                measure(report),
-                color=colours[store],
-                fillstyle="full" if report["valid"] else "none",
-            )
-    panels[-1].set_xticks(range(len(groups)), groups)
-    panels[-1].set_xlim(-0.5, len(groups) - 0.5)
-    key = [Line2D([], [], marker="o", linestyle="", color=colours[store], label=store) for store in stores]
-    key.append(Line2D([], [], marker="o", linestyle="", color="black", fillstyle="none", label="not valid"))
-    key.append(Line2D([], [], marker="^", linestyle="", color="black", label="infinite"))
+def legend(figure, colours: dict[str, str]) -> None:
+    key = [plt.Line2D([], [], marker="o", linestyle="", color=c, label=name) for name, c in colours.items()]
     figure.legend(handles=key, loc="outside upper center", ncols=len(key), frameon=False, columnspacing=0.8)
+
+
+def traffic():
+    """Every run is a dot, so the worse ones show."""
+    series = {
+        "default, 32 cores": (reports("default.jsonl"), "", BLUE),
+        "default, 8 cores": (reports("cases.jsonl"), "", GREY),
+        "one replica, 8 cores": (reports("cases.jsonl"), "/1", SKY),
+    }
+    kinds = sorted({run["setup"]["traffic"] for run in reports("cases.jsonl")})
+    figure, panels = plt.subplots(3, sharex=True, sharey=True, figsize=(7, 6))
+    for axes, load in zip(panels, (30, 50, 70), strict=True):
+        axes.set_title(f"{load}% load: p99 over the link limit", loc="left")
+        axes.set_yscale("log", base=2)
+        axes.yaxis.set_major_formatter(FormatStrFormatter("%g"))
+        axes.yaxis.set_minor_formatter(NullFormatter())
+        axes.axhline(1.25, color="black", linewidth=0.6)
+        for i, (runs, suffix, colour) in enumerate(series.values()):
+            for run in (run for run in runs if run["case"] == f"load-{load}{suffix}"):
+                x = kinds.index(run["setup"]["traffic"]) + 0.15 * (i - 1)
+                dot(axes, x, float(run["p99_over_link_limit"]), color=colour, markersize=4)
+    panels[-1].set_xticks(range(len(kinds)), [kind.split("_")[-1] for kind in kinds])
+    legend(figure, {name: colour for name, (*_, colour) in series.items()})
     return figure
 
 
-def draw_timelines(reports):
-    """A panel for each run with a fault or a surge, which is shaded."""
-    figure, panels = plt.subplots(len(reports), squeeze=False, figsize=(7, 2.2 * len(reports)))
-    for (axes,), report in zip(panels, reports, strict=True):
-        if "fault" in report:
-            what, _, at = report["fault"]["what"].partition("@")
-            axes.axvspan(float(at), float(at) + 10, color="#eeeeee")
-        else:
-            what, seconds = (
-                f"a surge to {report['surge']['offered_gbit_per_s']:.3g} Gbit/s",
-                report["setup"]["seconds"],
-            )
-            axes.axvspan(0.4 * seconds, 0.6 * seconds, color="#eeeeee")
-        axes.set_title(f"{report['setup']['store']}, {what}: p99 of each second, in ms", loc="left")
-        for row in report["series"]:
-            draw_points(
-                axes, row["second"] + 0.5, float(row["p99_ms"]), color=COLOURS["kvtarn"], markersize=4
-            )
+def rivals():
+    with (RESULTS / "rivals.csv").open() as table:
+        runs = list(csv.DictReader(table))
+    stores = {"kvtarn": BLUE, "kvtarn-1": SKY, "mooncake-local": ORANGE, "redis": RED}
+    figures = {"p99_ms": ("p99 wait, s", 1e-3), "hit_rate": ("Hit rate, %", 100)}
+    figure, panels = plt.subplots(1, 2, figsize=(7, 3.2))
+    for axes, (column, (title, factor)) in zip(panels, figures.items(), strict=True):
+        axes.set_title(title, loc="left")
+        axes.set_xlabel("load, % of the links")
+        for i, (store, colour) in enumerate(stores.items()):
+            for run in (run for run in runs if run["store"] == store):
+                x = float(run["load"].rstrip("%")) + i - 1.5
+                dot(axes, x, float(run[column]) * factor, color=colour, markersize=4)
         axes.set_ylim(bottom=0)
-    panels[-1][0].set_xlabel("seconds")
+    legend(figure, stores)
     return figure
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(prog="tools/plot", description=__doc__)
-    parser.add_argument("results", nargs="*", type=Path, default=sorted(DOCS.glob("results/*.jsonl")))
     parser.add_argument("--into", type=Path, default=DOCS / "plots")
     parser.add_argument("--format", default="svg")
     args = parser.parse_args()
@@ -115,15 +89,8 @@ def main():
         }
     )
     args.into.mkdir(exist_ok=True)
-    for path in args.results:
-        reports = [
-            report for report in map(json.loads, path.read_text().splitlines()) if "wait_floors" in report
-        ]
-        if not reports:
-            continue
-        timed = all("fault" in report or "surge" in report for report in reports)
-        figure = draw_timelines(reports) if timed else draw_comparison(reports)
-        figure.savefig(picture := args.into / f"{path.stem}.{args.format}", metadata={"Date": None})
+    for draw in (traffic, rivals):
+        draw().savefig(picture := args.into / f"{draw.__name__}.{args.format}", metadata={"Date": None})
         print(picture)
 
 
