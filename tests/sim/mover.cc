@@ -8,8 +8,15 @@ TransferId SimMover::Start(Transfer transfer, Done done) {
   const TransferId id{++started_};
   for (const WritePart& part : transfer.writes) {
     ObjectFacts& object = stage_.ledger.object(part.request.object().id());
-    if (object.put == nullptr && stage_.ledger.replica(part.request.target().replica()).piece() == 0)
-      (object.put = stage_.ledger.WriterOf(part.from))->attempts.push_back(&object);
+    if (object.put != nullptr || stage_.ledger.replica(part.request.target().replica()).piece() != 0)
+      continue;
+    // There is no writer if a fuzzer's lies have made some other piece look like the first.
+    object.put = stage_.ledger.WriterOf(part.from);
+    if (object.put != nullptr) {
+      object.put->attempts.push_back(&object);
+    } else {
+      stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
+    }
   }
   auto& flow = flows_[id];
   flow = std::make_shared<Flow>(
