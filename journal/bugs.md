@@ -289,6 +289,8 @@ No test has ever seen a client return a wrong byte.
 
 ## Nodes and disks
 
+- **Built with Clang, the parity's XOR loaded misaligned vectors as aligned ones.** Clang ignores `aligned(1)` on an alias's type, where
+  GCC obeys it. Releases are built with GCC, and were not affected. *Found by* the fuzzers' sanitizer, once they linked again. Fixed in 013a776.
 - **A disk that failed every write was never given up,** because each failed write was followed by a successful erasure, which
   reset the count of errors. *Found by* `tests/cluster/test_bad_disks.py`, before that logic had unit tests.
 - **A restarted node exceeded its memory bound** by 24 MiB. *Found by* hand, after the test's margin had shrunk. *Missed by* that

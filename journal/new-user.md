@@ -104,6 +104,37 @@ third of a core in another run at a light load.
 Afterwards the README's two commands were run cold in two more new roots, on 2 cores, and passed: at 1ad15e4 in 8 min 2 s and 42 min
 55 s, and at a6f35e5 in 8 min 22 s and 45 min 42 s.
 
+## The fourth try: pieces, quotas and the wheel
+
+At 399d3e5, in a bare Debian 12 (`mmdebstrap --variant=minbase --include=git`) with a fresh clone and nothing cached. It had all 32 cores,
+but shared them: the load was 70 to 140. `./dev demo` passed in 4 min 15 s (25 minutes of CPU). **`./dev test` failed in four of its twelve
+parts,** and took 18 min 38 s (108 of CPU). The README's times for two cores are estimates from that CPU time, scaled as in the second try.
+
+| Suite | Seconds, with its build | Result |
+|---|--:|---|
+| lint | 173 | **Failed:** clang-tidy objected to an intended integer division. Mended in d5dc822. |
+| `unit` | 103 | **One test failed,** because so bare a root has no `/etc/hosts`, and thus no `localhost`. The root was given one. |
+| `spec`, `sim` | 71, 19 | passed |
+| `cluster` | 224 | **One of 313 failed,** and did so in three runs of ten. It looked for a demotion in one second, while the write budget of the benchmark's stand-ins was rightly in debt. With no budget, 16 runs of 16 demoted. 42bf83a asks the same in a test of its own. |
+| `faults`, `mutants` | 176, 63 | 4 pools with no violation; 70 of 70 caught |
+| `fuzz` | 71 | **Failed:** it had not linked since the benchmarks became a program of their own (e211fbf). That hid two more faults: [a misaligned load](bugs.md#nodes-and-disks) under Clang (013a776), and a null pointer in the simulator when a fuzzer lies about a piece (32ebcb8). |
+| `python`, `monitoring`, `deploy`, `upgrade` | 64, 49, 24, 82 | passed |
+
+The source built in a bare Debian 13, and the C++ example linked against the installed library. In another such root, the README and the
+guides were followed from the wheel. That included a pool started by hand on loopback addresses, with racks and two drives for each node, a
+repair, quotas, TLS, a roll, the list of metrics, and the benchmarks at small sizes. The Helm chart was rendered with the guide's values.
+Not run were the engines, Kubernetes, systemd, replacing a token, mending etcd by hand, `tools/compare` and the `tools/measure-*` scripts.
+
+| Met | Now |
+|---|---|
+| The guide to several machines begins with etcd, which the wheel keeps off the path. | It says where that is. |
+| The guide's one `kvtarn node` command has `--rack r4`. Copied to every machine, it makes a pool that refuses Puts, and `kvtarn put` blamed the number of nodes. | The guide warns of that, and the error names racks. |
+| The tenants' first command fails on a pool without a token, and asked for the `--dir` that it had been given. | The guide and the error say that the pool needs a token. |
+| The Kubernetes guide left its reader in a temporary folder, and then named the chart by a relative path. | It goes back. |
+| `SECURITY.md` said that there are no quotas and no releases. Several guides spoke of "the other replica", and used "piece" for a part of a buffer. Two links were dead. | Mended. |
+| `kvtarn bench replay --brief` did not say whether a run was valid. | It does. |
+| A replay against a named pool, without links, writes one copy, even with `--replicas 0`. So the demo asks for two copies, and **does not show pieces.** | Only documented. |
+
 ## Left as it is
 
 - **The first build is slow,** and `./dev test` needs three: release, check and fuzz. Precompiled headers were not tried.
