@@ -43,7 +43,8 @@ class Audit:
         # The tier that evicts for good. In front of an SSD, a node keeps an eighth of its memory free.
         tier = "ssd" if any(node["ssd_bytes"] for node in nodes) else "memory"
         if capacity := sum(node[f"{tier}_bytes"] for node in nodes):
-            self._client.note(fill=sum(node[f"{tier}_used_bytes"] for node in nodes) / capacity)
+            used = sum(node[f"{tier}_used_bytes"] for node in nodes)
+            self._client.note(fill=used / capacity, all_up=nodes == pool["nodes"])
 
     def finish(self) -> None:
         stopped = time.time()

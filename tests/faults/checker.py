@@ -115,7 +115,8 @@ def gaps(history: History, tally: Counter, full: bool, quota: bool) -> Iterator[
     if not history.faults:
         yield "coverage", "no faults"
     filled = max(history.fills, default=0) >= FULL
-    if quota and filled:
+    # With nodes away, what is left of the pool may be smaller than the quota.
+    if quota and max(history.fills_with_all_up, default=1) >= FULL:
         yield "coverage", "the pool filled, so the evictions may not have been the quota's"
     if full and not quota and not filled:
         yield "coverage", f"the pool was never {FULL:.0%} full"

@@ -149,6 +149,7 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     audits: list[dict] = field(default_factory=list)
     fills: list[float] = field(default_factory=list)
+    fills_with_all_up: list[float] = field(default_factory=list)
     whole_at: list[float] = field(default_factory=list)  # When the status said that nothing awaited repair.
     crashes: list[str] = field(default_factory=list)
     nodes_with_ssd: set[str] = field(default_factory=set)
@@ -226,6 +227,7 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
             history.whole_at.append(line["whole"])
         elif "fill" in line:
             history.fills.append(line["fill"])
+            history.fills_with_all_up += [line["fill"]] * line.get("all_up", True)
         else:
             history.audits.append(line)
     history.calls += calls.values()

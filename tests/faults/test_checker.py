@@ -1,6 +1,7 @@
 """The checker must pass what the documents allow, and fail a history that differs from that by one event."""
 
 import math
+from collections import Counter
 
 import checker
 import pytest
@@ -502,3 +503,11 @@ def test_a_payload_names_its_write_and_shows_any_change():
     assert writer_of("usual", key, data[:-1]) == "wrong"
     data[500:] = payload("usual", key, 8)[500:]
     assert writer_of("usual", key, data) == "wrong"
+
+
+def test_under_a_quota_only_a_pool_that_lacks_nodes_may_fill():
+    def filled(with_all_up: list[float]) -> bool:
+        history = History(fills=[*with_all_up, 0.97], fills_with_all_up=with_all_up)
+        return any("filled" in text for _, text in checker.gaps(history, Counter(), full=True, quota=True))
+
+    assert (filled([0.6]), filled([0.6, 0.96]), filled([])) == (False, True, True)
