@@ -48,17 +48,19 @@ class Links:
         was over when the call began, or that had less time, counts only for what it got. One that went on
         after the deadline, or began before the cap, counts for the part of its time that lay between them.
         """
-        due = call.begin + call.timeout
+        due, bytes_per_s = call.begin + call.timeout, cap.mbit_per_s * 1e6 / 8
         first = bisect.bisect_left(self._begins, max(cap.begin, call.begin) - call.timeout)
         worst = total = 0
         for read in reversed(self._reads[first : bisect.bisect_right(self._begins, call.end)]):
             if read.end < cap.begin:
                 continue
             wanted = read.end >= call.begin and read.timeout >= call.timeout
-            total += self._bytes(read, cap, slow, wanted) * _part(read, cap.begin, max(due, call.end))
+            # What came faster than the link could have brought it came another way, as from a fan-out copy.
+            if self._bytes(read, cap, slow, wanted=False) <= (read.end - read.begin) * bytes_per_s:
+                total += self._bytes(read, cap, slow, wanted) * _part(read, cap.begin, max(due, call.end))
             if read.begin <= call.begin:
                 seconds = due - max(read.begin, cap.begin)
-                worst = max(worst, total / (seconds * cap.mbit_per_s * 1e6 / 8 * READS_SHARE))
+                worst = max(worst, total / (seconds * bytes_per_s * READS_SHARE))
         return worst
 
     def _bytes(self, read: Call, cap: Fault, slow: set[str], wanted: bool) -> float:
@@ -90,7 +92,10 @@ class Links:
             return 1 / len(slow - missing or slow)
         # A replica that was made again is on some node that the logs name only when they drop it.
         later = {d.node for d in key.drops if d.node and d.object == store.object and d.time > read.end}
-        holders = (store.nodes - key.left(store, read.begin) | later) - missing
+        # It can have been there already only in place of one that had gone.
+        left = key.left(store, read.begin)
+        heirs = sorted(later - (store.nodes - left), key=lambda node: node in missing | slow)[: len(left)]
+        holders = (store.nodes - left | set(heirs)) - missing
         lacking = max(0, store.pieces - len(holders - slow))
         return lacking / store.pieces * len(holders & set(cap.targets)) / max(len(holders & slow), lacking, 1)
 

@@ -134,6 +134,11 @@ def with_a_bystander() -> Story:
 
 
 ALLOWED = {
+    "more than the last holder's link carries, before a repair": large("a b", "usual")
+    .fault("pause", 1, 30, "store-b")
+    .slow(80, "store-a")
+    .crowd(10, 8)
+    .drop(60, "evicted", "store-a", "store-c", None),
     "more than two slow pieces' links carry": large("a b c d e", "usual", pieces=4)
     .slow(80, "store-a", "store-b")
     .crowd(10, 75),
@@ -220,6 +225,19 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "a crowd at a slow node, after a repair": (
+        "saved",
+        large("a b", "usual")
+        .fault("kill", 0.5, 1, "store-b")
+        .drop(2, "lost", "store-b")
+        .slow(80, "store-a")
+        .crowd(10, 20)
+        .drop(60, "evicted", "store-a", "store-c", None),
+    ),
+    "a crowd that was served too fast to have used the link": (
+        "saved",
+        large().slow(80, "store-a").crowd(10, 20, took=0.1),
+    ),
     "a crowd on a link that is freed at once": (
         "saved",
         large().slow(80, "store-a", until=10.1).crowd(10, 20),
