@@ -390,6 +390,10 @@ no cluster test used a token.
 
 ## Tests and benchmarks
 
+- **The simulator did not know that a leader may move a piece by itself.** To give a piece a rack of its own, a leader copied it and
+  freed the original. Then every machine lost power, which took the copy and one more piece, both in memory. The object was rightly
+  lost, but the checker took the original to be still there. It now follows such a move, if the copy was published before the original
+  was freed and its node crashed afterwards. *Found by* seed 758094 at 71dbdd6, the only one of a million to fail.
 - **The simulator called a rightful eviction a loss.** A fan-out copy took a tenant over its quota, and a lookup's miss left the server
   just before that copy's order, in the same turn. The check now waits for the end of the turn. *Found by* seed 31929 at bed8992.
 Here the system was right. [promises-check.md](promises-check.md#tests-that-their-authors-replaced) says whether each corrected

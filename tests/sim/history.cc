@@ -244,8 +244,17 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const auto may_have_lost_piece = [&](uint32_t piece) {
     const auto of_piece = [&](const ReplicaFacts* replica) { return replica->piece() == piece; };
     const auto lost_here = [&](const ReplicaFacts* replica) { return of_piece(replica) && lost(replica); };
+    // A leader also moves a piece by itself, to a rack of its own. That explains a loss only if the successor
+    // was published before this one was freed, and its node crashed afterwards.
+    const auto succeeded = [&](const ReplicaFacts* replica) {
+      return object.data_pieces > 1 && replica->freed_at != kNotYet &&
+             std::ranges::any_of(object.replicas, [&](const ReplicaFacts* next) {
+               return of_piece(next) && next->lost && next->confirmed_at != kNotYet &&
+                      next->confirmed_at <= replica->freed_at && next->crashed_at > replica->freed_at;
+             });
+    };
     const auto stays = [&](const ReplicaFacts* replica) {
-      return of_piece(replica) && !replica->moving && !lost(replica);
+      return of_piece(replica) && !replica->moving && !lost(replica) && !succeeded(replica);
     };
     // One that the answer did not name may have been missing already.
     return std::ranges::none_of(sighting.replicas, of_piece) ||

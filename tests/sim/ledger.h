@@ -43,6 +43,7 @@ struct ReplicaFacts {
   bool offerable = false;       // While it is held: an inventory would list it.
   Time confirmed_at = kNotYet;  // When its node learned that it is published.
   Time freed_at = kNotYet;
+  Time crashed_at = kNotYet;  // When its node first stopped while holding it.
   Time leased_until = kNotYet;
   Time listed_at = kNotYet;    // The last time that a metadata server received it in an inventory.
   bool on_stale_disk = false;  // In the catalogue of a disk that was rolled back, or that its node gave up.

@@ -85,6 +85,7 @@ void NodeHost::Destroy() {
   node_.reset();
   for (ReplicaFacts* replica : std::exchange(held_, {})) {
     replica->held = false;
+    if (replica->crashed_at == kNotYet) replica->crashed_at = stage_.scheduler.now();
     replica->lost |= !replica->on_ssd && std::ranges::count(owed_, replica) == 0;
   }
   if (terminating_) return;
