@@ -104,5 +104,6 @@ At first the client and the node each had such a limit. They added up, restores 
 We had hoped for less code. There are fewer ideas, but the commit that replaced them added 1,884 lines and removed 1,652, some of
 them for reading pieces.
 
-Chat stays above the aim of 1.25. Its slowest restores come in bursts that ask more than all eight links can send, and the link limit
-counts only the receiver's link. [The final figures](../docs/performance.md) are of three seeds.
+The table of Puts' shares was measured while long restores could still pass for short ones. With that mended, chat came to 1.14 to 1.33.
+Its slowest restores come in bursts that ask more than all eight links can send, and the link limit counts only the receiver's link.
+Puts still do not fill a link. [The final figures](../docs/performance.md) are of three seeds.
