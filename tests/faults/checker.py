@@ -4,6 +4,7 @@ It knows the pool only as its users do, from the documents.
 """
 
 import argparse
+import bisect
 import math
 import statistics
 import sys
@@ -14,7 +15,7 @@ from pathlib import Path
 import history as histories
 from history import History
 from key import Key, keys_of
-from keys import KeyCheck, Violation
+from keys import STATUS_S, KeyCheck, Violation
 from links import Links
 from outages import LOSES_MEMORY, NOTICED_S, Outages, stalled
 
@@ -31,7 +32,7 @@ def check(history: History, *, skew: float = 0, full: bool = True) -> tuple[list
     faults = {(fault.kind, fault.name or i) for i, fault in enumerate(history.faults)}
     tally = Counter([f"faults: {kind}" for kind, _ in faults] + [f"calls: {c.kind}" for c in history.calls])
     outages, keys = Outages(history), keys_of(history)
-    links = Links(history, keys, lambda name, call: checks[name].missing(call))
+    links = Links(history, keys, outages, lambda name, call: checks[name].missing(call))
     checks = {name: KeyCheck(key, outages, links, tally, skew=skew, full=full) for name, key in keys.items()}
     violations = [("crash", line) for line in history.crashes]
     violations += [("crash", f"{name} did not finish") for name, done in history.machines.items() if not done]
@@ -118,10 +119,19 @@ def gaps(history: History, tally: Counter, full: bool, quota: bool) -> Iterator[
     # With nodes away, what is left of the pool may be smaller than the quota.
     if quota and max(history.fills_with_all_up, default=1) >= FULL:
         yield "coverage", "the pool filled, so the evictions may not have been the quota's"
+    if full and quota and (count := _evictions_while_whole(history)) < 10:
+        yield "coverage", f"only {count} evictions while every node was up and the pool had room"
     if full and not quota and not filled:
         yield "coverage", f"the pool was never {FULL:.0%} full"
     for name in AUDITS - {audit["audit"] for audit in history.audits}:
         yield "coverage", f"no audit of {name}"
+
+
+def _evictions_while_whole(history: History) -> int:
+    """Those between two readings of the status, one soon after the other, that both found every node up."""
+    whole = sorted(history.whole_at)
+    after = (bisect.bisect(whole, d.time) for d in history.drops if not d.node and d.reason == "evicted")
+    return sum(0 < i < len(whole) and whole[i] - whole[i - 1] < STATUS_S for i in after)
 
 
 def report(folder: Path, *, skew: float = 0, full: bool, quota: bool = False) -> tuple[bool, str]:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from history import Call, Fault, History
 from key import Key
+from outages import GRACE_S, Outages
 
 # Of a link's rate, what is left for reads: packets have headers, and repairs and Puts are promised a tenth.
 READS_SHARE = 1448 / 1514 * 0.9
@@ -21,9 +22,13 @@ class Links:
     """`missing` gives the nodes from which a call may have been unable to read a key."""
 
     def __init__(
-        self, history: History, keys: dict[Name, Key], missing: Callable[[Name, Call], set[str]]
+        self,
+        history: History,
+        keys: dict[Name, Key],
+        outages: Outages,
+        missing: Callable[[Name, Call], set[str]],
     ) -> None:
-        self._keys, self._missing = keys, missing
+        self._keys, self._outages, self._missing = keys, outages, missing
         self._caps = [fault for fault in history.faults if fault.kind == "slow" and fault.mbit_per_s]
         reads = [call for call in history.calls if call.kind in ("restore", "get") and call.results]
         self._reads = sorted(reads, key=lambda call: call.begin)
@@ -94,7 +99,10 @@ class Links:
         later = {d.node for d in key.drops if d.node and d.object == store.object and d.time > read.end}
         # It can have been there already only in place of one that had gone.
         left = key.left(store, read.begin)
-        heirs = sorted(later - (store.nodes - left), key=lambda node: node in missing | slow)[: len(left)]
+        # A rebuilt shard repairs what it never hears of, and logs no loss.
+        if store.time < read.begin - GRACE_S and self._outages.rebuilding(store.time, read.begin - GRACE_S):
+            left |= store.nodes & missing
+        heirs = sorted(later - (store.nodes - left), key=lambda n: (n in missing, n in slow, n))[: len(left)]
         holders = (store.nodes - left | set(heirs)) - missing
         lacking = max(0, store.pieces - len(holders - slow))
         return lacking / store.pieces * len(holders & set(cap.targets)) / max(len(holders & slow), lacking, 1)

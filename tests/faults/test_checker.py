@@ -70,11 +70,11 @@ class Story:
         self.history.faults += [Fault("slow", [host], since, until, mbit_per_s) for host in hosts]
         return self
 
-    def crowd(self, time: float, readers: int, took: float = 4, **more):
+    def crowd(self, time: float, readers: int, took: float = 4, miss_at: float = 10, **more):
         """So many reads at once, and one more that times out."""
         for _ in range(readers):
             self.hit(time, took=took, **more)
-        return self.miss(10, "timeout", took=5)
+        return self.miss(miss_at, "timeout", took=5)
 
     def stall(self, begin: float, end: float):
         self.process.stalls.append((begin, end))
@@ -225,6 +225,16 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "a crowd at a slow node, after a rebuild and a repair": (
+        "saved",
+        large("a b", "usual")
+        .fault("kill", 1, 60, "store-b")
+        .fault("kill", 1, 2, *METAS)
+        .hit(30)
+        .slow(80, "store-a", since=35, until=60)
+        .crowd(40, 20, miss_at=40)
+        .drop(70, "evicted", "store-a", "store-c", None),
+    ),
     "a crowd at a slow node, after a repair": (
         "saved",
         large("a b", "usual")
@@ -529,3 +539,13 @@ def test_under_a_quota_only_a_pool_that_lacks_nodes_may_fill():
         return any("filled" in text for _, text in checker.gaps(history, Counter(), full=True, quota=True))
 
     assert (filled([0.6]), filled([0.6, 0.96]), filled([])) == (False, True, True)
+
+
+def test_under_a_quota_some_evictions_must_come_while_the_pool_has_room():
+    def shown(time: float) -> bool:
+        story = Story().whole(1).whole(2).whole(30)
+        for write in range(1, 11):
+            story.evict(time, write)
+        return not any("room" in text for _, text in checker.gaps(story.history, Counter(), True, quota=True))
+
+    assert (shown(1.5), shown(0.5), shown(15), shown(31)) == (True, False, False, False)
