@@ -354,6 +354,15 @@ pieces are; one node may fail, as before. The new exceptions, for quotas and for
 | `restore_call_test.cc` and `link_queue_test.cc`, for the tests that facb6e2 deleted | Two assertions had no successor: a tiny restore never waits, and a hopeless one is not carried on with. With both behaviours broken, every test of `RestoreCall` passed. Each now has a test, which fails then. The rest have successors, or went with their mechanism: reports of crowding, and Puts going before repairs. |
 | `ADiskThatHangsIsBypassedAndThenGivenUp` has a writer waiting (fde08de), by reading | As strict. Its assertions and times are the same. |
 
+### The last changes to checkers, read by somebody else
+
+| Change | Verdict |
+|---|---|
+| A later repair's target is no holder behind a slow link (aa36cef) | The old rule was wrong, but the new one was **too loose**. A rebuilt shard logs no loss, so a replica repaired after a rebuild was not counted. ed7708d forbids that history. The record that had failed still passes. |
+| Under a quota, a pool may fill while it lacks nodes (acb4abf) | The old rule was wrong, but the new one was **too loose**. A run could pass with no eviction by the quota. ed7708d needs ten while every node is up; the run that had failed has 11,894. No check here compares a tenant's bytes with its quota. |
+| The simulator fails `bytes` where it crashed (32ebcb8); an idle node repeats its proposal (1e284b8) | By reading, the first is as strict: only the fuzzers excuse that check. The second only adds an assertion. |
+| The simulator follows a piece that a leader moved (1c58058) | Accepted, by reading. The copy must be of that piece, published before the original was freed, and lost, and its node must have stopped afterwards. It does not ask that the stop was what lost it. |
+
 ## Still open
 
 - The checker objects to a restore that is rightly shed behind a slow link, as above. Telling those from needless ones would take the
