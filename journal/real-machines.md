@@ -46,4 +46,5 @@ lacks instead of failing (`cea46aa`).
 
 ## The 900
 
-We asked for 914 machines once. After 18 minutes none had been started.
+We asked for 914 machines once. After 18 minutes none had been started. Later 400 did start, in 15 minutes, but too late to be
+used. So the commands for many machines have been tried on 100 at most, and the change of `ded6d97` on 16.
