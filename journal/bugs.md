@@ -396,7 +396,7 @@ no cluster test used a token.
   was freed and its node crashed afterwards. *Found by* seed 758094 at 71dbdd6, the only one of a million to fail.
 - **The simulator called a rightful eviction a loss.** A fan-out copy took a tenant over its quota, and a lookup's miss left the server
   just before that copy's order, in the same turn. The check now waits for the end of the turn. *Found by* seed 31929 at bed8992.
-Here the system was right. [promises-check.md](promises-check.md#tests-that-their-authors-replaced) says whether each corrected
+Here the system was right. [promises-check-0.1.md](promises-check-0.1.md#tests-that-their-authors-replaced) says whether each corrected
 test is still as strict.
 
 - **A "paused" writer published.** SIGSTOP stops a process only when the thread that was given the signal gets a core. Starving

@@ -70,7 +70,7 @@ No seed has shown a wrong byte. [bugs.md](bugs.md) has the bugs that were found.
 of the first 1.6 million, though its code had been there throughout, so a million is not plenty.
 
 Five failures were the checks' own fault, and the checks were corrected. Two of those corrections excused too much, as
-deliberate bugs later showed, and have been narrowed. [promises-check.md](promises-check.md#the-second-reading-at-0ef1e3d) lists
+deliberate bugs later showed, and have been narrowed. [promises-check-0.1.md](promises-check-0.1.md#the-second-reading-at-0ef1e3d) lists
 all five.
 
 ## Not covered

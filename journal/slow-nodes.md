@@ -81,4 +81,4 @@ back with a factor of five, not four.
 ## Left undone
 
 A slow SSD is not reported, since reads from disk are always slow beside memory. All of this was timed on one machine, with a cap in
-the node's own code; real links were capped only in the [check of the promises](promises-check.md).
+the node's own code; real links were capped only in the [check of the promises](promises-check-0.1.md).
