@@ -179,6 +179,10 @@ No test has ever seen a client return a wrong byte.
 
 ## Replication and etcd
 
+- **A server that had lost its direct way to every node called a healthy holder unavailable.** Three nodes of five found a detour in time.
+  Two took over a second, and were called absent for 0.1 and 0.3 s. A lookup waited for such nodes only if most had been absent. It now
+  also waits, for up to 3 s, after any node arrives by a new detour. Why those two were slow is not known; the machine was very busy.
+  *Found by* the fault suite (`--slow-links`, seed 682201436). *Missed by* the simulator, in which a detour never took that long.
 - **A leader crashed by inviting its own backup.** One plan removed a backup and recruited the same server. When that swap lost,
   the server was listed as a follower twice, once at a position that had left the log (cee1dba). *Found by* the replication
   tests' random faults, beyond their first 60 seeds. *Missed by* their scripted cases.

@@ -50,6 +50,7 @@ void Shards::Receive(Instant now, const Address& from, const wire::Message& mess
   shared_state_->now = now;
   Count(message, shared_state_->counters);
   Prefetch(message);
+  if (message.has_heartbeat() && message.detoured()) shared_state_->fleet.NoteDetour(from);
   if (message.has_heartbeat()) Hear(from, message.heartbeat());
   if (!message.node().empty()) ReceiveFromNode(message);
   ReceiveFromClient(from, message);

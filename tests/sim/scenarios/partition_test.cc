@@ -86,6 +86,20 @@ TEST_F(Partition, ServerLosesItsNodesAndNeverMissesOne) {
   }
 }
 
+TEST_F(Partition, LookupWaitsForHoldersThatAreSlowerThanTheRestToFindADetour) {
+  Boot({.metas = 3, .nodes = 6, .memory_bytes = 1'000'000});
+  RunFor(5s);
+  prompt_ = {Saved()};
+  const Processes slow = HoldersOf(prompt_.front());
+  Cut(Nodes(), leader());
+  Hold([slow](const Packet& packet) {
+    return packet.message->ping() && std::ranges::count(slow, &packet.from) > 0;
+  });
+  RunFor(kTiming.node_absent + 2 * kTiming.node_heartbeat);
+  world().scheduler.After(500ms, [this] { StopHolding(); });
+  EXPECT_TRUE(Restores(5s));
+}
+
 TEST_F(Partition, DetourLeavesANodeHalfItsTimeToSpare) {
   BootWithPrompt();
   std::map<Process*, Time> heard_at;

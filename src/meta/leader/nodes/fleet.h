@@ -95,8 +95,13 @@ class Fleet {
   bool AwaitsFirstHeartbeats() const;
   // Likewise: a node's connection has only just ended, as every node's does when a token is replaced.
   bool AwaitsReconnection() const { return listened_ < reconnection_due_; }
-  // Likewise: it has just begun to hear nodes again after missing most. Connections recover one by one.
+  // Likewise: it has just begun to hear nodes again, after missing most or by a detour. They recover one by
+  // one.
   bool RecoversHearing() const { return listened_ < hearing_due_; }
+  // Call it before Hear, for a heartbeat that came through another server.
+  void NoteDetour(const Address& connection) {
+    if (!by_connection_.contains(connection)) hearing_due_ = listened_ + 2 * timing_.node_absent;
+  }
 
   // This server has listened for long enough that a node which it has not heard is really silent.
   bool KnowsWhoIsAbsent() const { return listened_ >= timing_.node_absent; }
