@@ -14,8 +14,8 @@ To repeat it on one machine:
 
 [Its README](../tests/faults/README.md#on-ten-machines) has the command for ten.
 
-**The last runs on ten machines passed, with nothing excused by hand. The last run on one machine failed one restore,** through
-[a bug that is still open](#still-open).
+**After the last fix, c03f09f, no run broke a promise, on one machine or on ten, and nothing was excused by hand.** One of those runs
+[failed its check of coverage](#still-open).
 
 ## What is promised
 
@@ -126,6 +126,8 @@ unless it says otherwise. A failed run's number is that of its objections.
 | aa36cef | Slow links, `roomy`; the same seed, with the checker mended | 807107037 | 120,044 | 172 | Passed |
 | aa36cef | Upgrades, 340 s | 583517531 | 642,255 | 601 | Passed |
 | aa36cef | Slow links, 340 s | 682201436 | 480,811 | 651 | **Failed:** 2, in one restore |
+| c03f09f | Slow links; the same seed, after the fix | 682201436 | 469,786 | 649 | Passed |
+| c03f09f | Slow links, 280 s | 70860137 | 371,215 | 561 | **Failed:** 1, of coverage |
 
 **Ten machines:** virtual ones of 2 to 4 cores, 500 s. Machines lost power about every 20 s, now and then all at once, which dropped
 unsynced writes. Single links were capped at 50, 100 or 200 Mbit/s, or all at 200. In spells of 20 s, every round trip took 20 to 80 ms and 1%
@@ -137,10 +139,12 @@ of packets were lost. The clocks were corrected to within 5 ms.
 | 69dcc10 | `racks` | 108551359 | 103,584 | 257 (26) | **Failed:** 152 |
 | 38eb24a | `ssd`, with 51 upgrades and rollbacks between 0.2.0 and that commit | 16710096 | 94,528 | 283 (38) | Passed |
 | 38eb24a | `racks` | 16710097 | 105,968 | 270 (40) | Passed |
+| c03f09f | `ssd`, with 26 upgrades and rollbacks | 517330912 | 67,769 | 195 (14) | Passed |
+| c03f09f | `racks` | 517330913 | 68,276 | 159 (10) | Passed |
 
-The last two also pass the checker as it stands at aa36cef.
+The two of 38eb24a also pass the checker as it stands at aa36cef. Those of c03f09f lasted 300 s, and had no spells of delay and loss.
 
-No run showed a wrong byte, an early free, a second winner, a lost object, leaked space, a crash or a late call. Every objection but one
+No run showed a wrong byte, an early free, a second winner, a lost object, leaked space, a crash or a late call. Every objection but two, of coverage,
 was a read that failed although its object was there.
 
 ### What failed
@@ -226,12 +230,12 @@ pieces are; one node may fail, as before. The new exceptions, for quotas and for
 
 ## Still open
 
-- **The last check did not pass.** A node can take 1.5 s to find its way round to a metadata server that it has lost, and is called absent
-  meanwhile. The documents say one second. Reads that need that node then fail, for a few tenths of a second. It showed in one run of a pool
-  out of about 45 since a21a9ff, which was meant to cure it. The cause is not known. A server could have such readers ask again for a
-  while after any node has arrived by a detour.
-- The last run on ten machines came before two fixes: 71dbdd6, which acts only under a quota, and 013a776, which changes only what Clang compiles.
-- acb4abf and aa36cef changed the checker after it had failed. **They have yet to be read by a second person.**
+- **One pool of the last run was never 95% full,** as the checker demands: `ssd`, with seed 70860137, reached 94.9%. It broke no promise.
+  It has not been diagnosed or run again.
+- On a very busy machine, a node has taken 1.5 s to find its way round to a metadata server, where a second is the design. The cause is
+  not known. Since c03f09f, lookups wait for such a node and do not fail.
+- The runs of c03f09f were made by the author of that fix, with the independent recorder and checker unchanged. The runs with a quota, and
+  those with upgrades on one machine, were not repeated after it.
 - Release 0.2.0 has the bug with slow nodes. So slow links and upgrades were combined only in the pool with SSDs, and once at ce9ad9f.
 - Not every setting is the default. Memory is small, so that pools turn over. The SSDs have no write budget, so that they fill.
   All pools but `racks` have two threads in each node and client.
