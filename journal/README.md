@@ -16,6 +16,7 @@ If you read only three, read the first of each of the first three tables.
 | [remove](remove.md) | How is a Remove made final, when the index cannot know every copy of the key? |
 | [index-layout](index-layout.md) | How do 30 million objects fit in 100 bytes each, with no operation that walks them all? |
 | [warm-restart](warm-restart.md) | How does a node's memory outlive its process, and why is it not a mapped file? |
+| [operators](operators.md) | How is a pool kept from calling a loss safe when it is not, and from repairing a rack that is only restarting? |
 | [launching-a-pool](launching-a-pool.md) | How is etcd brought back when none of its disks can be trusted? |
 | [credentials](credentials.md) | How does each node judge a caller without asking anyone, and what does that cost? |
 | [tenants](tenants.md) | How do many tenants share a pool, each seen and each bounded, when servers know only digests? |
@@ -42,6 +43,8 @@ If you read only three, read the first of each of the first three tables.
 | [slow-nodes](slow-nodes.md) | What does one bad link do to every restore, and who can notice it? |
 | [busy-is-not-dead](busy-is-not-dead.md) | Why was a server on a full link taken for dead, and what stops that without slowing a failover? |
 | [fan-out](fan-out.md) | How do 900 readers get one prompt? |
+| [wide-fan-out](wide-fan-out.md) | What fails on 200 servers that works on eight, and how is fan-out planned now? |
+| [slow-links](slow-links.md) | Why did one read starve on a slow link, and how is its order kept? |
 | [scaling](scaling.md) | Do waits grow with the pool? |
 | [real-machines](real-machines.md) | What did real machines show that one could not, and was the yardstick sound? |
 | [measuring-the-wait](measuring-the-wait.md) | How is a restore timed, and a peer driven, fairly? |
@@ -63,6 +66,7 @@ If you read only three, read the first of each of the first three tables.
 |---|---|
 | [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
 | [engines-first-token](engines-first-token.md) | How does state get from the pool into a GPU's blocks without holding the engine up, and when is it better recomputed? |
+| [reading-once](reading-once.md) | How does state that eight ranks hold cross their server's link once? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
 | [packaging](packaging.md) | How does one wheel fit every engine's Python, and keep out of the way of its libraries? |
 | [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |

@@ -93,3 +93,46 @@ that. On three seeds of 14 s of mixed traffic (`f5189de`, with switches in `KVTA
 | Eight streams to a publish, not four | -3.5, -2.0, -4.8 | 61, 101, 115 |
 
 Very small nodes are bad. With 256 nodes of 64 MB, two or three chunks each, the hit rate was 22 points under the ideal.
+
+## Why a tiny pool with SSDs does not fill
+
+The fault suite demands that its pool with SSDs be 95% full at some moment, and one run reached 94.9%. That pool has five drives of 96 MiB,
+objects of up to 6 MiB, and turns over in five seconds. With no fault at all, its fullest drive was at 98% and its emptiest at about 80%,
+and the pool was 95% full in one reading out of twelve. Faults take it further down, since a node that returns empty fills only as fast as
+the others evict. So the demand was met only by luck, in the calm between two faults.
+
+There are two causes. A 64th of each drive was kept free. And all the pieces of an object go when the first of its nodes is full, so the
+pool is only as full as its nodes are even, which with sixteen large objects to a drive they are not. These are runs of 200 readings under
+the suite's load and no faults, side by side on a busy 32-core machine:
+
+| | Commit | Median fill | Peak | Readings at 95% or more |
+|---|---|---|---|---|
+| As it was | 00f47e3 | 92.0, 92.5, 90.7, 90.8% | 96.9-97.8% | 9, 25, 12, 20 |
+| Nodes take turns for each class of size apart, so that small objects do not leave large ones to chance | 82d40c5 | 92.5, 92.4% | 97.3-97.7% | 49, 22 |
+| **A 256th of each drive kept free** | e43fd07 | 93.0, 92.2, 92.9, 93.3% | 97.2-98.7% | 42, 28, 34, 48 |
+| That, and more turns for a node that has any room | 4e7075d | 93.2, 93.1% | 98.5-98.9% | 53, 51 |
+
+Only the smaller reserve was kept. Both changes to placement were expected to lift the emptiest drive, and neither did: it stayed at 81-83%.
+A guess that has not been tested is that the correction comes too late. A replica reaches the SSD a third of a turnover after it is
+placed, and a burst that was placed together is evicted together.
+
+A pool of more than eight nodes has a third cause. Ten nodes in five racks, with 48 MiB of SSD each, stayed at 87-92% under Puts of single
+keys. The correction for a node that has room was suspected, but it works: in a leader's unit test such a node got 60% of its rack's pieces.
+The cause is the placement group. It has eight nodes, and a client keeps a run of 64 lone Puts in one group, so two nodes get none of them
+and the others of their racks get all. Over 100 Puts, one rack's two nodes were seen to receive 100 pieces and 0. Such a run was half of
+a node here, and is a ten-thousandth of one at full size. A long prompt does the same. This may also be why a pool of 100 small machines
+stayed at 90%, but that has not been run again.
+
+That explained how nodes become uneven, but not why they stay so. A node that is over seven eighths full reported only the age of its oldest replica. All of an object's pieces go
+together, so that age is the same on every node, and **placement could not tell a node at 88% from one at 99%.** These are the ten nodes of the `rolled` fault pool under Puts of four chunks of 1.25 MB, with
+one run of 70 s each, side by side on a busy machine. The variants were not committed, except the last.
+
+| | Median fill | The emptiest drive | Readings at 95% or more |
+|---|--:|--:|--:|
+| As it was | 92.8% | 83% | 34% |
+| A node that was passed over is owed 24 turns, and not 3 | 94.1% | 83% | 39% |
+| A pool of up to 12 nodes is one group | 98.5% | 98% | all |
+| **Each hundredth of room gives a node 4% more turns** (4b3b7fd) | 97.8% | 96% | all |
+
+The third does nothing for a larger pool, and makes every prompt in a small one depend on every node. Beside the suite's own load, with objects of up to 6 MiB, the choice lifted the median
+from 90.4-91.8% to 92.6-94.4%, and the readings at 95% from 0-7% to 18-43%, in three runs each.

@@ -1,5 +1,7 @@
 # One prompt, 900 readers
 
+*These binary trees have since been replaced by [split trees that are planned for a whole prompt](wide-fan-out.md).*
+
 Two replicas cannot send a 40 MB chunk to 900 readers in any useful time, so the readers' own nodes must pass it on. The aim:
 on 100 machines with equal links, no reader waits over four times as long as a lone one.
 

@@ -107,3 +107,24 @@ them for reading pieces.
 The table of Puts' shares was measured while long restores could still pass for short ones. With that mended, chat came to 1.14 to 1.33.
 Its slowest restores come in bursts that ask more than all eight links can send, and the link limit counts only the receiver's link.
 Puts still do not fill a link. [The final figures](../docs/performance.md) are of three seeds.
+
+## Notices that lie
+
+Any local user can write to the link files, since engines and nodes run as different users. One write of notices that came due in turn stopped a machine
+for minutes. Judging each notice as of when it appeared ends that, but a user who keeps writing looks just like a busy neighbour.
+
+| Option | Why not, or why |
+|---|---|
+| Believe only slots that are locked | The writer locks them. |
+| Every process may always have one turn | With eight clients on a server, that is TCP's even share again, and the order is gone. |
+| Ignore the files after a wait | Under real overload, old Puts would take six turns beside the restores' eight. |
+| **One turn, after 2 s** | Chosen. One turn is a ninth of a link that is full and much of one that is idle, so the link itself tells the truth from a lie. |
+
+Beside a process that rewrote false notices every 2 ms, restores and Puts of 32 MiB over loopback all ended whole, in about 2.1 s each.
+
+The price is paid when several processes of one server are over 2 s behind. Each then has a turn out of order, and a restore that would have been
+turned away at once, for another process's backlog, now waits. **The effect of that on the benchmarks under overload has not been measured.**
+
+A second attack needed no false notice. A `write` holds the file's lock in the kernel for as long as it lasts, and any user can make one last. Our own
+writes then stalled, and with them the thread that was giving out turns. Reads take no such lock. So a process now posts from a thread that nobody waits for
+(`posting_thread.h`), and the worst that a lock can do is keep its notice out of date.

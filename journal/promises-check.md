@@ -158,6 +158,9 @@ was a read that failed although its object was there.
 | 1e284b8 | Four reads timed out with one node cut off and another at 50 Mbit/s. The checker took the target of a later repair for a holder. With the real holders, 1.08 to 1.18 times the link's bytes were wanted. | aa36cef |
 | 1e284b8 | A pool under a quota filled, which the check forbade. Two of its five nodes were down, and the rest were smaller than the quota. | acb4abf |
 | aa36cef | Two nodes took 1.35 and 1.5 s to find their way round, and one restore said "unavailable". | [**Not fixed**](#still-open) |
+| ec7fe80, with `--slow-links --seed 70860137` | A restore of a single copy of 1 MB timed out behind a link of 50 Mbit/s that could have carried it. [The node kept no order there.](slow-links.md) | 787d862 |
+| 65a3413, `operated` | One object kept a sixth piece for 20 s after a rack's return. The log does not name the nodes that repairs went to, so the cause is an inference: a duplicate in a rack of its own was freed first, and each holder of the other duplicate shared its rack. Duplicates in shared racks now go first, and if neither can go, a piece moves. | The commit that adds this row |
+| Before d9fa449 | The `rolled` pool only just filled, and once did not. [Placement could not see its room.](eviction-policy.md#why-a-tiny-pool-with-ssds-does-not-fill) | 4b3b7fd |
 
 The run at ce9ad9f passed with the first of these bugs still in it. One clean run proves little of a rare coincidence.
 
@@ -228,10 +231,116 @@ pieces are; one node may fail, as before. The new exceptions, for quotas and for
 | The simulator fails `bytes` where it crashed (32ebcb8); an idle node repeats its proposal (1e284b8) | By reading, the first is as strict: only the fuzzers excuse that check. The second only adds an assertion. |
 | The simulator follows a piece that a leader moved (1c58058) | Accepted, by reading. The copy must be of that piece, published before the original was freed, and lost, and its node must have stopped afterwards. It does not ask that the stop was what lost it. |
 
+## An operator's acts
+
+Release 0.3.0 adds promise 13, and changes how a pool waits for a restart. Somebody who wrote none of that listed what the documents
+promise an operator, and added [two pools](../tests/faults/README.md#an-operators-acts) to the fault suite. Nothing in `src/` was changed for it.
+
+| Promise | Bound | Held by |
+|---|---|---|
+| While `status` is healthy, any rack may be lost; when the gate says yes, what was named may be | 0 objects, but for single copies | `gate`: they are killed and wiped at the first yes |
+| The gate says no while a repair is pending, after `retire --dead` too; and while a node of another rack is away, stopping or out of a client's reach | | `gate`: it is asked in each of those states, and a yes is acted on |
+| Exposed objects are counted through new labels, drains and failovers, or the count is unknown. Their pieces move when there is a rack for them | | `gate`; the pool must allow a rack's loss again within 90 s |
+| `drain` and `retire` return when the node holds nothing | | `drained` |
+| A node that gets SIGTERM keeps its memory and is waited for, so a roll evicts nothing | 2 minutes | `kept`, `waited` (17 s), `rolled` (1%) |
+| What was lost is repaired, under load | "Bounded" | The same 90 s |
+| A node that was given up brings its pieces back. A surplus is freed, but only if the rest outlive any rack and no lease covers it | "Within seconds" | `liveness` (20 s), `gate`, `lease` |
+
+These are promised too, and this check does **not** try them: that a second absence ends the wait for a restart; that a fragment is kept for an
+hour; that repair goes on while Puts are refused; that a reader's complaint drops nothing; that a surplus is freed only once its stand-in has
+been read back; that the gate heeds unchecked replicas; `kvtarn roll` itself; retiring a metadata server; and any of it beside release 0.2.0.
+
+### Its runs
+
+All were on one 32-core machine that other work kept at a load of 20 to 130. The commit is that of the servers. *Losses* are the nodes and racks
+that were destroyed on the pool's word. Runs with the tests' first and second drafts are marked; the rest used a third, which was [later made stricter](#the-easings-were-undone).
+
+| Commit | Pools | Seed | Calls | Losses | Verdict |
+|---|---|---|--:|--:|---|
+| 6a26f17 | The four with a nemesis, `--slow-links`, 280 s | 70860137 | 139,540 | | Passed. `ssd` reached 96.7% |
+| 6a26f17 | The two with an operator; first draft | 671388432 | 60,061 | 14 | **Failed:** `rolled` was not 95% full again within 90 s (a) |
+| 6a26f17 | The same; first draft | 303096566 | 100,842 | 25 | **Failed:** `rolled`, 3.4% (b) |
+| 6a26f17 | All six; second draft | 705325093 | 269,465 | 27 | Passed |
+| 39a1ffa | The two, 400 s; second draft | 881669052 | 326,167 | 104 | **Failed:** `rolled`, 1.7% and 15.2% (c); `saved`, one read (d) |
+| 39a1ffa | All six; second draft | 192430471 | 187,109 | 28 | **Failed:** `rolled`, 1.4% (c); `deadline` in `ssd`, one call (e) |
+| 39a1ffa | All six; second draft | 189230106 | 151,038 | 24 | Passed |
+| 87ba88a | The two, 400 s | 881669052 | 422,748 | 104 | Passed. Three rolls evicted under 1 MB each |
+| 87ba88a | The two | 192430471 | 98,812 | 30 | Passed |
+| 87ba88a | All six | 517337875 | 197,086 | 26 | Passed |
+| 87ba88a | The two, on loopback, 40 s | 221917260 | 80,347 | 25 | Passed |
+| 4b841f3 | All six | 964376152 | 249,054 | 26 | Passed. The two new pools ended first |
+
+**No allowed loss cost an object or a read in any of them.** Four of the five failures led to a change of the new tests, by their own author:
+
+- **(a)** Ten small nodes [fill unevenly](eviction-policy.md#why-a-tiny-pool-with-ssds-does-not-fill), to about 90%. So `rolled` now counts as full
+  when every rack has a node at 95%. That asks less than is asked of the other full pools. It is full enough for 3cd7f4d to lose 29%.
+- **(b)** All of those evictions came in the first 3 s after the last Put that filled the pool. The roll now begins when evictions have stopped.
+  They may in part have been those of (c).
+- **(c)** **Reading a full pool with SSDs evicts from it,** with no Put and no fault, and did so at 3cd7f4d too. In two trials, one reading of
+  every object cost 8% and 10%, while seven restarts of racks with no reads cost none. The count of moves between tiers rises, and so does that of
+  evictions declined for a lease. So the likely cause is that a promotion forces a demotion before its own spare can be freed. The check
+  kept its limit, but was changed to only look large objects up during a roll. Its Puts had already been cut from 4 KiB to 32 bytes.
+- **(d)** A restarted node took 4.3 s to listen, where the checker allows 4, and its single copy was rightly unavailable. The operator now ends a
+  fault when the node listens, and not when its process starts.
+- **(e)** A restore with 26 ms ended 1.054 s late, where 1 s is allowed. The load was about 120, and another client stood still for 0.83 s just then,
+  but this one noted no stall. The cause is **not known.** Nothing was changed, and that pool was not run again with that seed.
+
+The new checks can fail:
+
+| Servers | Seed | What objected |
+|---|---|---|
+| 3cd7f4d; second draft | 208027231 | `gate` 225 times; `rolled`, 29.6%; `retire` never ended, in both pools |
+| 3cd7f4d | 671399151 | `gate` 672 times; `waited` 1,611; `rolled`, 29%; a surplus stayed; `winners` once; a drain never ended, in both pools |
+| 39a1ffa with `gate_forgets_retired_node`; second draft | 648217194 | `gate` 637 times |
+| The same with `changed_record_not_marked` | 630369961 | `gate` 599 times |
+| The same with `gate_trusts_unanswering_node` | 998483316 | `gate` 234 times |
+
+Only a written history has made `drained` fail. Nor did any run meet the faults of the gate that the scenarios of 4b841f3 show, so these pools are no substitute for those.
+
+### The easings were undone
+
+A third reader judged (b) and (d) to be right, and (a) and (c) to be weakenings that hid defects. So both were undone. The roll reads every object back, its clients
+put up to 4 KiB, and the pool as a whole must be 95% full. The defect behind (c) [was fixed](ssd-tier.md#reading-a-full-pool-evicted-from-it). For (a), the
+operator now asks how full the pool is after every 8 Puts, and not every 32. These runs followed:
+
+| Servers | Pools | Seed | Verdict |
+|---|---|---|---|
+| c392bff | `rolled` | 192430471, 303096566 | Passed |
+| c392bff | `rolled` | 671388432 | **Failed:** the roll evicted 1.1% |
+| A trial that was dropped | `rolled`, four at once | 192430471, 671388432, 881669052 | **Failed:** 1.7% to 3.2% |
+| The same | The same | 303096566 | **Failed:** the pool was only 94.0% full after 90 s |
+| 922c2ac | `rolled`, four at once | Those four | Passed. Under 0.3% was evicted, and the pools reached 95.2% to 96.4% |
+| 922c2ac | All six | 761876237 | Passed |
+| ec7fe80 | All six | 879198391 | Passed |
+| ec7fe80 | The four with a nemesis, `--slow-links` | 70860137 | **Failed:** `saved` in `memory`, one read ([still open](#still-open)). `ssd` reached 97.6% |
+
+From 922c2ac on, the roll also wants a node at 95% in every rack, as a fourth reader asked. That reader counted (d) as an easing too, since a node's start
+may now take 90 s. The third did not, since no promise bounds it. It has been left as it is.
+
+### Changes to tests since 3cd7f4d, read by somebody else
+
+| Change | Verdict |
+|---|---|
+| The simulator's `MayHaveLostStandIns` (af2f038) | A new excuse, so **looser**, but needed: without it 2 seeds of 30,000 fail (107434 and 116585). In the first, replicas were freed and then all power failed. It was too loose in one way: a stand-in counted as gone if its node had been given up *before* it was verified, which is the usual way to get a surplus. It must now have gone afterwards, and 36,000 seeds and 600 of an operator's still pass. It still does not ask that the surplus was really freed, since a lease can delay that. |
+| The simulator's ledger (af2f038) | As strict. Labels differ from the settings' only where a node is given a new one, and `verified_at` serves only that excuse. |
+| The simulator's `RestartNode` (af2f038) | As strict. Half of its restarts now announce a return, and the other half are as before. |
+| `leader_eviction_test.cc` and its fixture (af2f038) | The design changed, and both tests keep their assertions. A bad replica is now found by a node, and a new test forbids a drop on a reader's word. |
+| `tests/mutants/run` (af2f038) | As strict. An operator's seed is replayed with no bug, as any other seed is. |
+| `spec/pieces.pml` (af2f038) | **Slightly looser.** The publish now displaces a fragment, and cleared what was owed with no assertion. It now has one, and the model holds in all 23,182,042 states. |
+| `memory_image_test.cc` (89d38da) | **Slightly looser.** The tests of damaged, copied, foreign and expired images came to run only with a token, whose signature could catch those by itself. They now run with and without. |
+| `in_doubt_test.cc` (6a26f17) | As strict. `Remove` resets its flag, so that it can be called twice, and three scenarios were added. |
+| The three tightenings above, the engines' test helpers, and the edits to `keys.py`, `checker.py` and `load.py` | Read by a third person: as strict or stricter, and the older pools' checks are unchanged. |
+| The simulator's `run.cc` | It now raises a quota that really refuses the final Puts. That is an excuse which 3cd7f4d lacked; the same reader judged it right. |
+
 ## Still open
 
+- **A roll evicted 1.8% of a full pool, where 1% is allowed.** `rolled`, at 6300f09, while the engines' tests also ran. It lost 12 MB of 712 in two bursts of eight or nine objects, each within a second of a
+  stopped rack being called absent. So we suspect the promotion of the parity that readers then turn to. The cause is **not known, and nothing was changed.** We first suspected 4b3b7fd, which leaves a pool less slack.
+  But three runs of 30 s with its gain evicted 3, 2 and 1 MB, and three without it 3, 5 and 1.
+- **One restore ended 1.054 s late** on an overloaded machine, which is (e) above. Its cause is not known. In that second, two of the process's four
+  workers began no call at all, where each begins about thirty a second. That points to the machine, but the recorder noted no stall, so the run stands as failed.
 - **One pool of the last run was never 95% full,** as the checker demands: `ssd`, with seed 70860137, reached 94.9%. It broke no promise.
-  It has not been diagnosed or run again.
+  [The causes](eviction-policy.md#why-a-tiny-pool-with-ssds-does-not-fill) were found later.
 - On a very busy machine, a node has taken 1.5 s to find its way round to a metadata server, where a second is the design. The cause is
   not known. Since c03f09f, lookups wait for such a node and do not fail.
 - The runs of c03f09f were made by the author of that fix, with the independent recorder and checker unchanged. The runs with a quota, and

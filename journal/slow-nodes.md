@@ -1,6 +1,6 @@
 # A node that is slow, but not dead
 
-*How a client leaves a slow node has since been replaced by [one order for the link](one-order.md).*
+*How a client leaves a slow node has since been replaced by [one order for the link](one-order.md), and the evidence for a mark by [two witnesses](wide-fan-out.md#the-design).*
 
 ## The problem, and how we knew
 

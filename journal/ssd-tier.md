@@ -63,6 +63,48 @@ completion itself was made to ask (a19a6f6, `KVTARN_TRIAL=chain=1`). Three runs 
 without, 3.49-3.50 with, and 3.30-3.51 with two requests at the disk in place of three, against the disk's 4.8-5.8. That is
 62-69% every way. The guess was wrong, and the code was removed.
 
+## Reading a full pool evicted from it
+
+The fault suite read everything back during a rolling restart, and found up to 15% of the pool evicted. The restart had nothing to do with it. Ten nodes
+with 32 MiB of memory and 64 MiB for each SSD lost as much to eight readings of every object, with no Put and no fault, and so did 3cd7f4d.
+
+A promotion is a swap. But the spare that it leaves on the SSD is under the lease of the very reader who caused it, and the demotion came at once. So the
+SSD evicted some other object, and with it that object's pieces on four more nodes. The loss is bounded by what is promoted during one lease, so
+it should be slight at full size. That is reasoning, and was not measured.
+
+| Option | Objects lost in about eight readings |
+|---|---|
+| As it was | 15.5% |
+| Let the demotion wait for the spare's space | Not built. A reservation waits for 1 s, and a lookup's lease lasts 2 s. |
+| Promote only while half of the memory's headroom is free | Not built. Under steady Puts it seldom is, and promotion would stop. |
+| Give the spare up at once, and do not restore that much of the memory's headroom until it has gone | 3.3% |
+| The same, counting promotions that are under way | 1.7% to 7.5%, in four runs |
+| The same, from when the SSD has less room than the memory's size | 2.5% to 15.5%, in six runs |
+| **The same, also for a demotion that a reader overtakes** | 0%, 0.4% and 0.9% |
+
+The wrong guess was that only promotions leave a replica in both tiers. A log of each shortfall showed 4 MiB being demoted where 2 were wanted: a replica
+that was read during its demotion stayed in memory, and another was demoted in its place. We nearly gave up before that, and the test had already
+been changed to read nothing. It has its reads again.
+
+That test allows a roll to evict 1%, and with its reads it still failed. Its objects are up to 6 MiB, and half of its nodes have two drives.
+
+| Option | Evicted by a roll |
+|---|---|
+| As above (c392bff) | Under 0.1%, 0.4% and 1.1% |
+| Also keep one replica's size of headroom on loan for good, and count spares toward the drive's free part | 1.7%, 2.6% and 3.2%. Dropped without a commit. The guess, that swaps are inexact by one replica, did not explain bursts of ten. |
+| **Demote to another drive if the key's has no room and that one has, and promote nothing larger than a loan may be** | Under 0.3%, in four runs with the seeds that had failed |
+
+A spare had been leaving its room on one drive while the demotion went to the other. On a large drive the free part is gigabytes, so the key's hash still chooses.
+The limit on size at first applied even with memory to spare, which a unit test caught.
+
+What all of this release's fixes up to here cost: `kvtarn bench replay --brief`, on a quiet 32-core AMD EPYC, three runs each in turn. Every run drew a new seed, so
+only a large difference could show. None does in the p99. SSD writes rose by about 3%, and more Puts may be refused.
+
+| | p99 over the link limit | Puts refused | Hits over an ideal cache's | SSD bytes for each byte published |
+|---|---|---|---|---|
+| 3cd7f4d | 1.28 (a run that was not valid), 1.43, 1.31 | 3.9%, 1.1%, 0.7% | 0.93, 0.96, 0.93 | 1.29, 1.29, 1.28 |
+| 922c2ac | 1.32, 1.49, 1.31 | 0.9%, 2.3%, 3.1% | 0.96, 0.96, 0.95 | 1.32, 1.33, 1.31 |
+
 ## Memory after a restart
 
 The first test of the memory bound passed at 94 MiB of the 129 allowed, but never combined its worst cases. A full table, a

@@ -90,7 +90,7 @@ In the simulator, a tenant that writes 450 objects under a limit of 30 ends with
 
 **Leases.** A lookup promises that its object stays for the lease, so a tenant that looks up all it writes has nothing to evict. Dropping
 such objects from the index would break that promise and free no space, since nodes keep them until the lease ends. So that tenant's
-Puts wait. It is the one case in which a quota holds up a Put.
+Puts wait. That was at first the one case in which a quota held up a Put; [the next section](#what-a-quota-is-charged-for) says why it is no longer.
 
 **What went wrong.** Once a tenant's fan-out copies had taken their half of its quota, every lookup of a hot object searched all the
 nodes for one that might take another. That was a third of the deciding thread's time in `kvtarn bench meta`, and is now one check before
@@ -102,3 +102,71 @@ while another wrote three poolfuls under a quota of a quarter. With no write bud
 sixteen. With a budget of three drive-writes a day, 44 were evicted by their own tenant's writing and 66 more by the flood, since what
 leaves memory is then not written. Those were single runs, on loopback. A share of the write budget for each tenant would mend that. It
 needs nodes to know whose each replica is, and they do not.
+
+## What a quota is charged for
+
+**Problem.** At 3cd7f4d a quota counted the bytes of published objects, and nodes evict for much else. On six nodes of 128 MiB, a tenant
+under a quota of 32 MiB took 50 of another's 60 objects with one publish, since every claim was granted before any was counted. One-byte
+objects took 30 of 30. Write headers with no payload did as well, and so did a ticket that had lapsed 7 s before. And a reader made the
+owner's quota evict, for fan-out copies that nodes had declined. Looking for more of the kind found four: tickets that are abandoned and then
+used, objects that are removed under a long lease, objects that a slow reader pins after their eviction, and a publish with made-up seals.
+[`test_quota_attacks.py`](../tests/cluster/test_quota_attacks.py) makes all but the last, which a unit test of the node has.
+
+All are one fault, so there is one [account](../src/meta/tenants/account.h). It has two sums. What the tenant means to *keep* is brought down
+to the limit by evicting. What is *passing* only makes Puts wait, because it will be free in a few seconds, and an eviction is for good. Only the last option of each table was built, and the figures against the others are arithmetic.
+
+**When a claim is granted.**
+
+| Option | Why not, or what it costs |
+|---|---|
+| Evict first, and grant only what then fits. | No overshoot on one server. But a writer that asks and goes away has evicted for nothing, and several servers would each need the others' leave. |
+| Each server grants up to its shards' share of the limit. | A tenant under its limit would wait because its keys hashed unevenly. |
+| Each server grants while the sum that it knows is under the limit. | An empty tenant that asks all three servers at once gets its limit three times. That is the deliberate bug `every_server_gives_all_the_room`. |
+| **The same, but in any 20 ms a server gives away only its share of the room.** | Exact to one object for each server, while reports are prompt. A tenant at its limit can write about a quota's worth in a second before Puts wait. |
+
+A claim that waits is answered again when there is room, as one that waits for another writer is, so the clients of 0.2.0 needed no change.
+
+**How a ticket expires,** when no clock may travel.
+
+| Option | Why not, or what it costs |
+|---|---|
+| The ticket carries its term. | A node cannot tell when the term began, and the writer chooses when to show it. |
+| The leader tells the nodes of each ticket, or they ask about each. | A frame more for every replica, which a large pool's metadata servers cannot take. |
+| A stamp from the node's heartbeat, and an old one is refused. | A client of 0.2.0 keeps its first ticket through every renewal, so its long publishes would fail. |
+| **A stamp, and the node asks the leader only about an old one.** | Nothing more on the usual path, and a node remembers spent tickets for only a second or two. |
+
+The stamp is under the ticket's one proof. A node of 0.2.0 sends no stamp and gets the proof that it expects, and a ticket with no stamp
+counts as old.
+
+**Fan-out copies.** Charging only those that were made was not enough: the reader's attack makes 30 MiB of real ones, where the owner had
+20 MiB to spare. A token that cannot write now causes no eviction at all. The first version exempted only the copies that its own lookups
+ordered. The test then failed now and then: the reader's demand was still counted when the owner came to read, and the owner's lookups ordered
+copies that were charged. So no new copy is charged for 10 s after such a token has read. The price is that a tenant at its limit then gets
+copies only within the margin.
+
+**What went wrong.** With a least size for each replica, a quota of 1 MiB holds sixteen objects. None could be evicted in its first 100 ms, so a
+publish of 2,000 would have taken 12 s. That protection now yields when claims are waiting. The publish still took 5.3 s, because a margin of 3%
+was less than one object, and so one Put went through in each round. With a margin of at least 1 MiB it takes 0.5 to 0.8 s. A publish of 140 objects of 4 MiB
+under a quota of 32 MiB takes 0.5 to 0.7 s. These are single runs on loopback, with one and with three metadata servers, on a busy machine of 32 cores.
+
+An abandoned ticket was at first charged until its nodes would have asked about it, 1.6 s later. In the fault suite, where a tenth of the calls are
+cut short on purpose, those charges filled the margin, and a tenant with plenty to evict stored 7,727 objects where the old code stored 14,555
+(`./dev test faults --pool memory --quota 150MiB --seed 28483824`). The leader now revokes such a ticket at its nodes, and the charge ends with
+the claim. Run side by side on a busy machine, the two then stored 11,826 and 14,660, and refused 13% and 12% of their Puts. That tenant writes its whole quota
+about once a second and leases much of it, so some waiting is the price of the bound. The rest of the gap has not been traced.
+
+**Aiming at a few nodes.** The account is for the pool, and eviction is by node. A writer that listed five of six nodes as ones to avoid put its
+whole quota on the sixth, and evicted 22 of 30 objects so. We first took that for a hostile client's trick. But the stock client does the same with a long
+prompt, which goes to one placement group.
+
+| Option | Outcome |
+|---|---|
+| Ignore the list of nodes to avoid | Rejected. It would send Puts back to a node that has just failed them, and does nothing about groups. |
+| An account for each tenant on each node | Rejected without building. That is tenants times nodes, kept in step between metadata servers. |
+| Place a quota's Puts only on nodes that have room, counting its own tickets since the last heartbeat | Not enough. It lost 12 of 30 objects, because the *victim's* last Puts were not in the heartbeats either. |
+| The same, counting everybody's tickets, and placing as usual if no node has room | Not enough. A tenant that evicts its own objects makes every node seem full until the next heartbeat, and then had its way. |
+| **The same, but a Put waits for the next heartbeat if only those tickets are in its way** | Chosen. Neither attack in `test_quota_attacks.py` evicts anything. |
+
+A Put is moved only if its usual nodes lack room, and only to a layout with as many data pieces. It never waits for other writers' claims, which they can renew for an hour.
+
+This holds while most nodes have room. In a full pool every Put evicts something, and to send all of a tenant's to the few nodes with room would crowd their links.

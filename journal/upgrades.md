@@ -48,3 +48,29 @@ Forty racks take 40 minutes, and the three metadata servers two more. **This has
   the pool has at least five labels.
 - A node that is away for more than 13.5 s has repair begin for its pieces. That stops when it is back, but it uses the links meanwhile,
   and the next rack waits until nothing is left to repair. No measured restart was away for so long.
+
+## A handover with claims still live
+
+The upgrade test once saw a new client's Put end as `unknown` while a metadata server of 0.2.0 was being stopped. `tests/sim/scenarios/graceful_test.cc`
+makes that happen at will, and `Claims::Close` gives the race in steps. 0.2.0 cannot be changed, so each side of the new release covers what it can.
+
+| The ticket's issuer | The client | What keeps the Put from ending as `unknown` |
+|---|---|---|
+| New | Either | The issuer grants and renews no claims, and hands over when they have ended. A renewal is answered LAPSED, which both releases take as a reason to start over. |
+| 0.2.0 | New | The client counts its sends of the publish. If the issuer turns every one away, or has gone before the first, the ticket was never published. That leaves a publish which is sent just as the issuer's process exits, and is never read. |
+| 0.2.0 | 0.2.0 | A new heir lets the writer try again if the Removes that came between were its own, and of other keys. Nothing helps if the issuer gave a cutoff after the ticket, or if the heir is of 0.2.0 too. |
+
+Real pools agree. On loopback, a client of each release ran six threads that published and removed small prompts, while three metadata servers were
+restarted in turn 30 times. In two such runs with servers of 0.2.0, its own client had 9 of 60,225 Puts end as `unknown`, and the new client none of
+61,311. In two runs with new servers, neither client had any, in 48,723 and 49,269.
+
+Counting sends is sound only because a connection never repeats a frame by itself. The rest of the protocol does not rely on that, and the simulator's
+network does repeat them, so the count is used for issuers of protocol 4 alone, and goes when that version does.
+
+**So the upgrade test can still fail, through its client of 0.2.0.** It did so once, in `[metadata first-old]`, while the third server was being replaced
+and before the heir's part above was written. The other engine removed a key of the same shard at about that time. Through 36 restarts between the two
+releases, that client had 5 Puts of 9,708 end as `unknown` beside Removes and none of 38,487 without them, and the new client had none in either run.
+
+Two other ways were thought through and not built. Handing the claims to the heir needs a new kind of log entry, and so two releases. Having the heir
+remember which objects were erased would cover the rest of the last row when the heir is new. But a new heir has usually just joined, and knows nothing of what was
+erased before its snapshot.

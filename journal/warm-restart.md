@@ -49,6 +49,35 @@ image to the process after it.
 One case is bounded and not closed. A node is stopped, run with another `--memory-dir`, and then run with the first again, all within
 `--keep-memory`. That is a disk that was rolled back, in effect, and [the promise](../docs/promises.md) treats it as one.
 
+## Who wrote the image
+
+The first design trusted the files' owner and mode. A container's root, with the machine's `/dev/shm` and no token, added an object to an image and had it
+served. `tests/cluster/test_memory_images.py` does the same.
+
+**What is signed.** Signing the table would not be enough. It holds XXH3 sums, for which other bytes can be found, and each part's change time, which a
+write through a mapping leaves alone on a tmpfs. So each replica also has a GMAC tag, under a random key for the image. The tag is checked after the
+bytes have been copied out of the forger's reach. The key travels inside each signature, so a second token costs no second pass over the bytes.
+`openssl speed ghash` gives 5.3 GB/s on one core of an AMD EPYC, which is 18 core-seconds for 96 GB at the stop and again at the start, spread over
+the threads that copy. On a busy machine that was lost in the noise of a 1.9 GB restart; a full-sized one has not been timed again.
+Encrypting would cost little more and would stop reading too, but 0.2.0 could then not load the image after a rollback. It can follow a release later.
+
+**The hard part is the upgrade.** 0.2.0's image is unsigned and must be loaded, and a forger can make any image look like that.
+
+| Option | Why not, or why |
+|---|---|
+| Load unsigned images until the next release | The forger strips the signatures, and nothing has been gained. |
+| A flag for the upgrade | Forgotten one way it loses the pool's memory, and the other way it stays open for good. |
+| A mark on the machine that says "this node signs" | In `/dev/shm` the forger deletes it, and a node need have no other folder. 0.2.0 would not remove it, so the upgrade after a rollback would lose its memory. |
+| From an unsigned image, keep only the replicas that the index lists | No new keys, but a listed replica's bytes can still be swapped for others with the same sum. |
+| **Ask the metadata servers what the last process was** | Chosen. The answer comes over a connection that the token protects, and follows a rollback by itself. |
+
+The mark is a field of `NodeStats`, because 0.2.0's servers copy that message whole into their status, with the fields that they do not know. So it
+works when the nodes are upgraded first; `tests/upgrade/test_kept_memory.py` shows that with the real release. When no server has heard the node, the
+image is refused. One gap remains: if the only servers that answer have not heard the node since it ran 0.2.0, within the last hour, they vouch wrongly.
+
+The same question could name the last process exactly, and so refuse an image that was rolled back (above). It was not added, because that matters
+only when the index has been lost too, and then no server has the answer.
+
 ## Giving the memory back
 
 SIGTERM does not say whether another process will follow. On a GPU host, 96 GB that nobody can account for is a fault in itself. So

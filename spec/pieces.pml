@@ -19,7 +19,7 @@ mtype = {
   STORED_NEEDS_ALL,    /* safeguard: STORED waits for every piece, parity too */
   EXISTS_NEEDS_ENOUGH, /* safeguard: "exists" needs two different pieces on nodes that are present */
   COUNT_DISTINCT,      /* safeguard: two replicas of one piece count once */
-  ABSENT_IS_NOT_LOST,  /* safeguard: a claim displaces a record only if it lists too few pieces, hidden ones included */
+  ABSENT_IS_NOT_LOST,  /* safeguard: a Put displaces a record only if it lists too few pieces, hidden ones included */
   NO_CLAIM_IN_GRACE,   /* safeguard: and not during a rebuild's grace period */
   FRAGMENTS_STAY,      /* safeguard: a record with too few pieces is kept for the inventories still to come */
   FRAGMENTS_YIELD,     /* safeguard: but makes way for a younger object, even after the grace period */
@@ -172,15 +172,16 @@ active [4] proctype Holder() {
 active proctype Shard() {
   ALL_ATTACHED;
   do
-  /* ---- A claim: "exists", refused, or granted in place of what little is left. ---- */
+  /* ---- A claim: "exists", refused, or granted if little is left, which goes at the publish. ---- */
   :: d_step { COUNT(SHOWS) >= (ON(EXISTS_NEEDS_ENOUGH) -> 2 : 1) -> assert(DISTINCT(SHOWS) >= 2) } /* Honest */
   :: d_step { !claim && puts < 2 && (!grace || !ON(NO_CLAIM_IN_GRACE)) &&
               (ON(ABSENT_IS_NOT_LOST) -> COUNT(HAS) : COUNT(SHOWS)) < 2 ->
               assert(!OWED); /* Saved */
-              Evict(); puts++; claim = puts }
+              puts++; claim = puts }
   :: d_step { claim -> claim = 0 }
   :: d_step { claim && SEALED(claim - 1) && SEALED(claim) && SEALED(claim + 1) ->
-              record = claim; nodes[claim - 1].listed = 1; nodes[claim].listed = 1; nodes[claim + 1].listed = 1; claim = 0 }
+              assert(!OWED); /* Saved */
+              Evict(); record = claim; nodes[claim - 1].listed = 1; nodes[claim].listed = 1; nodes[claim + 1].listed = 1; claim = 0 }
   :: d_step { record && record == puts && !saved && DISTINCT(UNTOLD) == 0 && DISTINCT(HAS) >= (ON(STORED_NEEDS_ALL) -> 3 : 2) ->
               saved = record; harm = 0; given_up = 0; Check() }
 

@@ -41,7 +41,8 @@ class Client:
             token: The pool's token, if it has one, or a narrower one.
             token_file: A file that holds it instead. The client follows its changes.
             tls_dir: If the pool uses TLS: a folder with ca.crt, which signed the servers' certificates.
-            local_node: The storage node on this machine, if any. Hot chunks are relayed through it.
+            local_node: The storage node on this machine, through which hot chunks are relayed. It need be
+                named only if it and this client have different addresses.
             threads: How many threads move and verify bytes. By default one for each core, up to eight.
             max_connections: The most sockets to storage nodes, however many nodes there are.
         """
@@ -84,8 +85,9 @@ class Client:
     ) -> ReadResult:
         """Reads the longest cached prefix of `keys` straight into `buffers`, and verifies it.
 
-        Each buffer must be exactly as long as its object. With `past_gaps`, keys after the first failure are
-        read too, for batches that are not a prefix; the result's `found` says which arrived.
+        Each buffer must be exactly as long as its object, and no two may overlap. With `past_gaps`, keys
+        after the first failure are read too, for batches that are not a prefix; the result's `found` says
+        which arrived.
         """
         return self.start_restore(keys, buffers, past_gaps=past_gaps, timeout=timeout).result()
 
@@ -104,6 +106,12 @@ class Client:
         """
         return self.start_publish(keys, buffers, prefix, timeout=timeout).result()
 
+    def copy_verified(self, key: Key, hit: bytes, source: Buffer, buffer: Buffer) -> bool:
+        """Copies `source`, which need not hold still, and says whether `buffer` now holds the object of a
+        lookup's hit, by its writer's checksum. That catches accidents, and not forgery. It does not reach
+        the pool."""
+        return self._connection.copy_verified(key, hit, source, buffer)
+
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
         return self.start_remove(key, timeout=timeout).result()
@@ -121,10 +129,21 @@ class Client:
         )
 
     def start_lookup(
-        self, keys: Iterable[Key], *, timeout: float | None = None, completions: Completions | None = None
+        self,
+        keys: Iterable[Key],
+        *,
+        will_restore: bool = False,
+        timeout: float | None = None,
+        completions: Completions | None = None,
     ) -> Call[ReadResult]:
-        """lookup(), without waiting, and with an answer for each key."""
-        return start(lambda call: self._connection.lookup(call, keys, timeout), _read_result, completions)
+        """lookup(), without waiting, and with an answer for each key.
+
+        With `will_restore` the pool counts this machine among the keys' readers, and the result's `hits` can
+        be given to start_restore().
+        """
+        return start(
+            lambda call: self._connection.lookup(call, keys, will_restore, timeout), _read_result, completions
+        )
 
     def start_restore(
         self,
@@ -132,12 +151,17 @@ class Client:
         buffers: Iterable[Buffer],
         *,
         past_gaps: bool = False,
+        hits: Iterable[bytes] = (),
         timeout: float | None = None,
         completions: Completions | None = None,
     ) -> Call[ReadResult]:
-        """restore(), without waiting."""
+        """restore(), without waiting.
+
+        `hits` has, for each key, what a lookup with `will_restore` found in the last second, in any process
+        on this machine, or b"". Those keys are not looked up again, unless they are slow or have moved.
+        """
         return start(
-            lambda call: self._connection.restore(call, keys, buffers, past_gaps, timeout),
+            lambda call: self._connection.restore(call, keys, buffers, past_gaps, hits, timeout),
             _read_result,
             completions,
         )

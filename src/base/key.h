@@ -28,8 +28,8 @@ struct Key {
 
 struct HashedKey {
   Key key;
-  // The second half of the SHA-256. Only clients know it: it goes into an object's checksum (base/parity.h),
-  // so even two keys with one digest cannot pass for each other.
+  // The second half of the SHA-256. Servers do not keep it: it goes into an object's checksum
+  // (base/parity.h), so even two keys with one digest cannot pass for each other.
   Checksum binding;
 };
 

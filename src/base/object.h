@@ -23,6 +23,23 @@ constexpr uint32_t PieceBytes(uint32_t size_bytes, uint32_t data_pieces) {
   return static_cast<uint32_t>((uint64_t{size_bytes} + data_pieces - 1) / data_pieces);
 }
 
+// A node gives out memory in granules, which are larger on a larger node, and at most this. So whatever its
+// length, a replica is counted as a whole number of these. That also bounds how many replicas a quota holds.
+inline constexpr uint64_t kLargestGranuleBytes = 32 << 10;
+
+// The simulator's objects are tiny, and so are its nodes' granules.
+#ifdef KVTARN_PROBES
+inline thread_local uint64_t simulated_granule_bytes = kLargestGranuleBytes;
+inline uint64_t GranuleBytes() { return simulated_granule_bytes; }
+#else
+constexpr uint64_t GranuleBytes() { return kLargestGranuleBytes; }
+#endif
+
+// The space that a replica of this length counts as.
+inline uint64_t ReplicaSpace(uint64_t length) {
+  return (length + GranuleBytes() - 1) / GranuleBytes() * GranuleBytes();
+}
+
 // A moment in one shard's life. It tells exactly which of two objects of a key was claimed first.
 struct Birth {
   Epoch epoch{};
@@ -55,7 +72,7 @@ struct Object {
   // The length of each of its replicas.
   uint32_t piece_bytes() const { return PieceBytes(size_bytes, data_pieces); }
   // The space that it takes with all the replicas that it wants.
-  uint64_t stored_bytes() const { return uint64_t{piece_bytes()} * wanted_replicas; }
+  uint64_t stored_bytes() const { return ReplicaSpace(piece_bytes()) * wanted_replicas; }
 
   // A replica's id says which piece it holds. So no message, log entry or catalogue can mislabel one.
   uint32_t PieceOf(ReplicaId replica) const { return static_cast<uint32_t>(Raw(replica) % piece_count()); }

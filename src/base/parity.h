@@ -19,6 +19,8 @@ using Padding = std::array<std::byte, kMaxDataPieces - 1>;
 
 // Below this, the messages for one more piece cost more than the bytes that it saves.
 inline constexpr uint32_t kLeastPieceBytes = 256 << 10;
+// A pool in miniature may lower that to one page, since every replica takes whole pages.
+inline constexpr uint32_t kLeastScaledPieceBytes = 4 << 10;
 
 // How many data pieces to cut an object into that is large enough for `most`, in a pool of so many nodes and
 // racks. Each piece and the parity need a rack of their own, and one node is left over to repair onto. One

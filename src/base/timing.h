@@ -29,6 +29,13 @@ struct Timing {
   // How long an absent node's records are kept (R11), and a rebuilt shard refuses Puts (R10). It must be
   // longer than Guarded(max_lease).
   Duration grace = 12s;
+  // A node that stops gracefully says when it will be back, and its records are kept until then. This is the
+  // most that it is granted, since its objects have no redundancy to spare meanwhile.
+  Duration longest_restart = 10min;
+  // For this long after a node is given up, what is left of objects that cannot be read without it gets the
+  // same room as any object (R13). That covers a reboot or a repair to the network, and costs little if the
+  // node never returns.
+  Duration fragment_term = 1h;
 
   // A node is unhurried if what leaves its memory has been idle for this long. A heartbeat's delay then costs
   // it under a hundredth of its memory, so what is routine waits for the next one, and shares its frames:
@@ -43,6 +50,17 @@ struct Timing {
 
   // A request with no answer after this long is sent again, to whoever leads by then.
   Duration resend = 100ms;
+
+  // A node that keeps a request waiting says so at once, and then ever less often.
+  Duration ReminderAfter(Duration waited) const {
+    return std::clamp(waited, node_heartbeat / 16, node_heartbeat);
+  }
+
+  // A node keeps a fan-out copy that nobody reads for half as long again as a leader hands it out. It keeps
+  // the plan for one until a reader may have come so far in its prompt. A reader that is later still asks the
+  // leader again.
+  Duration FanOutCopyLife() const { return fan_out_idle * 3 / 2; }
+  Duration LongestPlan() const { return 6 * max_lease; }
 
   // Time enough for a shard whose copies have fallen silent to be led and served again.
   Duration Failover() const { return 4 * copy_silence; }

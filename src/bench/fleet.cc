@@ -11,6 +11,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <map>
 
 #include "base/check.h"
 #include "base/status.h"
@@ -51,18 +52,22 @@ bool UnshareAsAnyUser() {
 
 std::string Port(int server) { return absl::StrCat("port", server); }
 
-}  // namespace
-
-LinkBytes DeviceBytes(const std::string& device) {
+std::map<std::string, LinkBytes> AllDevices() {
+  std::map<std::string, LinkBytes> devices;
   std::ifstream table("/proc/thread-self/net/dev");
   for (std::string word; table >> word;) {
-    if (word != device + ":") continue;
+    if (!word.ends_with(':')) continue;
     uint64_t columns[9] = {};
     for (uint64_t& column : columns) table >> column;
-    return {.sent = columns[8], .received = columns[0]};
+    word.pop_back();
+    devices[word] = {.sent = columns[8], .received = columns[0]};
   }
-  return {};
+  return devices;
 }
+
+}  // namespace
+
+LinkBytes DeviceBytes(const std::string& device) { return AllDevices()[device]; }
 
 Fleet::Namespaces Fleet::Namespaces::Current() {
   return {net::Fd(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC)),
@@ -78,6 +83,7 @@ void Fleet::Namespaces::Join() const {
 
 absl::StatusOr<std::unique_ptr<Fleet>> Fleet::Make(int servers, Link link) {
   KVTARN_CHECK(servers <= kMostServers);
+  net::RaiseFileLimit();
   if (!UnshareAsAnyUser()) return RefusedCall("make a network namespace");
   // Or what is mounted below would show in the machine's own namespace too.
   if (mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0)
@@ -135,9 +141,14 @@ absl::Status Fleet::Shape(int server, const char* verb, double share) const {
   return Shell(switch_, command(Port(server)));
 }
 
-LinkBytes Fleet::Carried(int server) const {
-  const LinkBytes at_switch = DeviceBytes(Port(server));
-  return {.sent = at_switch.received, .received = at_switch.sent};
+std::vector<LinkBytes> Fleet::Carried() const {
+  std::map<std::string, LinkBytes> ports = AllDevices();
+  std::vector<LinkBytes> links;
+  for (int server = 0; server < size(); ++server) {
+    const LinkBytes& at_switch = ports[Port(server)];
+    links.push_back({.sent = at_switch.received, .received = at_switch.sent});
+  }
+  return links;
 }
 
 absl::Status Fleet::Shell(const Namespaces& where, const std::string& script) {

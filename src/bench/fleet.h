@@ -14,6 +14,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -33,6 +34,11 @@ struct Link {
   uint64_t queue_bytes = 0;  // At each end.
 };
 
+// What a link carries in about 3 ms, but never so little that a few streams' windows overflow it.
+inline uint64_t UsualQueueBytes(double gbit_per_s) {
+  return static_cast<uint64_t>(std::max(1e6, 4e5 * gbit_per_s));
+}
+
 struct LinkBytes {
   uint64_t sent = 0;
   uint64_t received = 0;
@@ -51,6 +57,7 @@ class Fleet {
   static absl::StatusOr<std::unique_ptr<Fleet>> Make(int servers, Link link);
 
   int size() const { return static_cast<int>(servers_.size()); }
+  const Link& link() const { return link_; }
   static std::string Host(int server);
   // The name of the storage node on a server.
   static std::string NodeName(int server);
@@ -62,8 +69,8 @@ class Fleet {
 
   // Gives a server's link this share of its rate, in both directions.
   absl::Status Throttle(int server, double share) const;
-  // As the server sees it.
-  LinkBytes Carried(int server) const;
+  // By server, and as it sees it.
+  std::vector<LinkBytes> Carried() const;
 
  private:
   struct Namespaces {

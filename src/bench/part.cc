@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "base/status.h"
+#include "bench/fanout/summary.h"
 #include "bench/replay/merge.h"
 #include "bench/replay/requests.h"
 #include "bench/replay/summary.h"
@@ -17,7 +18,8 @@ namespace {
 
 std::string Identity(const Part& part) {
   return absl::StrCat(part.run(), "/", part.count(), part.replay().setup().SerializeAsString(), "/",
-                      part.storm().setup().SerializeAsString());
+                      part.storm().setup().SerializeAsString(), "/",
+                      part.fanout().setup().SerializeAsString());
 }
 
 bool Sound(const Sample& sample) {
@@ -39,9 +41,11 @@ absl::StatusOr<Part> MergeParts(std::span<const Part> parts) {
     indexes.insert(part.index());
     if (part.has_replay()) Merge(part.replay(), *whole.mutable_replay());
     if (part.has_storm()) whole.mutable_storm()->MergeFrom(part.storm());
+    if (part.has_fanout()) whole.mutable_fanout()->MergeFrom(part.fanout());
   }
-  // A report says how many parts it lacks. But only a storm's first part knows what the nodes received.
-  if (indexes.size() != parts.size() || (whole.has_storm() && !indexes.contains(0))) {
+  // A report says how many parts it lacks. But only the first part of a storm knows what the nodes received,
+  // and only that of a crowd has timed a lone reader.
+  if (indexes.size() != parts.size() || (!whole.has_replay() && !indexes.contains(0))) {
     return absl::InvalidArgumentError(
         absl::StrCat("the run had ", parts.front().count(), " parts; give the record of each, once"));
   }
@@ -49,7 +53,9 @@ absl::StatusOr<Part> MergeParts(std::span<const Part> parts) {
 }
 
 absl::Status Conclude(const Part& part, const Output& output) {
-  const Report report = part.has_storm() ? Summarize(part.storm()) : Summarize(part.replay());
+  const Report report = part.has_storm()    ? Summarize(part.storm())
+                        : part.has_fanout() ? Summarize(part.fanout())
+                                            : Summarize(part.replay());
   const bool brief = output.brief && part.has_replay();
   if (brief) absl::FPrintF(output.json ? stderr : stdout, "%s", Brief(report));
   if (output.json || !brief) PrintReport(report, output.json);

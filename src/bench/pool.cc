@@ -182,6 +182,12 @@ launch::Survey Pool::Survey() const {
   return TakeSurvey(asks_ == Asks::kMeta ? 2s : 500ms).value_or(launch::Survey());
 }
 
+launch::Survey Pool::SurveyMeta() const {
+  if (asks_ == Asks::kNobody) return {};
+  return launch::SurveyMeta(address_, identity_, asks_ == Asks::kMeta ? 2s : 500ms)
+      .value_or(launch::Survey());
+}
+
 uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter)() const) {
   uint64_t total = 0;
   for (const wire::NodeStatus& node : survey.nodes) total += node.up() ? (node.stats().*counter)() : 0;
@@ -197,6 +203,16 @@ double RedundancyOf(const launch::Survey& survey, uint32_t replicas, uint32_t si
   for (const wire::NodeStatus& node : survey.nodes)
     racks.insert(node.rack().empty() ? node.name() : node.rack());
   return 1 + 1.0 / DataPiecesFor(size_bytes / kLeastPieceBytes, survey.nodes.size(), racks.size());
+}
+
+std::set<std::string> MarkedSlow(const launch::Survey& survey) {
+  std::set<std::string> names;
+  for (const launch::Survey::Meta& server : survey.meta) {
+    for (const wire::NodeStatus& node : server.status.nodes()) {
+      if (node.slow()) names.insert(node.name());
+    }
+  }
+  return names;
 }
 
 uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name) {

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,8 @@ class Pool {
 
   // As it is now. A server that is slow to answer counts as down.
   launch::Survey Survey() const;
+  // The same without asking the nodes, so that it costs little however many they are, and however busy.
+  launch::Survey SurveyMeta() const;
 
  private:
   Pool() = default;
@@ -80,6 +83,9 @@ uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter
 // The bytes that the pool stores for each byte of an object of this size, in so many `replicas` or, for zero,
 // by default.
 double RedundancyOf(const launch::Survey& survey, uint32_t replicas, uint32_t size_bytes);
+
+// The nodes that any of the metadata servers has marked as slow.
+std::set<std::string> MarkedSlow(const launch::Survey& survey);
 
 // One of a metadata server's counters. Zero if it has none of that name.
 uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name);

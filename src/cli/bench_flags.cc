@@ -1,13 +1,24 @@
 #include "cli/bench_flags.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <bit>
 
 #include "base/files.h"
+#include "base/parity.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "bench/tape.h"
 
 namespace kvtarn::cli {
+namespace {
+
+void AddUnlessGiven(std::vector<std::string>& flags, const std::string& name, int64_t value) {
+  if (std::ranges::none_of(flags, [&](const std::string& flag) { return flag.starts_with(name); }))
+    flags.push_back(absl::StrCat(name, "=", value));
+}
+
+}  // namespace
 
 void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags) {
   AddPoolFlags(command, flags.named);
@@ -36,6 +47,15 @@ absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags, con
                                    : bench::Pool::Start(flags.spec);
   if (pool.ok() && flags.narrow_token) (*pool)->NarrowClientToken();
   return pool;
+}
+
+void ScalePieces(launch::PoolSpec& spec, double scale) {
+  const auto bytes = static_cast<uint32_t>(kLeastPieceBytes * scale);
+  if (scale < 1) AddUnlessGiven(spec.meta_flags, "--least-piece", std::max(bytes, kLeastScaledPieceBytes));
+}
+
+void SetNodeThreads(launch::PoolSpec& spec, int threads) {
+  AddUnlessGiven(spec.node_flags, "--threads", threads);
 }
 
 void AddPartFlags(Command& command, PartFlags& flags) {

@@ -30,6 +30,11 @@ absl::StatusOr<std::unique_ptr<bench::Pool>> OpenPool(BenchPoolFlags& flags,
                                                       const bench::Fleet* fleet = nullptr,
                                                       const bench::FleetNodes& nodes = {});
 
+// Has a pool that is yet to start cut chunks of this scale as it would cut them at full size.
+void ScalePieces(launch::PoolSpec& spec, double scale);
+// Gives its nodes so many threads, unless --node-flag says otherwise.
+void SetNodeThreads(launch::PoolSpec& spec, int threads);
+
 // For a run from several machines, each of which plays one part.
 struct PartFlags {
   uint32_t parts = 1;

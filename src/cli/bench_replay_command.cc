@@ -17,6 +17,7 @@
 #include "bench/stores/plugin.h"
 #include "bench/stores/plugin_servers.h"
 #include "bench/stores/reference.h"
+#include "bench/wide.h"
 #include "cli/bench_flags.h"
 #include "net/thread.h"
 
@@ -44,6 +45,7 @@ struct ReplayFlags {
   bool dump = false;
 
   bool loopback = false;
+  bool wide = false;
   double scale = 0;
   bench::Link link;
   uint32_t mtu = bench::kUsualMtu;
@@ -60,7 +62,7 @@ struct ReplayFlags {
 
   uint32_t clients = 0;
   int client_threads = 0;
-  Duration timeout = 5s;
+  Duration timeout{};
   bench::ReplayOptions replay;
   PartFlags parts;
   ResultFlags result;
@@ -73,14 +75,29 @@ struct ReplayFlags {
 
 template <typename T>
 void Default(T& value, auto standard) {
-  if (value == 0) value = static_cast<T>(standard);
+  if (value == T()) value = static_cast<T>(standard);
+}
+
+// Every size follows the links, so slowing them changes no wait. The nodes are small for their links, so that
+// the pool fills within half a minute at 30% load.
+void CompleteWide(ReplayFlags& flags) {
+  launch::PoolSpec& spec = flags.pool.spec;
+  Default(spec.nodes, bench::kWideServers);
+  Default(flags.link.gbit_per_s, bench::kWideGbitPerS / 2);  // These servers have SSDs to keep in memory too.
+  Default(flags.scale, bench::WideScale(flags.link.gbit_per_s));
+  if (spec.memory_bytes == 0) Default(spec.ssd_bytes, 480e6 * flags.link.gbit_per_s);
+  Default(spec.memory_bytes, 320e6 * flags.link.gbit_per_s);
+  if (flags.seconds == 0) Default(flags.poolfuls, 6);
+  Default(flags.timeout, 15s);
+  Default(flags.client_threads, bench::kWideThreads);
+  SetNodeThreads(spec, bench::kWideThreads);
 }
 
 void CompleteFleet(ReplayFlags& flags) {
   launch::PoolSpec& spec = flags.pool.spec;
   Default(flags.scale, flags.makes_fleet() ? std::max(MachineShare(), 0.05) : 1);
   Default(flags.link.gbit_per_s, 10 * flags.scale);
-  Default(flags.link.queue_bytes, std::max(1e6, 4e5 * flags.link.gbit_per_s));
+  Default(flags.link.queue_bytes, bench::UsualQueueBytes(flags.link.gbit_per_s));
   Default(spec.nodes, flags.makes_fleet() ? 8 : flags.parts.parts);
   if (spec.memory_bytes == 0) Default(spec.ssd_bytes, 3400e6 * flags.scale);
   Default(spec.memory_bytes, 600e6 * flags.scale);
@@ -111,6 +128,9 @@ absl::Status Complete(ReplayFlags& flags) {
   if (flags.loopback && flags.link.gbit_per_s > 0) {
     return absl::InvalidArgumentError("--loopback has no --link");
   }
+  if (flags.wide && !flags.makes_fleet())
+    return absl::InvalidArgumentError("--wide is not for --loopback or a named pool");
+  if (flags.wide) CompleteWide(flags);
   const bool has_links = flags.makes_fleet() || flags.servers() > 0;
   if (has_links) CompleteFleet(flags);
   if (has_links && !flags.makes_fleet()) {
@@ -121,6 +141,8 @@ absl::Status Complete(ReplayFlags& flags) {
     return absl::InvalidArgumentError(absl::StrCat("--device: this machine has no ", flags.replay.device));
   }
   Default(flags.scale, 1);
+  ScalePieces(spec, flags.scale);
+  Default(flags.timeout, 5s);
   Default(spec.nodes, Scaled(8, 2));
   Default(spec.memory_bytes, MachineShare() >= 0.25 ? 2e9 : 5e8);
   Default(spec.replicas, has_links && flags.store == "kvtarn" ? launch::PoolSpec().replicas : 1);
@@ -133,7 +155,8 @@ absl::Status Complete(ReplayFlags& flags) {
 // The bytes that the pool holds for each byte stored, in chunks large enough to be cut into pieces.
 double Redundancy(const ReplayFlags& flags) {
   const launch::PoolSpec& spec = flags.pool.spec;
-  if (spec.replicas > 0) return spec.replicas;
+  // Plain sockets are charged for it too in the wide shape, so that they have the same hits to carry.
+  if (spec.replicas > 0 && !(flags.wide && flags.store == "sockets")) return spec.replicas;
   const size_t racks = flags.nodes.racks > 0 ? flags.nodes.racks : spec.nodes;
   return 1 + 1.0 / DataPiecesFor(kMaxDataPieces, spec.nodes, racks);
 }
@@ -166,7 +189,8 @@ void Shape(bench::Trace& trace, const ReplayFlags& flags, uint64_t capacity_byte
     const double cache_bytes =
         static_cast<double>(capacity_bytes) / (flags.servers() > 0 ? 1 : Redundancy(flags));
     trace = bench::Generate(bench::WorkloadsByName().at(flags.workload), flags.seed,
-                            static_cast<uint64_t>(cache_bytes / flags.scale), bytes / flags.scale);
+                            static_cast<uint64_t>(cache_bytes / flags.scale), bytes / flags.scale,
+                            flags.wide ? bench::kWideLongestPromptBytes : bench::kLongestPromptBytes);
   }
   bench::Scale(trace, flags.scale);
   const bool by_time = flags.seconds > 0 && flags.gbit_per_s == 0;
@@ -204,13 +228,16 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
   ClientOptions options = pool.client_options();
   options.replicas = flags.pool.spec.replicas;
   options.threads = flags.client_threads;
-  const auto fill = [&pool]() -> std::optional<double> {
-    const launch::Survey survey = pool.Survey();
-    const uint64_t memory_bytes = bench::Total(survey, &wire::NodeStats::memory_bytes);
-    if (memory_bytes == 0) return std::nullopt;
-    return bench::Ratio(bench::Total(survey, &wire::NodeStats::memory_used_bytes) +
-                            bench::Total(survey, &wire::NodeStats::ssd_used_bytes),
-                        memory_bytes + bench::Total(survey, &wire::NodeStats::ssd_bytes));
+  const auto look = [&pool] {
+    const launch::Survey survey = pool.SurveyMeta();
+    bench::Subject::Look seen{.marked_slow = bench::MarkedSlow(survey)};
+    if (const uint64_t memory_bytes = bench::Total(survey, &wire::NodeStats::memory_bytes);
+        memory_bytes > 0) {
+      seen.fill = bench::Ratio(bench::Total(survey, &wire::NodeStats::memory_used_bytes) +
+                                   bench::Total(survey, &wire::NodeStats::ssd_used_bytes),
+                               memory_bytes + bench::Total(survey, &wire::NodeStats::ssd_bytes));
+    }
+    return seen;
   };
   const auto counters = [&pool] {
     const launch::Survey survey = pool.Survey();
@@ -224,12 +251,13 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
         {"ssd_demotions_skipped", bench::Total(survey, &Stats::ssd_demotions_skipped)},
         {"ssd_bytes_written", bench::Total(survey, &Stats::ssd_bytes_written)}};
   };
-  options.local_node = flags.local_node;
+  if (!flags.makes_fleet()) options.local_node = flags.local_node;
+  const bool told = flags.makes_fleet() && (!flags.wide || flags.local_node == "each");
   std::vector<std::string> local_nodes;
-  for (uint32_t i = 0; flags.makes_fleet() && i < flags.servers(); ++i) {
+  for (uint32_t i = 0; told && i < flags.servers(); ++i) {
     local_nodes.push_back(bench::Fleet::NodeName(i));
   }
-  return {bench::PoolOpener(options, local_nodes), pool.servers(), fill, counters};
+  return {bench::PoolOpener(options, local_nodes), pool.servers(), look, counters};
 }
 
 // Adds the servers of --pid, and finds the victim of --fault.
@@ -381,9 +409,11 @@ void AddTrafficFlags(Command& replay, ReplayFlags& flags) {
 void AddShapeFlags(Command& replay, ReplayFlags& flags) {
   replay.Add("--loopback", flags.loopback,
              "Give the servers no links, no SSD and one replica: the second run");
-  replay.Add("--scale", flags.scale,
-             "Multiply chunks, and the defaults of --link, --memory and --ssd, by this; 0 is 1 on 32 cores",
-             0, 1);
+  replay.Add("--wide", flags.wide, "Start 200 servers (--nodes), each behind a link of 0.05 Gbit/s (--link)");
+  replay.Add(
+      "--scale", flags.scale,
+      "Multiply chunks, pieces, and the defaults of --link, --memory and --ssd, by this; 0 is 1 on 32 cores",
+      0, 1);
   replay.Add("--link", flags.link.gbit_per_s,
              "Gbit/s of each server's link; 0 is 10. With --address, what this machine's really has", 0,
              1000);
@@ -421,7 +451,8 @@ void AddBenchReplayCommand(Command& bench) {
   replay.Add("--client-threads", flags.client_threads, "Threads of each; 0 is the client's default", 0, 256);
   replay.AddSize("--buffers", flags.replay.buffer_bytes,
                  "Buffer memory of each; 0 is enough for a pool that keeps up");
-  replay.Add("--timeout", flags.timeout, "A restore that takes longer counts as infinite");
+  replay.Add("--timeout", flags.timeout,
+             "A restore that takes longer counts as infinite; 0 is 5s, or with --wide 15s", 0s);
   replay
       .Add("--fault", flags.fault,
            "kill, pause or slow a server, slow its link, or do none of these; by name or role: link:node@20")
@@ -429,7 +460,8 @@ void AddBenchReplayCommand(Command& bench) {
   replay.Add("--pid", flags.pids, "Count this server's CPU, if the pool has no --dir: node=4242")
       .Shown("ROLE=PID");
   AddPartFlags(replay, flags.parts);
-  replay.Add("--local-node", flags.local_node, "The name of the storage node on this machine");
+  replay.Add("--local-node", flags.local_node,
+             "The name of the storage node on this machine; with --wide, 'each' tells every client its own");
   replay.Add("--device", flags.replay.device,
              "The network device of this machine's --link, to count its bytes");
   replay.Add("--floor-from", flags.replay.floor_source, "Take the floor from a kvtarn bench floor --listen")

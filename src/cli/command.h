@@ -12,6 +12,7 @@
 
 #include <absl/status/status.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <limits>
@@ -95,6 +96,11 @@ class Command {
   // An error's message is printed, and its code becomes the exit code:
   //   1 NotFound   2 InvalidArgument, std::invalid_argument   4 PermissionDenied, Rejected   3 any other
   void Run(std::function<absl::Status()> body) { body_ = std::move(body); }
+
+  // Whether any source set this option. Valid inside Run.
+  bool Given(std::string_view name) const {
+    return std::ranges::any_of(options_, [&](const Option& each) { return each.name == name && each.given; });
+  }
 
   // Parses, runs the subcommand that was named, and returns the exit code.
   int Execute(int argc, char** argv);

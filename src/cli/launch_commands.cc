@@ -144,7 +144,8 @@ void AddRestart(Command& kvtarn) {
 }
 
 void AddAdd(Command& kvtarn) {
-  Command& add = kvtarn.Subcommand("add", "Start one more server in a local pool");
+  Command& add =
+      kvtarn.Subcommand("add", "Start one more server in a local pool, and wait until it has joined");
   auto& flags = add.Keep<NamedFlags>();
   add.AddChoice("ROLE", flags.name, "meta or node", {"meta", "node"}).Required();
   AddDir(add, flags.dir);

@@ -1,3 +1,4 @@
+#include "base/parity.h"
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
@@ -13,6 +14,7 @@ namespace {
 struct MetaFlags {
   ServerFlags server;
   meta::MetaOptions options;
+  uint64_t least_piece_bytes = kLeastPieceBytes;
 };
 
 absl::Status Serve(MetaFlags& flags) {
@@ -21,6 +23,7 @@ absl::Status Serve(MetaFlags& flags) {
   if (!listener.ok()) return listener.status();
   flags.options.config.name = flags.server.name;
   flags.options.config.address = flags.server.advertise;
+  flags.options.config.least_piece_bytes = static_cast<uint32_t>(flags.least_piece_bytes);
   flags.options.identity = flags.server.identity;
   net::Window<wire::MetaStatus> window;
   const auto http = ServeHttp(
@@ -44,6 +47,9 @@ void AddMetaCommand(Command& kvtarn) {
   command.Add("--replicas", config.replicas,
               "For a new pool: whole copies of each object; 0 for pieces with parity", 0, kMaxReplicas);
   command.Add("--no-fan-out", config.no_fan_out, "Make no extra copies of a hot prompt; for comparison");
+  command.AddSize("--least-piece", flags.least_piece_bytes,
+                  "Cut no object into smaller pieces; for benchmarks whose chunks are scaled down",
+                  kLeastScaledPieceBytes, kLeastPieceBytes);
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
   command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);
   command.Footer("SIGTERM hands this server's shards to the others before it exits.");

@@ -10,6 +10,7 @@
 #include "launch/process.h"
 #include "launch/programs.h"
 #include "monitor/routes.h"
+#include "node/shell/memory/image_folder.h"
 #include "node/shell/memory/memory_image.h"
 #include "node/shell/run.h"
 
@@ -72,8 +73,9 @@ absl::Status RunNode(NodeFlags& flags) {
   }
   if (flags.options.ssd_bytes == 0) flags.options.ssd_folders.clear();
   if (flags.admission == "first-come") flags.options.ssd_policy.admission = node::Admission::kFirstCome;
-  if (!flags.options.memory_folder.empty()) {
-    const absl::Status usable = node::MemoryImage::RoomIn(flags.options.memory_folder).status();
+  // Only a bad setting stops the node. Another user's doing must not.
+  if (!flags.options.memory_folder.empty() && !node::IsSquatted(flags.options.memory_folder)) {
+    const absl::Status usable = node::RoomForImage(flags.options.memory_folder).status();
     if (!usable.ok()) return absl::InvalidArgumentError(absl::StrCat("--memory-dir: ", usable.message()));
   }
   auto listener = PrepareServer(flags.server);
@@ -106,7 +108,8 @@ void AddNodeCommand(Command& kvtarn) {
   node.AddSize("--memory", flags.options.memory_bytes,
                "How much memory to donate; all of it is taken at once", 64 << 10);
   node.Add("--keep-memory", flags.options.keep_memory,
-           "After SIGTERM, how long the memory's contents wait for the next start; 0 keeps none", 0s);
+           "After SIGTERM, how long the memory's contents, and repair, wait for the next start; 0 keeps none",
+           0s);
   node.Add("--memory-dir", flags.options.memory_folder,
            "Where they wait: a folder on a tmpfs, for this node alone (default: one in /dev/shm)")
       .Shown("DIR");

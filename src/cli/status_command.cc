@@ -44,6 +44,7 @@ Json NodeJson(const wire::NodeStatus& node) {
                {"rack", node.rack()},
                {"release", node.release()},
                {"draining", node.draining()},
+               {"back_within_s", ToSeconds(FromMicros(node.back_within_us()))},
                {"slow", node.slow()},
                {"unreachable_by", node.unreachable_by()},
                {"unattached_shards", node.unattached_shards()}};
@@ -63,7 +64,7 @@ std::string ToJson(const Survey& survey) {
   Json json = {{"ready", survey.ready()},
                {"objects", survey.objects},
                {"under_replicated", survey.under_replicated},
-               {"rack_exposed", survey.rack_exposed},
+               {"rack_exposed", survey.rack_exposed ? Json(*survey.rack_exposed) : Json()},
                {"unchecked_replicas", survey.unchecked_replicas()},
                {"shards", survey.shards},
                {"problems", Problems(survey)},
@@ -153,17 +154,25 @@ std::string NodeTable(const Survey& survey, bool all) {
          (unlisted > 0 ? Count(unlisted, "more node") + "; --all lists them.\n" : "");
 }
 
-// A whole rack's nodes may be asking at once, so this leaves the nodes alone and asks the metadata servers.
+// A whole rack's nodes may be asking again and again, so the other nodes are asked only to confirm a yes.
 absl::Status AnswerMayRestart(const StatusFlags& flags) {
   const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
   const Instant give_up_at = Now() + flags.wait;
   absl::StatusOr<std::string> objection;
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
-    const absl::StatusOr<Survey> survey =
+    absl::StatusOr<Survey> survey =
         launch::SurveyMeta(flags.pool.address, flags.pool.identity(), flags.patience);
     KVTARN_TRY(survey.status());
     objection = launch::ObjectionToRestart(*survey, names);
     KVTARN_TRY(objection.status());
+    const auto named = [&](const wire::NodeStatus& node) {
+      return names.contains(node.name()) || names.contains(node.rack());
+    };
+    if (objection->empty() && std::ranges::any_of(survey->nodes, named)) {
+      launch::AskNodes(flags.pool.identity(), flags.patience, *survey);
+      objection = launch::ObjectionToRestart(*survey, names);
+      KVTARN_TRY(objection.status());
+    }
     if (objection->empty() || Now() >= give_up_at) break;
   }
   if (flags.json) {

@@ -8,7 +8,7 @@
 #include "client/known_nodes.h"
 #include "client/pending_requests.h"
 #include "peer/link_queue.h"
-#include "peer/mover.h"
+#include "peer/watched_transfer.h"
 
 namespace kvtarn::client {
 
@@ -31,27 +31,16 @@ struct Context {
   std::atomic<bool> woken = false;  // Some call has been, since the actor last looked.
 };
 
-// A transfer as its owner sees it: how long it has run, and when its bytes last advanced.
-struct Watched {
-  TransferId id{};
+// A transfer, and what it tells of its node.
+struct Watched : WatchedTransfer {
+  Watched(Instant now, KnownNode& its_node)
+      : WatchedTransfer{.history = {.asked_at = now}}, node(&its_node) {}
+
+  void Update(Instant now, Mover& mover, const Timing& timing) {
+    if (Observe(now, mover, timing)) node->heard_at = now;
+  }
+
   KnownNode* node;
-  Instant started_at;
-  Instant advanced_at = started_at;
-  Instant first_bytes_at{};
-  uint64_t bytes_moved = 0;
-  bool cancelled = false;
-
-  void Observe(Instant now, Mover& mover) {
-    if (mover.Queued(id)) started_at = advanced_at = now;
-    if (const uint64_t moved = mover.BytesMoved(id); moved > bytes_moved) {
-      if (std::exchange(bytes_moved, moved) == 0) first_bytes_at = now;
-      advanced_at = node->advanced_at = now;
-    }
-  }
-
-  void Cancel(Mover& mover) {
-    if (!std::exchange(cancelled, true)) mover.Cancel(id);
-  }
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.

@@ -49,6 +49,7 @@ void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
           &sources_.emplace_back(Source{location, &context_.nodes[location.node()], object_->PieceOf(id)});
     }
     source->listed = true;
+    in_a_crowd_ |= location.relay();
     if (!location.relay()) source->lease_until = lease_until;
   }
   looked_since_failure_ = true;
@@ -62,17 +63,20 @@ void ChunkRead::NotFound(StopReason why) {
   Reconsider();
 }
 
+// If a holder is what has failed, every relay of its piece will. So the parity's relay is tried first.
 void ChunkRead::Redirected(const wire::LookupAnswer* answer) {
-  const Source* failed = FindSource(std::exchange(failed_relay_, {}));
-  if (outcome_ || answer == nullptr || failed == nullptr) return;
-  for (const wire::Location& location : answer->locations()) {
-    Source* next = FindSource(ReplicaId{location.replica()});
-    if (next == nullptr || next->piece != failed->piece) continue;
-    KVTARN_REACHED("client_redirected_from_a_relay");
-    // A new copy starts at the first byte, and a reader that waited further on would take it for stalled.
-    if (location.relay() && ranges_out_ == 0 && next->piece < pieces_.size()) Rewind(next->piece);
-    std::rotate(sources_.data(), next, next + 1);
-    return;
+  failed_relay_ = {};
+  if (outcome_ || answer == nullptr) return;
+  KVTARN_REACHED("client_redirected_from_a_relay");
+  const auto parity = std::ranges::find_if(sources_, [&](const Source& source) {
+    return source.piece == pieces_.size() && source.location.relay() && source.usable();
+  });
+  if (parity != sources_.end()) std::rotate(sources_.begin(), parity, parity + 1);
+}
+
+void ChunkRead::LeaveRelaysAt(const KnownNode& node) {
+  for (Source& source : sources_) {
+    if (source.node == &node && source.location.relay() && source.usable() && !outcome_) LeaveRelay(source);
   }
 }
 
@@ -90,25 +94,20 @@ void ChunkRead::Begin(const Object& object) {
   for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
 }
 
-void ChunkRead::Rewind(uint32_t piece) {
-  KVTARN_CHECK(ranges_out_ == 0);
-  Mark({.piece = piece, .blocks = BlocksIn(object_->piece_bytes())}, 0, Block::kWanted);
-  pieces_[piece].sum = {};
-  for (Source& source : sources_) {
-    if (source.piece == piece) source.bytes_given = 0, source.sum_given = {};
-  }
-}
-
 // ---- Whom to ask ----
 
 bool ChunkRead::Source::usable() const { return listed && failures < kMaxFailures; }
 
 // A source that is delivering comes before one that is late, and of those, the one that was late longer ago
-// comes first. So when all are late they are tried in turn. Otherwise the leader's order holds.
+// comes first. So when all are late they are tried in turn. A reader that has been given relays is one of a
+// crowd, and spares the holders. Otherwise the leader's order holds.
 ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) const {
-  if (source == nullptr) return {true, kNever, sources_.size()};
-  const bool late = context_.nodes.IsLate(now, *source->node) && !source->location.relay();
-  return {now < source->rest_until, late ? source->node->late_at : Instant::min(), source - sources_.data()};
+  if (source == nullptr) return {true, kNever, true, sources_.size()};
+  const bool relay = source->location.relay();
+  const bool late = !relay && context_.nodes.IsLate(now, *source->node);
+  const bool spared = in_a_crowd_ && !relay && !source->location.local();
+  return {now < source->rest_until, late ? source->node->late_at : Instant::min(), spared,
+          source - sources_.data()};
 }
 
 const ChunkRead::Source* ChunkRead::BestSource(Instant now, uint32_t piece,
@@ -156,7 +155,8 @@ ChunkRead::Ranges ChunkRead::Offers(Instant now) const {
     while (end < blocks.size() && ready(end)) ++end;
     if (first == end) continue;
     offers.push_back({ReplicaId{source->location.replica()}, source->node, source->location.relay(),
-                      source->location.tier() == wire::SSD, piece, first, end - first});
+                      source->location.local(), source->location.tier() == wire::SSD, piece, first,
+                      end - first});
   }
   return offers;
 }
@@ -213,9 +213,10 @@ void ChunkRead::Mark(const Range& range, uint32_t from_block, Block state) {
 }
 
 ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
-  // Equal ranges, and no sliver at the end. A relay gets its bytes in order, so it is read in order.
-  const uint64_t shares =
-      range.relay ? 1 : std::max<uint64_t>(1, (BytesOf(range) + target_bytes / 2) / target_bytes);
+  // Equal ranges, and no sliver at the end. This server's own relay takes the turns on the link itself.
+  const uint64_t shares = range.relay && range.local
+                              ? 1
+                              : std::max<uint64_t>(1, (BytesOf(range) + target_bytes / 2) / target_bytes);
   range.blocks = static_cast<uint32_t>((range.blocks + shares - 1) / shares);
   KVTARN_INVARIANT(AllAre(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
                           Block::kWanted));
@@ -295,7 +296,8 @@ void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) 
 void ChunkRead::LeaveRelay(Source& source) {
   source.failures = kMaxFailures;
   ++context_.counters.relays_failed;
-  if (relays_left_++ < kMaxRedirections) failed_relay_ = ReplicaId{source.location.replica()};
+  if (failed_relay_ == ReplicaId{} && redirections_++ < kMaxRedirections)
+    failed_relay_ = ReplicaId{source.location.replica()};
 }
 
 void ChunkRead::Verify(Instant now) {
@@ -337,17 +339,19 @@ void ChunkRead::FindFault(Instant now) {
     suspected = true;
   }
   if (suspected || last_sound == nullptr) return;
-  // Each replica is what its node says, yet together they are not the object. No recheck would find that.
+  // Each replica is what its node says, yet together they are not the object. Either its writer was at fault,
+  // or something else is writing to this buffer, and so to the pieces from which a range was rebuilt.
   Complain(now, *last_sound, true);
   last_sound->failures = kMaxFailures;
 }
 
-void ChunkRead::Complain(Instant now, const Source& source, bool wrong_object) {
+void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up) {
   if (now < source.lease_until) ++context_.counters.guards_fired_under_lease;
   wire::Complaint& complaint = *context_.pending_requests.ToLeaderOf(key_.key).add_complaints();
   ToWire(key_.key, complaint.mutable_key());
   complaint.set_replica(source.location.replica());
-  complaint.set_wrong_object(wrong_object);
+  complaint.set_does_not_add_up(does_not_add_up);
+  if (does_not_add_up && !object_->has_parity()) ToWire(key_.binding, complaint.mutable_binding());
 }
 
 // Whether the sources that are left can supply every block that has not landed.

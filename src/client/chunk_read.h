@@ -37,6 +37,7 @@ class ChunkRead {
     ReplicaId replica;
     KnownNode* node;
     bool relay;
+    bool local;  // Its node is on this server.
     bool on_ssd;
     uint32_t piece;
     uint32_t first_block;
@@ -68,6 +69,8 @@ class ChunkRead {
   // until it has been Redirected by the answer, which is null unless it was a hit.
   ReplicaId failed_relay() const { return failed_relay_; }
   void Redirected(const wire::LookupAnswer* answer);
+  // This node has failed as a relay, for this chunk or another.
+  void LeaveRelaysAt(const KnownNode& node);
   // When a replica that is being rested may be asked again.
   Instant RestedAt(Instant now) const;
 
@@ -106,7 +109,7 @@ class ChunkRead {
   };
 
   // The lower, the better the source.
-  using Standing = std::tuple<bool, Instant, size_t>;
+  using Standing = std::tuple<bool, Instant, bool, size_t>;
   Standing StandingOf(Instant now, const Source* source) const;
   const Source* BestSource(Instant now, uint32_t piece, std::optional<ReplicaId> except = {}) const;
   const Source* WeakestForParity(Instant now, const Range& range) const;
@@ -116,12 +119,11 @@ class ChunkRead {
   void Mark(const Range& range, uint32_t from_block, Block state);
 
   void Begin(const Object& object);
-  void Rewind(uint32_t piece);
   void Blame(Instant now, Source& source, wire::TransferStatus status);
   void LeaveRelay(Source& source);
   void Verify(Instant now);
   void FindFault(Instant now);
-  void Complain(Instant now, const Source& source, bool wrong_object);
+  void Complain(Instant now, const Source& source, bool does_not_add_up);
   void Reconsider();
 
   Context& context_;
@@ -139,7 +141,8 @@ class ChunkRead {
 
   int moves_ = 0;
   int restarts_ = 0;
-  int relays_left_ = 0;
+  int redirections_ = 0;
+  bool in_a_crowd_ = false;
   ReplicaId failed_relay_{};
   bool looked_since_failure_ = false;
   StopReason last_failure_ = StopReason::kUnavailable;

@@ -10,6 +10,7 @@
 #include "base/object.h"
 #include "base/token.h"
 #include "client/client_thread.h"
+#include "client/hit.h"
 
 namespace kvtarn {
 namespace {
@@ -47,6 +48,27 @@ net::Identity CheckedIdentity(const ClientOptions& options) {
   const absl::Status tls = identity.Tls(net::TlsSide::kCaller).status();
   Require(tls.ok(), tls.message());
   return identity;
+}
+
+// A chunk is verified as it lands, so one that another then overwrote would pass for right.
+bool Overlap(std::span<const Buffer> buffers) {
+  std::vector<std::pair<uintptr_t, size_t>> ranges;
+  for (const Buffer& buffer : buffers) {
+    for (const std::span<std::byte> piece : buffer) {
+      if (!piece.empty()) ranges.emplace_back(reinterpret_cast<uintptr_t>(piece.data()), piece.size());
+    }
+  }
+  std::ranges::sort(ranges);
+  const auto runs_into = [](const auto& one, const auto& next) {
+    return one.first + one.second > next.first;
+  };
+  return std::ranges::adjacent_find(ranges, runs_into) != ranges.end();
+}
+
+wire::LookupAnswer CheckedHit(const HashedKey& key, std::string_view hit) {
+  std::optional<wire::LookupAnswer> answer = client::ParseHit(key.key, hit);
+  Require(answer.has_value(), "a hit must come from a lookup of the same key in the same namespace");
+  return std::move(answer).value_or(wire::LookupAnswer{});
 }
 
 bool IsReadOnly(const net::Identity& identity) {
@@ -145,10 +167,11 @@ Client::~Client() = default;
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                            const CallOptions& options) {
-  return impl_->Start(options, [hashed = impl_->Hash(keys, keys.size()), done = std::move(done)](
-                                   ClientActor& logic, CallStart start) mutable {
-    logic.Lookup(start, hashed, std::move(done));
-  });
+  return impl_->Start(options,
+                      [hashed = impl_->Hash(keys, keys.size()), done = std::move(done),
+                       will_restore = options.will_restore](ClientActor& logic, CallStart start) mutable {
+                        logic.Lookup(start, hashed, std::move(done), will_restore);
+                      });
 }
 
 CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
@@ -157,11 +180,23 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
                                  .past_gaps = options.past_gaps,
                                  .optional = true,
                                  .on_ready = options.on_ready};
+  Require(!Overlap(buffers), "the buffers of a restore must not overlap, nor the parts of one buffer");
   for (const Buffer& buffer : buffers) {
     request.buffers.emplace_back([buffer](size_t) { return buffer; });
     request.buffer_bytes += SizeOf(buffer);
   }
+  Require(options.hits.empty() || options.hits.size() == keys.size(), "give one hit for each key, or none");
+  for (size_t i = 0; i < options.hits.size(); ++i) {
+    if (!options.hits[i].empty()) request.hits.emplace_back(i, CheckedHit(request.keys[i], options.hits[i]));
+  }
   return impl_->Restore(std::move(request), std::move(done), options);
+}
+
+bool Client::CopyVerified(std::string_view key, std::string_view hit, std::span<const std::byte> from,
+                          const Buffer& to) const {
+  Require(!Overlap({&to, 1}), "the parts of a buffer must not overlap");
+  const HashedKey hashed = impl_->Hash(key);
+  return client::CopyVerified(hashed, CheckedHit(hashed, hit), from, to);
 }
 
 CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,

@@ -13,8 +13,8 @@ namespace kvtarn::client {
 struct KnownNode {
   Address address;
   bool same_host = false;  // As the client, so its bytes cross no link.
-  // When bytes last came from it.
-  Instant advanced_at = Instant::min();
+  // When bytes or a reminder last came from it.
+  Instant heard_at = Instant::min();
   // When a range from it was last overdue, unless one has come in time since. Readers prefer other sources.
   Instant late_at = Instant::min();
   // When a connection to it last broke or hung. Writers ask for other nodes.

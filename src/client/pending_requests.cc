@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/probe.h"
+#include "wire/version.h"
 
 namespace kvtarn::client {
 
@@ -15,11 +16,12 @@ PendingRequests::PendingRequests(std::vector<Address> seeds, const Timing& timin
       routes_(timing, random),
       last_tag_(random.Next() >> 16) {}  // An answer to an earlier life of this client fits no request.
 
-Tag PendingRequests::Ask(Instant now, const Key& key, Writer writer, Listener listener) {
+Tag PendingRequests::Ask(Instant now, const Key& key, Writer writer, Listener listener, Epoch meant_for) {
   const Tag tag{++last_tag_};
   open_.emplace(tag, std::make_unique<PendingRequest>(
                          PendingRequest{key, std::move(writer), std::move(listener), now, now, now}));
   open_.at(tag)->asked_while_cut_off = routes_.cut_off();
+  open_.at(tag)->meant_for = meant_for;
   schedule_.emplace(now, tag);
   return tag;
 }
@@ -82,6 +84,14 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
       pending_request.resend_at =
           now + random_.Jitter(timing_.resend * std::min(pending_request.sends, 10) / 10);
       CheckAt(it->first, pending_request, pending_request.resend_at);
+      // An older leader hands over without waiting for its claims, and this is all that it says of them. It
+      // shows that one send had no effect. A connection never repeats a frame by itself, so if every send has
+      // been turned away, the request has had none.
+      if (pending_request.meant_for != Epoch{} && wire::VersionOf(message) < wire::kWindDownVersion &&
+          --pending_request.sends_in_doubt == 0) {
+        KVTARN_REACHED("every_publish_was_turned_away");
+        Deliver(now, deferral.tag(), NoAnswer::kUnheard);
+      }
     }
   }
 }
@@ -110,12 +120,15 @@ Instant PendingRequests::Poll(Instant now) {
     const bool hopeless =
         pending_request.asked_while_cut_off && routes_.cut_off() && !KVTARN_MUTANT("cut_off_client_waits");
     if (hopeless) KVTARN_REACHED("client_is_cut_off");
-    if (!hopeless) Check(now, tag, pending_request);
+    const bool too_late = IsTooLateToSend(pending_request);
+    if (too_late) KVTARN_REACHED("publish_withheld_from_a_former_leader");
+    if (!hopeless && !too_late) Check(now, tag, pending_request);
     CheckAt(tag, pending_request, next_check);
     // One failure proves little: a connection can time out after the cut that broke it has healed.
-    if (hopeless || std::max(RefusingSince(pending_request.sent_to), pending_request.asked_at) <
-                        now - timing_.Failover()) {
-      Deliver(now, Raw(tag), NoAnswer::kUnreachable);
+    if (too_late || hopeless ||
+        std::max(RefusingSince(pending_request.sent_to), pending_request.asked_at) <
+            now - timing_.Failover()) {
+      Deliver(now, Raw(tag), too_late ? NoAnswer::kUnheard : NoAnswer::kUnreachable);
       gave_up = true;
     }
   }
@@ -151,8 +164,16 @@ void PendingRequests::Check(Instant now, Tag tag, PendingRequest& pending_reques
   if (leader.empty() || pending_request.sends > 0 || refusing_.contains(leader)) leaders_.Doubt(leader);
   if (!leader.empty() && now >= pending_request.resend_at) {
     pending_request.writer(Raw(tag), outbox_.To(leader));
+    ++pending_request.sends_in_doubt;
     pending_request.resend_at = now + timing_.ResendAfter(++pending_request.sends);
   }
+}
+
+// It has not been sent, and the one leader that could act on it has been replaced or has hung up.
+bool PendingRequests::IsTooLateToSend(const PendingRequest& pending_request) const {
+  return pending_request.meant_for != Epoch{} && pending_request.sends_in_doubt == 0 &&
+         (EpochOf(pending_request.key) > pending_request.meant_for ||
+          refusing_.contains(leaders_.LeaderOf(pending_request.key)));
 }
 
 Epoch PendingRequests::EpochOf(const Key& key) const {

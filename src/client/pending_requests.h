@@ -17,8 +17,9 @@ namespace kvtarn::client {
 enum class Tag : uint64_t {};
 
 // The leader is shedding load. Or it has been stalled or has refused connections for longer than a failover
-// takes, or the client was already cut off from every server when the request was asked.
-enum class NoAnswer { kOverloaded, kUnreachable };
+// takes, or the client was already cut off from every server when the request was asked. Or the request was
+// for one leader alone, which has gone, and which certainly did not act on it.
+enum class NoAnswer { kOverloaded, kUnreachable, kUnheard };
 
 using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,
                             const wire::Cutoff*, const wire::Done*, const wire::GroupAnswer*, NoAnswer>;
@@ -32,7 +33,9 @@ class PendingRequests {
 
   PendingRequests(std::vector<Address> seeds, const Timing& timing, Random& random, Outbox& outbox);
 
-  Tag Ask(Instant now, const Key& key, Writer writer, Listener listener);
+  // If only the leader of one epoch can carry the request out, give that as `meant_for`. Later leaders are
+  // then asked only if it may have done so.
+  Tag Ask(Instant now, const Key& key, Writer writer, Listener listener, Epoch meant_for = {});
   // The leader has it in hand: stay silent until `when`, then ask again.
   void RepeatAt(Tag tag, Instant when);
   // Clears `tag`, which may be none.
@@ -59,11 +62,14 @@ class PendingRequests {
     Epoch sent_in{};
     int sends = 0;  // To that leader in that epoch, without an answer.
     bool asked_while_cut_off = false;
+    Epoch meant_for{};
+    int sends_in_doubt = 0;  // To anybody, less those that are known to have had no effect.
   };
 
   void Deliver(Instant now, uint64_t tag, Answer answer);
   void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
   void Check(Instant now, Tag tag, PendingRequest& pending_request);
+  bool IsTooLateToSend(const PendingRequest& pending_request) const;
   Epoch EpochOf(const Key& key) const;
   // Or kNever. With no leader, since when every server has been.
   Instant RefusingSince(const Address& leader) const;

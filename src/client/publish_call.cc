@@ -68,12 +68,13 @@ Instant PublishCall::Advance(Instant now) {
 
 void PublishCall::Watch(Instant now, Stream& stream) {
   Watched& transfer = stream.transfer;
-  transfer.Observe(now, context_.mover);
+  transfer.Update(now, context_.mover, timing());
   if (transfer.cancelled) return;
   // Nodes are often cut off together, and the call must have time to find out about them all. So after the
   // first, they get less patience. One that is used although it has failed is a last resort, and keeps it.
   const bool wary = met_stall_ && !transfer.node->unreachable;
-  const bool stalled = now - transfer.advanced_at > timing().node_absent / (wary ? 2 : 1);
+  const bool stalled =
+      Judge(now, transfer.history, {.patience = wary ? kWary : 1}, timing()) == Lateness::kDead;
   if (stalled) {
     met_stall_ = true;
     context_.nodes.NoteFailure(now, *transfer.node);
@@ -113,8 +114,9 @@ bool PublishCall::StartStream(Instant now) {
   }
   if (copies.empty()) return false;
 
-  const auto stream = streams_.insert(
-      streams_.end(), Stream{{.node = &context_.nodes[transfer.node], .started_at = now}, std::move(copies)});
+  const auto stream =
+      streams_.insert(streams_.end(), Stream{{now, context_.nodes[transfer.node]}, std::move(copies)});
+  for (const WritePart& part : transfer.writes) stream->transfer.history.bytes += SizeOf(part.from);
   stream->transfer.id = context_.mover.Start(
       std::move(transfer), [this, stream](Instant then, const std::vector<PartResult>& results) {
         Finish(then, stream, results);

@@ -99,9 +99,18 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   } else {
     due_at_ = now + repeat;
     unhurried_ = answer.unhurried();
-    if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return;
+    if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return RefreshTargets(answer);
     object_ = answer.object();
     for (const wire::Target& target : answer.targets()) targets_.push_back({target});
+  }
+}
+
+// A renewal brings newer stamps, which spare the nodes from asking the leader whether the claim is live.
+void Put::RefreshTargets(const wire::ClaimAnswer& answer) {
+  for (Target& target : targets_) {
+    const auto renewed = std::ranges::find(answer.targets(), target.target.replica(), &wire::Target::replica);
+    if (renewed != answer.targets().end() && renewed->node() == target.target.node())
+      target.target = *renewed;
   }
 }
 
@@ -167,14 +176,18 @@ void Put::AskToPublish(Instant now) {
       seal.set_session(target.seal->session);
     }
   };
-  pending_request_ = context_.pending_requests.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
+  const auto listen = [this](Instant then, Answer answer) {
     if (const auto* publish = std::get_if<const wire::PublishAnswer*>(&answer)) {
       OnPublishAnswer(then, **publish);
+    } else if (answer == Answer(NoAnswer::kUnheard)) {
+      phase_ = Phase::kSealed;  // So that the claim is abandoned, should it still be live.
+      StartOver(then);
     } else if (answer == Answer(NoAnswer::kUnreachable)) {
       GiveUp();
     }
     wake_();
-  });
+  };
+  pending_request_ = context_.pending_requests.Ask(now, key_.key, write, listen, Epoch{object_.epoch()});
 }
 
 void Put::OnPublishAnswer(Instant now, const wire::PublishAnswer& answer) {

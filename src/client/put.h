@@ -56,6 +56,7 @@ class Put {
 
   void AskForClaim(Instant now, bool renewal);
   void OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer);
+  void RefreshTargets(const wire::ClaimAnswer& answer);
   void AskToPublish(Instant now);
   void OnPublishAnswer(Instant now, const wire::PublishAnswer& answer);
   void StartOver(Instant now);

@@ -28,6 +28,10 @@ constexpr size_t kLookahead = 64;
 // came up to this long before it.
 constexpr Duration kShortHeadStart = 1s;
 
+// Such a range needs no turn, since the node takes them. Many are asked for at once, so that the first of
+// each can climb the tree while the others come down.
+bool IsOwnRelay(const ChunkRead::Range& range) { return range.relay && range.local; }
+
 }  // namespace
 
 RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
@@ -46,6 +50,13 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
     chunks_.push_back({ChunkRead(context, request.keys[i], i, std::move(request.buffers[i]))});
   }
+  // About half of that lookup's lease is left. No more is known, so none is counted on (R5).
+  // An older hit could bring back what was removed long ago.
+  for (const auto& [index, hit] : request.hits) {
+    const uint64_t age_us = ToMicros(now.time_since_epoch()) - hit.asked_at_us();
+    if (age_us <= ToMicros(timing().lookup_lease / 2)) chunks_[index].read.Found(hit, now);
+  }
+  if (!request.hits.empty()) renew_at_ = now + timing().lookup_lease / 3;
 }
 
 void RestoreCall::Expire(StopReason why) {
@@ -70,7 +81,10 @@ Instant RestoreCall::Advance(Instant now) {
     Report(now);
     return kNever;
   }
-  return requests_.empty() ? wake : std::min(wake, now + timing().resend / 10);
+  // Its own node is left only after a long silence, so it needs less watching.
+  const bool at_home = std::ranges::all_of(
+      requests_, [](const Request& each) { return IsOwnRelay(each.ranges.front().second); });
+  return requests_.empty() ? wake : std::min(wake, now + timing().resend / (at_home ? 1 : 10));
 }
 
 // Stops asking about the chunks that have their outcome. A gap decides all that follow it.
@@ -112,7 +126,7 @@ Instant RestoreCall::KeepLeased(Instant now) {
   for (Chunk& chunk : std::span(chunks_).subspan(settled_)) {
     if (chunk.read.outcome()) continue;
     wake = std::min(wake, chunk.read.RestedAt(now));
-    if (chunk.lookup != Tag{} || !(all_due || chunk.read.WantsLookup())) continue;
+    if (chunk.lookup != Tag{} || !(all_due || !chunk.read.found() || chunk.read.WantsLookup())) continue;
     if (!term) {
       const uint64_t bytes = chunks_[settled_].read.found() ? Measure().bytes : buffer_bytes_;
       const Duration expected = std::max(2 * lines_[0].place.queue().TimeToCarry(bytes), now - started_at_);
@@ -171,15 +185,20 @@ Instant RestoreCall::AskForRanges(Instant now) {
   if (remainder.end > sized_chunks_) {
     // Its size comes to be known a metadata server at a time.
     sized_chunks_ = remainder.end;
-    const LinkQueue& queue = lines_[0].place.queue();
+    LinkQueue& queue = lines_[0].place.queue();
+    queue.Consult(now);
     const uint64_t bytes = asked_bytes_ + remainder.bytes;
-    const bool is_short = bytes <= LinkQueue::kRestoreTurns * queue.step_bytes();
-    due_ = started_at_ + queue.TimeToCarry(bytes) - (is_short ? kShortHeadStart : 0s);
+    due_ = started_at_ + queue.TimeToCarry(bytes) - (queue.IsShort(bytes) ? kShortHeadStart : 0s);
   }
+  lacking_bytes_ = asked_bytes_ - finished_bytes_ + remainder.bytes;
   for (Line& line : lines_) line.waiting = false;
   out_of_time_ = false;
   const bool scheduled = arrived_bytes_ + remainder.bytes >= context_.settings.unscheduled_bytes;
   while (const std::optional<ChunkRange> range = Choose(now, remainder.end)) {
+    if (IsOwnRelay(range->second)) {
+      remainder.bytes -= Ask(now, *range, remainder, std::nullopt);
+      continue;
+    }
     Line& line = LineFor(*range->second.node);
     if (scheduled) line.place.Join(now, due_, remainder.bytes);
     std::optional<LinkQueue::Turn> turn = scheduled ? line.place.Take(now) : std::nullopt;
@@ -208,11 +227,14 @@ Instant RestoreCall::AskForRanges(Instant now) {
 // The earliest range whose node has none of this restore's, or failing that, the one whose node has fewest.
 std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t end) {
   if (requests_.size() >= kMostTransfers) return std::nullopt;
-  // Once it has seen the link at work, it begins no chunk that could not arrive in time.
+  // Once it has seen the link at work, it begins no chunk that could not arrive in time. The link's rate may
+  // have been measured while every peer was stalled, but it is no less than what this restore has had of it.
   std::array<double, 2> bytes_in_time;
   for (size_t i = 0; i < lines_.size(); ++i) {
     const uint64_t rate = optional_ && arrived_bytes_ > 0 ? lines_[i].place.queue().recent_bytes_per_s() : 0;
-    bytes_in_time[i] = rate == 0 ? INFINITY : static_cast<double>(rate) * ToSeconds(deadline() - now);
+    const double own_rate = static_cast<double>(lines_[i].arrived_bytes) / ToSeconds(now - started_at_ + 1ns);
+    bytes_in_time[i] =
+        rate == 0 ? INFINITY : std::max(static_cast<double>(rate), own_rate) * ToSeconds(deadline() - now);
   }
 
   std::optional<ChunkRange> best;
@@ -224,6 +246,10 @@ std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t e
     ++looked;
     bytes += read.wanted_bytes();
     for (const ChunkRead::Range& range : read.Offers(now)) {
+      if (IsOwnRelay(range)) {
+        if (RequestsAt(*range.node) < kMostAtANode) return ChunkRange(i, range);
+        continue;
+      }
       if (LineFor(*range.node).waiting) continue;
       if (static_cast<double>(bytes) > bytes_in_time[range.node->same_host]) {
         out_of_time_ |= looked == 1;
@@ -256,8 +282,7 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
   const uint64_t step_bytes =
       std::min(queue.step_bytes(),
                std::max(kLeastRangeBytes, (asked_bytes_ + remainder.bytes) / LinkQueue::kRestoreTurns));
-  const auto request =
-      requests_.insert(requests_.end(), Request{{.node = &node, .started_at = now}, queue, std::move(turn)});
+  const auto request = requests_.insert(requests_.end(), Request{{now, node}, queue, std::move(turn)});
   Transfer transfer{.node = node.address};
   const auto add = [&](size_t chunk, ChunkRead::Range range) {
     ReadPart& part = transfer.reads.emplace_back(chunks_[chunk].read.Take(range, step_bytes));
@@ -265,22 +290,35 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
     part.request.set_waited_us(ToMicros(now - started_at_));
     part.request.set_due_us(std::chrono::duration_cast<std::chrono::microseconds>(due_ - now).count());
     part.request.set_patience_us(ToMicros(std::max(arrived_bytes_ == 0 ? BeginBy() : deadline(), now) - now));
+    part.request.set_lacking_bytes(lacking_bytes_);
+    part.request.set_time_left_us(ToMicros(deadline() - now));
     request->bytes += part.request.length();
     request->relayed |= range.relay;
     request->from_ssd |= range.on_ssd;
     request->ranges.emplace_back(chunk, range);
   };
   add(first.first, first.second);
+  if (IsOwnRelay(first.second)) {
+    for (size_t i = first.first; i < remainder.end && transfer.reads.size() < kMostRelayReads; ++i) {
+      for (const ChunkRead::Range& range : chunks_[i].read.Offers(now)) {
+        if (IsOwnRelay(range) && range.node == &node && transfer.reads.size() < kMostRelayReads)
+          add(i, range);
+      }
+    }
+  }
   for (size_t i = first.first + 1; i < remainder.end && request->bytes < step_bytes / 2; ++i) {
     if (transfer.reads.size() == kMostRangesPerTransfer) break;
     const ChunkRead& read = chunks_[i].read;
     if (read.wanted_bytes() > kMaxDataPieces * step_bytes) break;
     for (const ChunkRead::Range& range : read.Offers(now)) {
-      if (range.node == &node && request->bytes + read.BytesOf(range) <= step_bytes) add(i, range);
+      const bool alike = range.node == &node && range.relay == first.second.relay;
+      const bool fits = !range.relay || transfer.reads.size() < kMostRelayReads;
+      if (alike && fits && request->bytes + read.BytesOf(range) <= step_bytes) add(i, range);
     }
   }
   if (request->bytes < context_.settings.unscheduled_bytes) request->turn.reset();
-  asked_bytes_ += request->bytes;
+  if (request->turn) request->turn->Book(now, request->bytes);
+  asked_bytes_ += request->transfer.history.bytes = request->bytes;
 
   request->transfer.id = context_.mover.Start(
       std::move(transfer), [this, request](Instant then, const std::vector<PartResult>& results) {
@@ -296,45 +334,43 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
 void RestoreCall::Watch(Instant now, Request& request) {
   Watched& transfer = request.transfer;
   if (transfer.cancelled) return;
-  transfer.Observe(now, context_.mover);
+  transfer.Update(now, context_.mover, timing());
   KnownNode& node = *transfer.node;
-  const Duration stalled = now - transfer.advanced_at;
+  // If the rest of the restore came at this range's pace, the range would have this much of the time.
+  const double share =
+      IsOwnRelay(request.ranges.front().second)
+          ? 1
+          : static_cast<double>(request.bytes) / static_cast<double>(std::max(lacking_bytes_, request.bytes));
+  const Instant share_ends = now + std::chrono::duration_cast<Duration>((deadline() - now) * share);
+  const Expectation expected{request.queue.lapse(Priority::kRestore), request.queue.bytes_per_s(), share_ends,
+                             request.relayed ? PatienceAfter(relays_given_up_) : 1};
+  const Lateness lateness = Judge(now, transfer.history, expected, timing());
 
-  // A relay is as slow as the slowest link above it, and a replica would be slower still. So it is left only
-  // if it stops, or if its pace would leave no time to try another.
-  const Duration elapsed = now - transfer.started_at;
-  const auto moved = static_cast<double>(transfer.bytes_moved);
-  const bool hopeless = moved > 0 && elapsed > timing().claim_term / 2 &&
-                        (static_cast<double>(request.bytes) - moved) / moved * ToSeconds(elapsed) >
-                            ToSeconds(deadline() - now) / 2;
-  request.relay_stalled = request.relayed && (hopeless || stalled > timing().claim_term);
+  // A relay's readers are too many for the holders, so it is left only if it would cost the whole restore.
+  request.relay_stalled = request.relayed && (lateness == Lateness::kDead || lateness == Lateness::kHopeless);
   // A connection can hang by itself, on a node that is well.
-  if (request.relay_stalled || stalled > timing().write_stall) return transfer.Cancel(context_.mover);
+  if (request.relay_stalled || lateness == Lateness::kDead) return transfer.Cancel(context_.mover);
 
   // A swamped node can be called absent. Each of its transfers then stalls now and again, but not all at
   // once.
-  const bool silent = std::max(transfer.advanced_at, node.advanced_at) < now - timing().node_absent / 2;
-  for (const auto& [chunk, range] : request.ranges) {
-    ChunkRead& read = chunks_[chunk].read;
-    if (silent && read.lost()) read.Fail(*read.lost());
+  const TransferHistory whole_node{.asked_at = std::max(transfer.history.heard_at, node.heard_at)};
+  if (Judge(now, whole_node, {.patience = kWary}, timing()) == Lateness::kDead) {
+    for (const auto& [chunk, range] : request.ranges) {
+      if (ChunkRead& read = chunks_[chunk].read; read.lost()) read.Fail(*read.lost());
+    }
   }
 
-  const Duration lapse = request.queue.lapse(Priority::kRestore);
-  const bool stopped = stalled > std::min(lapse / 2, timing().resend / 2);
-  if (request.relayed || !(stopped || elapsed > lapse)) return;
+  if (request.relayed || lateness <= Lateness::kWaiting) return;
   request.late = true;
   node.late_at = now;
-  // A wait in the node's line, or for its disk, says that it is busy. Only a trickle says that it is slow.
-  const Duration flowing = transfer.bytes_moved > 0 ? now - transfer.first_bytes_at : 0s;
-  const bool trickles = flowing > lapse / 4 &&
-                        ToSeconds(flowing) * static_cast<double>(request.bytes) > ToSeconds(lapse) * moved;
-  if (trickles && !request.from_ssd && node.reported_at < now - timing().node_heartbeat) {
+  // Silence, or a trickle from a disk, says nothing about the node's link.
+  const bool slow = lateness == Lateness::kSlowLink || (lateness != Lateness::kSilent && !request.from_ssd);
+  if (slow && node.reported_at < now - timing().node_heartbeat) {
     node.reported_at = now;
     context_.pending_requests.ReportSlow(node.address);
   }
-  if (!stopped && 2 * transfer.bytes_moved >= request.bytes) return;
   const auto should_move = [&](const ChunkRange& range) {
-    return chunks_[range.first].read.ShouldMove(now, range.second, stalled);
+    return chunks_[range.first].read.ShouldMove(now, range.second, now - transfer.history.heard_at);
   };
   if (std::ranges::none_of(request.ranges, should_move)) return;
   KVTARN_REACHED("client_left_a_slow_replica");
@@ -354,13 +390,23 @@ void RestoreCall::Finish(Instant now, std::list<Request>::iterator request,
     bytes += results[i].bytes;
   }
   arrived_bytes_ += bytes;
+  finished_bytes_ += request->bytes;
   if (request->turn) request->turn->End(now, bytes);
   if (bytes > 0) {
     node.same_host = results.front().same_host;
-    node.advanced_at = now;
+    LineFor(node).arrived_bytes += bytes;
+    node.heard_at = now;
   }
   if (request->relayed) {
-    // Neither its pace nor its breaking says anything about its node.
+    // Its pace says nothing about its node. If it broke or hung, so would the other chunks' relays there.
+    if (results.back().status == wire::BROKEN && (request->relay_stalled || !transfer.cancelled)) {
+      ++relays_given_up_;
+      for (Chunk& chunk : std::span(chunks_).subspan(settled_)) chunk.read.LeaveRelaysAt(node);
+      for (Request& other : requests_) {
+        if (&other != &*request && other.relayed && other.transfer.node == &node)
+          other.transfer.Cancel(context_.mover);
+      }
+    }
   } else if (results.back().status == wire::OK) {
     if (!request->late) node.late_at = Instant::min();
   } else if (results.back().status == wire::BROKEN && !transfer.cancelled) {

@@ -15,6 +15,8 @@ struct RestoreRequest {
   bool past_gaps = false;
   bool optional = false;  // The caller can compute the chunks, so it would rather stop short than wait long.
   std::function<void(size_t count)> on_ready;  // May be null.
+  // What a recent lookup found, by the key's index. These are not looked up before they are read.
+  std::vector<std::pair<size_t, wire::LookupAnswer>> hits;
 };
 
 class RestoreCall final : public Call {
@@ -46,6 +48,7 @@ class RestoreCall final : public Call {
   struct Line {
     LinkQueue::Place place;
     bool waiting = false;  // It has a range to ask for, and no turn.
+    uint64_t arrived_bytes = 0;
   };
 
   // What is left to ask for.
@@ -90,7 +93,10 @@ class RestoreCall final : public Call {
   std::list<Request> requests_;
   size_t sized_chunks_ = 0;  // On how many `due_` is based.
   uint64_t asked_bytes_ = 0;
+  uint64_t finished_bytes_ = 0;  // Of those, in transfers that have ended, well or not.
   uint64_t arrived_bytes_ = 0;
+  uint64_t lacking_bytes_ = 0;
+  size_t relays_given_up_ = 0;
   bool out_of_time_ = false;  // The next chunk could not arrive before the deadline.
 };
 

@@ -136,21 +136,32 @@ bool LeadersAreEven(const Survey& survey) {
   return !leads.empty() && std::ranges::max(leads) - std::ranges::min(leads) <= 1;
 }
 
+bool HasJoined(const Process& process, const Survey& survey) {
+  const auto is_meta = [&](const Survey::Meta& server) { return server.name == process.name && server.up; };
+  const auto is_node = [&](const wire::NodeStatus& node) {
+    return node.name() == process.name && node.up() && node.unattached_shards() == 0;
+  };
+  return std::ranges::any_of(survey.meta, is_meta) || std::ranges::any_of(survey.nodes, is_node);
+}
+
 // What the pool is still waiting for, if anything. Also says how far its leaders have spread.
 std::string Lack(const PoolFile& pool, Spread& spread) {
   const absl::StatusOr<Survey> survey = TakeSurvey(pool.address(), pool.identity());
   if (!survey.ok()) return std::string(survey.status().message());
   spread = {.map_version = survey->map.version(), .even = LeadersAreEven(*survey)};
   for (const Process& process : pool.processes) {
-    const auto is_meta = [&](const Survey::Meta& server) { return server.name == process.name && server.up; };
-    const auto is_node = [&](const wire::NodeStatus& node) {
-      return node.name() == process.name && node.up() && node.unattached_shards() == 0;
-    };
-    const bool joined =
-        std::ranges::any_of(survey->meta, is_meta) || std::ranges::any_of(survey->nodes, is_node);
-    if (process.role != Role::kEtcd && !joined) return process.name + " has not joined";
+    if (process.role != Role::kEtcd && !HasJoined(process, *survey)) return process.name + " has not joined";
   }
   return survey->ready() ? "" : "not every shard takes Puts with all its copies in sync";
+}
+
+// A server listens before the pool has heard of it, and until then a status would be healthy without it.
+absl::Status StartAndJoin(Launcher& launcher, Process& server) {
+  KVTARN_TRY(StartListening(launcher, server));
+  return launcher.Await(server.name + " to join the pool", kListenPatience, [&] {
+    const absl::StatusOr<Survey> survey = TakeSurvey(launcher.pool().address(), launcher.pool().identity());
+    return survey.ok() && HasJoined(server, *survey);
+  });
 }
 
 absl::Status StartWhatIsMissing(Launcher& launcher) {
@@ -251,7 +262,7 @@ absl::StatusOr<PoolFile> AddServer(const std::string& dir, Role role, const Laun
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, options);
   KVTARN_TRY(launcher.status());
   KVTARN_TRY(Enrol(launcher->pool(), role, 1));
-  return Conclude(*launcher, StartListening(*launcher, launcher->pool().processes.back()));
+  return Conclude(*launcher, StartAndJoin(*launcher, launcher->pool().processes.back()));
 }
 
 absl::Status RemoveServer(const std::string& dir, const std::string& name) {

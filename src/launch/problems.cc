@@ -3,6 +3,9 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
+#include "base/object.h"
+#include "base/units.h"
+
 namespace kvtarn::launch {
 namespace {
 
@@ -82,6 +85,17 @@ std::string Shortage(const Survey& survey) {
 
 }  // namespace
 
+bool DrainsIntoSharedRacks(const Survey& survey) {
+  std::set<std::string> racks;
+  bool emptying = false;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (node.up() && !node.draining()) racks.insert(node.rack().empty() ? node.name() : node.rack());
+    emptying |= node.up() && node.draining() && node.stats().replicas() > 0;
+  }
+  // With one rack more, there is always one that the rest of an object's pieces are not in.
+  return emptying && survey.has_labels() && racks.size() <= kMaxDataPieces;
+}
+
 std::vector<std::string> Problems(const Survey& survey) {
   if (std::ranges::none_of(survey.meta, &Survey::Meta::up)) {
     return {"No metadata server answers, so every read misses. Are they running, and at these addresses?"};
@@ -112,19 +126,39 @@ std::vector<std::string> Problems(const Survey& survey) {
   if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
   const auto unanswering = [&](const auto& n) { return survey.unanswering.contains(n.name()); };
   // A draining node is meant to leave. Whatever it took with it counts as short of a replica.
-  name(Naming(survey.nodes, [&](const auto& n) { return !n.up() && !n.draining() && !unanswering(n); }),
-       "absent. Replicas there cannot be read.");
+  const auto missed = [&](const auto& n) { return !n.up() && !n.draining() && !unanswering(n); };
+  const auto restarting = [&](const auto& n) { return n.back_within_us() > 0 && (n.up() || missed(n)); };
+  name(Naming(survey.nodes, missed), "absent. Replicas there cannot be read.");
+  uint64_t longest_wait_us = 0;
+  for (const wire::NodeStatus& node : survey.nodes)
+    longest_wait_us = std::max(longest_wait_us, node.back_within_us());
+  name(Naming(survey.nodes, restarting),
+       absl::StrCat("restarting. Repair waits for that for up to ",
+                    FormatDuration(FromMicros(longest_wait_us)), " more, or until `kvtarn retire --dead`.")
+           .c_str());
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
   std::ranges::move(UnreachableRacks(survey), std::back_inserter(problems));
   name(Naming(
            survey.nodes,
            [](const auto& n) { return n.up() && (n.stats().ssd_drives_ailing() || n.stats().ssd_failed()); }),
        "its SSD is slow or has failed; see its log.");
-  name(Naming(survey.nodes, IsAttaching), "not yet attached to every shard.");
+  const auto attaching = [&](const auto& n) {
+    return IsAttaching(n) || survey.just_returned.contains(n.name());
+  };
+  name(Naming(survey.nodes, attaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
-  note(survey.rack_exposed, "object",
-       "repaired into a rack that already held a replica, for want of another. Losing that rack would lose "
-       "data.");
+  note(survey.rack_exposed.value_or(0), "object",
+       "would not outlive the loss of one rack. Replicas are moved as far as there are other racks to take "
+       "them.");
+  if (!survey.rack_exposed && survey.leaderless_shards == 0) {
+    problems.emplace_back(
+        "It is unknown whether every object would outlive a rack. That is counted after a failover or a "
+        "change of labels, "
+        "and needs every metadata server to have release 0.3.0.");
+  }
+  if (DrainsIntoSharedRacks(survey))
+    problems.emplace_back(
+        "A drain is under way, and the racks are so few that objects may come to share one.");
   if (const std::string shortage = Shortage(survey); !shortage.empty()) problems.push_back(shortage);
   name(Naming(survey.nodes, [&](const auto& n) { return survey.unchecked.contains(n.name()); }),
        absl::StrCat(Count(survey.unchecked_replicas(), "replica"),

@@ -11,6 +11,9 @@ namespace kvtarn::launch {
 // What is wrong, the worst first, each with its consequence.
 std::vector<std::string> Problems(const Survey& survey);
 
+// Whether a drain may at any moment put two of an object's replicas in one rack, for want of another.
+bool DrainsIntoSharedRacks(const Survey& survey);
+
 // "up", or the worst of "absent", "SSD failed", "draining", "slow", "attaching" and "checking".
 std::string StateOf(const wire::NodeStatus& node);
 

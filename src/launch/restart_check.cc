@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/probe.h"
 #include "launch/problems.h"
 
 namespace kvtarn::launch {
@@ -14,10 +15,30 @@ bool MayFailTogether(const wire::NodeStatus& one, const wire::NodeStatus& other)
   return one.name() == other.name() || (!one.rack().empty() && one.rack() == other.rack());
 }
 
-// Whether the index counts on replicas of this node that a reader might not get.
-bool IsInDoubt(const Survey& survey, const wire::NodeStatus& node) {
-  return survey.unreachable_holders.contains(node.name()) || survey.unanswering.contains(node.name()) ||
-         survey.unchecked.contains(node.name()) || (node.up() && node.unattached_shards() > 0);
+// Why a reader might not get replicas of this node that the index counts on. Empty if there is no such
+// reason.
+std::string DoubtAbout(const Survey& survey, const wire::NodeStatus& node) {
+  const std::string& name = node.name();
+  if (node.up() && node.back_within_us() > 0) return "is stopping";
+  if (survey.unreachable_holders.contains(name)) return "is away or has missed a heartbeat";
+  if (survey.unanswering.contains(name) && !KVTARN_MUTANT("gate_trusts_unanswering_node"))
+    return "does not answer";
+  if (node.unreachable_by() > 0) return "is out of some clients' reach";
+  if (survey.just_returned.contains(name) || (node.up() && node.unattached_shards() > 0))
+    return "has yet to tell every shard what it holds";
+  if (node.up() && node.stats().ssd_drives_in_doubt() > 0) return "has an SSD that lags or gives errors";
+  return survey.unchecked.contains(name) ? "has yet to check its SSD" : "";
+}
+
+// The pieces that are left of such an object are as precious as any, though no count of objects includes it.
+bool AwaitsAbsentNodes(const Survey& survey) {
+  // A node that has not been given up brings nothing that the index lacks.
+  const auto may_return = [&](const wire::NodeStatus& node) {
+    const bool given_up =
+        !node.up() && node.back_within_us() == 0 && !survey.unreachable_holders.contains(node.name());
+    return (given_up && !node.draining()) || survey.just_returned.contains(node.name());
+  };
+  return survey.fragments_lack && std::ranges::count_if(survey.nodes, may_return) >= *survey.fragments_lack;
 }
 
 std::string ObjectionForNodes(const Survey& survey, const Nodes& leaving) {
@@ -30,21 +51,38 @@ std::string ObjectionForNodes(const Survey& survey, const Nodes& leaving) {
   }
 
   bool with_others = leaving.size() > 1, has_other_rack = false;
+  std::set<std::string> unlisted = survey.unreachable_holders;
   for (const wire::NodeStatus& node : survey.nodes) {
+    unlisted.erase(node.name());
     has_other_rack |= node.up() && !MayFailTogether(first, node);
-    if (node.name() == first.name() || !IsInDoubt(survey, node)) continue;
+    const std::string doubt = DoubtAbout(survey, node);
+    if (node.name() == first.name() || doubt.empty()) continue;
     with_others = true;
     if (MayFailTogether(first, node)) continue;
-    return absl::StrCat(node.name(),
-                        " is away or has yet to check its SSD, and may hold the other replicas of what ",
-                        first.name(), " holds.");
+    return absl::StrCat(node.name(), " ", doubt, ", and may hold the other replicas of what ", first.name(),
+                        " holds.");
   }
+  if (!unlisted.empty() && !KVTARN_MUTANT("gate_forgets_retired_node"))
+    return absl::StrCat(*unlisted.begin(), " was retired as dead, and what it held has yet to be repaired.");
+  // Even one of those that are to leave: it may have come with the only replicas of objects that the index
+  // lacks.
+  if (survey.attaching_shards > 0) return "The pool is still learning what a node holds.";
   if (survey.awaiting_repair > 0) {
     return absl::StrCat("The pool is still repairing ", Count(survey.awaiting_repair, "object"), ".");
   }
-  if (with_others && (survey.rack_exposed > 0 || !has_other_rack)) {
-    return "Some objects would not outlive a rack, so only one node may be away at a time.";
+  if (std::ranges::any_of(leaving, &wire::NodeStatus::up) && AwaitsAbsentNodes(survey)) {
+    return "Some objects have lost too many pieces, and would be whole again if the absent nodes returned. "
+           "Bring those "
+           "back, or `kvtarn retire --dead` them.";
   }
+  if (!with_others) return "";
+  const char* const kOneAtATime = ", so only one node may be away at a time.";
+  if (!survey.rack_exposed)
+    return absl::StrCat("It is not yet known whether every object outlives a rack", kOneAtATime);
+  if (*survey.rack_exposed > 0 || !has_other_rack)
+    return absl::StrCat("Some objects would not outlive a rack", kOneAtATime);
+  if (DrainsIntoSharedRacks(survey))
+    return absl::StrCat("A drain has too few racks to move replicas to", kOneAtATime);
   return "";
 }
 
@@ -68,7 +106,7 @@ std::string ObjectionForMeta(const Survey& survey, const std::vector<const Surve
 absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::set<std::string>& names) {
   // Until then the lists of servers may be incomplete too.
   if (survey.shards == 0) return "No metadata server answers with a map of the pool.";
-  if (const uint32_t shards = survey.leaderless_shards + survey.rebuilding_shards; shards > 0) {
+  if (const uint32_t shards = survey.unserved_shards() + survey.rebuilding_shards; shards > 0) {
     return absl::StrCat("The pool has ", Count(shards, "shard"),
                         " without a leader, or still taking stock of its nodes.");
   }

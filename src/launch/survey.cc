@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "launch/tally.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
@@ -67,15 +68,6 @@ void AskServersAgain(const net::Identity& identity, Duration patience, Survey& s
   });
 }
 
-wire::ShardMap NewestMap(const Survey& survey) {
-  wire::ShardMap newest;
-  for (const Survey::Meta& server : survey.meta) {
-    if (server.status.map().version() >= newest.version() && server.status.has_map())
-      newest = server.status.map();
-  }
-  return newest;
-}
-
 // The servers of the map that have not been asked, under this address or another.
 std::set<std::string> Unasked(const wire::ShardMap& map, const Survey& survey) {
   std::set<std::string> addresses;
@@ -88,77 +80,36 @@ std::set<std::string> Unasked(const wire::ShardMap& map, const Survey& survey) {
   return addresses;
 }
 
-// Leaves one entry for each server, with the name and address by which the pool knows it.
-void NameServers(const wire::ShardMap& map, Survey& survey) {
-  for (Survey::Meta& server : survey.meta) {
-    for (const wire::ShardMap::Server& listed : map.servers()) {
-      if (listed.name() == server.name) server.address = listed.address();
-      if (!server.up && listed.address() == server.address) server.name = listed.name();
+}  // namespace
+
+absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
+                                  Duration patience) {
+  const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
+  if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
+
+  // The servers answer at slightly different moments, so a shard that is being handed over may seem to have
+  // no leader. That is soon over, but by then the next may be on its way. So reports are kept from one asking
+  // to the next, and a shard is leaderless only if it is so in all of them.
+  ShardReports reports;
+  for (const Instant give_up_at = Now() + kLongestHandover;;) {
+    Survey survey;
+    absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
+    status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
+    if (!status.ok()) return status;
+    AskServersAgain(identity, patience, survey);
+    TallyMap(survey);
+
+    const bool all_up = std::ranges::all_of(survey.meta, &Survey::Meta::up);
+    if (!all_up || survey.shards == 0) reports.clear();
+    AddLeadersReports(survey, reports);
+    const bool can_hand_over =
+        all_up && std::ranges::any_of(survey.meta, [](const auto& m) { return m.status.etcd_reachable(); });
+    if (reports.size() == survey.shards || !can_hand_over || Now() >= give_up_at) {
+      TallyShardsAndNodes(reports, survey);
+      return survey;
     }
+    std::this_thread::sleep_for(kRetakePause);
   }
-  if (map.servers_size() > 0)
-    std::erase_if(survey.meta, [](const Survey::Meta& m) { return m.name.empty(); });
-  std::ranges::sort(survey.meta, {},
-                    [](const Survey::Meta& m) { return std::tuple(m.name, m.address, !m.up); });
-  const auto counterparts =
-      std::ranges::unique(survey.meta, {}, [](const auto& m) { return m.name + m.address; });
-  survey.meta.erase(counterparts.begin(), counterparts.end());
-}
-
-using Reports = std::map<uint32_t, wire::MetaStatus::Shard>;  // By shard.
-
-// A deposed leader may not know it yet, so each shard is believed only at its highest epoch.
-void AddLeadersReports(const Survey& survey, Reports& reports) {
-  for (const Survey::Meta& server : survey.meta) {
-    for (const wire::MetaStatus::Shard& shard : server.status.leads()) {
-      if (shard.id() >= survey.shards || shard.epoch() < survey.map.shards(shard.id()).epoch()) continue;
-      wire::MetaStatus::Shard& best = reports[shard.id()];
-      if (best.epoch() <= shard.epoch()) best = shard;
-    }
-  }
-}
-
-void CountShards(const Reports& reports, Survey& survey) {
-  // A leader lists a backup for a moment after it has died or restarted. So each listing must be matched by a
-  // copy that the server itself reports.
-  std::map<std::string, int64_t> unmatched_copies;
-  for (const Survey::Meta& server : survey.meta) unmatched_copies[server.name] = server.status.in_sync();
-
-  survey.leaderless_shards = survey.shards - reports.size();
-  for (const auto& [id, shard] : reports) {
-    uint32_t copies = 0;
-    for (const std::string& name : shard.in_sync()) copies += unmatched_copies[name]-- > 0;
-    survey.stalled_shards += shard.stalled();
-    survey.rebuilding_shards += shard.rebuilding();
-    survey.attaching_shards += !shard.rebuilding() && !shard.settled();
-    survey.short_shards += copies < shard.wanted_copies();
-    survey.objects += shard.objects();
-    survey.under_replicated += shard.under_replicated();
-    survey.awaiting_repair += shard.awaiting_repair();
-    survey.unreachable_holders.insert(shard.unreachable_holders().begin(), shard.unreachable_holders().end());
-    survey.rack_exposed += shard.rack_exposed();
-  }
-}
-
-// The greatest of all accounts. A node's own is the latest, so it may leave out a bad replica whose loss the
-// metadata servers had not yet counted when they answered.
-void NoteUnchecked(const wire::NodeStatus& node, Survey& survey) {
-  if (!node.up() || node.stats().unchecked_replicas() == 0) return;
-  uint64_t& most = survey.unchecked[node.name()];
-  most = std::max(most, node.stats().unchecked_replicas());
-}
-
-void ListNodes(Survey& survey) {
-  std::map<std::string, wire::NodeStatus> by_name;
-  for (const Survey::Meta& server : survey.meta) {
-    for (const wire::NodeStatus& node : server.status.nodes()) {
-      wire::NodeStatus& best = by_name[node.name()];
-      if (!best.up()) best = node;
-      best.set_unreachable_by(std::max(best.unreachable_by(), node.unreachable_by()));
-      NoteUnchecked(node, survey);
-    }
-  }
-  for (auto& [name, node] : by_name) survey.nodes.push_back(std::move(node));
 }
 
 void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) {
@@ -170,59 +121,9 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     question.mutable_status_request();
     absl::StatusOr<wire::NodeMessage> answer = net::AskNode(node.address(), identity, question, patience);
     if (!answer.ok()) answer = net::AskNode(node.address(), identity, question, kSecondChance * patience);
-    const bool answered = answer.ok() && answer->node_status().name() == node.name();
-    if (answered) {
-      // The node itself does not know these.
-      answer->mutable_node_status()->set_slow(node.slow());
-      answer->mutable_node_status()->set_unreachable_by(node.unreachable_by());
-      node = answer->node_status();
-    }
-    node.set_up(answered);
     const std::lock_guard lock(mutex);
-    NoteUnchecked(node, survey);
-    if (!answered) survey.unanswering.insert(node.name());
+    TallyNode(answer.ok() ? answer->node_status() : wire::NodeStatus(), node, survey);
   });
-}
-
-}  // namespace
-
-uint64_t Survey::unchecked_replicas() const {
-  uint64_t total = 0;
-  for (const auto& [node, replicas] : unchecked) total += replicas;
-  return total;
-}
-
-absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
-                                  Duration patience) {
-  const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
-  if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
-
-  // The servers answer at slightly different moments, so a shard that is being handed over may seem to have
-  // no leader. That is soon over, but by then the next may be on its way. So reports are kept from one asking
-  // to the next, and a shard is leaderless only if it is so in all of them.
-  Reports reports;
-  for (const Instant give_up_at = Now() + kLongestHandover;;) {
-    Survey survey;
-    absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
-    status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
-    if (!status.ok()) return status;
-    AskServersAgain(identity, patience, survey);
-    survey.map = NewestMap(survey);
-    survey.shards = survey.map.shards_size();
-    NameServers(survey.map, survey);
-
-    const bool all_up = std::ranges::all_of(survey.meta, &Survey::Meta::up);
-    if (!all_up || survey.shards == 0) reports.clear();
-    AddLeadersReports(survey, reports);
-    const bool can_hand_over =
-        all_up && std::ranges::any_of(survey.meta, [](const auto& m) { return m.status.etcd_reachable(); });
-    if (reports.size() == survey.shards || !can_hand_over || Now() >= give_up_at) {
-      CountShards(reports, survey);
-      ListNodes(survey);
-      return survey;
-    }
-    std::this_thread::sleep_for(kRetakePause);
-  }
 }
 
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -27,6 +28,8 @@ struct Survey {
   // By name. One is `up` if it answered and the metadata servers hear it; then its counters are its own.
   std::vector<wire::NodeStatus> nodes;
   std::set<std::string> unanswering;  // The names of those that the servers hear, but that did not answer.
+  std::set<std::string>
+      just_returned;  // And of those whose restart or return some metadata server has yet to notice.
 
   wire::ShardMap map;  // The newest that any server has.
   uint32_t shards = 0;
@@ -37,14 +40,20 @@ struct Survey {
   uint32_t short_shards = 0;       // Led, with a copy missing or out of sync.
   uint64_t objects = 0;
   uint64_t under_replicated = 0;
-  // Its two causes: replicas that are lost, and the nodes that hold replicas and cannot be reached just now.
+  // Its two causes: replicas that are lost, and the nodes that hold replicas and cannot be reached just now,
+  // or are stopping, or have missed a heartbeat.
   uint64_t awaiting_repair = 0;
   std::set<std::string> unreachable_holders;
-  uint64_t rack_exposed = 0;  // Objects with all their replicas, which would not outlive some rack.
+  // Objects with all their replicas, which would not outlive some rack. Nothing while that is unknown.
+  std::optional<uint64_t> rack_exposed;
+  // The fewest nodes whose return could bring back an object that has lost too many pieces, if there is such
+  // an object.
+  std::optional<uint32_t> fragments_lack;
   // For each node that has any: the replicas that it doubts, which `under_replicated` counts as sound.
   std::map<std::string, uint64_t> unchecked;
 
   uint64_t unchecked_replicas() const;
+  bool has_labels() const;
   uint32_t unserved_shards() const { return leaderless_shards + stalled_shards; }
   // Every shard has a leader that takes Puts and knows every node's replicas, and all its copies in sync.
   bool ready() const {
@@ -60,5 +69,7 @@ absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Ident
 // The same without asking the nodes, which are as the metadata servers last heard them.
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
+// What TakeSurvey adds to that.
+void AskNodes(const net::Identity& identity, Duration patience, Survey& survey);
 
 }  // namespace kvtarn::launch

@@ -32,6 +32,9 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Exe
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (outcome()) return;
   if (message.has_quota_report() && shards_) shards_->HearQuotaReport(now, message.quota_report());
+  for (const wire::AwaitedNode& report : message.awaited_nodes()) {
+    if (shards_) shards_->HearOfAwaitedNode(report);
+  }
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
   if (!shards_) return;
@@ -93,6 +96,7 @@ Instant MetaServer::Poll(Instant now) {
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
+  if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
   return std::min(index_wakes, replicator_.Flush(now));
 }

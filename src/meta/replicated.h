@@ -60,6 +60,9 @@ class Replicated {
 
   // This server may now act as leader: it is fenced in, and has applied its whole log.
   virtual void StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) = 0;
+  // The shard is to be handed over. From the first call on, the leader begins no work that only it could
+  // finish. Returns whether it has none left.
+  virtual bool WindDown(ShardId /*shard*/) { return true; }
   // Claims and unsent answers are void. Nothing more may be appended.
   virtual void StopLeading(Instant now, ShardId shard) = 0;
 

@@ -48,7 +48,7 @@ class Replicator {
   // Once there is one, the process should exit, and nothing more may be called.
   std::optional<absl::Status> outcome() const;
 
-  // It has stopped serving a shard, and etcd does not yet name the heir.
+  // It is handing a shard over, or has stopped serving it, and etcd does not yet name the heir.
   bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
   const PoolRecord& record() const { return record_store_.record(); }
   Incarnation self() const { return peers_.self(); }

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "wire/convert.h"
+#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -51,7 +52,7 @@ void Shards::Receive(Instant now, const Address& from, const wire::Message& mess
   Count(message, shared_state_->counters);
   Prefetch(message);
   if (message.has_heartbeat() && message.detoured()) shared_state_->fleet.NoteDetour(from);
-  if (message.has_heartbeat()) Hear(from, message.heartbeat());
+  if (message.has_heartbeat()) Hear(from, message);
   if (!message.node().empty()) ReceiveFromNode(message);
   ReceiveFromClient(from, message);
   if (message.has_namespaces_request()) {
@@ -103,7 +104,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
   };
 
   for (const auto& item : message.lookups()) {
-    if (Leader* leader = admit(item.key(), Priority::kLookup, item.tag())) Lookup(*leader, from, item);
+    if (Leader* leader = admit(item.key(), Priority::kLookup, item.tag()))
+      Lookup(*leader, from, item, message.sender_host());
   }
   for (const auto& item : message.publishes()) {
     Leader* leader = admit(item.object().key(), Priority::kWorkUnderWay, item.tag());
@@ -125,7 +127,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
     if (Leader* leader = admit(item.key(), Priority::kNewPut, item.tag())) Remove(*leader, from, item);
   }
   for (const auto& item : message.complaints()) {
-    if (Leader* leader = admit(item.key(), Priority::kLookup, {})) Complain(*leader, item);
+    Leader* leader = admit(item.key(), Priority::kLookup, {});
+    if (leader != nullptr) Complain(*leader, item, /*from_node=*/!message.node().empty());
   }
   for (const auto& node : message.slow_nodes()) shared_state_->stragglers.Hear(node, from);
   shared_state_->counters.slow_transfers += message.slow_nodes_size();
@@ -177,6 +180,7 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
   each(message.copy_requests(),
        [](Leader& leader, Slot slot, const wire::CopyRequest& item) { leader.copies.Request(slot, item); });
   each(message.evictions(), Evict);
+  each(message.unlisted_replicas(), ChargeUnlisted);
   if (message.has_heartbeat()) SendDueFrees(*node, message);
   each_in_scope(message.withdrawn(), [](Leader& leader, Slot slot, const wire::Withdrawal& item) {
     leader.withdrawals.Withdrawn(slot, item);
@@ -199,9 +203,12 @@ void Shards::SendDueFrees(NodeId node, const wire::Message& message) {
   due.clear();
 }
 
-void Shards::Hear(const Address& from, const wire::Heartbeat& heartbeat) {
+void Shards::Hear(const Address& from, const wire::Message& message) {
+  const wire::Heartbeat& heartbeat = message.heartbeat();
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
   if (!heard) return;
+  shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
+  shared_state_->fleet[heard->node].host = message.sender_host();
   shared_state_->placement.Hear(heard->node);
   for (const auto& [shard, replica] : shared_state_->fleet[heard->node].frees_due)
     PrefetchTombstone(Raw(shard), Raw(replica));
@@ -255,8 +262,11 @@ Instant Shards::Poll(Instant now) {
   const auto review = [&](Quota& quota, const EvictionOrder::Entry& first) {
     return ReviewForQuota(*Wake(first.shard), quota, first);
   };
+  const auto call_up = [&](const Quota::Waiter& waiter) {
+    if (Leader* leader = Wake(waiter.shard)) leader->claims.CallUp(waiter.key, waiter.attempt);
+  };
   Instant next = std::min(shared_state_->fleet.next_tick(),
-                          shared_state_->quotas.Poll(now, shared_state_->outbox, review));
+                          shared_state_->quotas.Poll(now, shared_state_->outbox, review, call_up));
   for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
     if (leaders_[shard] && (wake_all || polls_due_[shard] <= now)) {
       Leader& leader = *leaders_[shard];
@@ -279,11 +289,11 @@ Instant Shards::DoChores(Instant now) {
   } while (chores_due_[last_chores_] > now);
 
   Leader& leader = *Wake(ShardId{last_chores_});
-  if (!leader.leadership.Admits(Priority::kBackground)) return now;
+  if (!leader.leadership.Admits(Priority::kRepair)) return now;
   // Each kind of chore gets every other step, if the leader has both.
   leader.sends_withdrawals_next ^= true;
-  const bool sends =
-      leader.withdrawals.due() <= now && (leader.sends_withdrawals_next || leader.WalkDue() > now);
+  const bool sends = leader.withdrawals.due() <= now && leader.leadership.Admits(Priority::kBackground) &&
+                     (leader.sends_withdrawals_next || leader.WalkDue() > now);
   sends ? SendWithdrawals() : leader.Walk();
   return now;
 }
@@ -307,12 +317,20 @@ uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
 
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
-bool Shards::RetireNode(const std::string& name) {
-  const std::optional<NodeId> id = shared_state_->fleet.Find(name);
-  if (!id) return true;
-  Node& node = shared_state_->fleet[*id];
-  return node.retired = !node.reachable();
+bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }
+
+void Shards::TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnation self) {
+  if (now < next_news_of_nodes_) return;
+  next_news_of_nodes_ = now + shared_state_->timing.node_heartbeat;
+  wire::Message news;
+  shared_state_->fleet.ListAwaited(news);
+  if (news.awaited_nodes().empty()) return;
+  for (const ServerRecord& server : record.servers) {
+    if (server.id != self) shared_state_->outbox.To(server.address).MergeFrom(news);
+  }
 }
+
+void Shards::HearOfAwaitedNode(const wire::AwaitedNode& report) { shared_state_->fleet.HearOf(report); }
 
 void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   shared_state_->now = now;
@@ -362,6 +380,12 @@ void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession su
   leaders_[Raw(shard)] =
       std::make_unique<Leader>(*shared_state_, *indexes_[Raw(shard)], shard, epoch, succession);
   Wake(shard);
+}
+
+bool Shards::WindDown(ShardId shard) {
+  Leader& leader = *leaders_[Raw(shard)];
+  leader.claims.Close();
+  return leader.claims.size() == 0 && !leader.confirmations.HasWriters();
 }
 
 void Shards::StopLeading(Instant, ShardId shard) {

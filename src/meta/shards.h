@@ -43,6 +43,9 @@ class Shards : public Replicated {
   // Call it before every Poll.
   void FollowQuotas(const PoolRecord& record, Incarnation self);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
+  // Between servers: see Fleet::ListAwaited. Call the first in every turn.
+  void TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnation self);
+  void HearOfAwaitedNode(const wire::AwaitedNode& report);
   // The server is behind, so for a while it does without what can be done without (SharedState::overwhelmed).
   void Overwhelmed();
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
@@ -61,6 +64,7 @@ class Shards : public Replicated {
   void Discard(ShardId shard) override;
   bool Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) override;
   void StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) override;
+  bool WindDown(ShardId shard) override;
   void StopLeading(Instant now, ShardId shard) override;
   void RoundDone(Instant now, ShardId shard, Round round) override;
 
@@ -68,7 +72,7 @@ class Shards : public Replicated {
   void ReceiveFromClient(const Address& from, const wire::Message& message);
   void ReceiveFromNode(const wire::Message& message);
   void SendDueFrees(NodeId node, const wire::Message& message);
-  void Hear(const Address& from, const wire::Heartbeat& heartbeat);
+  void Hear(const Address& from, const wire::Message& message);
   void Prefetch(const wire::Message& message) const;
   void PrefetchTombstone(uint32_t shard, uint64_t replica) const;
   // The leader of the shard, about to be used; or null.
@@ -86,6 +90,7 @@ class Shards : public Replicated {
   uint64_t record_version_ = 0;  // That quotas last followed.
   uint32_t last_chores_ = 0;     // The shard whose turn it last was.
   uint32_t last_asked_ = 0;      // The node that was last sent withdrawals.
+  Instant next_news_of_nodes_ = Instant::min();
   TimeBudget chore_budget_;
 };
 

@@ -39,6 +39,10 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
   out.Gauge("unattached_shards", "Shards whose leader does not know what this node holds.",
             status.unattached_shards());
   out.Gauge("draining", "1 while it is handing its replicas to other nodes.", status.draining());
+  out.Counter("relayed_reads", "Reads of its fan-out copies from other servers.", stats.relayed_reads());
+  out.Counter("relay_sources_failed",
+              "Times that a fan-out copy had to be fetched from another source, or was given up.",
+              stats.relay_sources_failed());
   out.Counter("stale_reads", "Reads refused because the replica is not here, as after a lease has run out.",
               stats.stale_reads());
   out.Counter("damaged_replicas", "Replicas found not to match their checksums.", stats.damaged_replicas());

@@ -146,6 +146,7 @@ class ActorLoop::Impl {
     line->peer = kInboundMark + std::to_string(id);
     line->io_thread = io_thread;
     line->rights = std::move(caller.rights);
+    line->host = DigestOfPeerHost(caller.stream->socket());
     asio::dispatch(station.io,
                    [&station, line, stream = caller.stream] { station.io_thread.Accept(line, stream); });
   }
@@ -212,6 +213,7 @@ class ActorLoop::Impl {
       ++rejections.requests;
     } else {
       batch.set_agreed_version(line.agreed_version);
+      batch.set_sender_host(batch.detoured() ? 0 : line.host);
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;

@@ -32,7 +32,8 @@ struct Line {
   size_t io_thread = 0;
   bool known = false;  // To the actor's thread, which alone uses these two.
   bool hung_up = false;
-  Rights rights;  // These two are fixed before its first frame.
+  Rights rights;      // These three are fixed before its first frame.
+  uint64_t host = 0;  // For Message.sender_host.
   uint32_t agreed_version = 0;
 };
 

@@ -89,6 +89,12 @@ std::string PeerHost(const Fd& socket) {
   return host;
 }
 
+uint64_t DigestOfPeerHost(const Fd& socket) {
+  const std::string host = PeerHost(socket);
+  const bool loopback = host.starts_with("127.") || host.starts_with("::ffff:127.") || host == "::1";
+  return host.empty() || loopback ? 0 : std::hash<std::string>()(host) | 1;
+}
+
 void PreferCubic(const Fd& socket) {
   char current[16] = {};
   socklen_t length = sizeof current - 1;

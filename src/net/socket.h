@@ -47,6 +47,8 @@ absl::StatusOr<Fd> Listen(std::string_view address);
 uint16_t LocalPort(const Fd& socket);
 // The IP address at the other end of a connection, or nothing if that has ended.
 std::string PeerHost(const Fd& socket);
+// Equal for the peers that have one address, within this process. Zero for loopback.
+uint64_t DigestOfPeerHost(const Fd& socket);
 // Bounds what each of the listener's connections may receive ahead of being read.
 void LimitReceiveBuffers(const Fd& listener, int bytes);
 

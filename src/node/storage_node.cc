@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
+#include "wire/version.h"
 
 namespace kvtarn::node {
 namespace {
@@ -21,7 +22,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       sessions_(table_, outbox()),
       reservation_queue_(table_, wire::MEMORY, config_.timing),
       verdict_poller_(table_, sessions_, config_.timing),
-      relays_(table_, config_.timing),
+      relays_(table_, sessions_, reservation_queue_, unlisted_, mover, outbox(), config_.timing),
       evictor_(table_, sessions_, config_.timing,
                [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
       ssd_(table_, sessions_, evictor_, disks, config_.ssd, config_.timing,
@@ -30,8 +31,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       drainer_(table_, sessions_, config_.timing),
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
-      copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, relays_, mover, outbox(),
-              config_.timing),
+      copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing),
       withdrawals_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_) {}
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
@@ -43,13 +43,19 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
     sessions_.Learn(leaders_.map());
   }
   if (strangers_.contains(from)) return;
+  tickets_.NoteVersion(from, wire::VersionOf(message));
 
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
   for (const auto& attached : message.attacheds()) sessions_.OnAttached(from, attached);
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
-    const bool adds = order.purpose() != wire::CopyOrder::CHANGE_TIER;
-    drainer_.draining() && adds ? copier_.Decline(now, order) : copier_.Begin(now, order);
+    if (order.purpose() == wire::CopyOrder::FAN_OUT) {
+      relays_.Plan(now, order);
+    } else if (drainer_.draining() && order.purpose() != wire::CopyOrder::CHANGE_TIER) {
+      copier_.Decline(order);
+    } else {
+      copier_.Begin(now, order);
+    }
   }
   for (const auto& verdict : message.verdicts()) {
     if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
@@ -106,7 +112,13 @@ void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryR
 void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   const Key key = FromWire(verdict.key());
   const ReplicaId id{verdict.replica()};
+  if (Replica* unsealed = table_.Find(key, id);
+      unsealed != nullptr && unsealed->state < ReplicaState::kSealed)
+    ReviewWrite(verdict, *unsealed);
   Replica* replica = table_.Find(key, id);
+  // Its space is about to be free or was never taken, and nobody will be charged for it.
+  if (verdict.outcome() == wire::Verdict::FREE || (verdict.outcome() == wire::Verdict::PUBLISHED && !replica))
+    tickets_.Spend(id);
   // Only a published replica can be complained of.
   const bool published =
       verdict.outcome() == wire::Verdict::PUBLISHED || verdict.outcome() == wire::Verdict::RECHECK;
@@ -126,10 +138,21 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
     EvictorOf(*replica).Kept(*replica, verdict, now);
     drainer_.Kept(*replica, verdict, now);
+    ssd_.Kept(*replica, now);
   } else if (verdict.outcome() == wire::Verdict::RECHECK) {
     const bool checkable = replica != nullptr && replica->state >= ReplicaState::kSealed && !replica->damaged;
     if (!checkable) return ReportOn(key, id);
     replica->tier == wire::SSD ? ssd_.store(replica->drive).Recheck(id) : rechecker_.Add(id);
+  }
+}
+
+void StorageNode::ReviewWrite(const wire::Verdict& verdict, Replica& replica) {
+  if (verdict.outcome() == wire::Verdict::PENDING) {
+    ReservationQueueOf(replica).Decide(replica, verdict.claimed());
+  } else if (verdict.outcome() == wire::Verdict::PUBLISHED) {
+    // Its writer has made up a seal. The leader will hear that the replica is missing, and stop charging for
+    // it.
+    ReservationQueueOf(replica).Cancel(replica);
   }
 }
 
@@ -140,7 +163,10 @@ void StorageNode::Free(Replica& replica) {
     EvictorOf(replica).Forget(replica);
     ssd_.Freeing(replica);
   }
-  if (replica.pins > 0) KVTARN_REACHED("free_waits_for_pins");
+  if (replica.pins > 0) {
+    KVTARN_REACHED("free_waits_for_pins");
+    unlisted_.Add(replica.id);
+  }
   table_.Drop(replica);
 }
 
@@ -164,18 +190,21 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
                {"tier", wire::Tier_Name(replica.tier)});
     verdict_poller_.Add(now, replica.id);
   }
-  ReportOn(replica.object.key, replica.id);
+  ReportOn(replica.object.key, replica.id, /*just_verified=*/sound);
 }
 
-void StorageNode::ReportOn(const Key& key, ReplicaId id) {
+void StorageNode::ReportOn(const Key& key, ReplicaId id, bool just_verified) {
   if (!sessions_.IsOpen(key)) return;
   // On MISSING a leader forgets that it removed the replica, and would adopt it again. It will ask anew.
   if (table_.Lingers(id)) return;
   const Replica* replica = table_.Find(key, id);
   if (replica == nullptr || replica->state < ReplicaState::kSealed) {
     sessions_.Report(key, id, wire::ReplicaReport::MISSING);
+  } else if (replica->damaged) {
+    sessions_.Report(key, id, wire::ReplicaReport::DAMAGED);
   } else {
-    sessions_.Report(key, id, replica->damaged ? wire::ReplicaReport::DAMAGED : wire::ReplicaReport::HELD);
+    wire::ReplicaReport& report = sessions_.Report(key, id, wire::ReplicaReport::HELD);
+    if (just_verified) ToWire(replica->payload_sum, report.mutable_verified_sum());
   }
 }
 
@@ -197,13 +226,16 @@ Instant StorageNode::Poll(Instant now) {
     verdict_poller_.Tick(now);
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, ssd_.prompt());
-    relays_.Tick(now);
+    relays_.Tick(now, counters_.link().sent_bytes_per_s());
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
   const Instant ssd_due = ssd_.Poll(now, drainer_.draining(), routine_waits);
   copier_.Poll(now, routine_waits);
+  relays_.Poll(now, drainer_.draining());
   withdrawals_.Poll();
+  tickets_.Poll(now);
+  unlisted_.ReportNew();
   drainer_.Poll(now);
   Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
   if (rechecker_.Step(now)) next = now;
@@ -224,6 +256,7 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
   Replica* replica = table_.Find(key, ReplicaId{request.replica()});
   if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
+  if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
   if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
   if (!sealed || uint64_t{request.offset()} + request.length() > replica->object.piece_bytes()) {
     KVTARN_REACHED("stale_read_refused");
@@ -249,11 +282,15 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
 }
 
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
-                                                     ReservationEvents events) {
+                                                     ReservationEvents events, bool narrow) {
   const Object object = FromWire(request.object());
   if (undecided_at_stop_ || drainer_.draining() || !sessions_.IsOpen(object.key)) return nullptr;
   const ReplicaId id{request.target().replica()};
-  auto reservation = reservation_queue_.Begin(now, id, object, Urgency::kPut, std::move(events));
+  const auto ticket =
+      narrow ? tickets_.Present(object.key, request.target(), now) : Tickets::Standing::kFresh;
+  if (ticket == Tickets::Standing::kSpent) return nullptr;
+  auto reservation = reservation_queue_.Begin(now, id, object, Urgency::kPut, std::move(events),
+                                              /*held_back=*/ticket == Tickets::Standing::kInDoubt);
   if (reservation) {
     reservation->replica().depth = request.depth();
     // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
@@ -284,15 +321,19 @@ void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
   counters_.set_payload_bytes_received(counters_.payload_bytes_received() + bytes_received);
 }
 
-void StorageNode::BeginStop() { undecided_at_stop_ = verdict_poller_.Recent(); }
+void StorageNode::BeginStop(Duration back_within) {
+  undecided_at_stop_ = verdict_poller_.Recent();
+  back_within_ = back_within;
+  next_heartbeat_ = {};
+}
 
-bool StorageNode::OwesWriters() {
+bool StorageNode::MustStay() {
   std::erase_if(*undecided_at_stop_, [&](ReplicaId id) {
     const Replica* replica = table_.Find(id);
     return replica == nullptr || replica->state > ReplicaState::kSealed;
   });
   // A writer is answered only once the leader has this node's confirmation.
-  return !undecided_at_stop_->empty() || !outbox().batches().empty();
+  return !undecided_at_stop_->empty() || !outbox().batches().empty() || next_heartbeat_ == Instant{};
 }
 
 void StorageNode::SetDraining(bool draining) {
@@ -313,10 +354,13 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_map_version(leaders_.map().version());
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
+  heartbeat.set_back_within_us(ToMicros(back_within_));
   heartbeat.set_unhurried(Unhurried(now));
+  heartbeat.set_stamp(tickets_.Stamp(now));
   for (const ShardId shard : sessions_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
   for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
   ReportFreed();
+  unlisted_.ReportAll();
 }
 
 wire::NodeStats StorageNode::Stats(Instant now) const {
@@ -325,12 +369,16 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_memory_bytes(memory.capacity_bytes());
   stats.set_memory_used_bytes(memory.capacity_bytes() - memory.free_bytes());
   stats.set_reserved_bytes(table_.reserved_bytes());
-  stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received());
+  stats.set_relay_sources_failed(relays_.sources_failed());
+  stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received() +
+                                   relays_.bytes_received());
   stats.set_replicas(table_.size());
+  stats.set_unconfirmed_repairs(copier_.unconfirmed_repairs());
   stats.set_eviction_age_us(evictor_.ReportedAge(now, stats.memory_used_bytes(), stats.memory_bytes()));
   stats.set_ssd_failed(config_.drives_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
+  stats.set_signs_image(config_.signs_image);
   stats.set_transfers(static_cast<uint32_t>(reservation_queue_.size()));
   return stats;
 }
@@ -342,6 +390,8 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_address(config_.address);
   status.set_rack(config_.rack);
   status.set_up(true);
+  status.set_incarnation(Raw(incarnation_));
+  status.set_back_within_us(ToMicros(back_within_));
   status.set_draining(drainer_.draining());
   *status.mutable_stats() = Stats(now);
   *status.mutable_write_latency() = write_latency_;

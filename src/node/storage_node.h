@@ -9,11 +9,14 @@
 #include <vector>
 
 #include "node/copies/copier.h"
+#include "node/copies/relays.h"
 #include "node/eviction/drainer.h"
 #include "node/eviction/evictor.h"
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
+#include "node/sessions/tickets.h"
+#include "node/sessions/unlisted.h"
 #include "node/sessions/withdrawals.h"
 #include "peer/leaders.h"
 #include "peer/routes.h"
@@ -27,6 +30,7 @@ struct NodeConfig {
   std::string rack;
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
+  bool signs_image = false;       // The shell does, if it has a token.
   SsdPolicy ssd;
   uint32_t drives_failed_at_start = 0;  // They are not among its disks.
   Timing timing;
@@ -45,12 +49,23 @@ class StorageNode final : public Actor {
 
   // The data path. None of it touches the outbox: whoever calls it, or destroys a handle, then sees to it
   // that the node is polled if it needs_poll.
-  bool needs_poll() const { return next_heartbeat_ == Instant{} || headroom_.Outdated(); }
+  bool needs_poll() const {
+    return next_heartbeat_ == Instant{} || headroom_.Outdated() || tickets_.has_questions() ||
+           relays_.needs_poll();
+  }
 
   // Never null. A refusal is the status of its first slice.
   std::unique_ptr<Reading> OpenRead(Instant now, const wire::Read& request, Wake wake);
+  // For a read that will be opened later. If it is of a fan-out copy, that is fetched and kept while the
+  // result lives.
+  std::unique_ptr<Reading> Announce(Instant now, const wire::Read& request) {
+    const bool wanted = request.relay() && sessions_.ServesReads(FromWire(request.key()));
+    return wanted ? relays_.Open(now, request, nullptr) : RefuseRead(wire::BUSY);
+  }
   // Null means BUSY, as does a reservation that ends without having been open. To abandon it, destroy it.
-  std::unique_ptr<Reservation> BeginWrite(Instant now, const wire::Write& request, ReservationEvents events);
+  // A writer whose token is `narrow` is not trusted to use its ticket once, and in time.
+  std::unique_ptr<Reservation> BeginWrite(Instant now, const wire::Write& request, ReservationEvents events,
+                                          bool narrow = false);
   // Seals the replica if the bytes that arrived, which sum to `received_sum`, are those that were sent.
   wire::WriteAnswer FinishWrite(std::unique_ptr<Reservation> reservation, const Checksum& received_sum,
                                 const wire::WriteEnd& end);
@@ -59,16 +74,18 @@ class StorageNode final : public Actor {
   void TimeRead(Duration took) { Observe(*counters_.mutable_read_latency(), took); }
   void TimeWrite(Duration took) { Observe(write_latency_, took); }
 
-  void NoteLinkRate(uint64_t bytes_per_s) { counters_.mutable_link()->set_bytes_per_s(bytes_per_s); }
+  void NoteLink(const wire::LinkReport& report) { *counters_.mutable_link() = report; }
 
   // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
   void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
   KeptMemory KeepMemory(Instant now) const;
 
-  // A graceful stop. From the first call on, the node takes no new Put. The second says whether a Put that it
-  // took earlier still needs it: one whose node left between the seal and the verdict would end as unknown.
-  void BeginStop();
-  bool OwesWriters();
+  // A graceful stop. From the first call on, the node takes no new Put, and unless `back_within` is zero it
+  // asks the leaders to wait so long for its return. The second says whether it has yet to tell them that, or
+  // a Put that it took earlier still needs it: one whose node left between the seal and the verdict would end
+  // as unknown.
+  void BeginStop(Duration back_within);
+  bool MustStay();
 
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
@@ -82,9 +99,10 @@ class StorageNode final : public Actor {
   void Join(Instant now, PoolId pool);
   void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
+  void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
   void Free(Replica& replica);
   void Rechecked(Instant now, Replica& replica, bool sound);
-  void ReportOn(const Key& key, ReplicaId id);
+  void ReportOn(const Key& key, ReplicaId id, bool just_verified = false);
   void ReportFreed();
   void DriveFailed(DriveId drive);
   ReservationQueue& ReservationQueueOf(const Replica& replica) {
@@ -110,6 +128,7 @@ class StorageNode final : public Actor {
   Sessions sessions_;
   ReservationQueue reservation_queue_;
   VerdictPoller verdict_poller_;
+  Unlisted unlisted_{table_, sessions_};
   Relays relays_;
   Evictor evictor_;
   SsdTier ssd_;
@@ -118,9 +137,11 @@ class StorageNode final : public Actor {
   Rechecker rechecker_;
   Copier copier_;
   Withdrawals withdrawals_;
+  Tickets tickets_{sessions_, config_.timing, incarnation_};
 
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
+  Duration back_within_{};
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

@@ -11,11 +11,17 @@ namespace {
 // would take a longer silence for a dead writer (Timing::write_stall).
 constexpr Duration kLongestHoldUp = 500ms;
 
-net::Task<bool> AwaitTurn(Exchange& exchange, Pace& pace, Instant until) {
+net::Task<bool> AwaitTurn(Exchange& exchange, Pace& pace, Instant until, uint64_t bytes) {
   exchange.awaits_turn = true;
-  const bool has_turn = co_await pace.NextTurn(until);
+  const bool has_turn = co_await pace.NextTurn(until, bytes);
   exchange.awaits_turn = false;
   co_return has_turn;
+}
+
+void NoteReminder(Exchange& exchange, uint64_t node_bytes_per_s) {
+  exchange.node_bytes_per_s = node_bytes_per_s;
+  exchange.told_to_wait = true;
+  ++exchange.reminders;
 }
 
 // ---- Reading ----
@@ -31,10 +37,18 @@ class Incoming {
     if (!part_.xor_with.empty()) filter_.emplace(part_.xor_with, part_.request.offset());
   }
 
-  // Takes the answer to a request for the next `bytes`. Returns whether the connection is sound.
+  // Takes the answer to a request for the next `bytes`, which may be only a step of them. Returns whether the
+  // connection is sound.
   net::Task<bool> Receive(uint64_t bytes, Pace& pace, bool& owes_receipt) {
     wire::NodeMessage frame;
     bool sound = co_await exchange_.stream->ReadFrame(frame, kMaxNodeFrameBytes);
+    while (sound && frame.read_answer().status() == wire::WAIT) {
+      // A restore's turn stays open while it is in line, or its bytes could come with too many others.
+      if (part_.request.background() || frame.read_answer().awaits_source()) pace.EndTurn();
+      NoteReminder(exchange_, frame.read_answer().link_bytes_per_s());
+      sound = co_await exchange_.stream->ReadFrame(frame, kMaxNodeFrameBytes);
+    }
+    exchange_.told_to_wait = false;
     if (!sound || !frame.has_read_answer()) co_return false;
     const wire::ReadAnswer& answer = frame.read_answer();
     if (answer.status() != wire::OK) {
@@ -42,6 +56,8 @@ class Incoming {
       if (wire::TransferStatus_IsValid(answer.status())) result_.status = answer.status();
       co_return true;
     }
+    if (answer.step_bytes() > bytes || answer.step_bytes() % BlockBytes() != 0) co_return false;
+    if (answer.step_bytes() > 0) bytes = answer.step_bytes();
     owes_receipt |= answer.lent() || answer.holds_turn();
     result_.stored_sum = FromWire(answer.payload_sum());
     const Progress progress = [this](uint64_t more) {
@@ -71,11 +87,10 @@ class Incoming {
   bool refused_ = false;
 };
 
-net::Task<bool> SendReceipt(net::Stream& stream, bool owed) {
+void QueueReceipt(net::Stream& stream, bool owed) {
   wire::NodeMessage frame;
   frame.mutable_receipt();
   if (owed) stream.QueueFrame(frame);
-  return stream.Flush();
 }
 
 net::Task<bool> ReadAtOnce(Exchange& exchange, Pace& pace) {
@@ -83,6 +98,8 @@ net::Task<bool> ReadAtOnce(Exchange& exchange, Pace& pace) {
   wire::NodeMessage frame;
   for (const ReadPart& part : exchange.transfer.reads) {
     *frame.mutable_read() = part.request;
+    frame.mutable_read()->set_takes_reminders(true);
+    frame.mutable_read()->set_more_follow(part.request.relay() && &part != &exchange.transfer.reads.back());
     stream.QueueFrame(frame);
   }
   bool sound = co_await stream.Flush();
@@ -90,31 +107,48 @@ net::Task<bool> ReadAtOnce(Exchange& exchange, Pace& pace) {
   for (size_t i = 0; sound && i < exchange.results.size(); ++i) {
     Incoming incoming(exchange, i);
     sound = co_await incoming.Receive(incoming.left(), pace, owes_receipt);
+    sound = sound && incoming.left() == 0;
   }
-  if (sound) sound = co_await SendReceipt(stream, owes_receipt);
+  QueueReceipt(stream, owes_receipt);
+  if (sound) sound = co_await stream.Flush();
   co_return sound;
 }
 
-// A repair asks for a step at each turn, as a restore does.
+// Each step needs a turn on both links. A restore's range has had its turn here, and is one step of this
+// link, but may be several of the node's. A repair or a relay takes its turns as it goes.
 net::Task<bool> ReadInSteps(Exchange& exchange, Pace& pace) {
   net::Stream& stream = *exchange.stream;
   const wire::Read& whole = exchange.transfer.reads.front().request;
+  const bool takes_turns = whole.background() || exchange.transfer.due;
+  const Instant first_asked_at = Now();
   Incoming incoming(exchange, 0);
   bool sound = true;
+  bool owes_receipt = false;
   while (sound && incoming.left() > 0) {
-    sound = co_await AwaitTurn(exchange, pace, kNever);
-    if (!sound) break;
-    const uint64_t bytes = pace.StepOf(incoming.left());
+    uint64_t bytes = incoming.left();
     wire::NodeMessage frame;
     wire::Read& request = *frame.mutable_read() = whole;
+    if (takes_turns) {
+      sound = co_await AwaitTurn(exchange, pace, kNever, bytes);
+      if (!sound) break;
+      bytes = pace.StepOf(bytes);
+    }
+    // Its times count from when it is sent.
+    const uint64_t passed_us = ToMicros(Now() - first_asked_at);
+    request.set_waited_us(whole.background() ? ToMicros(Now() - exchange.transfer.began_at)
+                                             : whole.waited_us() + passed_us);
+    request.set_due_us(whole.due_us() - static_cast<int64_t>(passed_us));
+    request.set_takes_reminders(true);
     request.set_offset(whole.offset() + incoming.arrived());
     request.set_length(bytes);
-    request.set_waited_us(ToMicros(Now() - exchange.transfer.began_at));
+    request.set_takes_steps(true);
+    request.set_optional(whole.optional() && incoming.arrived() == 0);
     stream.QueueFrame(frame);
-    bool owes_receipt = false;
     sound = co_await stream.Flush();
     if (sound) sound = co_await incoming.Receive(bytes, pace, owes_receipt);
-    if (sound) sound = co_await SendReceipt(stream, owes_receipt);
+    // With the next request, if that can go at once, so that the reader keeps its place in the node's line.
+    QueueReceipt(stream, std::exchange(owes_receipt, false));
+    if (sound && (incoming.left() == 0 || takes_turns)) sound = co_await stream.Flush();
   }
   co_return sound;
 }
@@ -198,7 +232,7 @@ net::Task<bool> WriteAtOnce(Exchange& exchange, Pace& pace) {
 net::Task<bool> WriteInSteps(Exchange& exchange, Pace& pace) {
   net::Stream& stream = *exchange.stream;
   const Transfer& transfer = exchange.transfer;
-  bool sound = co_await AwaitTurn(exchange, pace, transfer.begin_by);
+  bool sound = co_await AwaitTurn(exchange, pace, transfer.begin_by, SizeOf(transfer.writes.front().from));
   if (!sound) {
     if (!stream.aborted()) exchange.results.front().status = wire::BEHIND;
     co_return !stream.aborted();
@@ -218,12 +252,14 @@ net::Task<bool> WriteInSteps(Exchange& exchange, Pace& pace) {
     if (sound) sound = co_await stream.ReadFrame(frame, kMaxNodeFrameBytes);
     if (!sound || !frame.has_write_answer()) break;
     const wire::WriteAnswer& answer = frame.write_answer();
+    exchange.told_to_wait = false;
     if (answer.status() == wire::WAIT) {
       pace.EndTurn();
-      exchange.told_to_wait = true;
+      NoteReminder(exchange, 0);
     } else if (answer.status() == wire::SEND) {
       sound = answer.step_bytes() > 0 && answer.step_bytes() <= outgoing.left();
-      if (sound && !pace.has_unused_turn()) co_await AwaitTurn(exchange, pace, Now() + kLongestHoldUp);
+      if (sound && !pace.has_unused_turn())
+        co_await AwaitTurn(exchange, pace, Now() + kLongestHoldUp, answer.step_bytes());
       if (!pace.has_turn()) pace.EndTurn();
       if (sound) sound = co_await outgoing.Send(answer.step_bytes(), pace);
     } else {
@@ -240,13 +276,12 @@ net::Task<bool> WriteInSteps(Exchange& exchange, Pace& pace) {
 net::Task<bool> RunExchange(Exchange& exchange, Link& link) {
   const Transfer& transfer = exchange.transfer;
   const bool reads = transfer.writes.empty();
-  const bool in_steps = exchange.results.size() == 1 &&
-                        (reads ? transfer.reads.front().request.background() &&
-                                     transfer.reads.front().request.length() >= kUnscheduledBytes
-                               : SizeOf(transfer.writes.front().from) >= kUnscheduledBytes);
-  Pace pace(reads ? link.From(exchange.same_host) : link.To(exchange.same_host), Priority::kBackground,
-            *exchange.stream, exchange.signal);
-  pace.SetPlace(transfer.began_at);
+  const bool in_steps =
+      exchange.results.size() == 1 && (reads ? transfer.reads.front().request.length() >= kUnscheduledBytes
+                                             : SizeOf(transfer.writes.front().from) >= kUnscheduledBytes);
+  Pace pace(reads ? link.From(exchange.same_host) : link.To(exchange.same_host),
+            transfer.due ? Priority::kRestore : Priority::kBackground, *exchange.stream, exchange.signal);
+  pace.SetPlace(transfer.due.value_or(transfer.began_at));
   const auto run = reads ? (in_steps ? ReadInSteps : ReadAtOnce) : (in_steps ? WriteInSteps : WriteAtOnce);
   co_return co_await run(exchange, pace);
 }

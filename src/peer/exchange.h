@@ -18,7 +18,10 @@ struct Exchange {
   net::Signal signal;  // Raise it after aborting the stream.
   std::atomic<uint64_t> moved_bytes = 0;
   std::atomic<bool> awaits_turn = false;
-  std::atomic<bool> told_to_wait = false;  // Set anew with each reminder from the node.
+  // These three are its Reminders.
+  std::atomic<uint32_t> reminders = 0;
+  std::atomic<bool> told_to_wait = false;
+  std::atomic<uint64_t> node_bytes_per_s = 0;
 };
 
 // Returns whether the connection is fit for another transfer.

@@ -49,13 +49,20 @@ Link::Path Link::To(bool same_host, bool own_reader) {
   return {queues_.To(same_host), nullptr};
 }
 
+uint64_t Link::ProvenBytesPerSecond(bool same_host) {
+  const uint64_t sent = To(same_host).queue.proven_bytes_per_s();
+  LinkQueue& inbound = From(same_host).queue;
+  inbound.Consult(Now());
+  return sent > 0 && inbound.recent_bytes_per_s() > 0 ? std::max(sent, inbound.proven_bytes_per_s()) : sent;
+}
+
 Pace::Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal)
     : path_(path),
       stream_(stream),
       signal_(signal),
       place_(path.queue, priority, [signal]() mutable { signal.Raise(); }) {}
 
-net::Task<bool> Pace::NextTurn(Instant until) {
+net::Task<bool> Pace::NextTurn(Instant until, uint64_t bytes) {
   // In line first, or the turn that ends here would go to somebody further back.
   place_.Join(Now(), place_time_);
   if (turn_) turn_->End(Now(), std::exchange(moved_bytes_, 0));
@@ -64,7 +71,8 @@ net::Task<bool> Pace::NextTurn(Instant until) {
     if (std::optional<LinkQueue::Turn> turn = place_.Take(now)) {
       turn_.emplace(*std::move(turn));
       moved_bytes_ = 0;
-      step_bytes_ = path_.queue.step_bytes();
+      booked_bytes_ = StepOf(bytes);
+      turn_->Book(now, booked_bytes_);
       place_.Leave(now);
       co_return true;
     }
@@ -80,11 +88,6 @@ void Pace::EndTurn() {
   place_.Leave(Now());
 }
 
-uint64_t Pace::StepOf(uint64_t bytes) const {
-  const uint64_t step_bytes = path_.queue.step_bytes();
-  return bytes <= step_bytes * 3 / 2 ? bytes : step_bytes;
-}
-
 uint64_t Pace::slice_bytes() const {
   if (path_.cap == nullptr) return kLongestSliceBytes;
   return std::clamp(path_.cap->bytes_per_s() / kCappedSlicesPerSecond, kShortestSliceBytes,
@@ -93,7 +96,9 @@ uint64_t Pace::slice_bytes() const {
 
 Duration Pace::Book(uint64_t bytes) {
   moved_bytes_ += bytes;
-  if (turn_ && moved_bytes_ / step_bytes_ != (moved_bytes_ - bytes) / step_bytes_) turn_->Renew(Now());
+  // A peer with a faster link asks for more than a step at a time. The rest is booked only as it moves.
+  if (turn_ && moved_bytes_ > booked_bytes_) turn_->Book(Now(), moved_bytes_ - booked_bytes_);
+  booked_bytes_ = std::max(booked_bytes_, moved_bytes_);
   return path_.cap != nullptr ? path_.cap->Book(Now(), bytes) : Duration::zero();
 }
 

@@ -7,6 +7,7 @@
 #include "net/signal.h"
 #include "net/stream.h"
 #include "peer/link_file.h"
+#include "peer/posting_thread.h"
 
 namespace kvtarn {
 
@@ -44,10 +45,13 @@ class Link {
   // The cap holds for every peer, wherever it is, but a reader that has named this node as its own.
   Path From(bool same_host);
   Path To(bool same_host, bool own_reader = false);
+  // How fast it can send, for others to call it slow by. Zero until that is well measured. A sender with few
+  // readers measures their links and not its own, so what has lately come the other way counts too.
+  uint64_t ProvenBytesPerSecond(bool same_host);
 
  private:
-  LinkFile inbound_file_{LinkFile::PathFor("in")};
-  LinkFile outbound_file_{LinkFile::PathFor("out")};
+  PostingThread inbound_file_{std::make_unique<LinkFile>(LinkFile::PathFor("in"))};
+  PostingThread outbound_file_{std::make_unique<LinkFile>(LinkFile::PathFor("out"))};
   LinkQueues queues_;
   Throttle inbound_cap_;
   Throttle outbound_cap_;
@@ -62,15 +66,14 @@ class Pace {
 
   // When a restore is due, or when background work began.
   void SetPlace(Instant time) { place_time_ = time; }
-  // Ends the turn that it has, and waits for another. False if the stream is aborted, or if `until` comes
-  // first; it then stays in line until EndTurn.
-  net::Task<bool> NextTurn(Instant until);
+  // Ends the turn that it has, and waits for another, in which to move up to `bytes`. False if the stream is
+  // aborted, or if `until` comes first; it then stays in line until EndTurn.
+  net::Task<bool> NextTurn(Instant until, uint64_t bytes);
   // The far end has all the bytes of this turn.
   void EndTurn();
   bool has_turn() const { return turn_.has_value(); }
   bool has_unused_turn() const { return turn_ && moved_bytes_ == 0; }
-  // How many of these bytes to move in this turn: a step, or all if they would leave only a sliver.
-  uint64_t StepOf(uint64_t bytes) const;
+  uint64_t StepOf(uint64_t bytes) const { return path_.queue.StepOf(bytes); }
 
   // The most to move before letting the thread's other connections run.
   uint64_t slice_bytes() const;
@@ -86,7 +89,7 @@ class Pace {
   Instant place_time_{};
   std::optional<LinkQueue::Turn> turn_;
   // Of this turn.
-  uint64_t step_bytes_ = 0;
+  uint64_t booked_bytes_ = 0;
   uint64_t moved_bytes_ = 0;
 };
 

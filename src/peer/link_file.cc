@@ -12,6 +12,7 @@
 namespace kvtarn {
 namespace {
 
+constexpr char kOwnFolder[] = "/run/kvtarn-links";
 constexpr size_t kSlots = 256;
 static_assert(std::is_trivially_copyable_v<LinkNotice> && sizeof(LinkNotice) == 72,
               "other versions read these bytes: a new layout needs a new name for the file");
@@ -29,7 +30,8 @@ net::Fd OpenOrCreate(const std::string& path) {
 std::string LinkFile::PathFor(std::string_view direction) {
   struct stat name_space {};
   stat("/proc/thread-self/ns/net", &name_space);
-  return absl::StrCat("/dev/shm/kvtarn-link-", name_space.st_ino, "-", std::string(direction));
+  const char* folder = access(kOwnFolder, F_OK) == 0 ? kOwnFolder : "/dev/shm";
+  return absl::StrCat(folder, "/kvtarn-link-", name_space.st_ino, "-", std::string(direction));
 }
 
 LinkFile::~LinkFile() {
@@ -37,7 +39,11 @@ LinkFile::~LinkFile() {
 }
 
 bool LinkFile::Open() {
-  if (std::exchange(tried_, true)) return slot_.has_value();
+  std::call_once(tried_, &LinkFile::TakeSlot, this);
+  return slot_.has_value();
+}
+
+void LinkFile::TakeSlot() {
   file_ = OpenOrCreate(path_);
   // A second name could be somebody's trick to have us write to another file.
   struct stat status {};
@@ -50,7 +56,6 @@ bool LinkFile::Open() {
     KVTARN_LOG(kWarn, "cannot use this file, so transfers will not take turns with other processes'",
                {"path", path_});
   }
-  return slot_.has_value();
 }
 
 void LinkFile::Post(const LinkNotice& notice) {

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kWindow = 16ms;
 constexpr uint64_t kLargestStepBlocks = 64;
 constexpr Duration kLongestStep = 50ms;
+// No more of a link's time than this is booked ahead, so a rate that is wrongly low costs no more.
+constexpr Duration kLongestBooking = 4 * kLongestStep;
 // Until the link has been measured: 10 Gbit/s.
 constexpr uint64_t kAssumedBytesPerSecond = 1'250'000'000;
 // A turn lapses when it has taken this many times as long as it would on a full link.
@@ -24,10 +26,22 @@ constexpr Duration kHeadStart = 48h;
 // restores have passed by then, and have had the whole link.
 constexpr Duration kBackgroundPatience = 1s;
 constexpr int kStepsPerBackgroundTurn = 10;
+// How long a transfer gives way to other processes altogether. It is far longer than a burst of restores, and
+// shorter than the waits after which a restore or a Put with the default timeout is turned away.
+constexpr Duration kLongestGivingWay = 2s;
+// Each look at how long the line is pays for counting this many places. So a line up to this long is counted
+// afresh for every look, and a longer one after every sixty-fourth of its places has looked.
+constexpr size_t kPlacesWalkedPerLook = 64;
 
 Duration TimeAt(uint64_t bytes_per_s, uint64_t bytes) {
   return bytes_per_s == 0 ? Duration::zero()
                           : FromMicros(bytes * 1000 / std::max<uint64_t>(bytes_per_s / 1000, 1));
+}
+
+uint32_t LowMicros(Instant time) { return static_cast<uint32_t>(ToMicros(time.time_since_epoch())); }
+
+uint32_t MostTurns(Priority priority) {
+  return priority == Priority::kRestore ? LinkQueue::kRestoreTurns : LinkQueue::kBackgroundTurns;
 }
 
 size_t Index(Priority priority) { return static_cast<size_t>(priority); }
@@ -40,28 +54,51 @@ void LinkQueue::Turn::End(Instant now, uint64_t bytes) {
   const std::lock_guard lock(queue.mutex_);
   queue.Advance(now);
   --queue.unended_turns_;
-  std::erase_if(queue.turns_, [&](const OpenTurn& turn) { return turn.id == id_; });
-  queue.rate_.TurnEnded(queue.now_, bytes);
+  const bool lapsed = std::erase_if(queue.turns_, [&](const OpenTurn& turn) { return turn.id == id_; }) == 0;
+  queue.rate_.TurnEnded(queue.now_, bytes, queue.now_ - began_at_, lapsed);
   queue.Changed();
 }
 
-void LinkQueue::Turn::Renew(Instant now) {
+void LinkQueue::Turn::Book(Instant now, uint64_t bytes) {
   const std::lock_guard lock(queue_->mutex_);
   queue_->Advance(now);
-  for (OpenTurn& turn : queue_->turns_) {
-    if (turn.id == id_) turn.lapses_at = queue_->now_ + queue_->Lapse(turn.priority);
-  }
+  const auto turn = std::ranges::find(queue_->turns_, id_, &OpenTurn::id);
+  if (turn != queue_->turns_.end()) queue_->Book(*turn, bytes);
+}
+
+void LinkQueue::Book(OpenTurn& turn, uint64_t bytes) {
+  turn.lapses_at = now_ + Lapse(turn.priority);
+  // On a faster link the number of turns keeps to the window by itself. That is safer, since each of several
+  // processes measures only its own share of the link, and would book several times too much.
+  if (StepTime() <= Window() / kRestoreTurns) return;
+  Instant begins = now_;
+  for (const Priority priority : {Priority::kRestore, turn.priority})
+    begins = std::max({begins, BookedUntil(priority), others_booked_until_[Index(priority)]});
+  // Turns that have lapsed may be a paused peer's, so together they count as one.
+  const auto is_overdue = [&](const OpenTurn& other) {
+    return &other != &turn && other.booked_until <= now_;
+  };
+  const int64_t overdue =
+      std::ranges::count_if(turns_, is_overdue) + (unended_turns_ > turns_.size() ? 1 : 0);
+  const int64_t shares = kRestoreTurns - std::min<int64_t>(overdue, kRestoreTurns / 2);
+  const Duration time = TimeAt(PresentBytesPerSecond(), bytes) * kRestoreTurns / shares;
+  turn.booked_until = std::min(begins + time, now_ + kLongestBooking);
+  Post();
 }
 
 void LinkQueue::Place::Join(Instant now, Instant time, uint64_t wanted_bytes) {
   const std::lock_guard lock(queue_.mutex_);
   queue_.Advance(now);
-  wanted_bytes_ = wanted_bytes;
-  if (std::exchange(time_, time) == time && rank_) return;
+  if (priority_ == Priority::kRestore)
+    queue_.waiting_bytes_ += wanted_bytes - std::exchange(wanted_bytes_, wanted_bytes);
+  if (time == time_ && rank_) return;
+  if (std::exchange(time_, time) != time) gives_way_until_ = std::min(time, queue_.now_) + kLongestGivingWay;
   const Instant due = priority_ == Priority::kBackground && has_had_turn_ ? queue_.now_ - kHeadStart : time;
   Line& line = queue_.lines_[Index(priority_)];
   const bool moves = rank_ && line.erase(*rank_) > 0;
-  line.emplace(rank_.emplace(due, ++queue_.last_id_), this);
+  const auto entry = line.emplace(rank_.emplace(due, ++queue_.last_id_), this).first;
+  const Place* before = entry == line.begin() ? nullptr : std::prev(entry)->second;
+  bytes_ahead_ = before == nullptr ? 0 : before->bytes_ahead_ + before->wanted_bytes_;
   if (moves) queue_.Changed();
 }
 
@@ -70,6 +107,7 @@ void LinkQueue::Place::Leave(Instant now) {
   const std::lock_guard lock(queue_.mutex_);
   queue_.Advance(now);
   queue_.lines_[Index(priority_)].erase(*std::exchange(rank_, std::nullopt));
+  queue_.waiting_bytes_ -= std::exchange(wanted_bytes_, 0);
   queue_.Changed();
 }
 
@@ -84,59 +122,98 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   const Priority priority = place.priority_;
   const Instant due = place.rank_->first;
   const Line& line = lines_[Index(priority)];
-  const LinkNotice others = ReadOthers(due);
   const bool first_here = line.begin()->second == &place;
+  const bool sleeps = !first_here && place.wanted_bytes_ == 0;
+  place.retry_at_ = sleeps ? kNever : now_;
+  if (sleeps) return std::nullopt;
+
+  Others others = ReadOthers(due);
+  if (now_ >= place.gives_way_until_ && TurnsOf(priority) == 0) others = {};
   const bool first = first_here && due <= others.traffic[Index(priority)].first_due;
 
   std::optional<Turn> turn;
-  if (first && HasRoom(place, others)) {
-    turns_.push_back({++last_id_, priority, now_ + Lapse(priority)});
+  const Instant room_at = first ? RoomAt(place, others) : kNever;
+  if (room_at <= now_) {
+    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_});
+    others_booked_until_ = {others.traffic[0].booked_until, others.traffic[1].booked_until};
     ++unended_turns_;
     place.has_had_turn_ = true;
     if (priority == Priority::kBackground) background_turn_at_ = now_;
     turn.emplace(Turn(*this, last_id_));
   } else {
     // Within a process, whoever frees a turn wakes the first in line. But nobody says when a turn lapses, or
-    // when another process ends one, so the first in line looks for itself. The rest only look for news of
-    // how long the line is.
-    place.retry_at_ = now_ + (first_here ? StepTime() : Lapse(Priority::kRestore));
-    uint64_t bytes = others.waiting_bytes;
-    for (auto it = line.begin(); it->second != &place; ++it) bytes += it->second->wanted_bytes_;
-    place.time_ahead_ = TimeAt(RecentBytesPerSecond(), bytes);
+    // when another process ends one, so the first in line looks for itself. A client's other restores only
+    // look for news of how long the line is.
+    place.retry_at_ =
+        std::min(room_at, now_ + (first_here ? Window() / kRestoreTurns : Lapse(Priority::kRestore)));
+    if (place.wanted_bytes_ > 0) place.time_ahead_ = TimeAhead(place, others);
   }
   if (first_here) Post();
   return turn;
 }
 
-bool LinkQueue::HasRoom(const Place& place, const LinkNotice& others) const {
-  const auto open = [&](Priority kind) { return TurnsOf(kind) + others.traffic[Index(kind)].turns; };
-  if (place.priority_ == Priority::kRestore) return open(Priority::kRestore) < kRestoreTurns;
+Instant LinkQueue::RoomAt(const Place& place, const Others& others) const {
   const Instant last_turn_at = std::max(background_turn_at_, others.background_turn_at);
   const bool owed = place.time_ <= now_ - kBackgroundPatience &&
                     now_ - last_turn_at >= kStepsPerBackgroundTurn * StepTime();
-  return open(Priority::kBackground) + (owed ? 0 : open(Priority::kRestore)) < kBackgroundTurns;
+  uint32_t turns = 0;
+  Instant booked_until = now_;
+  for (const Priority kind : {Priority::kRestore, Priority::kBackground}) {
+    if (kind != place.priority_ && (kind == Priority::kBackground || owed)) continue;
+    turns += TurnsOf(kind) + others.traffic[Index(kind)].turns;
+    booked_until = std::max({booked_until, BookedUntil(kind), others.traffic[Index(kind)].booked_until});
+  }
+  const uint32_t most = MostTurns(place.priority_);
+  return turns < most ? booked_until - Window() * most / kRestoreTurns : kNever;
+}
+
+Duration LinkQueue::TimeAhead(const Place& place, const Others& others) {
+  const Line& line = lines_[Index(Priority::kRestore)];
+  walk_credit_ += kPlacesWalkedPerLook;
+  if (walk_credit_ >= line.size()) {
+    walk_credit_ = 0;
+    places_walked_ += line.size();
+    uint64_t bytes = 0;
+    for (const auto& [rank, each] : line) {
+      each->bytes_ahead_ = bytes;
+      bytes += each->wanted_bytes_;
+    }
+  }
+  const uint64_t rate = RecentBytesPerSecond();
+  const Duration giving_way = std::max(place.gives_way_until_, now_) - now_;
+  return TimeAt(rate, place.bytes_ahead_) + std::min(TimeAt(rate, others.waiting_bytes), giving_way);
 }
 
 // The sum of the other processes' notices. It counts only those waiting bytes that may be due before `due`.
-LinkNotice LinkQueue::ReadOthers(Instant due) {
-  LinkNotice sum;
+LinkQueue::Others LinkQueue::ReadOthers(Instant due) {
+  Others sum;
+  uint64_t bytes_per_s = 0;
   if (board_ == nullptr) return sum;
-  for (const LinkNotice& notice : board_->Read()) {
+  const std::vector<LinkNotice> notices = board_->Read();
+  seen_.resize(notices.size());
+  for (size_t slot = 0; slot < notices.size(); ++slot) {
+    // A notice is judged as of when it appeared, or one write could leave many that come due in turn.
+    if (seen_[slot].notice != notices[slot]) seen_[slot] = {notices[slot], now_};
+    const auto& [notice, since] = seen_[slot];
     // A time far ahead is another clock's, or rubbish. One a little ahead was posted since we read the clock.
-    const Instant latest = now_ + kLateness * kRestoreTurns * kLongestStep + 1s;
+    const Instant latest = since + kLateness * kRestoreTurns * kLongestStep + 1s;
     if (notice.measured_at > now_ - LinkRate::kMemory && notice.measured_at < latest)
-      sum.bytes_per_s = std::max(sum.bytes_per_s, std::min<uint64_t>(notice.bytes_per_s, 1ULL << 40));
-    if (notice.background_turn_at < now_ + kLongestStep)
+      bytes_per_s = std::max(bytes_per_s, std::min<uint64_t>(notice.bytes_per_s, 1ULL << 40));
+    if (notice.background_turn_at < since + kLongestStep)
       sum.background_turn_at = std::max(sum.background_turn_at, notice.background_turn_at);
-    if (notice.expires <= now_ || notice.expires > latest) continue;
+    if (std::min(notice.expires, since + Lapse(Priority::kRestore)) <= now_ || notice.expires > latest)
+      continue;
     for (size_t i = 0; i < sum.traffic.size(); ++i) {
       sum.traffic[i].turns += std::min(notice.traffic[i].turns, kRestoreTurns);
+      const Duration ahead = FromMicros(notice.traffic[i].booked_until_us - LowMicros(now_));
+      if (notice.traffic[i].turns > 0 && ahead <= kLongestBooking)
+        sum.traffic[i].booked_until = std::max(sum.traffic[i].booked_until, now_ + ahead);
       sum.traffic[i].first_due = std::min(sum.traffic[i].first_due, notice.traffic[i].first_due);
     }
     if (notice.traffic[Index(Priority::kRestore)].first_due < due)
       sum.waiting_bytes += std::min<uint64_t>(notice.waiting_bytes, 1ULL << 44);
   }
-  others_bytes_per_s_ = sum.bytes_per_s;
+  others_bytes_per_s_ = bytes_per_s;
   return sum;
 }
 
@@ -145,13 +222,17 @@ void LinkQueue::Advance(Instant now) {
   if (now <= now_) return;
   if (unended_turns_ > 0 || !lines_[0].empty() || !lines_[1].empty()) rate_.WasBusy(now - now_);
   now_ = now;
+  if (lines_[Index(Priority::kRestore)].empty()) no_restore_waited_at_ = now;
   std::erase_if(turns_, [&](const OpenTurn& turn) { return turn.lapses_at <= now_; });
 }
 
 void LinkQueue::Changed() {
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
     const Line& line = lines_[Index(priority)];
-    if (!line.empty() && HasRoom(*line.begin()->second, {})) line.begin()->second->wake_();
+    if (line.empty()) continue;
+    // One that has slept until now must begin to look for itself.
+    const Place& first = *line.begin()->second;
+    if (RoomAt(first, {}) <= now_ || first.retry_at_ == kNever) first.wake_();
   }
   Post();
 }
@@ -161,15 +242,15 @@ void LinkQueue::Changed() {
 void LinkQueue::Post() {
   if (board_ == nullptr) return;
   LinkNotice notice{.expires = now_ + Lapse(Priority::kRestore),
+                    .waiting_bytes = waiting_bytes_,
                     .background_turn_at = background_turn_at_,
                     .measured_at = rate_.measured_at(),
                     .bytes_per_s = rate_.bytes_per_s()};
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
     const Line& line = lines_[Index(priority)];
-    notice.traffic[Index(priority)] = {TurnsOf(priority), line.empty() ? kNever : line.begin()->first.first};
+    notice.traffic[Index(priority)] = {TurnsOf(priority), LowMicros(BookedUntil(priority)),
+                                       line.empty() ? kNever : line.begin()->first.first};
   }
-  for (const auto& [rank, place] : lines_[Index(Priority::kRestore)])
-    notice.waiting_bytes += place->wanted_bytes_;
   board_->Post(notice);
 }
 
@@ -177,26 +258,38 @@ uint32_t LinkQueue::TurnsOf(Priority priority) const {
   return static_cast<uint32_t>(std::ranges::count(turns_, priority, &OpenTurn::priority));
 }
 
-Duration LinkQueue::StepTime() const {
-  const Duration share = (kWindow + 2 * round_trip_.value_or(Duration::zero())) / kRestoreTurns;
-  const uint64_t rate = BytesPerSecond();
-  const Duration one_block(rate == 0 ? 0 : BlockBytes() * 1'000'000'000 / rate);
+Instant LinkQueue::BookedUntil(Priority priority) const {
+  Instant until = now_;
+  for (const OpenTurn& turn : turns_) {
+    if (turn.priority == priority) until = std::max(until, turn.booked_until);
+  }
+  return until;
+}
+
+Duration LinkQueue::Window() const { return kWindow + 2 * round_trip_.value_or(Duration::zero()); }
+
+Duration LinkQueue::StepTimeAt(uint64_t bytes_per_s) const {
+  const Duration share = Window() / kRestoreTurns;
+  const Duration one_block = TimeAt(bytes_per_s, BlockBytes());
   return std::min(std::max(share, one_block), kLongestStep);
 }
 
+// Another process's word can raise it, but is not enough to refuse work by.
 uint64_t LinkQueue::RecentBytesPerSecond() const {
-  return std::max(rate_.IsRecent(now_) ? rate_.bytes_per_s() : 0, others_bytes_per_s_);
+  return rate_.IsRecent(now_) && rate_.bytes_per_s() > 0 ? BytesPerSecond() : 0;
+}
+
+uint64_t LinkQueue::PresentBytesPerSecond() const {
+  return std::min(BytesPerSecond() == 0 ? kAssumedBytesPerSecond : BytesPerSecond(), rate_.ceiling());
 }
 
 uint64_t LinkQueue::StepBytes() const {
-  const uint64_t rate = BytesPerSecond() == 0 ? kAssumedBytesPerSecond : BytesPerSecond();
+  const uint64_t rate = PresentBytesPerSecond();
   const auto blocks = std::llround(static_cast<double>(rate) * ToSeconds(StepTime()) / BlockBytes());
   return std::clamp<uint64_t>(blocks * BlockBytes(), BlockBytes(), kLargestStepBlocks * BlockBytes());
 }
 
-Duration LinkQueue::Lapse(Priority priority) const {
-  return kLateness * (priority == Priority::kRestore ? kRestoreTurns : kBackgroundTurns) * StepTime();
-}
+Duration LinkQueue::Lapse(Priority priority) const { return kLateness * MostTurns(priority) * StepTime(); }
 
 void LinkQueue::NoteRoundTrip(Duration round_trip) {
   const std::lock_guard lock(mutex_);
@@ -215,14 +308,50 @@ uint64_t LinkQueue::recent_bytes_per_s() const {
 
 Duration LinkQueue::TimeToCarry(uint64_t bytes) const { return TimeAt(bytes_per_s(), bytes); }
 
+Duration LinkQueue::TimeToCarryNow(uint64_t bytes) const {
+  const std::lock_guard lock(mutex_);
+  return TimeAt(PresentBytesPerSecond(), bytes);
+}
+
 uint64_t LinkQueue::step_bytes() const {
   const std::lock_guard lock(mutex_);
   return StepBytes();
 }
 
+uint64_t LinkQueue::StepOf(uint64_t bytes) const {
+  const uint64_t step = step_bytes();
+  return bytes <= 2 * step ? bytes : step;
+}
+
+uint64_t LinkQueue::places_walked() const {
+  const std::lock_guard lock(mutex_);
+  return places_walked_;
+}
+
 Duration LinkQueue::lapse(Priority priority) const {
   const std::lock_guard lock(mutex_);
-  return Lapse(priority);
+  return kLateness * MostTurns(priority) * StepTimeAt(BytesPerSecond());
+}
+
+Duration LinkQueue::StandingFor(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return lines_[Index(Priority::kRestore)].empty() ? Duration::zero() : now - no_restore_waited_at_;
+}
+
+uint64_t LinkQueue::estimated_bytes_per_s() const {
+  const std::lock_guard lock(mutex_);
+  return std::min(BytesPerSecond() > 0 ? BytesPerSecond() : rate_.first_impression(), rate_.ceiling());
+}
+
+uint64_t LinkQueue::proven_bytes_per_s() const {
+  const std::lock_guard lock(mutex_);
+  return std::min(BytesPerSecond(), rate_.proven_ceiling());
+}
+
+void LinkQueue::Consult(Instant now) {
+  const std::lock_guard lock(mutex_);
+  Advance(now);
+  if (BytesPerSecond() == 0) ReadOthers(now_);
 }
 
 }  // namespace kvtarn

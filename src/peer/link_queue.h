@@ -6,12 +6,22 @@
 // enough to keep the link full though some peers are slow to start, and too few to build a long queue in the
 // network. Whoever is due first gets the next one.
 //
+// On a slow link even those few would build one, since a step is never less than a block. So each turn also
+// *books* the time that its bytes should take, after the turns before it, and the next begins only when the
+// link is booked for less than one window ahead. A turn that outlasts its booking is presumed to be taking a
+// share of the link still, and later bookings are longer to leave it that. So a queue in the network drains,
+// and a peer that is merely slow to start costs the link no more than its own booking.
+//
 // Restores have all the turns that they want. Puts and repairs, which nobody waits for, have those that
 // restores leave, and at least a tenth of the link.
 //
 // A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
 // waiting. That is the whole defence against a peer that is slow or paused, and against another process on
 // this server that is.
+//
+// Other processes' notices may be lies. One that is not renewed counts for one lapse. However often they are
+// renewed, a transfer gives way to them for two seconds at most. After that its process may always have one
+// turn open: a small share of a link that is really full, and much of one that is not.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -37,8 +47,15 @@ enum class Priority { kRestore, kBackground };
 struct LinkNotice {
   struct Traffic {
     uint32_t turns = 0;
+    // When the last of their bookings ends: the low bits of the clock, in microseconds. Release 0.2.0 leaves
+    // these bytes unset, and rubbish is hardly ever a time just ahead.
+    uint32_t booked_until_us = 0;
     Instant first_due = kNever;  // Of those who wait for one.
+
+    bool operator==(const Traffic&) const = default;
   };
+
+  bool operator==(const LinkNotice&) const = default;
 
   Instant expires{};
   std::array<Traffic, 2> traffic;  // By priority.
@@ -54,7 +71,7 @@ class NoticeBoard {
  public:
   virtual ~NoticeBoard() = default;
   virtual void Post(const LinkNotice& notice) = 0;
-  // The latest of each other process.
+  // The latest of each other process, each always at the same index.
   virtual std::vector<LinkNotice> Read() = 0;
 };
 
@@ -68,21 +85,24 @@ class LinkQueue {
 
   class Turn {
    public:
-    Turn(Turn&& other) noexcept : queue_(std::exchange(other.queue_, nullptr)), id_(other.id_) {}
+    Turn(Turn&& other) noexcept
+        : queue_(std::exchange(other.queue_, nullptr)), id_(other.id_), began_at_(other.began_at_) {}
     Turn& operator=(Turn&&) = delete;
     ~Turn() { End(Instant::min(), 0); }
 
-    // It has moved a step's worth, and has more to move: a peer with a faster link asks for more at a time.
-    void Renew(Instant now);
+    // Books a slow link for so many more bytes, and puts off the lapse. Call it before the place leaves the
+    // line or takes another turn.
+    void Book(Instant now, uint64_t bytes);
     // `bytes` have arrived at the far end. That is how the link's rate comes to be known.
     void End(Instant now, uint64_t bytes);
 
    private:
     friend class LinkQueue;
-    Turn(LinkQueue& queue, uint64_t id) : queue_(&queue), id_(id) {}
+    Turn(LinkQueue& queue, uint64_t id) : queue_(&queue), id_(id), began_at_(queue.now_) {}
 
     LinkQueue* queue_;
     uint64_t id_;
+    Instant began_at_;
   };
 
   // One restore's, or one background transfer's, place in the line.
@@ -104,7 +124,8 @@ class LinkQueue {
     std::optional<Turn> Take(Instant now);
 
     // After Take has failed: when to try again, if not woken before; and for how long the restores that are
-    // due earlier will keep the link busy, which is zero until its rate is known.
+    // due earlier will keep the link busy, which is zero until its rate is known. Only a place that has given
+    // its `wanted_bytes` is told the second. Any other sleeps until it is first.
     Instant retry_at() const { return retry_at_; }
     Duration time_ahead() const { return time_ahead_; }
     bool has_had_turn() const { return has_had_turn_; }
@@ -119,6 +140,8 @@ class LinkQueue {
     const std::function<void()> wake_;
     std::optional<Rank> rank_;  // While in line.
     Instant time_;
+    Instant gives_way_until_;   // To other processes.
+    uint64_t bytes_ahead_ = 0;  // In this process, when last counted.
     bool has_had_turn_ = false;
     uint64_t wanted_bytes_ = 0;
     Instant retry_at_;
@@ -132,37 +155,77 @@ class LinkQueue {
   // A connection's least round trip. A long one needs more bytes on their way to keep the link full.
   void NoteRoundTrip(Duration round_trip);
 
+  // Reads what the other processes know of the link, if this one knows nothing yet.
+  void Consult(Instant now);
+
   // Zero until known.
   uint64_t bytes_per_s() const;
   // Also zero if it has not been measured lately. Work is refused only on the strength of this, or one bad
   // measurement could refuse all the work that would correct it.
   uint64_t recent_bytes_per_s() const;
   Duration TimeToCarry(uint64_t bytes) const;
+  // By the rate that it paces at, which may be a guess.
+  Duration TimeToCarryNow(uint64_t bytes) const;
   // A multiple of the checksum's block.
   uint64_t step_bytes() const;
-  // How long a turn has.
+  // How many of these bytes to move in one turn: all, if they are no more than two steps.
+  uint64_t StepOf(uint64_t bytes) const;
+  // How long a turn has, by the best rate of late. A step that takes longer is late, whoever is to blame.
   Duration lapse(Priority priority) const;
+  // Whether so many bytes fit in the turns that can be open together.
+  bool IsShort(uint64_t bytes) const { return bytes <= kRestoreTurns * step_bytes(); }
+  // For how long some restore or other has been waiting, without a break.
+  Duration StandingFor(Instant now) const;
+  // Two rates to tell others. The first is there after one turn, and may be far too low. The second is zero
+  // until the link has been measured, and is good enough to call it slow by.
+  uint64_t estimated_bytes_per_s() const;
+  uint64_t proven_bytes_per_s() const;
+  // How many places it has gone through to count what is ahead of each. Tests hold that to a bound.
+  uint64_t places_walked() const;
 
  private:
   struct OpenTurn {
     uint64_t id;
     Priority priority;
     Instant lapses_at;
+    Instant booked_until;
+  };
+  // What the other processes' notices add up to.
+  struct Others {
+    struct Traffic {
+      uint32_t turns = 0;
+      Instant booked_until{};
+      Instant first_due = kNever;
+    };
+    std::array<Traffic, 2> traffic;
+    uint64_t waiting_bytes = 0;
+    Instant background_turn_at{};
   };
   using Line = absl::btree_map<Place::Rank, Place*>;
+  struct SeenNotice {
+    LinkNotice notice;
+    Instant since;
+  };
 
   // All of these need the mutex.
   std::optional<Turn> Take(Instant now, Place& place);
-  bool HasRoom(const Place& place, const LinkNotice& others) const;
-  LinkNotice ReadOthers(Instant due);
+  void Book(OpenTurn& turn, uint64_t bytes);
+  // When bookings will leave room for the place's next turn; kNever if open turns must end or lapse first.
+  Instant RoomAt(const Place& place, const Others& others) const;
+  Duration TimeAhead(const Place& place, const Others& others);
+  Others ReadOthers(Instant due);
   void Advance(Instant now);
   void Changed();
   void Post();
   uint32_t TurnsOf(Priority priority) const;
   uint64_t BytesPerSecond() const { return std::max(rate_.bytes_per_s(), others_bytes_per_s_); }
   uint64_t RecentBytesPerSecond() const;
+  uint64_t PresentBytesPerSecond() const;
+  Instant BookedUntil(Priority priority) const;
+  Duration Window() const;
   uint64_t StepBytes() const;
-  Duration StepTime() const;
+  Duration StepTime() const { return StepTimeAt(PresentBytesPerSecond()); }
+  Duration StepTimeAt(uint64_t bytes_per_s) const;
   Duration Lapse(Priority priority) const;
 
   NoticeBoard* const board_;
@@ -170,11 +233,17 @@ class LinkQueue {
   Instant now_{};
   std::array<Line, 2> lines_;    // By priority.
   std::vector<OpenTurn> turns_;  // That have neither ended nor lapsed.
+  Instant no_restore_waited_at_{};
+  std::vector<SeenNotice> seen_;
+  uint64_t waiting_bytes_ = 0;  // The sum of the line's `wanted_bytes`.
+  size_t walk_credit_ = 0;      // In places.
+  uint64_t places_walked_ = 0;
   size_t unended_turns_ = 0;
   uint64_t last_id_ = 0;
   Instant background_turn_at_{};
   LinkRate rate_;
   uint64_t others_bytes_per_s_ = 0;
+  std::array<Instant, 2> others_booked_until_{};  // By priority, as of the latest turn.
   std::optional<Duration> round_trip_;
 };
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/checksum.h"
@@ -11,6 +12,9 @@
 #include "wire/actor.h"
 
 namespace kvtarn {
+
+// So many reads of fan-out copies may share a transfer.
+inline constexpr size_t kMostRelayReads = 8;
 
 enum class TransferId : uint64_t {};
 
@@ -47,6 +51,8 @@ struct Transfer {
   // by `begin_by` ends as BEHIND. A restore's range has its turn before it is started.
   Instant began_at = {};
   Instant begin_by = kNever;
+  // A relay's fetch takes turns too, but among the restores, as one that is due then.
+  std::optional<Instant> due = {};
 };
 
 struct PartResult {
@@ -60,6 +66,13 @@ struct PartResult {
   // With `xor_with`, `sum` is of the bytes that crossed the network, and these are of the bytes in memory.
   Checksum xored_sum = {};                // Read: of what landed.
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
+};
+
+// The times that a transfer's node has said that it keeps it waiting.
+struct Reminders {
+  uint32_t count = 0;
+  bool waiting = false;           // It has said nothing else since.
+  uint64_t link_bytes_per_s = 0;  // As in the latest.
 };
 
 class Mover {
@@ -76,9 +89,9 @@ class Mover {
   virtual void Cancel(TransferId transfer) = 0;
   // Payload bytes sent or received so far.
   virtual uint64_t BytesMoved(TransferId transfer) const = 0;
-  // It is waiting for one of this process's connections or for a turn on the link, or its node has said,
-  // since this was last asked, that it waits there. None of that is a stall.
+  // It is waiting for one of this process's connections, or for a turn on this server's link.
   virtual bool Queued(TransferId /*transfer*/) { return false; }
+  virtual Reminders RemindersOf(TransferId /*transfer*/) const { return {}; }
 };
 
 }  // namespace kvtarn

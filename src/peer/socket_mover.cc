@@ -63,7 +63,13 @@ class SocketMover::Impl {
     const auto it = jobs_.find(id);
     if (it == jobs_.end()) return false;
     Job& job = *it->second;
-    return job.stream == nullptr || job.awaits_turn || job.told_to_wait.exchange(false);
+    return job.stream == nullptr || job.awaits_turn;
+  }
+
+  Reminders RemindersOf(TransferId id) const {
+    const auto it = jobs_.find(id);
+    if (it == jobs_.end()) return {};
+    return {it->second->reminders, it->second->told_to_wait, it->second->node_bytes_per_s};
   }
 
  private:
@@ -181,6 +187,7 @@ TransferId SocketMover::Start(Transfer transfer, Done done) {
 }
 void SocketMover::Cancel(TransferId transfer) { impl_->Cancel(transfer); }
 bool SocketMover::Queued(TransferId transfer) { return impl_->Queued(transfer); }
+Reminders SocketMover::RemindersOf(TransferId transfer) const { return impl_->RemindersOf(transfer); }
 uint64_t SocketMover::BytesMoved(TransferId transfer) const { return impl_->BytesMoved(transfer); }
 
 }  // namespace kvtarn

@@ -23,6 +23,7 @@ class SocketMover final : public Mover {
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
   uint64_t BytesMoved(TransferId transfer) const override;
+  Reminders RemindersOf(TransferId transfer) const override;
   bool Queued(TransferId transfer) override;
 
  private:

@@ -1,8 +1,12 @@
 #include "wire/frame.h"
 
 #include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <cstring>
+#include <vector>
+
+#include "base/check.h"
 
 namespace kvtarn::wire {
 
@@ -13,21 +17,37 @@ void AppendFrame(const google::protobuf::MessageLite& message, std::string& outp
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + output.size() - length));
 }
 
-// A serialized batch is its items end to end, each a tag, a length and so many bytes.
-void AppendFrames(const google::protobuf::MessageLite& batch, uint32_t max_bytes, std::string& output) {
+// A serialized message is its fields end to end, and any selection of them is a message too.
+void AppendFrames(const google::protobuf::Message& batch, uint32_t max_bytes, std::string& output) {
+  using google::protobuf::internal::WireFormatLite;
   if (batch.ByteSizeLong() <= max_bytes) return AppendFrame(batch, output);
-  const std::string items = batch.SerializeAsString();
-  uint32_t begin = 0;
-  uint32_t end = 0;
+  const std::string bytes = batch.SerializeAsString();
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()),
+                                               static_cast<int>(bytes.size()));
+  std::string common;
+  std::vector<std::string_view> items;
+  for (size_t begin = 0; begin < bytes.size(); begin = input.CurrentPosition()) {
+    const uint32_t tag = input.ReadTag();
+    const bool skipped = WireFormatLite::SkipField(&input, tag);
+    KVTARN_CHECK(skipped);
+    const auto encoded = std::string_view(bytes).substr(begin, input.CurrentPosition() - begin);
+    const auto* field = batch.GetDescriptor()->FindFieldByNumber(WireFormatLite::GetTagFieldNumber(tag));
+    if (field != nullptr && !field->is_repeated() && field->message_type() == nullptr) {
+      common += encoded;
+    } else {
+      items.push_back(encoded);
+    }
+  }
+
+  std::string frame = common;
   const auto append_frame = [&] {
-    const uint32_t length = end - begin;
-    output.append(reinterpret_cast<const char*>(&length), sizeof length).append(items, begin, length);
-    begin = end;
+    const auto length = static_cast<uint32_t>(frame.size());
+    output.append(reinterpret_cast<const char*>(&length), sizeof length).append(frame);
+    frame.resize(common.size());
   };
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(items.data()), items.size());
-  for (int length = 0; input.ReadTag() != 0 && input.ReadVarintSizeAsInt(&length) && input.Skip(length);) {
-    if (input.CurrentPosition() - begin > max_bytes) append_frame();
-    end = input.CurrentPosition();
+  for (const std::string_view item : items) {
+    if (frame.size() > common.size() && frame.size() + item.size() > max_bytes) append_frame();
+    frame += item;
   }
   append_frame();
 }

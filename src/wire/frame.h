@@ -1,7 +1,7 @@
 // A frame is a length, as four little-endian bytes, and a protobuf message of that length.
 #pragma once
 
-#include <google/protobuf/message_lite.h>
+#include <google/protobuf/message.h>
 
 #include <string>
 #include <string_view>
@@ -17,7 +17,9 @@ enum class FrameState { kComplete, kIncomplete, kMalformed };
 
 void AppendFrame(const google::protobuf::MessageLite& message, std::string& output);
 // The same for a batch of independent items, which goes in as many frames as `max_bytes` calls for.
-void AppendFrames(const google::protobuf::MessageLite& batch, uint32_t max_bytes, std::string& output);
+// An item is an element of a repeated field, or a field that is a message, and goes in one frame. Any other
+// field says something of the batch as a whole, as `detoured` does, and goes in every frame.
+void AppendFrames(const google::protobuf::Message& batch, uint32_t max_bytes, std::string& output);
 
 // If `input` begins with a complete frame, takes it off and gives its message, unparsed or parsed.
 FrameState TakeFrame(std::string_view& input, uint32_t max_bytes, std::string_view& message);

@@ -14,10 +14,12 @@ using Level = Scope::Level;
 
 std::string ProofOf(const std::string& pool_token, const wire::Object& object, const wire::Target& target) {
   const wire::Key& key = object.key();
-  const std::string numbers =
+  std::string numbers =
       absl::StrCat(key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ",
                    object.epoch(), " ", object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(),
                    " ", object.data_pieces(), " ", object.group(), " ", target.replica());
+  // A node of protocol 4 gives no stamp, and so gets the proof that it expects.
+  if (target.stamp() != 0) absl::StrAppend(&numbers, " ", target.stamp());
   return Mac(pool_token, {"ticket", numbers, target.node()});
 }
 
@@ -67,7 +69,10 @@ void Rights::MarkTenant(wire::Message& batch) const {
     clear.set_narrow(!unlimited());
   }
   if (unlimited()) return;
-  for (wire::Lookup& lookup : *batch.mutable_lookups()) lookup.set_tenant(tenant_digest_);
+  for (wire::Lookup& lookup : *batch.mutable_lookups()) {
+    lookup.set_tenant(tenant_digest_);
+    lookup.set_read_only(scope_.level < Level::kWrite);
+  }
 }
 
 // Kinds of item that are not named here, today's or tomorrow's, need the pool's token.
@@ -114,7 +119,7 @@ bool Rights::Screen(wire::Message& batch) const {
     }
   };
   if (scope_.level < Level::kWrite) {
-    for (wire::Complaint& complaint : *batch.mutable_complaints()) complaint.set_wrong_object(false);
+    for (wire::Complaint& complaint : *batch.mutable_complaints()) complaint.clear_binding();
   }
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   batch.GetReflection()->ListFields(batch, &fields);

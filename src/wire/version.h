@@ -16,6 +16,17 @@ inline constexpr uint32_t kOldestProtocolVersion = 4;
 
 // The first version that has SetQuota.
 inline constexpr uint32_t kQuotasVersion = 5;
+// The first in which a node answers a RECHECK with ReplicaReport.verified_sum.
+inline constexpr uint32_t kVerifiedSumsVersion = 5;
+// The first version whose leaders let their claims end before they hand a shard over.
+inline constexpr uint32_t kWindDownVersion = 5;
+// The first version whose leaders set Target.stamp and Verdict.claimed.
+inline constexpr uint32_t kStampedTicketsVersion = 5;
+
+// The first version whose relays say that they wait, and turn to another source if theirs fails.
+inline constexpr uint32_t kPlannedTreesVersion = 5;
+// The first version that has LinkReport.sent_bytes_per_s.
+inline constexpr uint32_t kSentRateVersion = 5;
 
 // The newest version that both this build and the sender of `hello` speak, if there is one.
 inline std::optional<uint32_t> Agree(const Hello& hello) {

@@ -53,6 +53,28 @@ def test_a_fleets_bytes_cross_its_links_and_no_faster_than_they_allow(tmp_path, 
     assert sum(float(row["wait_ms"]) for row in rows) > 0.9 * sum(limits_ms)
 
 
+def test_a_crowd_on_a_fleet_reads_from_ssd_beside_other_load():
+    fleet = ["--link=0.05", "--nodes=6", "--memory=4MB", "--ssd=32MB", "--timeout=60", "--json"]
+    crowd = ["--readers=12", "--ranks=2", "--lone=0.3s", "--from-ssd", "--load=30%", "--load-lead=2s"]
+    report = json.loads(run("bench", "fanout", *fleet, *crowd, "--fault=none:holder@0").stdout)
+    assert (report["readers"], report["failed_readers"], report["wrong_chunks"]) == (12, 0, 0)
+    assert report["counters"]["bytes_restored"] == 12 * report["prompt_bytes"]
+    assert report["prompt_bytes"] == pytest.approx(0.3 * 6.25e6 * 1448 / 1514, abs=10)
+    assert report["setup"]["on_ssd_share"] == 1
+    assert report["links"]["median_received_x_prompt"] > 0.5, "the readers were not behind the links"
+    assert min(report[stretch]["count"] for stretch in ("other_quiet_ms", "other_storm_ms")) > 0
+    assert report["victim"].startswith("server-")
+
+
+def test_a_wide_replay_scales_its_pieces():
+    """No chunk is large enough for two pieces of the usual size, and two copies would double the bytes."""
+    fleet = ["--wide", "--nodes=8", "--link=0.01", "--load=20%", "--seconds=4", "--timeout=60", "--seed=1"]
+    report = json.loads(run("bench", "replay", *fleet, "--json").stdout)
+    assert report["wrong_chunks"] == report["restores"]["errors"] == 0
+    assert 0 < report["bytes_per_byte_published"]["to_nodes"] < 1.7
+    assert {"nodes_marked_slow", "rebuilt_share", "fill"} <= report.keys()
+
+
 def test_a_fleet_that_is_killed_leaves_nothing(tmp_path):
     command = [BINARY, *FLEET, "--seconds=600"]
     with subprocess.Popen(command, env=os.environ | {"TMPDIR": str(tmp_path)}) as replay:
@@ -90,14 +112,14 @@ def test_a_dumped_workload_is_a_trace(tmp_path):
     assert run("bench", "replay", tmp_path / "trace", "--dump", "--loopback").stdout == dumped
 
 
-@pytest.mark.parametrize("benchmark", ["replay", "storm"])
+@pytest.mark.parametrize("benchmark", ["replay", "storm", "fanout"])
 def test_the_parts_of_a_run_merge_into_one_report(pool, tmp_path, benchmark):
     requests = [{"timestamp": 100 * i, "hash_ids": [0, 1 + i], "chunk_bytes": 1000} for i in range(21)]
-    flags = (
-        [write_trace(tmp_path / "trace", requests), "--clients=2"]
-        if benchmark == "replay"
-        else ["--writers=3", "--chunk-bytes=1MiB"]
-    )
+    flags = {
+        "replay": [write_trace(tmp_path / "trace", requests), "--clients=2"],
+        "storm": ["--writers=3", "--chunk-bytes=1MiB"],
+        "fanout": ["--readers=5", "--chunk-bytes=1MiB", "--other-reads=0"],
+    }[benchmark]
     flags += ["--timeout=60", "--parts=2", "--start-at", int(time.time()) + 20]
     records = [tmp_path / f"part{part}" for part in range(2)]
     parts = [pool.start("bench", benchmark, *flags, "--part", i, "--record", records[i]) for i in range(2)]
@@ -109,5 +131,7 @@ def test_the_parts_of_a_run_merge_into_one_report(pool, tmp_path, benchmark):
     if benchmark == "replay":
         assert (report["restores"]["count"], report["setup"]["clients"]) == (16, 4)
         assert report["puts"]["stored"] >= 16
+    elif benchmark == "fanout":
+        assert (report["readers"], report["failed_readers"], report["missing_parts"]) == (5, 0, 0)
     else:
         assert (report["puts"]["stored"], report["puts"]["exists"]) == (16, 16 * 5)

@@ -202,12 +202,12 @@ def test_a_write_needs_the_very_ticket(pool):
         return (
             "write {{ object {{ {key} generation: {generation} id: {id} size_bytes: {size_bytes} "
             "wanted_replicas: {wanted_replicas} epoch: {epoch} data_pieces: {data_pieces} group: {group} }} "
-            'target {{ node: "{node}" replica: {replica} proof: "{proof}" }} }}'
+            'target {{ node: "{node}" replica: {replica} stamp: {stamp} proof: "{proof}" }} }}'
         ).format(**ticket | changes)
 
     forgeries = [{"proof": ""}, {"proof": "x" * 32}, {"key": key_field("other", "ours")}, {"key": VICTIM}]
     forgeries += [{"generation": 1}, {"id": 1}, {"size_bytes": 7}, {"wanted_replicas": 3}, {"replica": 1}]
-    forgeries += [{"epoch": 1 << 39}, {"data_pieces": 2}, {"group": 1}]
+    forgeries += [{"epoch": 1 << 39}, {"data_pieces": 2}, {"group": 1}, {"stamp": 0}, {"stamp": 1}]
     for changes in forgeries:
         assert outcome(ticket["node"], write(**changes), "NodeMessage", payload_and_end, **who) == b"", (
             changes

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MIB, missing, payload, save, wait_until
+from harness.web import scrape
 
 # So that the crowd outruns the replicas on any machine.
 SLOW_LINKS = ["--max-rate=8MiB", "--threads=1"]
@@ -38,17 +39,23 @@ def test_losing_a_node_in_the_middle_of_the_tree_costs_only_time(make_pool, faul
     others = [node["name"] for node in pool.status()["nodes"] if node["memory_used_bytes"] == 0]
     readers = [pool.client(local_node=name, timeout=120, threads=1) for name in others]
 
+    pages = {server.name: server.http for server in pool.servers("node")}
+
+    def count(name: str, counter: str) -> float:
+        return scrape(pages[name])[f"kvtarn_node_{counter}_total"]
+
     def busiest_relay() -> str | None:
-        nodes = [node for node in pool.status()["nodes"] if node["name"] in others]
-        busiest = max(nodes, key=lambda node: node["payload_bytes_sent"])
-        return busiest["name"] if busiest["payload_bytes_sent"] > 2 * MIB else None
+        reads, name = max((count(name, "relayed_reads"), name) for name in others)
+        return name if reads > 8 else None  # A read is 256 KiB, so it has passed on 2 MiB.
 
     with ThreadPoolExecutor(len(readers)) as threads:
         results = [threads.submit(reader.get, "hot") for reader in readers]
         victim = wait_until(busiest_relay, "a node to relay")
         getattr(pool, fault)(victim)
         assert all(result.result() == data for result in results)
-    assert sum(reader.counters()["relays_failed"] for reader in readers) > 1, "it had nobody below it"
+    # The nodes below it turn to another source without their readers knowing.
+    failures = sum(count(name, "relay_sources_failed") for name in others if name != victim)
+    assert failures > 0, "it had nobody below it"
 
 
 def test_a_storm_on_a_full_pool_reads_right_and_leaves_the_replicas_sound(make_pool):
@@ -67,6 +74,22 @@ def test_a_storm_on_a_full_pool_reads_right_and_leaves_the_replicas_sound(make_p
     wait_until(lambda: pool.total("reserved_bytes") == 0, "the copies to go")
     assert len(missing(client, objects)) < len(objects)
     assert pool.status()["under_replicated"] == 0
+
+
+def test_a_prompt_larger_than_the_room_for_copies_passes_through_it(make_pool):
+    pool = make_pool(meta=1, nodes=10, memory="16MiB", node_flag=["--max-rate=30MB", "--threads=1"])
+    hot = save(pool.client(), "hot", 6, 3 * MIB)
+    readers = [pool.client(local_node=name, threads=1) for name in pool.names("node") * 2]
+
+    def restore(reader) -> bool:
+        buffers = [bytearray(3 * MIB) for _ in hot]
+        return reader.restore(list(hot), buffers).count == len(hot) and buffers == list(hot.values())
+
+    with ThreadPoolExecutor(len(readers)) as threads:
+        assert all(threads.map(restore, readers))
+    assert sum(server["counters"]["fan_out_reads"] for server in pool.status()["meta"]) > 0
+    # Readers that found no room in their own nodes gave up on about a hundred and fifty relays.
+    assert sum(reader.counters()["relays_failed"] for reader in readers) < 50
 
 
 def test_readers_of_swamped_replicas_do_not_flit_between_them(make_pool):

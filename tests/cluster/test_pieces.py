@@ -3,7 +3,7 @@
 import itertools
 
 import pytest
-from harness import KIB, MIB, missing, payload, save
+from harness import KIB, MIB, missing, payload, save, wait_until
 
 
 def test_by_default_a_byte_costs_a_quarter_more_and_outlives_one_node_after_another(make_pool):
@@ -59,3 +59,24 @@ def test_conversations_stay_on_few_nodes_and_not_all_on_the_same(make_pool, name
     homes = [set().union(*(pool.holders_of(key) for key in prompt[4:])) for prompt in prompts]
     assert max(map(len, homes)) == 5
     assert len(set().union(*homes)) > 8
+
+
+def test_a_reader_that_misuses_its_buffers_takes_nothing_from_the_others(make_pool):
+    pool = make_pool(meta=1, nodes=6, memory="256MiB")
+    client, careless = pool.client(), pool.client(timeout=3)
+    objects = save(client, "key", 20, 4 * MIB)
+    pool.kill("store-a")  # So that ranges are rebuilt from what is already in the buffer.
+    shared = bytearray(4 * MIB)
+    with pytest.raises(ValueError, match="must not overlap"):
+        careless.restore(list(objects), [shared] * len(objects))
+    with pytest.raises(ValueError, match="must not overlap"):
+        careless.restore(["key-0"], [[memoryview(shared)[: 3 * MIB], memoryview(shared)[2 * MIB : 3 * MIB]]])
+
+    # No one call can tell that another writes to its buffer.
+    def complaints() -> int:
+        for call in [careless.start_restore([key], [shared]) for key in objects]:
+            call.result()
+        return pool.status()["meta"][0]["counters"]["complaints"]
+
+    wait_until(lambda: complaints() > 20, "the careless reader to complain")
+    assert not missing(client, objects)

@@ -29,9 +29,12 @@ def test_what_is_read_from_a_slow_node_comes_to_be_held_elsewhere(make_pool):
 
 
 def test_the_status_names_a_slow_node(make_pool):
-    pool = make_pool(nodes=3, meta=1, memory="8MiB")
-    report = f'slow_nodes: "{pool.node_status("store-b")["address"]}" map_request {{}}'
+    """Clients name two nodes. Only one of them has a slow link."""
+    pool = make_pool(nodes=3, meta=1, memory="8MiB", node_flag=["--max-rate=100MB"])
+    pool.add_node("limping", "--max-rate", "2MB")
+    named = [pool.node_status(name)["address"] for name in ("limping", "store-a")]
+    report = " ".join(f'slow_nodes: "{address}"' for address in named) + " map_request {}"
     with repeatedly(lambda: ask(pool.address, report)):
-        wait_until(lambda: pool.node_status("store-b")["slow"], "the mark")
-        assert "slow" in next(line for line in pool.run("status").stdout.splitlines() if "store-b" in line)
-    assert not pool.node_status("store-a")["slow"]
+        wait_until(lambda: pool.node_status("limping")["slow"], "the mark")
+        assert "slow" in next(line for line in pool.run("status").stdout.splitlines() if "limping" in line)
+        assert not pool.node_status("store-a")["slow"]

@@ -53,6 +53,22 @@ def test_what_is_read_again_is_promoted_and_what_is_read_once_is_not(make_pool):
     assert tiers_of(pool, "once-0") == ["ssd"]
 
 
+def test_the_promotions_of_a_full_node_evict_nothing(make_pool):
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="32MiB", ssd="64MiB")
+    client = pool.client()
+    objects = save(client, "k", 480, 256 * KIB)
+    wait_until(lambda: pool.total("memory_used_bytes") <= 28 * MIB, "the headroom to be restored")
+    hot = dict(list(objects.items())[-200:-120])
+    held, moves = pool.status()["objects"], pool.total("ssd_bytes_written")
+
+    def promote() -> bool:
+        assert not missing(client, hot)
+        return pool.total("ssd_bytes_written") - moves >= 6 * MIB
+
+    wait_until(promote, "promotions to have pushed others out of memory")
+    assert pool.status()["objects"] >= held - 2  # The last Put's demotions may not have been over.
+
+
 def test_a_full_ssd_evicts_its_coldest_and_both_tiers_count_as_capacity(make_pool):
     pool = make_pool(nodes=2, memory="16MiB", ssd="64MiB")
     client = pool.client()

@@ -39,15 +39,15 @@ def test_namespaces_says_what_each_holds_and_how_it_misses(make_pool):
     assert [found["chat/model"][name] for name in ("objects", "bytes", "stored_bytes")] == [
         29,
         290 * KIB,
-        580 * KIB,
+        29 * 2 * 32 * KIB,  # A replica counts as whole granules.
     ]
     assert found["chat/model"]["hits"] >= 30 and not any(found["chat/model"]["misses"].values())
     assert found["chat/other"]["objects"] == 0 and found["chat/other"]["misses"]["unknown"] >= 2
     assert list(listed(pool, "chat/m*")) == ["chat/model"] and list(listed(pool, "chat")) == []
-    assert re.search(r"^chat/\* +29 +290 KiB +580 KiB", pool.run("namespaces").stdout, re.M)
+    assert re.search(r"^chat/\* +29 +290 KiB +1.8\d* MiB", pool.run("namespaces").stdout, re.M)
 
     assert metric(pool, 'kvtarn_meta_tenant_objects{tenant="chat"}') == 29
-    assert metric(pool, 'kvtarn_meta_tenant_stored_bytes{tenant="search"}') == 4 * KIB
+    assert metric(pool, 'kvtarn_meta_tenant_stored_bytes{tenant="search"}') == 2 * 2 * 32 * KIB
     assert metric(pool, 'kvtarn_meta_tenant_misses_total{tenant="chat",reason="unknown"}') >= 2
     shown = json.loads(fetch(pool["meta-a"].http, "/status.json")[1])["tenants"]
     assert [(tenant["name"], tenant["objects"]) for tenant in shown] == [("chat", 29), ("search", 2)]

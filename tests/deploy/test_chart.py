@@ -141,6 +141,28 @@ def test_the_example_engine_is_set_up_as_the_guide_says():
     assert connector == guide
 
 
+def test_the_example_engine_has_no_way_to_a_nodes_memory_or_ssd():
+    def host_paths(spec: dict) -> dict[str, str]:
+        """By where the main container mounts them."""
+        paths = {each["name"]: each["hostPath"]["path"] for each in spec["volumes"] if "hostPath" in each}
+        mounts = spec["containers"][0]["volumeMounts"]
+        assert paths.keys() <= {mount["name"] for mount in mounts}
+        return {mount["mountPath"]: paths[mount["name"]] for mount in mounts if mount["name"] in paths}
+
+    objects = render(EVERYTHING)
+    engine = pod_of(objects, "Deployment", "pool-engine")["spec"]
+    links = re.search(r'kOwnFolder\[\] = "(.+)"', (TREE / "src/peer/link_file.cc").read_text())[1]
+    assert host_paths(engine) == {links: links}
+    node = pod_of(objects, "DaemonSet", "pool-node")
+    assert host_paths(node["spec"])[links] == links
+    assert not variables_of(node)["KVTARN_MEMORY_DIR"].startswith(links)
+    assert not engine.get("hostIPC")
+    assert not engine.get("hostPID")
+    for container in engine["containers"] + engine["initContainers"]:
+        assert container["securityContext"]["capabilities"] == {"drop": ["ALL"]}
+        assert container["securityContext"]["allowPrivilegeEscalation"] is False
+
+
 def test_every_file_names_the_same_version():
     chart = yaml.safe_load((CHART / "Chart.yaml").read_text())
     wheel = tomllib.loads((TREE / "pyproject.toml").read_text())["project"]["version"]

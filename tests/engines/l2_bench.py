@@ -7,7 +7,9 @@ import tempfile
 from harness import PATIENCE_S
 
 
-def kvtarn_adapter(pool, revision: str = "test", timeout: float = PATIENCE_S, engine: str = "none") -> dict:
+def kvtarn_adapter(
+    pool, revision: str = "test", timeout: float = PATIENCE_S, engine: str = "vllm serve model"
+) -> dict:
     settings = {"address": pool.address, "revision": revision, "engine": engine}
     return {
         "type": "native_plugin",

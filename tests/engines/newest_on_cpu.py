@@ -64,6 +64,13 @@ def post_update_cpu(
         computed[row] += span.stop - span.start - rejected[n]
 
 
+def get_prompt_logprobs_token_ids_cpu(count, query_start_loc, idx_mapping, computed, tokens):
+    following = torch.zeros(count, dtype=torch.int64)
+    for row, span in _requests(idx_mapping, query_start_loc):
+        following[span] = tokens[row, computed[row] + 1 :][: span.stop - span.start]
+    return following
+
+
 def gumbel_sample_cpu(logits, *_):
     return logits.argmax(-1)
 

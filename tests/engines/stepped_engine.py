@@ -39,7 +39,8 @@ class SteppedEngine(contextlib.AbstractContextManager):
             llvmlite.lib._fntab["__dict__"] = {}
         with mock.patch.dict(os.environ, {"VLLM_ENABLE_V1_MULTIPROCESSING": "0"} | ENVIRONMENT | variables):
             self._engine = vllm.LLMEngine.from_engine_args(arguments)
-        self.scheduler = self._engine.engine_core.engine_core.scheduler
+        self.core = self._engine.engine_core.engine_core
+        self.scheduler = self.core.scheduler
         self._names = map(str, itertools.count())
         self._steps = 0
         self._added: dict[str, tuple[int, float]] = {}
@@ -48,11 +49,13 @@ class SteppedEngine(contextlib.AbstractContextManager):
     def __exit__(self, *exception) -> None:
         self._engine.engine_core.shutdown()
 
-    def add(self, prompt: list[int]) -> str:
+    def add(self, prompt: list[int], max_tokens: int = 1) -> str:
         name = next(self._names)
         self._added[name] = (self._steps, time.perf_counter())
         self._engine.add_request(
-            name, {"prompt_token_ids": prompt}, vllm.SamplingParams(temperature=0, max_tokens=1)
+            name,
+            {"prompt_token_ids": prompt},
+            vllm.SamplingParams(temperature=0, max_tokens=max_tokens, ignore_eos=True),
         )
         return name
 
@@ -63,7 +66,7 @@ class SteppedEngine(contextlib.AbstractContextManager):
         step_began = time.perf_counter()
         outputs = self._engine.step()
         self._steps += 1
-        for output in outputs:
+        for output in filter(lambda output: output.request_id in self._added, outputs):
             steps, began = self._added.pop(output.request_id)
             self._answered[output.request_id] = FirstToken(
                 self._steps - steps,
@@ -83,8 +86,11 @@ class SteppedEngine(contextlib.AbstractContextManager):
     def ask(self, prompt: list[int]) -> FirstToken:
         return self.finish(self.add(prompt))
 
-    def forget(self) -> None:
-        """Runs until it is idle, and empties its own cache."""
+    def idle(self) -> None:
         while self.scheduler.has_requests():
             self.step()
+
+    def forget(self) -> None:
+        """Runs until it is idle, and empties its own cache."""
+        self.idle()
         assert self._engine.reset_prefix_cache()

@@ -8,8 +8,10 @@ import torch
 from harness import all_paused, all_stopped, wait_until
 from l2_bench import bench, kvtarn_adapter
 from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
+from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
+from lmcache.v1.multiprocess.token_hasher import TokenHasher
 
 SIZE = 40 << 10
 
@@ -77,6 +79,75 @@ def test_a_partial_hit_is_reported_key_by_key(new_adapter):
     assert reader.load(keys[:1], objects(1, SIZE * 2)) == [False]
     assert new_adapter("other weights").lookup(keys) == [False] * 4
     assert new_adapter("partial", engine="vllm 0.32.0 --max-model-len 2048").lookup(keys) == [False] * 4
+
+
+def test_keys_cover_the_model_the_rank_the_group_the_salt_and_the_tokens(new_adapter):
+    adapter = new_adapter("covered")
+    usual = {
+        "chunk_hash": bytes(32),
+        "model_name": "model",
+        "kv_rank": 0,
+        "object_group_id": 0,
+        "cache_salt": "",
+    }
+    others = {
+        "chunk_hash": b"1" * 32,
+        "model_name": "other",
+        "kv_rank": 1,
+        "object_group_id": 1,
+        "cache_salt": "a",
+    }
+    assert adapter.store([ObjectKey(**usual)], objects(1))
+    keys = [ObjectKey(**usual), *(ObjectKey(**usual | {name: value}) for name, value in others.items())]
+    assert adapter.lookup(keys) == [True] + [False] * len(others)
+
+
+def test_keys_from_a_hash_that_can_collide_never_reach_the_pool(new_adapter, shared_pool, caplog):
+    adapter, before = new_adapter("weak"), shared_pool.status()["objects"]
+    keys = [ObjectKey(chunk_hash=TokenHasher.hash_to_bytes(hash((1, 2))), model_name="model", kv_rank=0)]
+    assert not adapter.store(keys, objects(1))
+    assert adapter.lookup(keys) == adapter.load(keys, objects(1)) == [False]
+    assert shared_pool.status()["objects"] == before and "--hash-algorithm blake3" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("engine", "reason"),
+    [
+        ("vllm serve m --enable-lora", "LoRA"),
+        ("vllm serve m --enable_lor", "LoRA"),
+        ("vllm serve m --lora-modules a=/a", "LoRA"),
+        ("vllm.LLM('m', enable_lora=True)", "LoRA"),
+        ("python -m sglang.launch_server --lora-paths /a", "LoRA"),
+        ("vllm serve m --enable-prompt-embeds", "embeddings"),
+        ("vllm serve m --mm-processor-cache-gb 0", "counter"),
+        ("vllm serve m --mm-processor-cache-gb=0.0 --no-enable-prefix-caching", "counter"),
+        ("vllm serve m --runner pooling", "pooling"),
+        ("vllm serve m --convert=embed", "pooling"),
+        ("vllm serve m --pooler-config.seq_pooling_type MEAN", "pooling"),
+        ("sglang serve m --is-embedding", "pooling"),
+        ("vllm serve m --weight-transfer-config {}", "weights may change"),
+        ("vllm serve m --worker-extension-cls trainer.Extension", "weights may change"),
+        ("vllm serve --config flags.yaml", "cannot be seen"),
+        ('vllm 0.36.0 {"model": "m", "enable_lora": true}', "LoRA"),
+        ("vllm 0.36.0\nmodel: m\nenable-lora: true", "LoRA"),
+        ("vllm serve m $ARGS", "cannot be seen"),
+        ('vllm serve m --hf-overrides {"is_causal":false}', "causal"),
+        ("vllm serve m --enable-sleep-mode", "weights may change"),
+        ("sglang serve m --enable-memory-saver", "weights may change"),
+        ("vllm serve m --enable-return-routed-experts", "each token chose"),
+        ("vllm serve m --video-pruning-rate 0.5", "positions"),
+        ("production", "the whole command line"),
+    ],
+)
+def test_an_engine_whose_state_the_keys_may_not_name_is_refused(new_adapter, engine, reason):
+    with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
+        new_adapter("refused", engine=engine)
+
+
+def test_flags_that_only_look_unsafe_are_accepted(new_adapter):
+    flags = "--no-enable-lora --runner generate --mm-processor-cache-gb 0.5"
+    flags += " --compilation-config {} --config-format hf"
+    new_adapter("accepted", engine=f"VLLM_X=1 vllm 0.36.0 serve org/merged--enable-lora {flags}")
 
 
 def test_a_submit_returns_while_the_pool_is_silent(new_adapter, shared_pool):

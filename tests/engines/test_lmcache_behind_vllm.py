@@ -12,7 +12,7 @@ import restore_prefix as example
 import tiny_models
 from harness import free_address, wait_until
 from l2_bench import kvtarn_adapter
-from vllm_server import CHUNK, Server, new_prompt, running
+from vllm_server import CHUNK, Server, agree, new_prompt, running
 
 
 class LMCacheServer(contextlib.AbstractContextManager):
@@ -68,3 +68,29 @@ def test_a_prompt_served_by_one_hits_in_the_other(tmp_path, shared_pool):
         assert restored.tokens == computed.tokens
         assert restored.logprobs == pytest.approx(computed.logprobs, abs=2e-3)
         assert 'lmcache_kvtarn_bytes_total{direction="loaded"} 2.097152e+07' in caches[1].metrics()
+
+
+def test_keys_cover_images_and_the_cache_salt(tmp_path, shared_pool):
+    model = tiny_models.save_llava(tmp_path / "model")
+    with contextlib.ExitStack() as stack:
+        caches = [
+            stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", shared_pool)) for n in range(2)
+        ]
+        wait_until(lambda: all(cache.metrics() is not None for cache in caches), "LMCache is up", timeout=300)
+        servers = [
+            Server(model, tmp_path / f"vllm{n}.log", settings, "--dtype=float32")
+            for n, settings in enumerate([*(cache.connector() for cache in caches), None])
+        ]
+        first, second, plain = stack.enter_context(running(*servers))
+
+        before = shared_pool.status()["objects"]
+        red = first.see("red")
+        wait_until(lambda: shared_pool.status()["objects"] == before + 3, "the prompt is in the pool")
+        for colour, salt, cached in [
+            ("blue", {}, 0),
+            ("red", {"cache_salt": "bob"}, 0),
+            ("red", {}, 3 * CHUNK),
+        ]:
+            answer = second.see(colour, **salt)
+            assert answer.cached_tokens == cached and agree(answer, plain.see(colour))
+            assert agree(answer, red) == (colour == "red")

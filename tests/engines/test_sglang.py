@@ -1,15 +1,31 @@
 """SGLang's own cache controller, backend factory and host pools, on the CPU. Its server needs a GPU."""
 
+import contextlib
 import dataclasses
+import functools
+import json
+import os
+import subprocess
+import sys
+import tempfile
 import threading
 import uuid
 from array import array
 
 import pytest
+import tiny_models
 import torch
-from harness import PATIENCE_S, all_paused, all_stopped, wait_until
+import transformers
+from harness import PATIENCE_S, all_paused, all_stopped, free_address, wait_until
+from harness.ranks import Ranks
+from kvtarn.engines import _weights
 from prometheus_client import REGISTRY
+from sglang.srt.distributed import parallel_state
+from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
+from sglang.srt.lora.lora_registry import LoRARef
 from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.managers.req import Req
+from sglang.srt.managers.req_types import MultimodalDataItem, MultimodalInputs
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
 from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle
 from sglang.srt.mem_cache.device_pool_info import IndexKeyBufferInfo, IndexKeyLayout, MambaStateBufferInfo
@@ -21,8 +37,14 @@ from sglang.srt.mem_cache.pool_host.group import HostPoolGroup, PoolEntry
 from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import AsymmetricMHATokenToKVPoolHost, MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
+from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.storage import StorageBackendFactory
+from sglang.srt.mem_cache.utils import get_storage_hash_str
+from sglang.srt.model_executor.model_runner_components.weight_updater import WeightUpdater
+from sglang.srt.model_executor.weight_checker import WeightChecker
+from sglang.srt.multimodal.modality import Modality
 from sglang.srt.runtime_context import SpawnRanks, get_context, publish
+from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.srt.server_args import ServerArgs
 
 PAGE = 16
@@ -64,10 +86,39 @@ def extra_config(shared_pool, revision: str, timeout: float = PATIENCE_S) -> dic
     }
 
 
+@functools.cache
+def model_folder(model_type: str = "llama") -> tempfile.TemporaryDirectory:
+    """With a configuration, which is all that SGLang reads before it loads the weights."""
+    configs = {
+        "llama": lambda: tiny_models.config_of("llama", architectures=["LlamaForCausalLM"]),
+        "phi3": lambda: tiny_models.config_of("phi3", architectures=["Phi3ForCausalLM"]),
+        "gemma3": lambda: tiny_models.config_of("gemma3_text", architectures=["Gemma3ForCausalLM"]),
+        "hrm": lambda: tiny_models.config_of("hrm_text", architectures=["HrmTextForCausalLM"]),
+        "mllama": lambda: transformers.MllamaConfig(architectures=["MllamaForConditionalGeneration"]),
+    }
+    folder = tempfile.TemporaryDirectory()
+    configs[model_type]().save_pretrained(folder.name)
+    return folder
+
+
+def configure(model: str = "llama", **arguments) -> None:
+    """Resolves a server's arguments and publishes them, as SGLang's scheduler does at its start."""
+    usual = {"model_path": model_folder(model).name, "device": "cpu", "hicache_storage_backend": "dynamic"}
+    publish(ServerArgs(**usual | arguments), role="scheduler", ranks=SpawnRanks(world_rank=0))
+
+
+@pytest.fixture(autouse=True)
+def unchanged_weights(monkeypatch):
+    """Each test stands for new processes."""
+    monkeypatch.setattr(_weights, "_changed", False)
+
+
 def backend(host, extra: dict, arguments: dict | None = None, **changes):
-    publish(
-        ServerArgs(model_path="dummy", **arguments or {}), role="scheduler", ranks=SpawnRanks(world_rank=0)
-    )
+    configure(**arguments or {})
+    return attach(host, extra, **changes)
+
+
+def attach(host, extra: dict, **changes):
     ranks = {"tp_rank": 0, "tp_size": 2, "pp_rank": 0, "pp_size": 1, "attn_cp_rank": 0, "attn_cp_size": 1}
     config = HiCacheStorageConfig(
         **ranks,
@@ -170,6 +221,160 @@ def test_a_server_whose_weights_change_stops_using_the_pool(extra):
     assert storage.batch_set_v1(["new"], slots([0])) == storage.batch_get_v1(["old"], slots([0])) == [False]
 
 
+@pytest.mark.parametrize(
+    "update",
+    [
+        name
+        for name in vars(WeightUpdater)
+        if name.startswith(("update_weights", "load_weights", "begin_weight"))
+    ],
+)
+def test_an_update_of_the_weights_that_names_no_version_ends_all_use_of_the_pool(extra, update, monkeypatch):
+    """There is no model here, so each update fails, as one may after it has written some of the weights."""
+    storage = backend(host := host_pool(device_pool()), extra)
+    assert storage.batch_set_v1(["old"], slots([0])) == [True]
+    with contextlib.suppress(TypeError, AttributeError):
+        getattr(WeightUpdater, update)(None)
+    for one in (storage, backend(host, extra)):
+        assert not one.exists("old")
+        assert one.batch_set_v1(["new"], slots([0])) == one.batch_get_v1(["old"], slots([0])) == [False]
+    monkeypatch.setattr(_weights, "_changed", False)
+    assert backend(host, extra).batch_exists(["old", "new"]) == 1
+
+
+def test_weights_that_the_checker_fills_with_noise_end_all_use_of_the_pool(extra, monkeypatch):
+    monkeypatch.setattr(_weights, "_changed", False)
+    storage = backend(host_pool(device_pool()), extra)
+    assert storage.batch_set_v1(["old"], slots([0])) == [True]
+    model = torch.nn.Linear(4, 4).requires_grad_(False)
+    WeightChecker(get_model=lambda: model).handle("reset_tensors", role="target")
+    assert not storage.exists("old")
+    assert storage.batch_set_v1(["new"], slots([0])) == [False]
+
+
+def page_hashes(image: float | None = None, causal: bool = False, **brought) -> list[str]:
+    """Of a request of four pages, as SGLang's tree names them. An image fills most of the first."""
+    tokens = array("q", range(4 * PAGE))
+    request = Req("request", "", tokens, SamplingParams(), **brought)
+    if image is not None:
+        item = MultimodalDataItem(
+            modality=Modality.IMAGE, feature=torch.full((3, 8, 8), image), offsets=[(2, PAGE - 1)]
+        )
+        item.set_hash(7)  # A client's word for the image, the same for all.
+        tokens[2:PAGE] = array("q", item.padding_sequence(PAGE - 2))
+        request.multimodal_inputs = MultimodalInputs(mm_items=[item], causal_media_prefix=causal)
+        request.media_prefix_enabled = causal
+    request.bind_multimodal_cache_namespace()
+    key = RadixKey(
+        tokens, request.extra_key, cache_salt=request.cache_salt, media_identity=request.media_prefix_identity
+    )
+    return get_storage_hash_str(key, page_size=PAGE)
+
+
+def test_keys_cover_what_a_request_brings(extra):
+    storage = backend(host_pool(device_pool()), extra)
+    # The same name and path, loaded twice while the server runs.
+    adapters = [LoRARef(lora_name="latest", lora_path="/latest").lora_id for _ in range(2)]
+    requests = [{}, {"cache_salt": "alice"}, {"cache_salt": "bob"}, {"extra_key": "alice"}]
+    requests += [{"lora_id": adapter} for adapter in adapters]
+    requests += [{"image": shade, "causal": False} for shade in (0.0, 1.0)]
+    requests += [{"image": shade, "causal": True} for shade in (2.0, 3.0)]
+    requests += [{"bidir_prefix_len": length} for length in (PAGE, 2 * PAGE)]
+    for brought in requests:
+        assert not any(storage.exists(page) for page in page_hashes(**brought)), brought
+        storage.batch_set_v1(page_hashes(**brought), slots(range(4)))
+        assert storage.batch_exists(page_hashes(**brought)) == 4, brought
+
+
+def test_adapters_that_are_named_by_their_paths_are_refused(extra):
+    """Or a server that restarts with a retrained adapter would restore the old one's state."""
+    assert LoRARef.deterministic_id("latest", "/latest") == LoRARef.deterministic_id("latest", "/latest")
+    host, sizes = host_pool(device_pool()), {"max_lora_rank": 8, "lora_target_modules": ["q_proj"]}
+    with pytest.raises(ValueError, match="kvtarn.*has --lora-paths"):
+        backend(host, extra, {"lora_paths": ["latest=/latest"]})
+    backend(host, extra, {"enable_lora": True, **sizes})
+
+
+def test_longrope_is_refused_where_the_rest_of_a_batch_would_decide_a_tokens_state(extra):
+    host = host_pool(device_pool())
+    rope = Phi3LongRoPEScaledRotaryEmbedding(
+        64, 64, 4096, 1024, 10000, True, torch.float32, [1.0] * 32, [4.0] * 32
+    )
+
+    def key_of_token_100(beside: int) -> torch.Tensor:
+        return rope(torch.tensor([100, beside]), torch.ones(2, 64), torch.ones(2, 64))[1][0]
+
+    assert torch.equal(key_of_token_100(beside=0), key_of_token_100(beside=1023))
+    assert not torch.allclose(key_of_token_100(beside=0), key_of_token_100(beside=2000), atol=0.1)
+    with pytest.raises(ValueError, match="kvtarn.*Add --context-length 1024"):
+        backend(host, extra, {"model": "phi3"})
+    backend(host, extra, {"model": "phi3", "context_length": 1024})
+
+
+def overriding(**config) -> dict:
+    return {"json_model_override_args": json.dumps(config)}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "reason"),
+    [
+        ({"model": "hrm"}, "has no radix cache"),
+        ({"disable_radix_cache": True}, "has no radix cache"),
+        (overriding(is_causal=False), "not causal"),
+        (overriding(use_bidirectional_attention="all"), "not causal"),
+        ({"model": "mllama"}, "has an encoder"),
+        ({"is_embedding": True}, "makes embeddings or scores"),
+        ({"enable_memory_saver": True}, "may discard its weights"),
+        ({"enable_return_routed_experts": True}, "returns what each token chose"),
+        ({"enable_return_indexer_topk": True}, "returns what each token chose"),
+        ({"hicache_storage_backend": None}, "was started without this backend"),
+    ],
+    ids=str,
+)
+def test_a_server_whose_hashes_may_not_name_its_state_is_refused(extra, arguments, reason):
+    with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
+        backend(host_pool(device_pool()), extra, arguments)
+
+
+def test_dynamic_rope_is_refused_where_it_would_change_with_the_batch(extra, monkeypatch):
+    monkeypatch.setenv("SGLANG_ALLOW_OVERWRITE_LONGER_CONTEXT_LEN", "1")
+    rope = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 10000}
+    gemma = {"model": "gemma3"} | overriding(
+        rope_parameters={"full_attention": rope, "sliding_attention": rope}
+    )
+    with pytest.raises(ValueError, match="kvtarn.*Add --context-length 4096"):
+        backend(host_pool(device_pool()), extra, gemma | {"context_length": 8192})
+    backend(host_pool(device_pool()), extra, gemma | {"context_length": 4096})
+
+
+def test_attention_both_ways_within_an_image_is_accepted(extra):
+    backend(host_pool(device_pool()), extra, overriding(use_bidirectional_attention="vision"))
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ([{"dllm_algorithm": "LowConfidence"}], "not causal"),
+        (
+            [{"hicache_storage_backend": None}, {"hicache_storage_backend": "dynamic"}],
+            "started without this backend",
+        ),
+    ],
+)
+def test_diffusion_and_a_backend_that_is_attached_again_are_refused(extra, changes, reason):
+    configure()
+    for change in changes:
+        get_context().override("the scheduler", **change)
+    with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
+        attach(host_pool(device_pool()), extra)
+
+
+def test_a_version_that_is_not_known_is_refused():
+    code = "import sglang; sglang.__version__ = '1.1.0'; import kvtarn.engines.sglang"
+    ended = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)
+    assert "was tested with SGLang 1.0, and this is 1.1.0" in ended.stderr
+
+
 def test_servers_with_different_numbers_of_ranks_share_pages_that_are_laid_out_by_head(extra):
     extra["kvtarn"]["head_shards"] = 4
     halves = [host_pool(device_pool(heads=2), "page_head") for _ in range(2)]
@@ -213,6 +418,8 @@ def test_what_it_cannot_store_in_full_is_refused(extra):
         backend(host, extra).register_mem_host_pool_v2(mamba_pool(torch.zeros(9, 4)), PoolName.MAMBA)
     with pytest.raises(ValueError, match="interface_v1"):
         backend(host, extra | {"interface_v1": 0})
+    with pytest.raises(ValueError, match="the unified key scheme"):
+        backend(host, extra, unified_suffixes=["suffix"])
 
 
 def scrambled(pool):
@@ -286,8 +493,8 @@ def test_a_hit_ends_only_where_a_whole_window_does(extra):
 class Scheduler:
     """Drives a HiCacheController and its threads, as SGLang's scheduler does."""
 
-    def __init__(self, extra: dict) -> None:
-        device = device_pool()
+    def __init__(self, extra: dict, kind: str = "mha") -> None:
+        device = device_pool(kind)
         self.host = host_pool(device)
         allocator = PagedTokenToKVPoolAllocator(TOKENS, PAGE, torch.bfloat16, "cpu", device, False)
         options = {"storage_backend": "dynamic", "model_name": "model", "storage_backend_extra_config": extra}
@@ -372,7 +579,7 @@ class HybridScheduler:
 @pytest.fixture
 def new_scheduler(monkeypatch):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    publish(ServerArgs(model_path="dummy"), role="scheduler", ranks=SpawnRanks(world_rank=0))
+    configure()
     torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
     made = []
 
@@ -419,3 +626,48 @@ def test_the_controller_sees_an_outage_as_misses_and_recovers(new_scheduler, sha
         lambda: scheduler.back_up(prompt) == scheduler.prefetch(prompt) == len(prompt), "it reconnects"
     )
     assert not [record for record in caplog.records if record.exc_info]
+
+
+class LatentRank:
+    """A process of a server with latent attention, in SGLang's own groups, with its controller's threads."""
+
+    def __init__(self, rank: int, gather, ranks: int, extra: dict) -> None:
+        os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+        arguments = {
+            "model_path": gather(model_folder().name)[0],
+            "device": "cpu",
+            "hicache_storage_backend": "dynamic",
+        }
+        publish(ServerArgs(**arguments, tp_size=ranks), role="scheduler", ranks=SpawnRanks(world_rank=rank))
+        meeting = f"tcp://{gather(free_address())[0]}"
+        parallel_state.init_distributed_environment(ranks, rank, meeting, rank, "gloo")
+        make = parallel_state.init_model_parallel_group  # Which would want a GPU for NCCL.
+        parallel_state.init_model_parallel_group = lambda *given, **named: make(
+            *given, **named | {"use_pynccl": False, "use_custom_allreduce": False}
+        )
+        parallel_state.initialize_model_parallel()
+        self.scheduler = Scheduler(extra, "mla")
+
+    def back_up(self, tokens: array) -> list[bytes]:
+        assert self.scheduler.back_up(tokens) == len(tokens)
+        return contents(self.scheduler.host, range(len(tokens) // PAGE))
+
+    def prefetch(self, tokens: array) -> list[bytes]:
+        return contents(scrambled(self.scheduler.host), range(self.scheduler.prefetch(tokens) // PAGE))
+
+
+def test_latent_state_crosses_the_link_once_for_all_ranks(extra, shared_pool):
+    prompt, everybody = array("q", range(200 * PAGE)), range(4)
+    with Ranks(len(everybody), LatentRank, len(everybody), extra) as ranks:
+        (pages,) = ranks.call([0], "back_up", prompt)
+        before = shared_pool.total("payload_bytes_sent")
+        assert ranks.call(everybody, "prefetch", prompt) == [pages] * len(everybody)
+        assert shared_pool.total("payload_bytes_sent") - before <= 1.1 * sum(map(len, pages))
+
+
+def test_a_prefetch_does_not_look_up_again_what_its_query_has(extra, shared_pool):
+    storage, keys = backend(host_pool(device_pool()), extra), [f"page {n}" for n in range(8)]
+    storage.batch_set_v1(keys, slots(range(8)))
+    before = shared_pool.lookups()
+    assert storage.batch_exists(keys) == 8 and all(storage.batch_get_v1(keys, slots(range(8))))
+    assert shared_pool.lookups() - before == 8

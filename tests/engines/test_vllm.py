@@ -15,9 +15,8 @@ import restore_prefix as example
 import tiny_models
 import torch
 from harness import all_paused, all_stopped, wait_until
+from stress import check
 from vllm_server import BLOCK, CHUNK, Answer, Server, connector, new_prompt, running
-
-HEADS = 4
 
 
 @pytest.fixture(scope="module")
@@ -34,18 +33,8 @@ def model_folder(model, tmp_path_factory):
 def ask_and_wait_for_saves(server: Server, shared_pool, prompt: list[int], chunks: int, **options) -> Answer:
     before = shared_pool.status()["objects"]
     answer = server.ask(prompt, **options)
-    wait_until(
-        lambda: shared_pool.status()["objects"] == before + chunks * HEADS, f"{chunks} chunks are saved"
-    )
+    wait_until(lambda: shared_pool.status()["objects"] == before + chunks, f"{chunks} chunks are saved")
     return answer
-
-
-def check(model, prompt: list[int], answer: Answer) -> None:
-    """Compares an answer with what transformers computes from nothing."""
-    with torch.inference_mode():
-        tokens = torch.tensor([prompt + answer.tokens[:-1]])
-        expected = model(tokens, logits_to_keep=len(answer.tokens)).logits[0].log_softmax(-1).max(-1)
-    assert answer.logprobs == pytest.approx(expected.values.tolist(), abs=2e-3)
 
 
 @pytest.fixture(scope="class")

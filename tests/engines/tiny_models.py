@@ -3,8 +3,10 @@
 Their weights are large enough for the next token to depend on all of the state.
 """
 
+import json
 from pathlib import Path
 
+import safetensors.torch
 import tokenizers
 import torch
 import transformers
@@ -24,6 +26,15 @@ _COMMON = {
     "eos_token_id": 0,
 }
 _MODELS = {
+    "llama": {"num_hidden_layers": 3},
+    # A prefix LM: each token of a prompt attends to those after it too.
+    "hrm_text": {
+        "num_hidden_layers": 1,
+        "num_key_value_heads": 4,
+        "head_dim": 64,
+        "H_cycles": 1,
+        "L_cycles": 2,
+    },
     # vLLM picks LongRoPE's factors by --max-model-len.
     "phi3": {
         "num_hidden_layers": 2,
@@ -63,10 +74,13 @@ _MODELS = {
 }
 
 
-def build(model_type: str) -> transformers.PreTrainedModel:
-    torch.manual_seed(0)
-    config = transformers.AutoConfig.for_model(model_type, **_COMMON | _MODELS[model_type])
-    model = transformers.AutoModelForCausalLM.from_config(config).eval()
+def config_of(model_type: str, **changes) -> transformers.PretrainedConfig:
+    return transformers.AutoConfig.for_model(model_type, **_COMMON | _MODELS[model_type] | changes)
+
+
+def build(model_type: str, seed: int = 0, **changes) -> transformers.PreTrainedModel:
+    torch.manual_seed(seed)
+    model = transformers.AutoModelForCausalLM.from_config(config_of(model_type, **changes)).eval()
     for name, parameter in model.named_parameters():
         if name.endswith("A_log"):  # Or linear attention would forget a prompt within a few tokens.
             parameter.data.fill_(-6)
@@ -77,4 +91,65 @@ def save(model: transformers.PreTrainedModel, folder: Path) -> Path:
     model.save_pretrained(folder)
     words = tokenizers.models.WordLevel({f"w{n}": n for n in range(model.config.vocab_size)}, unk_token="w0")
     transformers.PreTrainedTokenizerFast(tokenizer_object=tokenizers.Tokenizer(words)).save_pretrained(folder)
+    return folder
+
+
+def save_llava(folder: Path) -> Path:
+    """A Llama that sees. An image is 576 tokens, and the word wN is token N."""
+    torch.manual_seed(0)
+    vision = transformers.CLIPVisionConfig(
+        hidden_size=128,
+        intermediate_size=128,
+        num_hidden_layers=2,
+        num_attention_heads=2,
+        image_size=336,
+        patch_size=14,
+    )
+    config = transformers.LlavaConfig(
+        vision_config=vision,
+        text_config=config_of("llama", architectures=["LlamaForCausalLM"]),
+        image_token_index=VOCABULARY - 1,
+        vision_feature_layer=-1,
+        tie_word_embeddings=False,
+    )
+    transformers.LlavaForConditionalGeneration(config).save_pretrained(folder)
+    # transformers 5 has flattened the names of CLIP's weights, and vLLM wants the old ones.
+    weights = safetensors.torch.load_file(file := folder / "model.safetensors")
+    weights = {
+        k.replace("vision_tower.", "vision_tower.vision_model."): v.clone() for k, v in weights.items()
+    }
+    safetensors.torch.save_file(weights, file, {"format": "pt"})
+
+    vocabulary = {f"w{n}": n for n in range(VOCABULARY - 1)} | {"<image>": VOCABULARY - 1}
+    words = tokenizers.Tokenizer(tokenizers.models.WordLevel(vocabulary, unk_token="w0"))
+    words.pre_tokenizer = tokenizers.pre_tokenizers.WhitespaceSplit()
+    transformers.LlavaProcessor(
+        transformers.CLIPImageProcessor(size={"shortest_edge": 336}, crop_size={"height": 336, "width": 336}),
+        transformers.PreTrainedTokenizerFast(
+            tokenizer_object=words, pad_token="w0", additional_special_tokens=["<image>"]
+        ),
+        patch_size=14,
+        vision_feature_select_strategy="default",
+        num_additional_image_tokens=1,
+        chat_template="{% for m in messages %}{% for c in m['content'] %}"
+        "{% if c['type'] == 'image' %}<image> {% else %}{{ c['text'] }} {% endif %}{% endfor %}{% endfor %}",
+    ).save_pretrained(folder)
+    return folder
+
+
+def save_adapter(folder: Path, seed: int) -> Path:
+    """A LoRA adapter for the model "llama"."""
+    torch.manual_seed(seed)
+    widths, weights = {"q_proj": 256, "k_proj": 128, "v_proj": 128}, {}
+    for layer in range(_MODELS["llama"]["num_hidden_layers"]):
+        for name, width in widths.items():
+            at = f"base_model.model.model.layers.{layer}.self_attn.{name}"
+            weights[f"{at}.lora_A.weight"] = torch.randn(8, 256) / 10
+            weights[f"{at}.lora_B.weight"] = torch.randn(width, 8) / 10
+    folder.mkdir(exist_ok=True)
+    # A server may have the old file mapped.
+    (folder / "adapter_model.safetensors").unlink(missing_ok=True)
+    safetensors.torch.save_file(weights, folder / "adapter_model.safetensors")
+    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": list(widths), "bias": "none"}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
     return folder

@@ -1,6 +1,8 @@
 """vLLM's server on the CPU, with the connector turned on by configuration alone."""
 
+import base64
 import contextlib
+import io
 import json
 import os
 import random
@@ -11,6 +13,7 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+import PIL.Image
 import requests
 from harness import free_address, wait_until
 from tiny_models import VOCABULARY
@@ -20,6 +23,7 @@ VLLM_SERVE = [sys.executable, "-m", "vllm.entrypoints.openai.api_server"]
 ENVIRONMENT = {
     "VLLM_CPU_OMP_THREADS_BIND": "nobind",
     "OMP_NUM_THREADS": "1",
+    "NUMBA_NUM_THREADS": "1",
     "VLLM_HOST_IP": "127.0.0.1",
     "GLOO_SOCKET_IFNAME": "lo",
     "VLLM_SERVER_DEV_MODE": "1",
@@ -33,6 +37,12 @@ class Answer:
     tokens: list[int]
     logprobs: list[float]
     cached_tokens: int
+
+
+def agree(one: Answer, other: Answer) -> bool:
+    """To within the rounding of float32."""
+    pairs = zip(one.logprobs, other.logprobs, strict=True)
+    return one.tokens == other.tokens and all(abs(ours - theirs) <= 2e-3 for ours, theirs in pairs)
 
 
 def connector(
@@ -69,21 +79,52 @@ class Server(contextlib.AbstractContextManager):
             os.killpg(self.process.pid, signal.SIGKILL)
         self.process.wait()
 
-    def wait_until_up(self):
-        def healthy():
-            assert self.process.poll() is None, self.log.read_text()[-6000:]
+    def starts(self) -> bool:
+        """Waits until it serves, or has exited."""
+
+        def settled():
             with contextlib.suppress(requests.ConnectionError):
-                return requests.get(f"{self.url}/health").ok
+                return self.process.poll() is not None or requests.get(f"{self.url}/health").ok
 
-        wait_until(healthy, "vLLM is up", timeout=600)
+        wait_until(settled, "vLLM is up", timeout=600)
+        return self.process.poll() is None
 
-    def ask(self, prompt: list[int], max_tokens: int = 6, **options) -> Answer:
+    def wait_until_up(self):
+        assert self.starts(), self.log.read_text()[-6000:]
+
+    def ask(self, prompt: list[int] | None, max_tokens: int = 6, **options) -> Answer:
         request = {"prompt": prompt, "max_tokens": max_tokens, "temperature": 0, "ignore_eos": True}
         request |= {"logprobs": 0, "return_token_ids": True, **options}
         reply = requests.post(f"{self.url}/v1/completions", json=request, timeout=300)
         assert reply.ok, self.log.read_text()[-6000:]
         choice, details = reply.json()["choices"][0], reply.json()["usage"]["prompt_tokens_details"]
         return Answer(choice["token_ids"], choice["logprobs"]["token_logprobs"], details["cached_tokens"])
+
+    def see(self, colour: str, uuid: str | None = None, **options) -> Answer:
+        """Asks about an image. The prompt has three whole chunks, and the image begins in the first."""
+        PIL.Image.new("RGB", (336, 336), colour).save(png := io.BytesIO(), "PNG")
+        url = "data:image/png;base64," + base64.b64encode(png.getvalue()).decode()
+        content = [
+            {"type": "text", "text": "w5 w6 w7"},
+            {"type": "image_url", "image_url": {"url": url}} | ({"uuid": uuid} if uuid else {}),
+            {"type": "text", "text": " ".join(f"w{n}" for n in range(11, 205))},
+        ]
+        request = {"messages": [{"role": "user", "content": content}], "max_tokens": 6, "temperature": 0}
+        request |= {"ignore_eos": True, "logprobs": True, "return_token_ids": True, **options}
+        reply = self.post("/v1/chat/completions", **request).json()
+        choice, cached = reply["choices"][0], reply["usage"]["prompt_tokens_details"]["cached_tokens"]
+        return Answer(
+            choice["token_ids"], [token["logprob"] for token in choice["logprobs"]["content"]], cached
+        )
+
+    def post(self, path: str, **request) -> requests.Response:
+        reply = requests.post(f"{self.url}{path}", json=request, timeout=300)
+        assert reply.ok, reply.text + self.log.read_text()[-6000:]
+        return reply
+
+    def forget(self) -> None:
+        """Empties its own cache, which it refuses while a save holds blocks."""
+        wait_until(lambda: self.post("/reset_prefix_cache").json()["success"], "its cache is empty")
 
     def metric(self, name: str, label: str = "") -> float:
         """The sum of the series that have `label` among their labels' values."""

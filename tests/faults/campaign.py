@@ -14,17 +14,19 @@ from pathlib import Path
 
 import checker
 import network
-from cluster import AUDITOR, CLIENTS, SHAPES, Cluster
+from cluster import AUDITOR, CLIENTS, OPERATED, SHAPES, Cluster
 from nemesis import Nemesis
+from operations import Operator
+
+POOLS = SHAPES | OPERATED
 
 
 def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
-    shape = SHAPES[name].lasting(options.seconds)
-    seed = options.seed * len(SHAPES) + list(SHAPES).index(name)
+    shape = POOLS[name].lasting(options.seconds)
+    seed = options.seed * len(SHAPES) + list(POOLS).index(name)
     names = [*shape.servers, *CLIENTS, AUDITOR]
     net = network.Loopback(names) if options.no_namespaces else network.Routed(names)
     cluster = Cluster(folder, shape, net, seed, last_release=options.last_release)
-    nemesis = Nemesis(cluster, seed, options.slow_links)
     try:
         cluster.start(*shape.servers)
         cluster.wait_ready()
@@ -32,7 +34,9 @@ def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
             cluster.set_quota(options.quota)
         cluster.start(*CLIENTS, AUDITOR)
         time.sleep(5)
-        nemesis.run(options.seconds)
+        # It must outlive the audit, since a process on loopback dies with the thread that started it.
+        actor = Operator(cluster, seed) if shape.acts else Nemesis(cluster, seed, options.slow_links)
+        actor.run(options.seconds)
         time.sleep(3)
         cluster.end(signal.SIGTERM, *CLIENTS)
         cluster.end(signal.SIGTERM, AUDITOR, timeout=600)
@@ -55,7 +59,8 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
     ]
     command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
     ran = subprocess.run([*command, f"--inside={folder}"]).returncode == 0
-    passed, page = checker.report(folder, full=SHAPES[name].full, quota=bool(options.quota))
+    shape = POOLS[name]
+    passed, page = checker.report(folder, full=shape.full, quota=bool(options.quota), acts=shape.acts)
     if ran and passed and not options.keep:
         shutil.rmtree(folder)
     else:
@@ -67,7 +72,7 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
 def main() -> None:
     side_by_side = len(os.sched_getaffinity(0)) >= 12
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--pool", action="append", choices=SHAPES, help="the default is all")
+    parser.add_argument("--pool", action="append", choices=POOLS, help="the default is all")
     parser.add_argument(
         "--seconds", type=float, default=100 if side_by_side else 40, help="of faults, a pool"
     )
@@ -79,7 +84,10 @@ def main() -> None:
     parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    names = options.pool or list(SHAPES)
+    for_nemesis = options.slow_links or options.last_release or options.quota
+    names = options.pool or list(SHAPES if for_nemesis else POOLS)
+    if for_nemesis and OPERATED.keys() & names:
+        parser.error("--slow-links, --last-release and --quota are not for the pools that have an operator")
     if options.inside:
         run_pool(options.inside, names[0], options)
         return

@@ -9,9 +9,10 @@ import math
 import statistics
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import gate
 import history as histories
 from history import History
 from key import Key, keys_of
@@ -41,6 +42,7 @@ def check(history: History, *, skew: float = 0, full: bool = True) -> tuple[list
         tally["hits"] += len(key.hits)
         violations += _kept(key, history, outages, tally, skew)
         violations += checks[name].violations()
+    violations += gate.violations(history, list(keys.values()), tally)
     violations += _deadlines(history, tally)
     violations += _replicas(history, outages, tally, skew)
     violations += [("liveness", f"no {a['audit']}: {a['trouble']}") for a in history.audits if a["trouble"]]
@@ -134,11 +136,14 @@ def _evictions_while_whole(history: History) -> int:
     return sum(0 < i < len(whole) and whole[i] - whole[i - 1] < STATUS_S for i in after)
 
 
-def report(folder: Path, *, skew: float = 0, full: bool, quota: bool = False) -> tuple[bool, str]:
+def report(
+    folder: Path, *, skew: float = 0, full: bool, quota: bool = False, acts: Sequence[str] = ()
+) -> tuple[bool, str]:
     """Whether the run passed, and a page that says so."""
     history = histories.read(folder)
     violations, tally = check(history, skew=skew + history.skew, full=full)
     violations += gaps(history, tally, full, quota)
+    violations += gate.gaps(history, acts, FULL)
 
     groups = defaultdict(list)
     for name, count in sorted(tally.items()):

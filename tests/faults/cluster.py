@@ -35,6 +35,7 @@ class Shape:
     full: bool = True
     nodes_in_a_rack: int = 1  # There are five racks, which are labelled only if this is more than 1.
     threads: int = 2  # That move bytes, in each node and client. 0 leaves that to them.
+    acts: tuple[str, ...] = ()  # What an operator does to it, in place of the nemesis. The first comes first.
 
     @property
     def racks(self) -> list[list[str]]:
@@ -66,6 +67,34 @@ SHAPES = {
     # The same, with nodes enough for the most pieces, racks that fail whole, and no setting tuned.
     "racks": Shape(memory="256MiB", ssd="", prompts_per_s=2, full=False, nodes_in_a_rack=2, threads=0),
 }
+OPERATED = {
+    # It begins with no labels, and may evict nothing, even with a rack drained and another destroyed.
+    "operated": Shape(
+        memory="384MiB",
+        ssd="",
+        prompts_per_s=1,
+        full=False,
+        nodes_in_a_rack=2,
+        acts=(
+            "label",
+            "relabel",
+            "ask_each",
+            "drain_node",
+            "drain_rack",
+            "retire",
+            "retire_dead",
+            "cut_off",
+            "outstay",
+        ),
+    ),
+    "rolled": Shape(
+        memory="32MiB",
+        ssd="64MiB",
+        prompts_per_s=4,
+        nodes_in_a_rack=2,
+        acts=("roll", "ask_each", "drain_rack", "retire"),
+    ),
+}
 
 
 class Cluster:
@@ -85,13 +114,15 @@ class Cluster:
     ) -> None:
         self.folder, self.shape, self.network = folder, shape, network
         self.faults = FaultLog(folder)
+        is_labelled = shape.nodes_in_a_rack > 1 and "label" not in shape.acts
+        self.labels = {name: rack_of(name) for name in shape.nodes if is_labelled}  # For a node's next start.
         self._disks = disks or folder / "disks"
         self._seed = seed
         self._last_release = last_release
         self._is_upgraded: dict[str, bool] = {}
         self._release_dice = {name: random.Random(f"{seed}/{name}") for name in network.hosts}
         self._running: dict[str, subprocess.Popen] = {}
-        self._address = ",".join(f"{network.hosts[name]}:7001" for name in METAS)
+        self.address = ",".join(f"{network.hosts[name]}:7001" for name in METAS)
         os.environ["KVTARN_TOKEN"] = network.token or secrets.token_hex(16)
 
     def disk(self, name: str) -> Path:
@@ -138,7 +169,7 @@ class Cluster:
 
     def wait_ready(self) -> None:
         def ready() -> bool:
-            pool = audit.status(BINARY, self._address)
+            pool = audit.status(BINARY, self.address)
             nodes = len(self.shape.nodes)
             return pool and not pool["problems"] and len(pool["nodes"]) == nodes and len(pool["meta"]) == 3
 
@@ -147,14 +178,14 @@ class Cluster:
     def set_quota(self, size: str) -> None:
         """One for all the namespaces."""
         subprocess.run(
-            [BINARY, "quota", "*", size, "--address", self._address], check=True, capture_output=True
+            [BINARY, "quota", "*", size, "--address", self.address], check=True, capture_output=True
         )
 
     def wait_trusted(self, node: str) -> None:
         """Until the node answers for itself, and `kvtarn status` names it in no problem."""
 
         def trusted() -> bool:
-            pool = audit.status(BINARY, self._address) or {"nodes": []}
+            pool = audit.status(BINARY, self.address) or {"nodes": []}
             is_up = any(one["name"] == node and one["up"] for one in pool["nodes"])
             return is_up and not any(node in problem for problem in pool["problems"])
 
@@ -229,13 +260,13 @@ class Cluster:
                 "meta",
                 *_flags({"name": name, "listen": f"{host}:7001", "etcd": etcd, "log-level": "debug"}),
             ]
-        settings = {"name": name, "address": self._address}
+        settings = {"name": name, "address": self.address}
         if name in self.shape.nodes:
             port = 7101 + self.shape.nodes.index(name)
             settings |= {"listen": f"{host}:{port}", "memory": self.shape.memory}
             settings |= {"memory-dir": self.kept_memory(name), "threads": self.shape.threads}
-            if self.shape.nodes_in_a_rack > 1:
-                settings["rack"] = rack_of(name)
+            if name in self.labels:
+                settings["rack"] = self.labels[name]
             if self.shape.ssd:
                 drives = ",".join(map(str, self.drives(name)))
                 settings |= {"ssd": self.shape.ssd, "dir": drives, "ssd-writes-per-day": 0}

@@ -22,6 +22,8 @@ from pathlib import Path
 
 from clocks import Correction
 
+OPERATOR = "client-operator"
+
 _OBJECT = r'time=(?P<time>\S+) .*msg="%s" key=(?P<digest>\w+) object=(?P<object>\w+)'
 _STORE = re.compile(_OBJECT % "object stored" + r" pieces=(?P<pieces>\d+) nodes=(?P<nodes>\S*)")
 _DROP = re.compile(
@@ -97,6 +99,8 @@ class Fault:
     A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
     The targets of a `slow` share one link, which carries `mbit_per_s` each way.
     A `stall` is a pause that nobody intended. An `upgrade` or `rollback` says what a restart was for.
+    A fault is `allowed_by` the restart "gate" or a healthy "status" if that had just said that its targets
+    could be spared, and by "drain" if that had emptied them.
 
     A target's name starts with its role: etcd, meta, store or client. Lines with one `name` are parts of one
     fault.
@@ -109,6 +113,28 @@ class Fault:
     mbit_per_s: float | None = None
     name: str | None = None
     callers: Sequence[str] = ()
+    allowed_by: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Act:
+    """Something that the operator did: see operations.py."""
+
+    name: str
+    begin: float
+    end: float
+
+
+@dataclass(frozen=True, slots=True)
+class Roll:
+    """A rolling restart, during which next to nothing was put, of a pool that was evicting.
+
+    When it had been filled, each rack had a node that was at least as full as `fill`.
+    """
+
+    fill: float
+    begin: float
+    end: float
 
 
 class FaultLog:
@@ -155,6 +181,15 @@ class History:
     nodes_with_ssd: set[str] = field(default_factory=set)
     machines: dict[str, bool] = field(default_factory=dict)  # If there were several: whether each finished.
     skew: float = 0  # How far their clocks may still differ, once corrected.
+    acts: list[Act] = field(default_factory=list)
+    rolls: list[Roll] = field(default_factory=list)
+    refusals: list[float] = field(default_factory=list)  # When the restart gate said no.
+    # If an operator gave the labels: each node's, from each time on. They take the place of `rack_of`.
+    labellings: list[tuple[float, dict[str, str]]] = field(default_factory=list)
+
+    @property
+    def is_all_allowed(self) -> bool:
+        return bool(self.faults) and all(fault.allowed_by for fault in self.faults)
 
 
 def rack_of(node: str) -> str:
@@ -225,6 +260,14 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
             process.last_alive = line["alive"]
         elif "whole" in line:
             history.whole_at.append(line["whole"])
+        elif "act" in line:
+            history.acts.append(Act(line["act"], line["begin"], line["end"]))
+        elif "rolled" in line:
+            history.rolls.append(Roll(line["rolled"], line["begin"], line["end"]))
+        elif "refused" in line:
+            history.refusals.append(line["refused"])
+        elif "labels" in line:
+            history.labellings.append((line["begin"], line["labels"]))
         elif "fill" in line:
             history.fills.append(line["fill"])
             history.fills_with_all_up += [line["fill"]] * line.get("all_up", True)

@@ -6,16 +6,18 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import accumulate, combinations, pairwise
 
-from history import Call, rack_of
+from history import Call
 from key import Key
 from links import Links
 from outages import GRACE_S, LOSES_MEMORY, Outages
 
 LEASE_S = 2
+TICKET_S = 5  # An object was placed at most this long before it was stored.
 STATUS_S = 2  # Within this, the pool's status has asked every server.
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
+_NODES_FAILED = ("lost", "lost in a rebuild", "too many holders out")
 _TOO_SLOW = ("timeout", "overloaded", None)
 
 Violation = tuple[str, str]
@@ -41,6 +43,7 @@ class KeyCheck:
         self, key: Key, outages: Outages, links: Links, tally: Counter, *, skew: float, full: bool
     ) -> None:
         self._links = links
+        self._outlives_every_fault = outages.are_all_allowed and key.copies != 1
         self._key, self._outages, self._tally, self._skew, self._full = key, outages, tally, skew, full
         stored = [(call, write) for write, (call, result) in key.puts.items() if result == "stored"]
         read = [(call, write) for call, write in key.hits if write is not True and write in key.puts]
@@ -83,7 +86,8 @@ class KeyCheck:
             wanted = self._key.copies or store.pieces + 1
             racks = min(wanted, 2) if self._key.copies else wanted
             cut_up = self._key.copies and store.pieces > 1
-            if cut_up or len(nodes) < wanted or len(set(map(rack_of, nodes))) < racks:
+            apart = self._outages.most_racks(nodes, store.time - TICKET_S, store.time)
+            if cut_up or len(nodes) < wanted or apart < racks:
                 yield "stored", f"an object of {store.pieces} pieces was stored on {sorted(nodes)} alone"
             self._tally[f"objects stored: in {store.pieces} + {wanted - store.pieces}"] += 1
 
@@ -214,7 +218,9 @@ class KeyCheck:
                 continue
             excuse = self._excuse(call, reason, witness)
             lease = self._leased.before(call.begin - self._skew)
-            if not excuse:
+            if not excuse and self._outlives_every_fault:
+                yield "gate", f"every fault since {witness} was allowed, yet '{reason}' for {call}"
+            elif not excuse:
                 yield "saved", f"it was there for {witness}, yet '{reason}' for {call}"
             elif lease and call.end + self._skew < lease.begin + LEASE_S:
                 excuse = self._excuse(call, reason, lease, leased=True)
@@ -227,6 +233,10 @@ class KeyCheck:
                 self._tally["hits late in a lease"] += 1
 
     def _excuse(self, call: Call, reason: str | None, witness: Call, leased: bool = False) -> str | None:
+        excuse = self._explanation(call, reason, witness, leased)
+        return None if self._outlives_every_fault and excuse in _NODES_FAILED else excuse
+
+    def _explanation(self, call: Call, reason: str | None, witness: Call, leased: bool) -> str | None:
         if ending := self._ending(witness.begin, call.end, witness, leased=leased):
             return ending
         if reason in _NO_ANSWER and call.timeout < HURRIED_S:

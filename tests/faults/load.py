@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import recorder
-from traffic import prompt
+from traffic import LARGEST, prompt, size_of
 
 POPULAR_PROMPTS = 12
 
@@ -17,10 +17,13 @@ POPULAR_PROMPTS = 12
 class Worker:
     """One thread. All clients agree on the newest prompt, so they race to publish it."""
 
-    def __init__(self, client: recorder.Recorder, dice: random.Random, prompts_per_s: float) -> None:
+    def __init__(
+        self, client: recorder.Recorder, dice: random.Random, prompts_per_s: float, largest: int
+    ) -> None:
         self._client = client
         self._dice = dice
         self._prompts_per_s = prompts_per_s
+        self._largest = largest
         self._appointments = []
 
     def step(self) -> None:
@@ -47,15 +50,19 @@ class Worker:
         """Some calls are given so little time that they end halfway."""
         return recorder.PATIENT_S if self._dice.random() < 0.9 else 10 ** self._dice.uniform(-3.3, -1)
 
+    def _publish(self, namespace: str, keys: list[str]) -> None:
+        if keys := [key for key in keys if size_of(key) <= self._largest]:
+            self._client.publish(namespace, keys, self._timeout())
+
     def _race(self) -> None:
         namespace, keys = self._prompt(0)
-        self._client.publish(namespace, keys, self._timeout())
+        self._publish(namespace, keys)
         self._client.restore(namespace, keys, self._timeout())
 
     def _serve(self) -> None:
         namespace, keys = self._prompt(1)
         if rest := keys[self._client.restore(namespace, keys, self._timeout()) :]:
-            self._client.publish(namespace, rest, self._timeout())
+            self._publish(namespace, rest)
 
     def _revisit(self) -> None:
         self._client.restore(*self._prompt(self._dice.choice([3, 20])), self._timeout(), past_gaps=True)
@@ -85,6 +92,7 @@ def main() -> None:
     recorder.add_arguments(parser)
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--pause", type=float, default=0.02, help="mean seconds between a thread's steps")
+    parser.add_argument("--largest", type=int, default=LARGEST, help="put no object of more bytes")
     parser.add_argument("--seed", default=None)
     options = parser.parse_args()
 
@@ -94,7 +102,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: over.set())
 
     def work(dice: random.Random) -> None:
-        worker = Worker(client, dice, options.prompts)
+        worker = Worker(client, dice, options.prompts, options.largest)
         try:
             while not over.wait(dice.uniform(0, 2 * options.pause)):
                 worker.step()

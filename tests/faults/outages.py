@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import Call, Fault, History, Process
+from history import Call, Fault, History, Process, rack_of
 
 RETURN_S = 4  # A process is back in service this long after its fault ends.
 HEARTBEAT_S = 0.25  # A node was last heard at most this long before its fault began.
@@ -82,6 +82,8 @@ class Outages:
             name: _lingering([(f.begin, f.end) for f in faults if f.kind not in HEARD])
             for name, faults in self._faults.items()
         }
+        self.are_all_allowed = history.is_all_allowed
+        self._labellings = history.labellings
         self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]
 
@@ -149,6 +151,17 @@ class Outages:
         """When the pool had last said, by then, that every object had all its redundancy."""
         count = bisect.bisect_left(self._whole_at, time)
         return self._whole_at[count - 1] if count else -math.inf
+
+    def most_racks(self, nodes: set[str], begin: float, end: float) -> int:
+        """In how many racks they were, by the labels of any one moment in that time."""
+        if not self._labellings:
+            return len(set(map(rack_of, nodes)))
+        ends = [since for since, _ in self._labellings[1:]] + [math.inf]
+        return max(
+            len({labels.get(node, node) for node in nodes})
+            for (since, labels), until in zip(self._labellings, ends, strict=True)
+            if since <= end and begin <= until
+        )
 
     def nodes_out(self, begin: float, end: float) -> set[str]:
         return {node for node in self._nodes if overlaps(self._out[node], begin, end)}

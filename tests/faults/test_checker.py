@@ -4,8 +4,9 @@ import math
 from collections import Counter
 
 import checker
+import gate
 import pytest
-from history import Call, Drop, Fault, History, Process, Store, digest
+from history import OPERATOR, Act, Call, Drop, Fault, History, Process, Roll, Store, digest
 from traffic import payload, size_of, writer_of
 
 METAS = ["meta-a", "meta-b", "meta-c"]
@@ -54,8 +55,16 @@ class Story:
     def lose(self, time: float):
         return self.drop(time, "lost", "store-a", "store-b", None)
 
-    def fault(self, kind: str, begin: float, end: float, *targets: str):
-        self.history.faults.append(Fault(kind, list(targets), begin, end))
+    def fault(self, kind: str, begin: float, end: float, *targets: str, by: str | None = None):
+        self.history.faults.append(Fault(kind, list(targets), begin, end, allowed_by=by))
+        return self
+
+    def label(self, time: float, **racks: str):
+        self.history.labellings.append((time, {f"store-{node}": rack for node, rack in racks.items()}))
+        return self
+
+    def roll(self, begin: float, end: float, fill: float = 0.96):
+        self.history.rolls.append(Roll(fill, begin, end))
         return self
 
     def strand(self, servers: list[str], *callers: str):
@@ -133,7 +142,37 @@ def with_a_bystander() -> Story:
     return story
 
 
+def twice(second_by: str | None, **more) -> Story:
+    """A node is destroyed with the gate's leave, and then another."""
+    story = Story(**more).fault("wipe", 1, 9, "store-a", by="gate")
+    return story.fault("wipe", 2, 9, "store-b", by=second_by)
+
+
+def away(kind: str, until: float, by: str = "gate") -> Story:
+    return in_pieces().fault(kind, 1, until, "store-a", by=by)
+
+
 ALLOWED = {
+    "two holders out, one of them without leave": twice(None).miss(3),
+    "two holders lost, one of them without leave": twice(None).lose(3).miss(20),
+    "a single copy that goes with an allowed loss": twice("status", on="a", namespace="single")
+    .drop(3, "lost", "store-a", None)
+    .miss(4),
+    "an eviction during an allowed loss": twice("status").evict(2.5).miss(3),
+    "a replica that goes with an allowed loss": away("wipe", 5).drop(5.1, "lost", "store-a"),
+    "what a drained node is given afterwards is lost": away("wipe", 5, "drain")
+    .fault("wipe", 10, 12, "store-a", by="gate")
+    .drop(12.1, "lost", "store-a"),
+    "a paused node is given up": away("pause", 18).drop(14.5, "lost", "store-a"),
+    "a stopped node is given up after two minutes": away("stop", 130).drop(122, "lost", "store-a"),
+    "a stopped node is given up with another": away("stop", 18)
+    .fault("pause", 1, 18, "store-b", by="gate")
+    .drop(14.5, "lost", "store-a"),
+    "an eviction before a roll": Story().evict(1).roll(2, 60),
+    "an eviction after a roll": Story().roll(2, 60).evict(61),
+    "a Remove during a roll": emptied("remove", True).roll(0.5, 60),
+    "pieces on two nodes that have yet to become a rack": Story("a1 a2").label(-9).label(1, a1="x", a2="x"),
+    "pieces that were placed before a label changed": Story().label(-9).label(-1, a="x", b="x"),
     "more than the last holder's link carries, before a repair": large("a b", "usual")
     .fault("pause", 1, 30, "store-b")
     .slow(80, "store-a")
@@ -225,6 +264,26 @@ ALLOWED = {
 }
 
 FORBIDDEN = {
+    "a miss during losses that were both allowed": ("gate", twice("status").miss(3)),
+    "a miss after losses that were both allowed": ("gate", twice("gate").lose(3).miss(20)),
+    "an allowed loss of an object that nobody reads": ("gate", twice("gate").lose(3)),
+    "a timeout during one allowed loss": ("gate", away("wipe", 9).miss(2, "timeout")),
+    "a miss while clients are cut from one node and another may restart": (
+        "gate",
+        away("split", 9).fault("stop", 2, 5, "store-b", by="gate").miss(3, "unavailable"),
+    ),
+    "an eviction under lease during allowed losses": (
+        "lease",
+        twice("gate").call("lookup", 3, True).evict(3.5).miss(4),
+    ),
+    "a drained node loses a replica": ("drained", away("wipe", 5, "drain").drop(5.1, "lost", "store-a")),
+    "a restarting node is given up": ("waited", away("stop", 18).drop(14.5, "lost", "store-a")),
+    "a restarting node is given up before another fault": (
+        "waited",
+        away("stop", 18).fault("wipe", 16, 17, "store-b", by="gate").drop(14.5, "lost", "store-a"),
+    ),
+    "a roll evicts": ("rolled", Story().roll(2, 60).evict(30)),
+    "copies on two nodes that were given one label": ("stored", Story().label(-20).label(-9, a="x", b="x")),
     "a crowd at a slow node, after a rebuild and a repair": (
         "saved",
         large("a b", "usual")
@@ -549,3 +608,38 @@ def test_under_a_quota_some_evictions_must_come_while_the_pool_has_room():
         return not any("room" in text for _, text in checker.gaps(story.history, Counter(), True, quota=True))
 
     assert (shown(1.5), shown(0.5), shown(15), shown(31)) == (True, False, False, False)
+
+
+def operated() -> Story:
+    """Two racks are restarted slowly, and two are destroyed while the operator reads."""
+    story = Story().roll(1, 40)
+    story.process.client = OPERATOR
+    story.history.acts.append(Act("roll", 0, 60))
+    story.history.refusals.append(5)
+    story.fault("stop", 1, 18, "store-a1", "store-a2", by="gate")
+    story.fault("stop", 20, 37, "store-b1", "store-b2", by="gate")
+    for begin, source in ((41, "gate"), (51, "status")):
+        story.fault("wipe", begin, begin + 5, "store-c1", "store-c2", by=source)
+        for _ in range(10):
+            story.hit(begin + 1)
+    return story
+
+
+@pytest.mark.parametrize(
+    ("complaint", "spoil"),
+    [
+        (None, lambda history: None),
+        ("in the act roll", lambda history: history.acts.clear()),
+        ("in the act roll", lambda history: history.calls.clear()),
+        ("on the word of status", lambda history: history.calls.pop()),
+        ("on the word of gate", lambda history: history.faults[2].targets.pop()),
+        ("never said no", lambda history: history.refusals.clear()),
+        ("was not allowed", lambda history: history.faults.append(Fault("kill", ["store-d1"], 70, 71))),
+        ("restarted slowly", lambda history: history.faults.pop(0)),
+        ("restarted slowly", lambda history: setattr(history, "rolls", [Roll(0.9, 1, 40)])),
+    ],
+)
+def test_an_operator_must_have_tried_the_gate(complaint, spoil):
+    spoil(history := operated().history)
+    gaps = [text for _, text in gate.gaps(history, ["roll"], checker.FULL)]
+    assert any(complaint in text for text in gaps) if complaint else not gaps

@@ -2,6 +2,7 @@
 
 #include "sim/bytes.h"
 #include "sim/node_host.h"
+#include "sim/quota_facts.h"
 #include "wire/convert.h"
 
 namespace kvtarn::sim {
@@ -174,7 +175,9 @@ void Flow::ServeRead(Instant now) {
     node::Reading::Slice slice = reading_->Next(now);
     status_in_transit_ = slice.status;
     if (slice.status != wire::OK && part_bytes_ > 0) return HangUp();
+    if (slice.awaits_source && !std::exchange(reminding_, true)) Remind(now);
     if (slice.status == wire::OK && slice.bytes.empty()) return void(waiting_ = true);
+    reminding_ = false;
     if (part_bytes_ == 0) sum_in_transit_ = slice.payload_sum;
     unsent_ = std::move(slice.bytes);
   }
@@ -196,7 +199,16 @@ void Flow::ServeRead(Instant now) {
   }
 }
 
+void Flow::Remind(Instant) {
+  if (!reminding_) return;
+  ToAsker(&Flow::ReceiveReminder);
+  Later(stage_.settings.timing.node_heartbeat, &Flow::Remind);
+}
+
+void Flow::ReceiveReminder(Instant) { reminders_ = {reminders_.count + 1, /*waiting=*/true}; }
+
 void Flow::ReceiveRead(Instant now) {
+  reminders_.waiting = false;
   const ReadPart& part = transfer_.reads[part_];
   PartResult& result = results_[part_];
   if (status_in_transit_ == wire::OK) {
@@ -253,7 +265,8 @@ void Flow::ServeWrite(Instant now) {
              [this] {
                if (std::exchange(waiting_, false)) Later(10us, &Flow::ServeWrite);
              },
-         .cancelled = [this] { Later(stage_.scheduler.Spread(10us, 20ms), &Flow::Close); }});
+         .cancelled = [this] { Later(stage_.scheduler.Spread(10us, 20ms), &Flow::Close); }},
+        /*narrow=*/NamespaceId{part.request.object().key().name_space()} == kLimitedNamespace);
   }
   if (reservation_ && space_.empty()) {
     if (reservation_->state() == State::kWaiting) return void(waiting_ = true);

@@ -22,6 +22,7 @@ class Flow : public std::enable_shared_from_this<Flow> {
   void Abandon();
   const Transfer& transfer() const { return transfer_; }
   uint64_t moved_bytes() const { return moved_bytes_; }
+  Reminders reminders() const { return reminders_; }
 
   // At the node: lets go of every handle, and resets the connection.
   void HangUp();
@@ -47,6 +48,8 @@ class Flow : public std::enable_shared_from_this<Flow> {
   void ServeProbe(Instant now);
   void ReceiveProbeAnswer(Instant now);
   void ServeRead(Instant now);
+  void Remind(Instant now);
+  void ReceiveReminder(Instant now);
   void ReceiveRead(Instant now);
   void SendWrite(Instant now);
   void ServeWrite(Instant now);
@@ -67,6 +70,7 @@ class Flow : public std::enable_shared_from_this<Flow> {
   std::optional<PayloadSummer> asker_summer_;
   std::optional<XorFilter> filter_;
   uint64_t moved_bytes_ = 0;
+  Reminders reminders_;
 
   NodeHost* node_;
   Process::Life node_life_{};
@@ -74,6 +78,7 @@ class Flow : public std::enable_shared_from_this<Flow> {
   bool on_way_ = false;   // The asker has sent something that the node has yet to act on.
   bool closing_ = false;  // And has hung up behind it.
   bool waiting_ = false;
+  bool reminding_ = false;  // It is a relay that waits for its source.
   Time active_at_{};
   std::unique_ptr<node::Reading> reading_;
   ConstPieces unsent_;

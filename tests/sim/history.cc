@@ -254,7 +254,8 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
              });
     };
     const auto stays = [&](const ReplicaFacts* replica) {
-      return of_piece(replica) && !replica->moving && !lost(replica) && !succeeded(replica);
+      return of_piece(replica) && !replica->moving && !lost(replica) && !succeeded(replica) &&
+             !MayHaveLostStandIns({replica}, since);
     };
     // One that the answer did not name may have been missing already.
     return std::ranges::none_of(sighting.replicas, of_piece) ||
@@ -266,6 +267,30 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   for (uint32_t piece = 0; piece < object.data_pieces + spare_pieces; ++piece)
     lost_pieces += may_have_lost_piece(piece);
   return std::ranges::any_of(object.replicas, lost) && lost_pieces > spare_pieces;
+}
+
+// A leader frees a surplus replica at the moment when it hears that the last of those which stand in for it
+// has been verified. That explains a loss only if there were enough of those, on other nodes, and each has
+// gone since. The replica in question is the last of `freed`, and each before it was freed for the sake of
+// the next.
+bool History::MayHaveLostStandIns(const std::vector<const ReplicaFacts*>& freed, Time since) {
+  const ReplicaFacts& replica = *freed.back();
+  const ObjectFacts& object = *replica.object;
+  absl::flat_hash_set<const Process*> holders;
+  bool verified_since = false;
+  for (const ReplicaFacts* other : object.replicas) {
+    if (other->verified_at == kNotYet || other->piece() != replica.piece() || other->node == replica.node ||
+        std::ranges::count(freed, other) > 0)
+      continue;
+    std::vector<const ReplicaFacts*> next = freed;
+    next.push_back(other);
+    // A node that was given up before it verified its replica has been taken back.
+    const bool lost = MayHaveLost(*other, std::max(since, other->verified_at));
+    if (!other->moving && !lost && !MayHaveLostStandIns(next, since)) continue;
+    holders.insert(other->node);
+    verified_since |= other->verified_at >= since;
+  }
+  return verified_since && holders.size() >= (object.data_pieces > 1 ? 1 : object.wanted_replicas);
 }
 
 bool History::MayHaveLost(const ReplicaFacts& replica, Time since) {

@@ -75,6 +75,7 @@ class History {
   void CheckShown(const Request& request, const ObjectFacts& object);
   void Compare(const KeyFacts& key, const Sighting& before, const Sighting& after);
   bool MayHaveGone(const KeyFacts& key, const Sighting& sighting);
+  bool MayHaveLostStandIns(const std::vector<const ReplicaFacts*>& freed, Time since);
   bool MayHaveLost(const ReplicaFacts& replica, Time since);
 
   Scheduler& scheduler_;

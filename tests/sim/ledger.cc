@@ -31,6 +31,11 @@ Ledger::Ledger(Scheduler& scheduler, Network& network, const Settings& settings)
   network.on_received.push_back([this](const Packet& packet) { Received(*packet.message); });
 }
 
+std::string Ledger::RackOf(const Process& node) const {
+  const auto label = labels_.find(node.index());
+  return label != labels_.end() ? label->second : settings_.RackOf(node.index());
+}
+
 PutFacts& Ledger::NewPut(const HashedKey& key, uint32_t size_bytes) {
   uint64_t word = puts_.size();
   PutFacts& put = puts_.emplace_back(PutFacts{.key = key, .began_at = scheduler_.now()});
@@ -78,9 +83,9 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
 // A ticket's replicas must be on different nodes and, unless there is only one, outlive any one rack.
 void Ledger::CheckApart(const ObjectFacts& object) {
   for (const ReplicaFacts* lost : object.replicas) {
-    const std::string rack = settings_.RackOf(lost->node->index());
+    const std::string rack = RackOf(*lost->node);
     const auto survives = [&](const ReplicaFacts* other) {
-      return other->node != lost->node && (rack.empty() || settings_.RackOf(other->node->index()) != rack);
+      return other->node != lost->node && (rack.empty() || RackOf(*other->node) != rack);
     };
     const size_t needed = object.wanted_replicas == 1 ? 0 : object.data_pieces;
     if (std::ranges::count(object.replicas, lost->node, &ReplicaFacts::node) > 1 ||
@@ -106,6 +111,9 @@ void Ledger::Received(const wire::Message& message) {
   for (const auto& inventory : message.inventories()) {
     for (const auto& listed : inventory.replicas())
       object(listed.object().id()).listed_at = replica(listed.id()).listed_at = now;
+  }
+  for (const auto& report : message.replica_reports()) {
+    if (report.has_verified_sum()) replica(report.replica()).verified_at = now;
   }
   for (const auto& eviction : message.evictions()) {
     ReplicaFacts& facts = replica(eviction.replica());

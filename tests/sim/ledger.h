@@ -46,6 +46,7 @@ struct ReplicaFacts {
   Time crashed_at = kNotYet;  // When its node first stopped while holding it.
   Time leased_until = kNotYet;
   Time listed_at = kNotYet;    // The last time that a metadata server received it in an inventory.
+  Time verified_at = kNotYet;  // And a report that its node had just read it back.
   bool on_stale_disk = false;  // In the catalogue of a disk that was rolled back, or that its node gave up.
   bool lost = false;           // To a crash or to damage.
   bool torn = false;           // Its bytes were wrong when its node last started on a torn disk.
@@ -86,6 +87,10 @@ class Ledger {
   const std::vector<ObjectFacts*>& ObjectsOf(const Key& key) { return by_key_[key]; }
   ReplicaFacts& replica(uint64_t id) { return replicas_[ReplicaId{id}]; }
 
+  // The label with which a node starts.
+  std::string RackOf(const Process& node) const;
+  void Relabel(const Process& node, std::string rack) { labels_[node.index()] = std::move(rack); }
+
   // A node is handing out these bytes of a replica. It must get them right without the checksum's help (R4).
   void CheckServed(const Process& node, const wire::Read& request, uint64_t offset,
                    std::span<const std::byte> bytes);
@@ -99,6 +104,7 @@ class Ledger {
   Scheduler& scheduler_;
   Network& network_;
   const Settings& settings_;
+  absl::node_hash_map<size_t, std::string> labels_;  // Those that are not as the settings say.
   std::deque<PutFacts> puts_;
   absl::node_hash_map<ObjectId, ObjectFacts> objects_;
   absl::node_hash_map<Key, std::vector<ObjectFacts*>> by_key_;

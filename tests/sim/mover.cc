@@ -38,6 +38,11 @@ uint64_t SimMover::BytesMoved(TransferId transfer) const {
   return it == flows_.end() ? 0 : it->second->moved_bytes();
 }
 
+Reminders SimMover::RemindersOf(TransferId transfer) const {
+  const auto it = flows_.find(transfer);
+  return it == flows_.end() ? Reminders() : it->second->reminders();
+}
+
 bool SimMover::Uses(std::span<const std::byte> memory) const {
   const auto overlaps = [&](const auto& piece) {
     return std::less<const std::byte*>()(piece.data(), memory.data() + memory.size()) &&

@@ -16,6 +16,7 @@ class SimMover final : public Mover {
 
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
+  Reminders RemindersOf(TransferId transfer) const override;
   uint64_t BytesMoved(TransferId transfer) const override;
 
   // Whether a transfer that has not ended reads or writes any of this memory.

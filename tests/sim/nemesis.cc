@@ -368,7 +368,7 @@ void Nemesis::Terminate(Process&) {
 void Nemesis::RestartNode(Process& victim) {
   auto* named = dynamic_cast<NodeHost*>(&victim);
   NodeHost& node = named != nullptr ? *named : dice_.Pick(world_.nodes);
-  node.Terminate();
+  node.Terminate(/*back_within=*/dice_.Chance(0.5) ? Length() : 0s);
   if (dice_.Chance(0.2)) node.ShrinkKeptMemory(dice_.random().Fraction());
   Later(Length(), [&node] { node.Start(); });
 }

@@ -29,7 +29,7 @@ Actor& NodeHost::Boot() {
   }
   node::NodeConfig config{.name = name(),
                           .address = name(),
-                          .rack = stage_.settings.RackOf(index()),
+                          .rack = stage_.ledger.RackOf(*this),
                           .meta_servers = stage_.MetaAddresses(),
                           .link_bytes_per_s = stage_.settings.link_bytes_per_s,
                           .timing = stage_.settings.timing,
@@ -44,9 +44,13 @@ Actor& NodeHost::Boot() {
   return *node_;
 }
 
-void NodeHost::Terminate() {
+void NodeHost::Terminate(Duration back_within) {
   if (!running()) return;
   scheduler_.Trace(name(), " is asked to stop");
+  if (back_within > 0s) {
+    node_->BeginStop(back_within);
+    EndTurn();
+  }
   AfterTurn();
   for (ReplicaFacts* facts : held_) {
     if (!facts->on_ssd && facts->offerable && !facts->lost) owed_.push_back(facts);
@@ -93,6 +97,12 @@ void NodeHost::Destroy() {
 }
 
 void NodeHost::AfterTurn() {
+  // As a shell would measure its link.
+  wire::LinkReport link;
+  link.set_sent_bytes_per_s(
+      step_pause > 0s ? 1 + static_cast<uint64_t>(static_cast<double>(step_bytes) / ToSeconds(step_pause))
+                      : 1 << 30);
+  node_->NoteLink(link);
   node::ReplicaTable& table = node_->table();
   std::erase_if(held_, [&](ReplicaFacts* facts) {
     const node::Replica* replica = table.Find(facts->id);

@@ -25,7 +25,8 @@ class NodeHost final : public Process {
   void Scrub();
 
   // SIGTERM: it ends at once, but keeps its memory and may close its disk cleanly.
-  void Terminate();
+  // Unless `back_within` is zero, it first says that it will return.
+  void Terminate(Duration back_within = {});
   // For a node that is down. Only this share of the memory that it kept comes back.
   void ShrinkKeptMemory(double share);
 

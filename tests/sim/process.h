@@ -54,13 +54,13 @@ class Process {
   virtual Actor& Boot() = 0;
   virtual void Destroy() = 0;
   virtual void AfterTurn() {}
+  void EndTurn();
 
   Scheduler& scheduler_;
   Network& network_;
 
  private:
   void Stop(bool power_cut);
-  void EndTurn();
   void WakeAt(Time time);
 
   std::string name_;

@@ -1,6 +1,7 @@
 #include "sim/run.h"
 
 #include "sim/nemesis.h"
+#include "sim/operator.h"
 #include "sim/workload.h"
 
 namespace kvtarn::sim {
@@ -49,6 +50,19 @@ void CheckPartialPartition(World& world) {
   }
 }
 
+RunResult RunOperated(uint64_t seed, const RunOptions& options) {
+  World world(seed, Operator::DrawSettings(seed), options.tracing);
+  Scheduler& scheduler = world.scheduler;
+  world.network.digest_messages = options.digest_messages;
+  world.Heal();
+  Require(world, "the pool does not become ready", [&] { return world.Ready(); });
+  if (scheduler.Chance(0.5)) world.network.weather = {.latency = 2ms, .loss = 0.02, .repetition = 0.02};
+  Operator person(world);
+  for (uint64_t acts = scheduler.Between(3, 10); acts > 0; --acts) person.Act();
+  person.CheckEnd();
+  return {scheduler.failure(), scheduler.digest(), scheduler.events(), scheduler.now()};
+}
+
 }  // namespace
 
 void CheckRecovery(World& world, const std::vector<Item>& items) {
@@ -77,7 +91,26 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   }
   // Reading every key would take longer than the rest of the run.
   for (const Item& item : std::span(items).first(std::min<size_t>(items.size(), 6))) {
+    // No object can be stored under a quota that is smaller than it is. Parity takes no more than a second
+    // copy.
+    const uint32_t copies =
+        client.settings.replicas != 0 ? client.settings.replicas : world.settings.replicas;
+    const uint64_t space = item.size_bytes * (copies != 0 ? copies : 2);
+    const auto refusals = [&] {
+      uint64_t total = 0;
+      for (const MetaHost& server : world.metas) {
+        if (!server.running()) continue;
+        const wire::MetaStatus status = server.Status();
+        if (status.counters().contains("claims_refused_quota"))
+          total += status.counters().at("claims_refused_quota");
+      }
+      return total;
+    };
+    const uint64_t refused_before = refusals();
     Require(world, absl::StrCat("key ", item.key.key.high, " can be neither read nor written"), [&] {
+      if (refusals() > refused_before && item.key.key.name_space == kLimitedNamespace &&
+          world.QuotaLimit() != 0 && world.QuotaLimit() < space)
+        world.SetQuota(world.scheduler.Pick(world.metas), space);
       return world.Get(client, item, 1s) == StopReason::kNone ||
              world.Put(client, item, 1s) == PutResult::kStored;
     });
@@ -101,6 +134,7 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
 }
 
 RunResult Run(uint64_t seed, const RunOptions& options) {
+  if (options.operated) return RunOperated(seed, options);
   World world(seed, Settings::Draw(seed), options.tracing);
   Scheduler& scheduler = world.scheduler;
   world.network.digest_messages = options.digest_messages;

@@ -15,6 +15,7 @@ struct Item;
 struct RunOptions {
   bool tracing = false;
   bool digest_messages = false;
+  bool operated = false;  // By an Operator, in place of the workload and the nemesis.
 };
 
 struct RunResult {

@@ -1,11 +1,14 @@
 #include "sim/world.h"
 
+#include "launch/restart_check.h"
+#include "launch/tally.h"
 #include "meta/control/recovery.h"
 
 namespace kvtarn::sim {
 
 World::World(uint64_t seed, const Settings& chosen, bool tracing) : Stage(seed, chosen, tracing) {
   simulated_block_bytes = settings.block_bytes;
+  simulated_granule_bytes = 1;
   if (tracing) scheduler.Trace("seed ", seed, ": ", settings.Describe());
   for (const Address& address : MetaAddresses()) metas.emplace_back(*this, address);
   for (uint32_t i = 0; i < settings.nodes; ++i) nodes.emplace_back(*this, absl::StrCat("node", i));
@@ -74,6 +77,42 @@ void World::Retire(MetaHost& server, MetaHost& through, bool dead) {
   message->mutable_retire()->set_server(server.name());
   message->mutable_retire()->set_dead(dead);
   network.Send(clients.front(), through.name(), std::move(message));
+}
+
+void World::RetireDead(NodeHost& node) {
+  scheduler.Trace(node.name(), " is declared dead");
+  for (MetaHost& server : metas) {
+    auto message = std::make_unique<wire::Message>();
+    message->mutable_retire()->set_dead_node(node.name());
+    network.Send(clients.front(), server.name(), std::move(message));
+  }
+}
+
+launch::Survey World::TakeSurvey() {
+  const auto answers = [&](const Process& server) {
+    return server.running() && !network.IsCut(clients.front(), server) &&
+           !network.IsCut(server, clients.front());
+  };
+  launch::Survey survey;
+  for (const MetaHost& server : metas) {
+    survey.meta.push_back({.name = server.name(), .address = server.name(), .up = answers(server)});
+    if (answers(server)) survey.meta.back().status = server.Status();
+  }
+  launch::TallyMap(survey);
+  launch::ShardReports reports;
+  launch::AddLeadersReports(survey, reports);
+  launch::TallyShardsAndNodes(reports, survey);
+  for (wire::NodeStatus& listed : survey.nodes) {
+    if (!listed.up()) continue;
+    auto& node = static_cast<NodeHost&>(*network.Find(listed.name()));
+    launch::TallyNode(answers(node) ? node.node().Status(node.Now()) : wire::NodeStatus(), listed, survey);
+  }
+  return survey;
+}
+
+bool World::MayRestart(const std::set<std::string>& names) {
+  const absl::StatusOr<std::string> objection = launch::ObjectionToRestart(TakeSurvey(), names);
+  return objection.ok() && objection->empty();
 }
 
 void World::SetQuota(MetaHost& through, uint64_t limit_bytes) {

@@ -1,6 +1,7 @@
 // A whole pool on one stage, and the things that a test does to it and asks of it.
 #pragma once
 
+#include "launch/survey.h"
 #include "sim/client_host.h"
 #include "sim/meta_host.h"
 #include "sim/node_host.h"
@@ -26,6 +27,12 @@ class World : public Stage {
   void Recover(const meta::PoolRecord& backup);
   // What `kvtarn retire` does.
   void Retire(MetaHost& server, MetaHost& through, bool dead);
+  // And with --dead, for a node.
+  void RetireDead(NodeHost& node);
+  // What `kvtarn status` learns on the first client's machine, if no answer takes any time.
+  launch::Survey TakeSurvey();
+  // And what it then says to --may-restart.
+  bool MayRestart(const std::set<std::string>& names);
   // What `kvtarn quota` does for kLimitedNamespace, but only once. Zero removes the limit.
   void SetQuota(MetaHost& through, uint64_t limit_bytes);
   // As etcd has it.

@@ -11,11 +11,16 @@ from typing import Any, Self
 
 from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, ReadResult, Rejected
 from kvtarn._keys import check_tenant
+from kvtarn.engines import _weights
 from kvtarn.engines._metrics import Tally
+from kvtarn.engines._shared_reads import Hit, SharedRead, SharedReads
+from kvtarn.engines._shared_slots import SharedSlots
 
 log = logging.getLogger("kvtarn")
 
 _SUCCESSES = ("found", "stored", "exists")
+# For how long a restore goes on from a lookup. That leaves it half of the lookup's lease.
+_REUSE_S = 1.0
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -88,10 +93,11 @@ class Breaker:
 class Transfer:
     """A lookup, load or save in flight. It always ends, and never raises."""
 
-    call: Call[Any]
+    call: Call[Any] | SharedRead
     size: int
     _judge: Callable[["Transfer"], list[str]]
     cancelled: bool = False
+    reusable_until: float = 0  # Of a lookup's hits.
     _outcomes: list[str] | None = None
 
     def done(self) -> bool:
@@ -113,6 +119,12 @@ class Transfer:
     def result(self) -> list[bool]:
         """Waits, and says for each key whether it was found, loaded or saved."""
         return [outcome in _SUCCESSES for outcome in self.outcomes()]
+
+    def hits(self) -> list[Hit | None]:
+        """Waits, and gives what a lookup found for each key."""
+        found = self.result()
+        answers = self.call.result().hits if any(found) else []
+        return [Hit(answers[n], self.reusable_until) if hit else None for n, hit in enumerate(found)]
 
     def stopped_by(self) -> str | None:
         """Waits, and says why the first key that failed did."""
@@ -146,7 +158,10 @@ def leading(succeeded: Sequence[bool]) -> int:
 
 
 class Cache:
-    """One namespace of a pool. Thread-safe. Only the constructor raises."""
+    """One namespace of a pool. Thread-safe. Only the constructor raises.
+
+    Every call is a miss once the process's weights have changed.
+    """
 
     def __init__(self, settings: Settings, namespace: str, completions: Completions | None = None) -> None:
         # Engines log their configuration, so the token is not part of it.
@@ -163,15 +178,46 @@ class Cache:
         )
         self._lookup_timeout = settings.lookup_timeout
         self._completions = completions
+        self._timeout = settings.timeout
+        self._shared: SharedReads | None = None
         self._breaker = Breaker()
         self._complaints: set[type] = set()
         self.namespace = namespace
 
-    def lookup(self, keys: Sequence[Key]) -> Transfer:
-        return self._start(self._client.start_lookup, [keys], timeout=self._lookup_timeout)
+    def share_reads(self, slots: SharedSlots | None) -> None:
+        """Takes the slots that SharedSlots.join() gave, before any load that names its readers."""
+        if slots is not None:
+            self._shared = SharedReads(self._client, slots, self._timeout)
+
+    def lookup(self, keys: Sequence[Key], *, will_load: bool = False) -> Transfer:
+        """Say `will_load` only if that is likely, since the pool may begin to send the objects this way."""
+        reusable_until = time.monotonic() + _REUSE_S if will_load else 0
+        transfer = self._start(
+            self._client.start_lookup, [keys], will_restore=will_load, timeout=self._lookup_timeout
+        )
+        transfer.reusable_until = reusable_until
+        return transfer
 
     def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], *, past_gaps: bool = False) -> Transfer:
         return self._start(self._client.start_restore, [keys, buffers], past_gaps=past_gaps)
+
+    def load_hits(
+        self,
+        keys: Sequence[bytes],
+        buffers: Sequence[Buffer],
+        hits: Sequence[Hit],
+        readers: Sequence[Sequence[int]],
+    ) -> Transfer:
+        """Loads a prefix that was looked up. `readers` has, for each key, the ranks that load it together,
+        as SharedSlots.join() gave them, or none."""
+
+        def start(keys, buffers, hits, readers, completions) -> Call[ReadResult] | SharedRead:
+            if any(readers):
+                return self._shared.start(keys, buffers, hits, readers)
+            reused = [hit.to_reuse(time.monotonic()) for hit in hits]
+            return self._client.start_restore(keys, buffers, hits=reused, completions=completions)
+
+        return self._start(start, [keys, buffers, hits, readers])
 
     def save(self, keys: Sequence[Key], buffers: Sequence[Buffer], prefix: Sequence[Key] = ()) -> Transfer:
         """`prefix` is the keys before these in the prompt. A key that someone else saved first counts as
@@ -179,6 +225,11 @@ class Cache:
         return self._start(
             self._client.start_publish, [keys, buffers], guarded=False, prefix=prefix[-MAX_KEYS_PER_CALL:]
         )
+
+    def refuse(self, size: int, reason: Exception) -> Transfer:
+        """Stands for a call with so many keys, which must not reach the pool."""
+        self._complain(reason)
+        return self._misses(size)
 
     def decline_to_clear(self) -> None:
         """Engines ask to clear their store when they sleep, pause or change role. This one is the fleet's."""
@@ -189,30 +240,39 @@ class Cache:
         )
 
     def close(self) -> None:
+        if self._shared is not None:
+            self._shared.close()
         self._client.close()
 
     def _start(
         self,
-        start: Callable[..., Call[Any]],
+        start: Callable[..., Call[Any] | SharedRead],
         columns: list[Sequence[Any]],
         guarded: bool = True,
         **options: Any,
     ) -> Transfer:
         size = len(columns[0])
-        if size > 0 and (not guarded or self._breaker.admits(time.monotonic())):
+        if (
+            size > 0
+            and not _weights.have_changed()
+            and (not guarded or self._breaker.admits(time.monotonic()))
+        ):
             try:
                 # Keys beyond what one call takes are misses.
                 batch = (column[:MAX_KEYS_PER_CALL] for column in columns)
                 return Transfer(start(*batch, completions=self._completions, **options), size, self._judge)
             except ValueError as error:  # An object too large for the pool, say.
                 self._complain(error)
+        return self._misses(size)
+
+    def _misses(self, size: int) -> Transfer:
         # A call for no keys ends at once, and reaches the engine by the usual route.
         return Transfer(self._client.start_lookup([], completions=self._completions), size, lambda _: [])
 
     def _judge(self, transfer: Transfer) -> list[str]:
         try:
             result = transfer.call.result()
-        except Rejected as error:
+        except (Rejected, ValueError) as error:
             self._complain(error)
             return []
         if not isinstance(result, ReadResult):

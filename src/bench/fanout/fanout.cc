@@ -1,18 +1,18 @@
 #include "bench/fanout/fanout.h"
 
-#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 
-#include <mutex>
-#include <numeric>
+#include <list>
 #include <thread>
 
-#include "base/parallel.h"
 #include "base/status.h"
 #include "bench/crew.h"
 #include "bench/fanout/buffers.h"
-#include "bench/fanout/summary.h"
+#include "bench/fanout/prompt.h"
+#include "bench/fanout/victim.h"
+#include "bench/fanout/watcher.h"
 #include "bench/stats.h"
-#include "bench/tape.h"
+#include "bench/wide.h"
 #include "net/clock.h"
 #include "net/thread.h"
 
@@ -20,21 +20,19 @@ namespace kvtarn::bench {
 namespace {
 
 constexpr Duration kQuietSpell = 2s;
+constexpr Duration kGettingReady = 5min;
 constexpr int kLoneRuns = 3;
 // Enough that a slow read of the bystander's seldom holds up its next.
 constexpr int kBystanderLanes = 32;
-constexpr size_t kGatherers = 16;
 constexpr uint32_t kOtherChunks = 64;
 constexpr uint64_t kOtherChunkBytes = 1'000'000;
 constexpr uint64_t kTapeSpreadBytes = 8 << 20;
+// For publishing the prompt beside other load, and pushing it out to SSD.
+constexpr Duration kLongestPlacing = 90s;
+constexpr uint32_t kFillerChunks = 16;
 
-struct Prompt {
-  std::vector<uint64_t> ids;
-  std::vector<std::string> keys;
-  uint64_t chunk_bytes = 0;
-
-  uint64_t bytes() const { return ids.size() * chunk_bytes; }
-};
+// The names of a run's prompts. Each of the last two is the first of many.
+enum Name : uint64_t { kHot, kLone, kAbsent, kOther, kFiller = kOther + kOtherChunks };
 
 class Rush {
  public:
@@ -42,135 +40,156 @@ class Rush {
       : pool_(pool),
         options_(options),
         tape_(kTapeSpreadBytes, std::max(options.chunk_bytes, kOtherChunkBytes)),
-        hot_(MakePrompt(0, options.chunks, options.chunk_bytes)) {
+        hot_(options.run_id, kHot, options.chunks, options.chunk_bytes),
+        lone_(options.run_id, kLone, options.chunks, options.chunk_bytes) {
     for (uint32_t reader = options.part; reader < options.readers; reader += options.parts) ++readers_here_;
+    buffers_ = processes_ = readers_here_;
+    if (options.fleet != nullptr) return;
     const uint64_t budget = options.buffer_bytes > 0 ? options.buffer_bytes : AvailableMemoryBytes() / 3;
     buffers_ =
         static_cast<uint32_t>(std::clamp<uint64_t>(budget / hot_.bytes(), 1, std::max(readers_here_, 1u)));
     processes_ = std::min({readers_here_, buffers_, static_cast<uint32_t>(net::UsableCores())});
   }
 
-  absl::StatusOr<Report> Run();
+  absl::StatusOr<FanoutRecord> Run();
 
  private:
-  Prompt MakePrompt(uint64_t name, uint32_t chunks, uint64_t chunk_bytes) const {
-    Prompt prompt{.chunk_bytes = chunk_bytes};
-    for (uint32_t i = 0; i < chunks; ++i) {
-      prompt.ids.push_back(Mix(options_.run_id + (name << 32) + i));
-      prompt.keys.push_back(absl::StrCat("fanout/", prompt.ids.back()));
-    }
-    return prompt;
-  }
-  Prompt LonePrompt() const { return MakePrompt(1, options_.chunks, options_.chunk_bytes); }
-  Prompt OtherPrompt(uint64_t n) const { return MakePrompt(2 + Mix(n) % kOtherChunks, 1, kOtherChunkBytes); }
-  std::string KeyOfPart(uint32_t part) const {
-    return absl::StrCat("fanout/", options_.run_id, "/part/", part);
+  Prompt OtherPrompt(uint64_t n) const { return {options_.run_id, kOther + n, 1, kOtherChunkBytes}; }
+  std::string LocalNode(uint32_t turn) const {
+    return options_.local_nodes.empty() ? "" : options_.local_nodes[turn % options_.local_nodes.size()];
   }
 
+  void RecordSetup();
+  ClientOptions OptionsOfClients(int threads) const;
   std::unique_ptr<Client> Connect(int threads, std::string local_node = "") const;
-  absl::Status Publish(Client& client, const Prompt& prompt) const;
   double Restore(Client& client, const Prompt& prompt, std::span<std::byte> memory, Instant arrival,
-                 FanoutSamples& samples) const;
+                 FanoutRecord& record, double* answer_ms = nullptr) const;
 
-  absl::Status Prepare(Client& client, FanoutSamples& samples) const;
+  // What the crews' processes and the bystander's threads do.
+  std::string ReadAlone(const Member& member, int server) const;
   std::string Read(const Member& member) const;
-  FanoutSamples StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const;
-  size_t Gather(Client& client, FanoutSamples& samples) const;
+  FanoutRecord StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const;
+
+  absl::Status Collect(const Crew& crew);
+  absl::Status TimeLoneReader(Client& client, std::list<Crew>& lone_readers);
+  absl::Status PlacePrompts(Client& client);
+  absl::Status Storm(Client& client, Crew& crowd, OtherLoad* load);
 
   const Pool& pool_;
   const FanoutOptions& options_;
   const Tape tape_;
   const Prompt hot_;
+  const Prompt lone_;
   uint32_t readers_here_ = 0;
   uint32_t buffers_;
   uint32_t processes_;
+  Shared<std::atomic<uint32_t>> unfinished_;  // Of the readers here.
+  Whereabouts where_;
+  FanoutRecord record_;
 };
 
-// A running server has its connections to the metadata servers already.
-std::unique_ptr<Client> Rush::Connect(int threads, std::string local_node) const {
+void Rush::RecordSetup() {
+  record_.add_parts(options_.part);
+  record_.add_buffers(buffers_);
+  if (options_.fault) record_.set_fault(options_.fault->text);
+  FanoutSetup& setup = *record_.mutable_setup();
+  setup.set_parts(options_.parts);
+  setup.set_readers(options_.readers);
+  setup.set_chunks(options_.chunks);
+  setup.set_chunk_bytes(options_.chunk_bytes);
+  if (options_.fleet == nullptr) return;
+  setup.set_servers(options_.fleet->size());
+  setup.set_link_gbit_per_s(options_.fleet->link().gbit_per_s);
+  setup.set_load_share(options_.load.share);
+}
+
+ClientOptions Rush::OptionsOfClients(int threads) const {
   ClientOptions client_options = pool_.client_options();
   client_options.replicas = options_.replicas;
   client_options.timeout = options_.timeout;
   client_options.threads = threads;
-  client_options.local_node = std::move(local_node);
-  auto client = std::make_unique<Client>(client_options);
-  client->Lookup(MakePrompt(2 + kOtherChunks, 32, 1).keys, {.past_gaps = true});
-  return client;
+  return client_options;
 }
 
-absl::Status Rush::Publish(Client& client, const Prompt& prompt) const {
-  for (size_t i = 0; i < prompt.ids.size(); ++i) {
-    const PutResult result = client.Put(prompt.keys[i], tape_.Chunk(prompt.ids[i], prompt.chunk_bytes));
-    if (result == PutResult::kStored || result == PutResult::kExists) continue;
-    return absl::UnavailableError(
-        absl::StrCat("the pool did not take the prompt: ", std::string(ToString(result))));
-  }
-  return absl::OkStatus();
+// A running server has its connections to the metadata servers already.
+std::unique_ptr<Client> Rush::Connect(int threads, std::string local_node) const {
+  ClientOptions client_options = OptionsOfClients(threads);
+  client_options.local_node = std::move(local_node);
+  auto client = std::make_unique<Client>(client_options);
+  client->Lookup(Prompt(options_.run_id, kAbsent, 32, 1).keys, {.past_gaps = true});
+  return client;
 }
 
 // Returns the wait. The check that follows is no part of it.
 double Rush::Restore(Client& client, const Prompt& prompt, std::span<std::byte> memory, Instant arrival,
-                     FanoutSamples& samples) const {
+                     FanoutRecord& record, double* answer_ms) const {
   std::vector<Buffer> buffers;
   for (size_t i = 0; i < prompt.ids.size(); ++i) {
     buffers.push_back({memory.subspan(i * prompt.chunk_bytes, prompt.chunk_bytes)});
   }
   const size_t count = client.Restore(prompt.keys, buffers).count;
-  const double wait_ms = count == buffers.size() ? ToMillis(Now() - arrival) : kInfinite;
+  const double took_ms = ToMillis(Now() - arrival);
+  if (answer_ms != nullptr) *answer_ms = took_ms;
   for (size_t i = 0; i < count; ++i) {
-    if (!tape_.CheckAndSpoil(prompt.ids[i], buffers[i].front())) samples.add_wrong_chunks(prompt.ids[i]);
+    if (!tape_.CheckAndSpoil(prompt.ids[i], buffers[i].front())) record.add_wrong_chunks(prompt.ids[i]);
   }
-  return wait_ms;
+  return count == buffers.size() ? took_ms : kInfinite;
 }
 
-absl::Status Rush::Prepare(Client& client, FanoutSamples& samples) const {
-  const Prompt lone = LonePrompt();
-  KVTARN_TRY(Publish(client, lone));
-  const Prefaulted memory(lone.bytes());
-  for (int run = 0; run < kLoneRuns; ++run) {
-    samples.add_lone_ms(Restore(client, lone, memory.bytes(), Now(), samples));
-  }
-  for (const std::string& key : lone.keys) client.Remove(key);
-
-  for (uint32_t i = 0; i < kOtherChunks && options_.other_reads_per_s > 0; ++i) {
-    KVTARN_TRY(Publish(client, MakePrompt(2 + i, 1, kOtherChunkBytes)));
-  }
-  return Publish(client, hot_);  // Last, so that a small pool does not evict it.
+std::string Rush::ReadAlone(const Member& member, int server) const {
+  options_.fleet->Enter(server);
+  const Prefaulted memory(lone_.bytes());
+  const std::unique_ptr<Client> client = Connect(kWideThreads, LocalNode(server));
+  member.AwaitStart();
+  FanoutRecord record;
+  record.add_lone_ms(Restore(*client, lone_, memory.bytes(), Now(), record));
+  return record.SerializeAsString();
 }
 
 // One process's readers, each with a thread and a client of its own.
 std::string Rush::Read(const Member& member) const {
+  const Fleet* fleet = options_.fleet;
+  const uint32_t ranks = options_.ranks;
+  if (fleet != nullptr) fleet->Enter(static_cast<int>(member.index() / ranks % fleet->size()));
   std::vector<std::pair<uint32_t, std::unique_ptr<Client>>> readers;
-  const auto& nodes = options_.local_nodes;
   for (uint32_t i = member.index(); i < readers_here_; i += processes_) {
-    readers.emplace_back(i * options_.parts + options_.part,
-                         Connect(1, nodes.empty() ? "" : nodes[i % nodes.size()]));
+    readers.emplace_back(i * options_.parts + options_.part, Connect(1, LocalNode(i / ranks)));
   }
   Buffers buffers((buffers_ + processes_ - 1 - member.index()) / processes_, hot_.bytes());
-  std::vector<FanoutSamples> samples(readers.size());
+  std::vector<FanoutRecord> records(readers.size());
   const Instant first_arrival = member.AwaitStart() + kQuietSpell;
 
   std::vector<std::jthread> threads;
   for (size_t i = 0; i < readers.size(); ++i) {
     threads.emplace_back([&, i] {
-      const Duration delay = options_.window * readers[i].first / options_.readers;
+      const auto& [number, client] = readers[i];
+      const Duration delay = options_.window * (number - number % ranks) / options_.readers;
       std::this_thread::sleep_until(first_arrival + delay);
       const auto memory = buffers.Take();
-      const double wait_ms = Restore(*readers[i].second, hot_, memory, first_arrival + delay, samples[i]);
+      double answer_ms = 0;
+      const double wait_ms = Restore(*client, hot_, memory, first_arrival + delay, records[i], &answer_ms);
       buffers.Return(memory);
-      samples[i].add_reader_ms(wait_ms);
-      samples[i].add_finished_ms(ToMillis(delay) + wait_ms);
+      records[i].add_reader_ms(wait_ms);
+      records[i].add_answer_ms(answer_ms);
+      records[i].add_finished_ms(ToMillis(delay) + wait_ms);
+      for (const auto& [name, value] : client->Counters()) {
+        FanoutRecord::Count& count = *records[i].add_reader_counters();
+        count.set_name(name);
+        count.set_value(value);
+      }
     });
   }
   threads.clear();
+  // Ending a process is work, which would disturb the readers that have yet to finish.
+  unfinished_->fetch_sub(static_cast<uint32_t>(readers.size()));
+  while (*unfinished_ > 0) std::this_thread::sleep_for(200ms);
   std::string result;
-  for (const FanoutSamples& each : samples) result += each.SerializeAsString();
+  for (const FanoutRecord& each : records) result += each.SerializeAsString();
   return result;
 }
 
-FanoutSamples Rush::StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const {
-  FanoutSamples samples;
-  if (options_.other_reads_per_s == 0) return samples;
+FanoutRecord Rush::StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const {
+  FanoutRecord record;
   const Prefaulted memory(kOtherChunkBytes);
   Instant end = kNever;  // The reads that fell due before it are still made.
   for (uint64_t n = lane * options_.parts + options_.part;; n += kBystanderLanes * options_.parts) {
@@ -179,91 +198,140 @@ FanoutSamples Rush::StandBy(Client& client, int lane, Instant start, const std::
       std::this_thread::sleep_until(std::min(arrival, Now() + 20ms));
     }
     if (stop.stop_requested()) end = std::min(end, Now());
-    if (arrival > end) return samples;
-    const double wait_ms = Restore(client, OtherPrompt(n), memory.bytes(), arrival, samples);
-    arrival < start + kQuietSpell ? samples.add_other_quiet_ms(wait_ms) : samples.add_other_storm_ms(wait_ms);
+    if (arrival > end) return record;
+    const double wait_ms =
+        Restore(client, OtherPrompt(Mix(n) % kOtherChunks), memory.bytes(), arrival, record);
+    arrival < start + kQuietSpell ? record.add_other_quiet_ms(wait_ms) : record.add_other_storm_ms(wait_ms);
   }
 }
 
-// Returns how many parts never reported.
-size_t Rush::Gather(Client& client, FanoutSamples& samples) const {
-  const Instant deadline = Now() + options_.window + 2 * options_.timeout;
-  if (options_.part != 0) {
-    const std::string bytes = samples.SerializeAsString();
-    while (!bytes.empty() && Now() < deadline) {
-      const PutResult result = client.Put(KeyOfPart(options_.part), std::as_bytes(std::span(bytes)));
-      if (result == PutResult::kStored || result == PutResult::kExists) break;
-      std::this_thread::sleep_for(100ms);
-    }
-    return 0;
-  }
-  std::vector<uint32_t> unheard(std::min(options_.parts, options_.readers) - 1);
-  std::iota(unheard.begin(), unheard.end(), 1);
-  std::mutex mutex;
-  do {
-    std::vector<uint32_t> asked = std::exchange(unheard, {});
-    InParallel(asked.size(), kGatherers, [&](size_t i) {
-      const auto bytes = client.Get(KeyOfPart(asked[i]));
-      FanoutSamples theirs;
-      const bool heard = bytes && theirs.ParseFromArray(bytes->data(), static_cast<int>(bytes->size()));
-      const std::lock_guard lock(mutex);
-      heard ? samples.MergeFrom(theirs) : unheard.push_back(asked[i]);
-    });
-    if (!unheard.empty()) std::this_thread::sleep_for(200ms);
-  } while (!unheard.empty() && Now() < deadline);
-  return unheard.size();
-}
-
-absl::StatusOr<Report> Rush::Run() {
-  Crew crew(static_cast<int>(processes_), [this](const Member& member) { return Read(member); });
-  KVTARN_TRY(crew.AwaitReady(5min));
-  const std::unique_ptr<Client> client = Connect(0);
-  FanoutSamples samples;
-  launch::Survey before;
-  if (options_.part == 0) {
-    KVTARN_TRY(Prepare(*client, samples));
-    before = pool_.Survey();
-  }
-
-  const auto start = SharedStart(options_.start_at);
-  KVTARN_TRY(start.status());
-  crew.Start(*start);
-  std::vector<FanoutSamples> others(kBystanderLanes);
-  bool struck = false;
-  {
-    std::vector<std::jthread> bystander;
-    for (int lane = 0; lane < kBystanderLanes; ++lane) {
-      bystander.emplace_back(
-          [&, lane](const std::stop_token& stop) { others[lane] = StandBy(*client, lane, *start, stop); });
-    }
-    const std::jthread saboteur([&](const std::stop_token& stop) {
-      struck = options_.fault && options_.fault->Inflict(*start + kQuietSpell, stop);
-    });
-    // Readers who share a buffer go one after another.
-    const uint32_t turns = (readers_here_ + buffers_ - 1) / buffers_ + 1;
-    crew.AwaitEnd(*start + kQuietSpell + options_.window + options_.timeout * turns);
-    for (std::jthread& lane : bystander) lane.request_stop();
-  }
-  for (const FanoutSamples& lane : others) samples.MergeFrom(lane);
+absl::Status Rush::Collect(const Crew& crew) {
   for (int i = 0; i < crew.size(); ++i) {
     const std::optional<std::string> result = crew.Result(i);
-    if (!result || !samples.MergeFromString(*result)) return absl::AbortedError("a reader's process failed");
+    if (!result || !record_.MergeFromString(*result)) return absl::AbortedError("a reader's process failed");
+  }
+  return absl::OkStatus();
+}
+
+// On a fleet each run is on another server, by a client that is as new to the nodes as the crowd's are.
+absl::Status Rush::TimeLoneReader(Client& client, std::list<Crew>& lone_readers) {
+  KVTARN_TRY(Publish(client, tape_, lone_));
+  for (Crew& reader : lone_readers) {
+    KVTARN_TRY(reader.AwaitReady(kGettingReady));
+    reader.Start(Now());
+    reader.AwaitEnd(Now() + 2 * options_.timeout);
+    KVTARN_TRY(Collect(reader));
+  }
+  const Prefaulted memory(lone_.bytes());
+  while (record_.lone_ms_size() < kLoneRuns)
+    record_.add_lone_ms(Restore(client, lone_, memory.bytes(), Now(), record_));
+  for (const std::string& key : lone_.keys) client.Remove(key);
+  return absl::OkStatus();
+}
+
+absl::Status Rush::PlacePrompts(Client& client) {
+  const Instant deadline = Now() + kLongestPlacing;
+  for (uint32_t i = 0; i < kOtherChunks && options_.other_reads_per_s > 0; ++i) {
+    KVTARN_TRY(Publish(client, tape_, OtherPrompt(i)));
+  }
+  KVTARN_TRY(Publish(client, tape_, hot_));  // Last, so that a small pool does not evict it.
+  for (uint64_t name = kFiller;; ++name) {
+    const absl::StatusOr<Whereabouts> where = Locate(pool_, hot_);
+    KVTARN_TRY(where.status());
+    where_ = *where;
+    if (!options_.from_ssd || where_.on_ssd_share == 1) break;
+    if (Now() > deadline) {
+      return absl::DeadlineExceededError(
+          absl::StrFormat("only %.0f%% of the prompt was pushed out to SSD", 100 * where_.on_ssd_share));
+    }
+    // What continues a prompt goes to the same nodes, so the rest of the pool need not be filled.
+    KVTARN_TRY(Publish(client, tape_, {options_.run_id, name, kFillerChunks, hot_.chunk_bytes}, hot_.keys));
+  }
+  record_.set_holders(where_.holders.size());
+  record_.set_on_ssd_share(where_.on_ssd_share);
+  return absl::OkStatus();
+}
+
+absl::Status Rush::Storm(Client& client, Crew& crowd, OtherLoad* load) {
+  const auto start = SharedStart(options_.start_at);
+  KVTARN_TRY(start.status());
+  const Instant first_arrival = *start + kQuietSpell;
+  std::vector<Server> clients = load != nullptr ? load->clients() : std::vector<Server>();
+  for (int i = 0; i < crowd.size(); ++i) clients.push_back({.role = "reader", .pid = crowd.pid(i)});
+  std::optional<Watcher> watcher;
+  if (options_.part == 0) watcher.emplace(pool_, options_.fleet, clients, first_arrival);
+  crowd.Start(*start);
+
+  std::vector<FanoutRecord> others(options_.other_reads_per_s > 0 ? kBystanderLanes : 0);
+  std::vector<std::jthread> bystander;
+  for (int lane = 0; lane < std::ssize(others); ++lane) {
+    bystander.emplace_back(
+        [&, lane](const std::stop_token& stop) { others[lane] = StandBy(client, lane, *start, stop); });
+  }
+  std::optional<std::string> victim;
+  std::jthread saboteur([&](const std::stop_token& stop) {
+    if (options_.fault) victim = Strike(*options_.fault, pool_, hot_, where_, first_arrival, stop);
+  });
+  // Readers who share a buffer go one after another.
+  const uint32_t turns = (readers_here_ + buffers_ - 1) / buffers_ + 1;
+  const Instant give_up = first_arrival + options_.window + options_.timeout * turns;
+  while (*unfinished_ > 0 && Now() < give_up) std::this_thread::sleep_for(5ms);
+  if (load != nullptr) load->End();
+  for (std::jthread& lane : bystander) lane.request_stop();
+  saboteur.request_stop();
+  if (watcher) *record_.mutable_watch() = watcher->Finish(/*await_space=*/load == nullptr);
+
+  saboteur.join();
+  record_.set_victim(victim.value_or(""));
+  bystander.clear();
+  for (const FanoutRecord& lane : others) record_.MergeFrom(lane);
+  if (const uint32_t lost = *unfinished_; lost > 0)
+    return absl::AbortedError(absl::StrFormat("%d readers died, or their calls outlasted the timeout", lost));
+  crowd.AwaitEnd(Now() + 1min);
+  KVTARN_TRY(Collect(crowd));
+  return load != nullptr ? load->Collect(first_arrival, record_) : absl::OkStatus();
+}
+
+absl::StatusOr<FanoutRecord> Rush::Run() {
+  RecordSetup();
+  const Fleet* fleet = options_.fleet;
+  if (const uint64_t bytes = buffers_ * hot_.bytes(); fleet != nullptr && bytes > AvailableMemoryBytes()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the readers need %.0f GB for their buffers, which is more than is free; slow the links",
+        static_cast<double>(bytes) / kGB));
+  }
+  *unfinished_ = readers_here_;
+  Crew crowd(static_cast<int>(processes_), [this](const Member& member) { return Read(member); });
+  KVTARN_TRY(crowd.AwaitReady(kGettingReady));
+  std::list<Crew> lone_readers;
+  for (int run = 0; fleet != nullptr && run < kLoneRuns; ++run) {
+    lone_readers.emplace_back(1,
+                              [&](const Member& member) { return ReadAlone(member, run % fleet->size()); });
+  }
+  std::optional<OtherLoad> load;
+  if (options_.load.share > 0) {
+    load.emplace(pool_, *fleet, options_.load, OptionsOfClients(kWideThreads), options_.local_nodes,
+                 kLongestPlacing + kQuietSpell + options_.window + options_.timeout, options_.run_id);
+    KVTARN_TRY(load->AwaitReady());
   }
 
-  const size_t unheard_parts = Gather(*client, samples);
-  Report report = Summarize(samples, hot_.bytes());
-  report["buffers_here"] = buffers_;
-  if (options_.fault) report["fault_struck"] = struck;
-  if (options_.part != 0) return report;
-  report["unheard_parts"] = unheard_parts;
-  AddPoolFigures(pool_, before, report);
-  for (const std::string& key : hot_.keys) client->Remove(key);
-  return report;
+  const std::unique_ptr<Client> client = Connect(0);
+  if (options_.part == 0) {
+    KVTARN_TRY(TimeLoneReader(*client, lone_readers));
+    if (load) load->PlayLead();
+    KVTARN_TRY(PlacePrompts(*client));
+  }
+  KVTARN_TRY(Storm(*client, crowd, load ? &*load : nullptr));
+  // The other parts' readers may not have finished, and a fleet's pool is about to go.
+  if (options_.parts == 1 && fleet == nullptr) {
+    for (const std::string& key : hot_.keys) client->Remove(key);
+  }
+  return std::move(record_);
 }
 
 }  // namespace
 
-absl::StatusOr<Report> RunFanout(const Pool& pool, const FanoutOptions& options) {
+absl::StatusOr<FanoutRecord> RunFanout(const Pool& pool, const FanoutOptions& options) {
   return Rush(pool, options).Run();
 }
 

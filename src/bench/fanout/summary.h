@@ -2,14 +2,10 @@
 #pragma once
 
 #include "bench/fanout/fanout.pb.h"
-#include "bench/pool.h"
 #include "bench/report.h"
 
 namespace kvtarn::bench {
 
-Report Summarize(const FanoutSamples& samples, uint64_t prompt_bytes);
-
-// What the nodes have done since `before`. Call it as the last reader ends: it times the extra copies' going.
-void AddPoolFigures(const Pool& pool, const launch::Survey& before, Report& report);
+Report Summarize(const FanoutRecord& record);
 
 }  // namespace kvtarn::bench

@@ -6,11 +6,16 @@
 
 #include "bench/replay/record.pb.h"
 #include "bench/replay/trace.h"
+#include "bench/stats.h"
 
 namespace kvtarn::bench {
 
 // The share of a run that fills the pool and is not measured.
 inline constexpr double kWarmUpShare = 0.25;
+
+inline Instant WarmedUp(const Setup& setup, Instant start) {
+  return start + FromSeconds(setup.seconds() * kWarmUpShare);
+}
 
 // What one client process is to do, in order: samples with only their requests filled in.
 using Script = std::vector<Sample>;

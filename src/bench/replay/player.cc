@@ -25,13 +25,13 @@ class Player {
 
   Record Run() {
     const std::jthread checker([this](const std::stop_token& stop) { CheckRestores(stop); });
-    DispatchUntil([&] { return Now() >= stage_.warmed_up; });
+    DispatchUntil([&] { return Now() >= std::min(stage_.warmed_up, stage_.tally.end.load()); });
     const double cpu_s = *CpuSeconds(getpid());
     const double checking_s = checking_s_;
-    DispatchUntil([&] { return begun_ == script_.size() && unfinished_ == 0; });
+    DispatchUntil([&] { return AllBegun() && unfinished_ == 0; });
 
     Record record;
-    record.mutable_samples()->Add(script_.begin(), script_.end());
+    record.mutable_samples()->Add(script_.begin(), script_.begin() + static_cast<ptrdiff_t>(begun_));
     (*record.mutable_cpu_s())["harness"] = checking_s_ - checking_s;
     (*record.mutable_cpu_s())["client"] = *CpuSeconds(getpid()) - cpu_s - (checking_s_ - checking_s);
     for (const auto& [name, count] : stage_.store.Counters()) (*record.mutable_counters())[name] = count;
@@ -44,13 +44,16 @@ class Player {
 
   Instant At(double seconds) const { return stage_.start + FromSeconds(seconds); }
   double Elapsed() const { return ToSeconds(Now() - stage_.start); }
+  bool AllBegun() const {
+    return begun_ == script_.size() || At(script_[begun_].arrival_s()) > stage_.tally.end.load();
+  }
 
   // Calls the store when it is time, and never under the lock: a callback may come at once.
   template <typename Predicate>
   void DispatchUntil(Predicate finished) {
     std::unique_lock lock(mutex_);
     while (!finished()) {
-      Instant wake = Now() < stage_.warmed_up ? stage_.warmed_up : Now() + 1s;
+      Instant wake = std::min(Now() < stage_.warmed_up ? stage_.warmed_up : kNever, Now() + 1s);
       if (TryRestore(lock, wake) || TryPublish(lock, wake)) continue;
       dispatcher_wakes_.wait_until(lock, wake);
     }
@@ -58,7 +61,7 @@ class Player {
 
   // These two either act, or bring `wake` forward to when they might.
   bool TryRestore(std::unique_lock<std::mutex>& lock, Instant& wake) {
-    if (begun_ == script_.size()) return false;
+    if (AllBegun()) return false;
     Sample& sample = script_[begun_];
     const Instant arrival = At(sample.arrival_s());
     const Instant deadline = arrival + stage_.timeout;

@@ -12,11 +12,12 @@
 
 namespace kvtarn::bench {
 
-// What all the players have done so far, for the progress line.
+// What all the players share: what they have done so far, for the progress line, and when to stop.
 struct Tally {
   std::atomic<uint64_t> offered_bytes = 0;
   std::atomic<uint64_t> restored_bytes = 0;
   std::atomic<uint64_t> errors = 0;
+  std::atomic<Instant> end = kNever;  // Requests that arrive after this are left out.
 };
 
 struct Stage {

@@ -9,8 +9,7 @@
 #include "base/status.h"
 #include "bench/crew.h"
 #include "bench/floor.h"
-#include "bench/replay/merge.h"
-#include "bench/replay/player.h"
+#include "bench/replay/players.h"
 #include "bench/report.h"
 #include "bench/stats.h"
 #include "net/clock.h"
@@ -20,26 +19,6 @@ namespace kvtarn::bench {
 namespace {
 
 constexpr Duration kGettingReady = 5min;
-
-// Adds up the CPU that servers use between readings. One that dies keeps what it had at its last.
-class CpuMeter {
- public:
-  explicit CpuMeter(const std::vector<Server>& servers) : servers_(servers), last_(servers.size() + 1) {}
-
-  void Read(Record& record) {
-    for (size_t i = 0; i <= servers_.size(); ++i) {
-      const bool machine = i == servers_.size();
-      const std::optional<double> now = machine ? MachineCpuSeconds() : CpuSeconds(servers_[i].pid);
-      if (now && last_[i])
-        (*record.mutable_cpu_s())[machine ? "machine" : servers_[i].role] += *now - *last_[i];
-      last_[i] = now;
-    }
-  }
-
- private:
-  const std::vector<Server>& servers_;
-  std::vector<std::optional<double>> last_;
-};
 
 class Run {
  public:
@@ -76,46 +55,25 @@ class Run {
 
   absl::Status PlayScripts() {
     progress_.Show(0, "starting the clients");
-    const int clients = static_cast<int>(setup_.clients() / setup_.parts());
-    const auto client_of = [&](int member) { return member * setup_.parts() + options_.part; };
-    double ample_bytes = 0;
-    for (int i = 0; i < clients; ++i)
-      ample_bytes += static_cast<double>(plan_.ample_buffer_bytes[client_of(i)]);
-    const double affordable =
-        std::min(1.0, Ratio(0.7 * static_cast<double>(AvailableMemoryBytes()), ample_bytes));
-    Crew crew(clients, [&](const Member& member) {
-      const uint32_t client = client_of(member.index());
-      const uint32_t server = setup_.servers() > 0 ? client % setup_.servers() : 0;
-      if (options_.fleet != nullptr) options_.fleet->Enter(server);
-      const Script& script = plan_.scripts[client];
-      const auto fitted =
-          static_cast<uint64_t>(static_cast<double>(plan_.ample_buffer_bytes[client]) * affordable);
-      const Prefaulted buffers(std::max(plan_.least_buffer_bytes[client],
-                                        options_.buffer_bytes > 0 ? options_.buffer_bytes : fitted));
-      const auto store = subject_.open(tape_, buffers.bytes(), server);
-      const Instant start = member.AwaitStart();
-      const Record record = Play(script, MakeStage(*store, buffers, start));
-      // Giving memory back is work, which would disturb the clients that are still playing.
-      std::this_thread::sleep_until(start + FromSeconds(setup_.seconds()) + 500ms);
-      return record.SerializeAsString();
-    });
-    KVTARN_TRY(crew.AwaitReady(kGettingReady));
+    Players players(plan_, tape_, subject_.open, options_);
+    KVTARN_TRY(players.AwaitReady());
     const auto start = SharedStart(setup_.start_at());
     KVTARN_TRY(start.status());
-    crew.Start(*start);
+    players.Start(*start);
 
     std::jthread saboteur;
     if (const auto& fault = options_.fault) {
       record_.set_fault(fault->text);
+      record_.set_victim(fault->victim.name);
       record_.set_fault_s(ToSeconds(fault->at));
       if (setup_.servers() > 0 && fault->victim.place) record_.set_fault_server(*fault->victim.place);
       saboteur = std::jthread([&](const std::stop_token& stop) { fault->Inflict(*start, stop); });
     }
     // Asking the nodes can take a while, so this has a thread of its own.
     auto traffic = std::async(std::launch::async, [&] { return MeasureTraffic(*start); });
-    Watch(crew, *start);
+    Watch(players, *start);
     for (const auto& [name, count] : traffic.get()) (*record_.mutable_traffic())[name] = count;
-    return Collect(crew);
+    return players.Collect(record_);
   }
 
   using Counters = std::map<std::string, uint64_t>;
@@ -132,11 +90,12 @@ class Run {
 
   Counters ReadCounters() const {
     std::vector<LinkBytes> links;
+    if (options_.fleet != nullptr) links = options_.fleet->Carried();
     if (!options_.device.empty()) links.push_back(DeviceBytes(options_.device));
-    for (int i = 0; options_.fleet != nullptr && i < options_.fleet->size(); ++i) {
-      links.push_back(options_.fleet->Carried(i));
-    }
     Counters counters = options_.part == 0 && subject_.counters ? subject_.counters() : Counters();
+    const CoreTimes cores = UsableCoreTimes();
+    counters["core_ticks"] = static_cast<uint64_t>(cores.all);
+    counters["busy_core_ticks"] = static_cast<uint64_t>(cores.busy);
     for (const LinkBytes& link : links) {
       counters["link_bytes_sent"] += link.sent;
       counters["link_bytes_received"] += link.received;
@@ -144,30 +103,36 @@ class Run {
     return counters;
   }
 
-  void Watch(Crew& crew, Instant start) {
+  void Watch(Players& players, Instant start) {
     const Instant give_up = start + FromSeconds(setup_.seconds()) + 2 * timeout_ + 2min;
     CpuMeter cpu(subject_.servers);
     uint32_t next_second = 0;
+    std::set<std::string> marked_slow;
     for (bool ended = false; !ended && Now() < give_up;) {
       const Instant tick = Now() + 200ms;
-      ended = crew.AwaitEnd(Now() < WarmedUp(start) ? std::min(tick, WarmedUp(start)) : tick);
-      if (Now() >= WarmedUp(start)) cpu.Read(record_);
+      ended = players.AwaitEnd(Now() < WarmedUp(start) ? std::min(tick, WarmedUp(start)) : tick);
+      if (Now() >= WarmedUp(start)) cpu.Read();
       for (const Server& server : subject_.servers) {
         uint64_t& most = (*record_.mutable_most_resident_bytes())[server.role];
         most = std::max(most, ResidentBytes(server.pid));
       }
       const double seconds = ToSeconds(Now() - start);
-      if (options_.part == 0 && subject_.fill && seconds >= next_second) {
+      if (options_.part == 0 && subject_.look && seconds >= next_second) {
         next_second = static_cast<uint32_t>(seconds) + 1;
-        if (const auto fill = subject_.fill()) (*record_.mutable_fill())[next_second - 1] = *fill;
+        Subject::Look look = subject_.look();
+        if (look.fill) (*record_.mutable_fill())[next_second - 1] = *look.fill;
+        marked_slow.merge(look.marked_slow);
       }
-      const auto offered = static_cast<double>(tally_->offered_bytes);
+      const Tally& tally = players.tally();
+      const auto offered = static_cast<double>(tally.offered_bytes);
       progress_.Show(
           Ratio(seconds, setup_.seconds()),
           absl::StrFormat("%.0f of %.0f s, %.1f GB, %.0f%% hits, %d errors%s", seconds, setup_.seconds(),
-                          offered / kGB, 100 * Ratio(static_cast<double>(tally_->restored_bytes), offered),
-                          tally_->errors.load(), Now() < WarmedUp(start) ? ", warming up" : ""));
+                          offered / kGB, 100 * Ratio(static_cast<double>(tally.restored_bytes), offered),
+                          tally.errors.load(), Now() < WarmedUp(start) ? ", warming up" : ""));
     }
+    record_.mutable_cpu_s()->insert(cpu.seconds().begin(), cpu.seconds().end());
+    record_.mutable_marked_slow()->Add(marked_slow.begin(), marked_slow.end());
   }
 
   absl::Status TimeIdleRestores() {
@@ -175,33 +140,18 @@ class Run {
     Crew crew(1, [&](const Member& member) {
       const Prefaulted buffers(plan_.largest_chunk_bytes);
       const auto store = subject_.open(tape_, buffers.bytes(), 0);
-      const Stage stage = MakeStage(*store, buffers, member.AwaitStart());
+      Tally tally;
+      const Instant start = member.AwaitStart();
+      const Stage stage{*store, tape_, buffers.bytes(), tally, start, start, timeout_};
       return TimeLoneRestores(plan_.one_chunk_sizes, FreshSeed(), stage).SerializeAsString();
     });
     KVTARN_TRY(crew.AwaitReady(kGettingReady));
     crew.Start(Now());
     crew.AwaitEnd(Now() + 2 * timeout_ + 2min);
-    return Collect(crew);
+    return Players::CollectRecords(crew, record_);
   }
 
-  absl::Status Collect(const Crew& crew) {
-    for (int i = 0; i < crew.size(); ++i) {
-      const std::optional<std::string> result = crew.Result(i);
-      Record record;
-      if (!result || !record.ParseFromString(*result)) {
-        return absl::AbortedError(
-            absl::StrFormat("client process %d died or hung, so there is no result", i));
-      }
-      Merge(record, record_);
-    }
-    return absl::OkStatus();
-  }
-
-  Instant WarmedUp(Instant start) const { return start + FromSeconds(setup_.seconds() * kWarmUpShare); }
-
-  Stage MakeStage(Store& store, const Prefaulted& buffers, Instant start) const {
-    return {store, tape_, buffers.bytes(), *tally_, start, WarmedUp(start), timeout_};
-  }
+  Instant WarmedUp(Instant start) const { return bench::WarmedUp(setup_, start); }
 
   const Plan& plan_;
   const Tape& tape_;
@@ -209,7 +159,6 @@ class Run {
   const ReplayOptions& options_;
   const Setup& setup_;
   const Duration timeout_ = FromSeconds(setup_.timeout_s());
-  Shared<Tally> tally_;
   Progress progress_;
   Record record_;
 };

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,14 @@ namespace kvtarn::bench {
 
 // The system under test, already running.
 struct Subject {
+  struct Look {
+    std::optional<double> fill;  // The share of its space in use.
+    std::set<std::string> marked_slow;
+  };
+
   StoreOpener open;
-  std::vector<Server> servers;                  // Those on this machine, whose CPU is counted.
-  std::function<std::optional<double>()> fill;  // The share of its space in use, if it can tell.
+  std::vector<Server> servers;                                // Those on this machine, whose CPU is counted.
+  std::function<Look()> look;                                 // How it is just now, if it can tell.
   std::function<std::map<std::string, uint64_t>()> counters;  // Its nodes', added up, if it can tell.
 };
 

@@ -49,8 +49,13 @@ class Summary {
                    {"puts", PutCounts()},
                    {"gbit_per_s", Throughput()}});
     if (has_links_) report["links"] = Links();
-    if (!record_.traffic().empty()) report["bytes_per_byte_published"] = Amplification();
-    if (!record_.fill().empty()) report["fill"] = Fill();
+    if (const Report bytes = Amplification(); !bytes.empty()) report["bytes_per_byte_published"] = bytes;
+    if (!record_.fill().empty()) {
+      report["fill"] = Fill();
+      report["nodes_marked_slow"] = record_.marked_slow_size();
+    }
+    if (record_.counters().contains("bytes_rebuilt"))
+      report["rebuilt_share"] = Figure(Ratio(Counter("bytes_rebuilt"), Counter("bytes_restored")));
     AddCpu(report);
     if (!record_.fault().empty()) report["fault"] = FaultCost();
     if (setup_.surge() > 1) report["surge"] = SurgeCost(setup_, all_);
@@ -130,6 +135,10 @@ class Summary {
 
   double Traffic(const std::string& name) const {
     return record_.traffic().contains(name) ? static_cast<double>(record_.traffic().at(name)) : 0;
+  }
+
+  double Counter(const std::string& name) const {
+    return record_.counters().contains(name) ? static_cast<double>(record_.counters().at(name)) : 0;
   }
 
   Report Links() const {
@@ -266,6 +275,8 @@ class Summary {
                      {"longest_after_ms", Figure(Percentile(Each(after, WaitMs), 1))},
                      {"errors", Count(after, Failed)},
                      {"misses_of_saved_data", Lost(after)}};
+    if (!record_.fill().empty())
+      report["victim_marked_slow"] = std::ranges::count(record_.marked_slow(), record_.victim()) > 0;
     if (!record_.has_fault_server()) return report;
     const auto elsewhere = [&](const Sample& sample) { return sample.server() != record_.fault_server(); };
     const Samples others = Where(after, elsewhere), others_before = Where(before, elsewhere);
@@ -286,6 +297,7 @@ class Summary {
             {"late_p99_ms", Figure(Percentile(Each(measured_, LateMs), 0.99))},
             {"buffer_waits", Count(measured_, &Sample::waited_for_buffers)},
             {"buffer_bytes", record_.buffer_bytes()},
+            {"cores_busy_share", Figure(Ratio(Traffic("busy_core_ticks"), Traffic("core_ticks")))},
             {"other_busy_cores", Figure(Ratio(std::max(others_s, 0.0), setup_.seconds() - warm_up_s_))}};
   }
 
@@ -341,6 +353,7 @@ std::string Brief(const Report& report) {
       "hits {hit_rate/bytes} (ideal {hit_rate/ideal_lru}, raw {hit_rate/ideal_lru_raw}); Puts refused "
       "{puts/refused_share}; for each byte published: links {bytes_per_byte_published/on_links}, SSD "
       "{bytes_per_byte_published/to_ssd}",
+      "fill {fill/median}; nodes marked slow {nodes_marked_slow}; share rebuilt from parity {rebuilt_share}",
       "{fault/what}: other servers' p99 {fault/other_servers/p99_ms} ms (link limit "
       "{fault/other_servers/link_limit_p99_ms}), failed {fault/other_servers/errors}; all: p99 "
       "{fault/p99_after_ms} ms, failed {fault/errors}, misses of saved data {fault/misses_of_saved_data}",
@@ -348,7 +361,8 @@ std::string Brief(const Report& report) {
       "s "
       "after, p99 {surge/p99_from_2_s_after_ms} ms (link limit {surge/link_limit_from_2_s_after_ms})",
       "CPU {cpu_s_per_gb/total} s/GB; harness: late p99 {harness/late_p99_ms} ms, buffer waits "
-      "{harness/buffer_waits}, other busy cores {harness/other_busy_cores}",
+      "{harness/buffer_waits}, share of cores busy {harness/cores_busy_share}, other busy cores "
+      "{harness/other_busy_cores}",
   };
   std::string text;
   for (const std::string_view line : kLines) text += FillIn(line, report);

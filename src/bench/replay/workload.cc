@@ -12,7 +12,6 @@ namespace kvtarn::bench {
 namespace {
 
 constexpr uint32_t kMB = 1'000'000;
-constexpr double kLongestPromptBytes = 800.0 * kMB;
 constexpr double kLongestPromptsPerCache = 20;
 constexpr size_t kAssistants = 24;
 constexpr size_t kSystemPrompts = 200;
@@ -33,11 +32,11 @@ struct Session {
 // Its clock is the bytes offered so far, so a seed gives the same requests at any load.
 class Generator {
  public:
-  Generator(Workload workload, uint64_t seed, uint64_t cache_bytes)
+  Generator(Workload workload, uint64_t seed, uint64_t cache_bytes, double longest_bytes)
       : workload_(workload),
         random_(seed),
         cache_bytes_(static_cast<double>(cache_bytes)),
-        longest_bytes_(std::min(kLongestPromptBytes, cache_bytes_ / kLongestPromptsPerCache)) {
+        longest_bytes_(std::min(longest_bytes, cache_bytes_ / kLongestPromptsPerCache)) {
     for (Request& assistant : assistants_) assistant = NewPrompt(0, 0);
     for (Request& prompt : system_prompts_) prompt = NewPrompt(0.03, 0.5);
   }
@@ -167,8 +166,9 @@ const std::map<std::string, Workload>& WorkloadsByName() {
   return names;
 }
 
-Trace Generate(Workload workload, uint64_t seed, uint64_t cache_bytes, double offered_bytes) {
-  return Generator(workload, seed, cache_bytes).Run(offered_bytes);
+Trace Generate(Workload workload, uint64_t seed, uint64_t cache_bytes, double offered_bytes,
+               double longest_prompt_bytes) {
+  return Generator(workload, seed, cache_bytes, longest_prompt_bytes).Run(offered_bytes);
 }
 
 }  // namespace kvtarn::bench

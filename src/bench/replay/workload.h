@@ -9,6 +9,8 @@
 
 namespace kvtarn::bench {
 
+inline constexpr double kLongestPromptBytes = 800e6;
+
 enum class Workload {
   kChat,    // Conversations that grow by a turn, after a pause.
   kAgent,   // Long contexts that come back quickly, a little longer each time.
@@ -23,6 +25,7 @@ const std::map<std::string, Workload>& WorkloadsByName();
 //
 // Chunks are 4 to 40 MB. Prompts and the pauses between turns are in proportion to the cache, so that it is
 // neither trivial nor hopeless at any size: against 16 GB the longest prompt is 800 MB, and stays so beyond.
-Trace Generate(Workload workload, uint64_t seed, uint64_t cache_bytes, double offered_bytes);
+Trace Generate(Workload workload, uint64_t seed, uint64_t cache_bytes, double offered_bytes,
+               double longest_prompt_bytes = kLongestPromptBytes);
 
 }  // namespace kvtarn::bench

@@ -1,9 +1,13 @@
 #include "bench/stores/reference.h"
 
 #include <absl/strings/str_cat.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <deque>
+#include <mutex>
 #include <thread>
 
 #include "base/status.h"
@@ -14,7 +18,7 @@ namespace kvtarn::bench {
 namespace {
 
 constexpr int kStreams = 8;
-// With more servers than this, a connection is made when it is first needed: each costs its server a thread.
+// With more servers than this, a connection is made when it is first needed.
 constexpr size_t kMostConnectedAhead = 64;
 constexpr size_t kMostStandIns = 4;
 // Chunks are cut up, so that a short restore uses every stream, and does not wait long for a publish's.
@@ -29,21 +33,60 @@ struct Header {
   uint32_t writing;
 };
 
-void ServeConnection(net::Fd connection, const Tape& tape, std::span<std::byte> memory,
-                     std::atomic<uint64_t>& written_bytes) {
-  const int socket = connection.get();
-  const uint64_t tape_bytes = tape.bytes().size();
-  for (Header header{}; ReceiveValue(socket, header);) {
-    const uint32_t size = header.size_bytes;
-    if (size > kLongestSliceBytes || size > tape_bytes || header.tape_offset > tape_bytes - size) return;
-    if (header.writing) {
-      const uint64_t at = written_bytes.fetch_add(size) % (memory.size() - kLongestSliceBytes);
-      if (!ReceiveAll(socket, memory.subspan(at, size)) || !SendValue(socket, true)) return;
-    } else if (!SendAll(socket, tape.bytes().subspan(header.tape_offset, size))) {
-      return;
+// Each request is served by blocking calls on a thread of its own, and one thread is always left waiting for
+// the next. A thread for each connection would be 40,000 at 200 servers, which is more than many a kernel
+// allows.
+class ReferenceServer {
+ public:
+  ReferenceServer(const Tape& tape, std::span<std::byte> memory) : tape_(tape), memory_(memory) {}
+
+  [[noreturn]] void Run(const net::Fd& listener) {
+    AddThread();
+    while (true) {
+      const int socket = connections_.emplace_back(Accept(listener)).get();
+      Await(socket, EPOLL_CTL_ADD);
     }
   }
-}
+
+ private:
+  void Await(int socket, int operation) const {
+    epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.fd = socket}};
+    epoll_ctl(requests_.get(), operation, socket, &event);
+  }
+
+  void AddThread() {
+    ++waiting_;
+    std::thread([this] {
+      while (true) {
+        epoll_event event{};
+        if (epoll_wait(requests_.get(), &event, 1, -1) != 1) continue;
+        if (--waiting_ == 0) AddThread();
+        const bool served = Serve(event.data.fd);
+        ++waiting_;
+        served ? Await(event.data.fd, EPOLL_CTL_MOD) : void(shutdown(event.data.fd, SHUT_RDWR));
+      }
+    }).detach();
+  }
+
+  bool Serve(int socket) {
+    Header header{};
+    if (!ReceiveValue(socket, header)) return false;
+    const uint64_t tape_bytes = tape_.bytes().size();
+    const uint32_t size = header.size_bytes;
+    if (size > kLongestSliceBytes || size > tape_bytes || header.tape_offset > tape_bytes - size)
+      return false;
+    if (!header.writing) return SendAll(socket, tape_.bytes().subspan(header.tape_offset, size));
+    const uint64_t at = written_bytes_.fetch_add(size) % (memory_.size() - kLongestSliceBytes);
+    return ReceiveAll(socket, memory_.subspan(at, size)) && SendValue(socket, true);
+  }
+
+  const Tape& tape_;
+  const std::span<std::byte> memory_;
+  const net::Fd requests_{epoll_create1(EPOLL_CLOEXEC)};
+  std::vector<net::Fd> connections_;  // The server lasts one run, so it keeps them all.
+  std::atomic<int> waiting_ = 0;
+  std::atomic<uint64_t> written_bytes_ = 0;
+};
 
 // For connecting ahead: another part may be slower to start its server.
 net::Fd ConnectOnceUp(const std::string& server) {
@@ -64,11 +107,11 @@ class ReferenceStore : public Store {
         replicas_(replicas),
         slice_bytes_(slice_bytes),
         here_(here),
+        idle_(servers.size()),
         lanes_(kStreams) {
     for (int lane = 0; lane < kStreams; ++lane) {
-      connections_[lane].resize(servers.size());
       for (size_t server = 0; server < servers.size() && servers.size() <= kMostConnectedAhead; ++server) {
-        connections_[lane][server] = ConnectOnceUp(servers[server]);
+        idle_[server].push_back(ConnectOnceUp(servers[server]));
       }
     }
   }
@@ -94,14 +137,23 @@ class ReferenceStore : public Store {
   }
 
  private:
-  // Of a thousand machines, one may well be gone. Any other can stand in for it.
-  int Socket(int lane, size_t server) {
-    net::Fd& connection = connections_[lane][server];
-    for (size_t i = 0; connection.get() < 0 && i < kMostStandIns; ++i) {
-      if (auto made = Connect(servers_[(server + i) % servers_.size()]); made.ok())
-        connection = *std::move(made);
+  // The streams share their connections. If each kept its own, 200 servers would have 320,000.
+  net::Fd Borrow(size_t server) {
+    if (const std::lock_guard lock(mutex_); !idle_[server].empty()) {
+      net::Fd connection = std::move(idle_[server].front());
+      idle_[server].pop_front();
+      return connection;
     }
-    return connection.get();
+    // Of a thousand machines, one may well be gone. Any other can stand in for it.
+    for (size_t i = 0; i < kMostStandIns; ++i) {
+      if (auto made = Connect(servers_[(server + i) % servers_.size()]); made.ok()) return *std::move(made);
+    }
+    return net::Fd();
+  }
+
+  void GiveBack(size_t server, net::Fd connection) {
+    const std::lock_guard lock(mutex_);
+    if (connection.get() >= 0) idle_[server].push_back(std::move(connection));
   }
 
   static bool Move(int socket, uint64_t tape_offset, std::span<std::byte> into) {
@@ -128,7 +180,11 @@ class ReferenceStore : public Store {
     for (size_t at = 0; at < chunk.size(); at += slice_bytes_) {
       const auto slice = chunk.subspan(at, std::min<size_t>(slice_bytes_, chunk.size() - at));
       jobs.push_back([this, copy = id + replica, slice, offset = tape_.OffsetOf(id) + at](int lane) {
-        return Move(Socket(lane, ServerFor(copy, lane)), offset, slice);
+        const size_t server = ServerFor(copy, lane);
+        net::Fd connection = Borrow(server);
+        const bool moved = Move(connection.get(), offset, slice);
+        GiveBack(server, std::move(connection));
+        return moved;
       });
     }
   }
@@ -138,7 +194,8 @@ class ReferenceStore : public Store {
   const int replicas_;
   const uint32_t slice_bytes_;
   const uint32_t here_;
-  std::vector<net::Fd> connections_[kStreams];
+  std::mutex mutex_;
+  std::vector<std::deque<net::Fd>> idle_;  // By server.
   Lanes lanes_;
 };
 
@@ -183,13 +240,8 @@ absl::Status Reference::Serve(const Tape& tape, const std::vector<net::Fd>& list
       std::make_unique<Crew>(static_cast<int>(listeners.size()), [&](const Member& member) -> std::string {
         setsid();  // As a pool's servers do: the scheduler may share the cores out by session.
         const Prefaulted memory(memory_bytes + kLongestSliceBytes + 1);
-        std::atomic<uint64_t> written_bytes = 0;
         member.AwaitStart();
-        while (true) {
-          std::thread(ServeConnection, Accept(listeners[member.index()]), std::cref(tape), memory.bytes(),
-                      std::ref(written_bytes))
-              .detach();
-        }
+        ReferenceServer(tape, memory.bytes()).Run(listeners[member.index()]);
       });
   KVTARN_TRY(crew_->AwaitReady(5min));
   crew_->Start(Instant());

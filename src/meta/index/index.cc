@@ -115,14 +115,27 @@ void Index::Do(Instant, const SetCutoff& entry) { cutoff_ = entry.birth; }
 
 void Index::Count(const Record& record, int change) {
   const Replicas& replicas = record.replicas;
+  uint32_t holders = 0;
   for (auto replica = replicas.begin(); replica != replicas.end(); ++replica) {
     if (std::ranges::find(replicas.begin(), replica, replica->slot, &Replica::slot) != replica) continue;
     MakeSlot(replica->slot);
     records_at_[Raw(replica->slot)] += change;
+    ++holders;
   }
   const uint32_t pieces = CountPieces(record);
-  if (pieces < record.object.wanted_replicas)
-    (pieces < record.object.data_pieces ? fragments_ : short_records_) += change;
+  const Object& object = record.object;
+  if (pieces < object.data_pieces) {
+    fragments_[object.data_pieces - pieces] += change;
+  } else if (pieces < object.wanted_replicas) {
+    short_records_ += change;
+  } else if (holders > object.wanted_replicas) {
+    surplus_records_ += change;
+  }
+}
+
+uint32_t Index::LeastThatAFragmentLacks() const {
+  const auto first = std::ranges::find_if(fragments_, [](uint64_t count) { return count > 0; });
+  return first == fragments_.end() ? 0 : static_cast<uint32_t>(first - fragments_.begin());
 }
 
 // Takes a record out of every count, and returns when its lease ends.

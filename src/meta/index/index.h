@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <numeric>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,7 +34,11 @@ class Index {
   // Records that list fewer replicas than they want, whatever the state of those that they list: those that
   // list enough to be repaired, and those that do not.
   uint64_t short_records() const { return short_records_; }
-  uint64_t fragments() const { return fragments_; }
+  uint64_t fragments() const { return std::reduce(fragments_.begin(), fragments_.end()); }
+  // The fewest pieces that would make some fragment readable. Zero if there is none.
+  uint32_t LeastThatAFragmentLacks() const;
+  // Records that list some piece, or a whole copy, on more nodes than they need to.
+  uint64_t surplus_records() const { return surplus_records_; }
   uint64_t LiveLeases(Instant now) const { return census_.LiveAt(now); }
 
   uint32_t slot_count() const { return static_cast<uint32_t>(sessions_.size()); }
@@ -65,7 +70,8 @@ class Index {
 
   RecordTable records_;
   uint64_t short_records_ = 0;
-  uint64_t fragments_ = 0;
+  std::array<uint64_t, kMaxDataPieces + 1> fragments_{};  // By the pieces that they lack.
+  uint64_t surplus_records_ = 0;
   LeaseCensus census_;
   std::vector<Session> sessions_;
   std::vector<uint32_t> records_at_;

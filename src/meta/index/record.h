@@ -78,7 +78,7 @@ inline uint32_t CountPieces(const Record& record) {
 }
 
 // A fragment is a record that lists too few pieces to be read. Its key is a miss, and may be put again. It is
-// kept meanwhile, until it is evicted, because nodes that return one by one may yet complete it (R13).
+// kept until that succeeds or it is evicted, because nodes that return one by one may yet complete it (R13).
 inline bool IsFragment(const Record& record) {
   return record.object.has_parity() && CountPieces(record) < record.object.data_pieces;
 }

@@ -26,6 +26,7 @@ namespace kvtarn::meta {
   X(claims_refused_placement)                                                                     \
   X(claims_refused_in_doubt)                                                                      \
   X(claims_refused_namespaces)                                                                    \
+  X(claims_refused_quota)                                                                         \
   X(claims_refused_invalid)                                                                       \
   X(publishes)                                                                                    \
   X(publishes_rejected)                                                                           \

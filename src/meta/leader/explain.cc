@@ -70,17 +70,23 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
   uint64_t short_records = index.short_records(), awaiting_repair = short_records;
   for (uint32_t i = 0; i < index.slot_count(); ++i) {
     const uint64_t held = index.RecordsAt(Slot{i});
-    if (held == 0 || leader.sessions.IsReachable(Slot{i})) continue;
-    short_records += held;
+    if (held == 0) continue;
     if (leader.sessions.IsEnded(Slot{i})) {
+      short_records += held;
       awaiting_repair += held;
-    } else {
-      status.add_unreachable_holders(index.session(Slot{i}).node);
+      continue;
     }
+    const Node& node = leader.sessions.NodeOf(Slot{i});
+    const bool away = !leader.sessions.IsReachable(Slot{i}) || node.restarting();
+    if (away) short_records += held;
+    if (away || !leader.leadership.fleet().IsFresh(node)) status.add_unreachable_holders(node.name);
   }
   const uint64_t records = index.records().size();
   const uint64_t objects = records - std::min(records, leader.sweeper.ClearedRecords() + index.fragments());
-  status.set_rack_exposed(leader.repairs.rack_exposed());
+  const Racks& racks = leader.leadership.racks();
+  status.set_racks_counted(racks.counted());
+  status.set_rack_exposed(std::max<uint64_t>(racks.exposed(), !status.racks_counted()));
+  if (leader.sessions.AwaitsLostNodes()) status.set_fragments_lack(index.LeastThatAFragmentLacks());
   status.set_objects(objects);
   status.set_under_replicated(std::min(short_records, objects));
   status.set_awaiting_repair(std::min(awaiting_repair, objects));

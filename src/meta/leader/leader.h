@@ -20,16 +20,22 @@ struct Leader {
 
   // Acts on the timers that are due, and returns when the next one is.
   Instant Poll() {
+    leadership.racks().FollowLabels();
     return std::min({claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll(),
                      withdrawals.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index or the fleet: sending withdrawals, and walking the index to
-  // sweep and repair it. They are done in small steps, which the server paces (time_budget.h).
+  // sweep, count and repair it. They are done in small steps, which the server paces (time_budget.h).
   Instant ChoresDue() { return std::min(withdrawals.due(), WalkDue()); }
-  Instant WalkDue() { return sweeper.HasWork() ? leadership.now() : repairs.due(); }
+  Instant WalkDue() {
+    return sweeper.HasWork() || leadership.racks().walking() ? leadership.now() : repairs.due();
+  }
+  // What is saved comes before what is new, so the work that repair needs goes on while Puts are being shed.
   void Walk() {
-    if (sweeper.HasWork()) sweeper.Step();
+    if (sweeper.HasWork() && (sweeper.has_losses() || leadership.Admits(Leadership::Priority::kBackground)))
+      sweeper.Step();
+    if (leadership.racks().walking()) leadership.racks().Step();
     repairs.Step();
   }
 
@@ -40,17 +46,20 @@ struct Leader {
   Groups groups{leadership, claims};
   Confirmations confirmations{leadership, sessions};
   CopyTickets copies{leadership, sessions, removals, confirmations};
-  Repairs repairs{leadership, sessions, removals, copies, confirmations};
+  Rechecks rechecks{leadership, sessions};
+  Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
+  Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
+  Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
   Withdrawals withdrawals{leadership, sessions};
   Inventories inventories{leadership, sessions, removals, claims, withdrawals};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};
-  absl::btree_map<ReplicaId, Instant> rechecks;  // Until when further complaints are ignored.
+  absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.
   bool sends_withdrawals_next = false;
 };
 
 // lookups.cc
-void Lookup(Leader& leader, const Address& from, const wire::Lookup& request);
+void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host);
 
 // publish.cc
 void Publish(Leader& leader, const Address& from, const wire::Publish& request);
@@ -66,12 +75,13 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& proposal);
 
 // quota_evictions.cc
 Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder::Entry& first);
+void ChargeUnlisted(Leader& leader, Slot from, const wire::UnlistedReplica& report);
 
 // remove.cc
 void Remove(Leader& leader, const Address& from, const wire::Remove& request);
 
 // complaints.cc
-void Complain(Leader& leader, const wire::Complaint& complaint);
+void Complain(Leader& leader, const wire::Complaint& complaint, bool from_node);
 
 // explain.cc
 void Explain(Leader& leader, const Address& from, const wire::Explain& request);

@@ -46,13 +46,18 @@ void Leadership::Commit(const Entry& entry) {
   // A key's record is erased before it is given another object, so the counts change only with the number of
   // records.
   if (const auto* erase = std::get_if<EraseRecord>(&entry)) {
-    const Object object = index_.Find(erase->key).value().object;
+    const Record record = index_.Find(erase->key).value();
+    const Object& object = record.object;
+    if (record.leased_until > now() && !KVTARN_MUTANT("leased_space_not_charged"))
+      ChargeUntil(record.leased_until, object.key, Charge::kLeaving, Raw(object.id), object.stored_bytes());
     namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(object));
     if (Quota* quota = namespaces().QuotaOf(object.key.name_space))
       quotas().Unfile(*quota, shard_, index_.records().Locate(object.key).value());
   }
   const uint64_t records = index_.records().size();
+  racks_.Before(entry);
   index_.Apply(now(), entry);
+  racks_.After(entry);
   if (index_.records().size() > records) {
     const Record& record = std::get<SetRecord>(entry).record;
     namespaces().Add(record.object.key.name_space, record.object.generation, Holdings::Of(record.object));
@@ -80,6 +85,8 @@ bool Leadership::Admits(Priority priority) const {
       return answers_.size() < 4'096 && !shared_state_.log.Congested(shard_);
     case Priority::kNewPut:
       return answers_.size() < 16'384 && !shared_state_.log.Congested(shard_);
+    case Priority::kRepair:
+      return answers_.size() < 24'576 && !shared_state_.log.Congested(shard_);
     case Priority::kLookup:
       return answers_.size() < 32'768 && !shared_state_.log.Congested(shard_);
     case Priority::kWorkUnderWay:

@@ -5,6 +5,7 @@
 
 #include "meta/index/index.h"
 #include "meta/leader/held_answers.h"
+#include "meta/leader/nodes/racks.h"
 #include "meta/leader/shared_state.h"
 
 namespace kvtarn::meta {
@@ -30,6 +31,8 @@ class Leadership {
   Instant now() const { return shared_state_.now; }
   const Timing& timing() const { return shared_state_.timing; }
   Fleet& fleet() const { return shared_state_.fleet; }
+  Racks& racks() { return racks_; }
+  const Racks& racks() const { return racks_; }
   Namespaces& namespaces() const { return shared_state_.namespaces; }
   Quotas& quotas() const { return shared_state_.quotas; }
   Counters& counters() const { return shared_state_.counters; }
@@ -65,18 +68,23 @@ class Leadership {
   }
   void RoundDone(Instant at, Round round) {
     answers_.Release(at, round, shared_state_.outbox, counters().lookup_latency);
-    for (; !planned_copies_.empty() && planned_copies_.front().first <= round; planned_copies_.pop_front())
-      quotas().ChargeCopy(planned_copies_.front().second);
+    for (; !unsent_tickets_.empty() && unsent_tickets_.front().first <= round; unsent_tickets_.pop_front())
+      quotas().TicketSent(unsent_tickets_.front().second);
   }
-  // Counts a fan-out copy toward the quota, from when what has been said so far is sent.
-  void ChargeCopy(Quota& quota, ReplicaId copy, uint64_t bytes) {
-    quotas().PlanCopy(now(), quota, copy, bytes);
-    planned_copies_.emplace_back(shared_state_.log.NextRound(shard_), copy);
+  // Charges a ticket that is about to be sent, unless it is charged already.
+  void ChargeTicket(Quota& quota, const Object& object) {
+    if (quotas().ChargeTicket(now(), quota, shard_, object) && !index_.Find(object.key))
+      unsent_tickets_.emplace_back(shared_state_.log.NextRound(shard_), object.id);
+  }
+  // Charges other space to the key's quota, if it has one. `id` is that of the object or the replica.
+  void ChargeUntil(Instant until, const Key& key, Charge charge, uint64_t id, uint64_t bytes) const {
+    if (Quota* quota = namespaces().QuotaOf(key.name_space))
+      quotas().ChargeUntil(until, *quota, shard_, {charge, id}, bytes);
   }
   void End() { answers_.Redirect(shared_state_.outbox, shared_state_.misdirected); }
 
   // Work is shed in this order when rounds fall behind.
-  enum class Priority { kBackground, kNewPut, kLookup, kWorkUnderWay };
+  enum class Priority { kBackground, kNewPut, kRepair, kLookup, kWorkUnderWay };
   bool Admits(Priority priority) const;
   // What to tell a client whose request is not admitted.
   wire::Deferral::Reason TurnAway();
@@ -86,8 +94,9 @@ class Leadership {
   Index& index_;
   ShardId shard_;
   Epoch epoch_;
+  Racks racks_{index_, shared_state_.fleet};
   HeldAnswers answers_;
-  std::deque<std::pair<Round, ReplicaId>> planned_copies_;
+  std::deque<std::pair<Round, ObjectId>> unsent_tickets_;
   std::string encoded_;  // Kept for its capacity.
   // Of the latest spell in which it was stuck and clients kept asking.
   Instant first_turned_away_ = kLongAgo;

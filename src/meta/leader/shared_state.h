@@ -12,6 +12,8 @@
 #include "meta/leader/nodes/fleet.h"
 #include "meta/leader/nodes/reachability.h"
 #include "meta/leader/nodes/stragglers.h"
+#include "meta/leader/reads/holder_loads.h"
+#include "meta/leader/reads/tree_plan.h"
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
 #include "meta/tenants/namespaces.h"
@@ -37,12 +39,14 @@ struct SharedState {
   Stragglers stragglers{fleet};
   Reachability reachability{fleet, timing};
   Placement placement{fleet, random};
-  Quotas quotas{shard_count, timing};
+  Quotas quotas{shard_count};
   Namespaces namespaces{log, quotas};
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
   bool fan_out = true;
-  // For FanOut: until when the nodes of the groups that were read last would be busy sending them.
+  absl::btree_map<GroupId, Roster> rosters{};  // For FanOut.
+  HolderLoads holder_loads{};
+  // For Demand: until when the nodes of the groups that were read last would be busy sending them.
   std::array<std::pair<GroupId, Instant>, 4096> group_demands{};
   uint32_t shards_led = 0;
   // When a Put for so many whole copies last found too few nodes or racks.

@@ -139,7 +139,13 @@ bool Copies::Advance(Instant now) {
     ready_for_change |= log.AdvanceLearner();
 
     if (copy.heir == Incarnation{} || copy.yielded) continue;
-    if (log.Drained() || peers_.awake() - copy.handover_began > timing_.copy_heartbeat)
+    if (copy.serving && !index_->WindDown(ShardId{i}) &&
+        peers_.awake() - copy.handover_began < timing_.claim_term &&
+        !KVTARN_MUTANT("handover_ignores_claims")) {
+      copy.wound_down = peers_.awake();
+      continue;
+    }
+    if (log.Drained() || peers_.awake() - copy.wound_down > timing_.copy_heartbeat)
       StopServing(now, ShardId{i});
     copy.yielded = log.Drained();
     ready_for_change |= copy.yielded;
@@ -196,11 +202,12 @@ void Copies::EtcdAnswered() {
 
 void Copies::BeginHandover(ShardId shard, Incarnation heir) {
   copies_[Raw(shard)].heir = heir;
-  copies_[Raw(shard)].handover_began = peers_.awake();
+  copies_[Raw(shard)].handover_began = copies_[Raw(shard)].wound_down = peers_.awake();
 }
 
 bool Copies::BetweenLeaders() const {
-  return std::ranges::any_of(copies_, [](const Copy& copy) { return copy.leader && !copy.serving; });
+  return std::ranges::any_of(
+      copies_, [](const Copy& copy) { return copy.leader && (!copy.serving || copy.heir != Incarnation{}); });
 }
 
 Generation Copies::CurrentGeneration(NamespaceId name_space) const {

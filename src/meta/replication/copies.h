@@ -37,8 +37,9 @@ class Copies : public ShardLog {
   LeaderLog* Leading(ShardId shard) { return copies_[Raw(shard)].leader.get(); }
   BackupLog* Following(ShardId shard) { return copies_[Raw(shard)].backup.get(); }
 
-  // The leader stops for good, at a moment when no request is in progress if one comes soon. Once all that it
-  // did is committed it has Yielded, and may name a successor.
+  // The leader winds down, for a claim term at most. It then stops for good, at a moment when no request is
+  // in progress if one comes soon. Once all that it did is committed it has Yielded, and may name a
+  // successor.
   void BeginHandover(ShardId shard, Incarnation heir);
   Incarnation Heir(ShardId shard) const { return copies_[Raw(shard)].heir; }
   bool Yielded(ShardId shard) const { return copies_[Raw(shard)].yielded; }
@@ -64,6 +65,7 @@ class Copies : public ShardLog {
     bool serving = false;      // Between the index's StartLeading and StopLeading.
     Incarnation heir{};
     Duration handover_began{};
+    Duration wound_down{};  // When it last had work that only it could finish.
     bool yielded = false;
   };
 

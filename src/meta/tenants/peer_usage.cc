@@ -7,7 +7,7 @@ namespace {
 
 // No sum of reports, and no time in one, can then overflow.
 constexpr size_t kMaxPeers = 2 * kMaxShards;
-constexpr uint64_t kMaxBytes = uint64_t{1} << 52;
+constexpr uint64_t kMaxBytes = uint64_t{1} << 51;
 constexpr int64_t kMaxIdleUs = Duration(24h * 365 * 100) / 1us;
 
 }  // namespace
@@ -42,7 +42,8 @@ void PeerUsage::Hear(Instant now, const wire::QuotaReport& report) {
   if (peer.missed_one) return KVTARN_REACHED("quota_report_missed");
   for (const wire::QuotaReport::Entry& entry : report.entries()) {
     const std::chrono::microseconds idle(std::clamp(entry.coldest_idle_us(), -kMaxIdleUs, kMaxIdleUs));
-    peer.usage[entry.quota()] = {std::min(entry.bytes(), kMaxBytes), now - idle};
+    peer.usage[entry.quota()] = {std::min(entry.kept_bytes(), kMaxBytes),
+                                 std::min(entry.passing_bytes(), kMaxBytes), entry.claims_wait(), now - idle};
   }
 }
 
@@ -56,7 +57,9 @@ PeerUsage::Usage PeerUsage::Of(uint64_t quota) const {
   for (const auto& [server, peer] : peers_) {
     const auto found = peer.usage.find(quota);
     if (!peer.leads_them || peer.missed_one || found == peer.usage.end()) continue;
-    total.bytes += found->second.bytes;
+    total.kept_bytes += found->second.kept_bytes;
+    total.passing_bytes += found->second.passing_bytes;
+    total.claims_wait |= found->second.claims_wait;
     total.coldest = std::min(total.coldest, found->second.coldest);
   }
   return total;

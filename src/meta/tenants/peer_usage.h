@@ -1,7 +1,7 @@
 // What the other metadata servers have said that they hold under each quota (wire::QuotaReport).
 //
 // A tenant must never be evicted for space that it does not take. So whenever there is doubt a server's
-// figures count as nothing, which can only let a tenant exceed its limit for a moment. There is doubt when:
+// figures count as nothing, which can only let a tenant exceed its limit meanwhile. There is doubt when:
 //   - One of the shards that they cover is not that server's, by this server's record. Its heir may be
 //     counting the same objects.
 //   - A report has been missed, since most carry only what has changed.
@@ -22,7 +22,9 @@ inline constexpr Duration kCompleteQuotaReportEvery = 1s;
 class PeerUsage {
  public:
   struct Usage {
-    uint64_t bytes = 0;
+    uint64_t kept_bytes = 0;
+    uint64_t passing_bytes = 0;
+    bool claims_wait = false;
     Instant coldest = kNever;  // The first time in their eviction orders, on this server's clock.
   };
 

@@ -10,6 +10,16 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr Duration kReportEvery = 10ms;
+// The other servers know of a charge after this long: one wait for a report, and as long again for its way.
+constexpr Duration kHeardAfter = 2 * kReportEvery;
+// A tenant at its limit may take this part of it more while evictions catch up. That lets it write about a
+// quota's worth in a second with no Put waiting. Under a tiny quota it would be one Put in each round, so the
+// margin is at least so many granules.
+constexpr uint64_t kMarginDivisor = 32;
+constexpr uint64_t kLeastMarginGranules = 32;
+// As many as one call can have. Any more learn of room only when they ask again.
+constexpr size_t kLongestLine = kMaxKeysPerCall;
+constexpr size_t kMostCalledUpPerTurn = 256;
 // Lookups wait for eviction, so it is rationed, in units of one look at an object. Each object that is added
 // pays for two evictions, which keeps up with any rate of Puts. What remains, as after a limit has been cut,
 // is background work.
@@ -41,7 +51,7 @@ void Quotas::Follow(const PoolRecord& record, Incarnation self, absl::FunctionRe
       continue;
     }
     removed(quota);
-    absl::erase_if(copies_, [&](const auto& copy) { return copy.second.quota == quota.id; });
+    charges_.EndIf([&](const Charges::Item& item) { return item.quota == &quota; });
     by_id_.erase(quota.id);
     it = by_prefix_.erase(it);
   }
@@ -81,7 +91,7 @@ void Quotas::List(std::string_view pattern, google::protobuf::RepeatedPtrField<w
     wire::QuotaUsage& usage = *out.Add();
     usage.set_pattern(quota.pattern);
     usage.set_limit_bytes(quota.limit_bytes);
-    usage.set_used_bytes(quota.used_bytes());
+    usage.set_used_bytes(quota.account.taken_bytes());
     usage.set_evictions(quota.evictions);
   }
 }
@@ -98,66 +108,58 @@ void Quotas::StopLeading(ShardId shard) {
   next_complete_report_ = {};
   for (auto& [prefix, quota] : by_prefix_) quota.order.EraseShard(shard);
   filed_at_[Raw(shard)] = {};
+  charges_.EndIf([&](const Charges::Item& item) { return item.shard == shard; });
 }
 
 void Quotas::Add(Quota& quota, const Holdings& holdings) {
-  quota.held += holdings;
+  quota.account.held += holdings;
   paid_work_ = std::min(paid_work_ + 2 * kWorkOfEviction, kMostWorkPerTurn);
   Changed(quota);
 }
 
 void Quotas::Subtract(Quota& quota, const Holdings& holdings) {
-  KVTARN_CHECK(quota.held.stored_bytes >= holdings.stored_bytes);
-  quota.held -= holdings;
+  KVTARN_CHECK(quota.account.held.stored_bytes >= holdings.stored_bytes);
+  quota.account.held -= holdings;
   Changed(quota);
 }
 
 void Quotas::Changed(Quota& quota) {
+  quota.account.NoteChange();
   if (!std::exchange(quota.unreported, true)) unreported_.push_back(quota.id);
   Enqueue(quota);
 }
 
 void Quotas::Enqueue(Quota& quota) {
+  if (!quota.line.empty()) may_move_.insert(quota.id);
   if (quota.due || ExcessOf(quota) == 0) return;
   quota.due = true;
   due_.push_back(quota.id);
 }
 
-bool Quotas::HasRoomForCopy(const Quota& quota, uint64_t bytes) const {
-  return quota.planned_copy_bytes + bytes <= ShareOf(quota) / 2;
+bool Quotas::ChargeTicket(Instant now, Quota& quota, ShardId shard, const Object& object) {
+  const Charges::Name unsent{Charge::kPassingTicket, Raw(object.id)};
+  if (charges_.Find(unsent) != nullptr || charges_.Find({Charge::kTicket, Raw(object.id)}) != nullptr ||
+      KVTARN_MUTANT("ticket_not_charged"))
+    return false;
+  quota.account.NoteGrant(now);
+  charges_.Add(unsent, {&quota, shard, object.stored_bytes()});
+  return true;
 }
 
-void Quotas::PlanCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t bytes) {
-  const auto [found, is_new] = copies_.try_emplace(copy, Copy{quota.id, bytes});
-  found->second.until = now + timing_.fan_out_idle * 3 / 2;  // As in node/copies/relays.cc.
-  if (is_new) quota.planned_copy_bytes += bytes;
+void Quotas::TicketSent(ObjectId id) {
+  const Charges::Name unsent{Charge::kPassingTicket, Raw(id)};
+  const Charges::Item* item = charges_.Find(unsent);
+  if (item == nullptr) return;
+  // In this order, lest the account seem to have been lower.
+  charges_.Add({Charge::kTicket, Raw(id)}, Charges::Item(*item));
+  charges_.End(unsent);
+  paid_work_ = std::min(paid_work_ + 2 * kWorkOfEviction, kMostWorkPerTurn);
 }
 
-void Quotas::ChargeCopy(ReplicaId copy) {
-  const auto found = copies_.find(copy);
-  if (found == copies_.end() || std::exchange(found->second.charged, true)) return;
-  KVTARN_REACHED("fan_out_copy_charged_to_quota");
-  Quota& quota = *Find(found->second.quota);
-  quota.copy_bytes += found->second.bytes;
-  Changed(quota);
-}
-
-void Quotas::ExpireCopies(Instant now) {
-  if (now < next_copy_expiry_) return;
-  next_copy_expiry_ = now + timing_.fan_out_idle / 8;
-  absl::btree_map<uint64_t, uint64_t> expired_bytes;  // By quota, so that a simulation can be replayed.
-  absl::erase_if(copies_, [&](const auto& entry) {
-    const Copy& copy = entry.second;
-    if (copy.until > now) return false;
-    Find(copy.quota)->planned_copy_bytes -= copy.bytes;
-    if (copy.charged) expired_bytes[copy.quota] += copy.bytes;
-    return true;
-  });
-  for (const auto& [id, bytes] : expired_bytes) {
-    Quota& quota = *Find(id);
-    quota.copy_bytes -= bytes;
-    Changed(quota);
-  }
+void Quotas::TicketEnded(ObjectId id) {
+  if (empty()) return;
+  charges_.End({Charge::kPassingTicket, Raw(id)});
+  charges_.End({Charge::kTicket, Raw(id)});
 }
 
 // ---- The eviction order ----
@@ -189,12 +191,11 @@ bool Quotas::HasUnfiled() const {
 
 // ---- Decisions ----
 
-uint64_t Quotas::ShareOf(const Quota& quota) const {
-  return quota.limit_bytes / filed_at_.size() * led_.size();
-}
+uint64_t Quotas::ShareOf(uint64_t bytes) const { return bytes / filed_at_.size() * led_.size(); }
 
 uint64_t Quotas::ExcessOf(const Quota& quota) const {
-  return std::max(quota.used_bytes() + peers_.Of(quota.id).bytes, quota.limit_bytes) - quota.limit_bytes;
+  const uint64_t kept = quota.account.kept_bytes() + peers_.Of(quota.id).kept_bytes;
+  return std::max(kept, quota.limit_bytes) - quota.limit_bytes;
 }
 
 // A report takes time to arrive, so each server sees the others' objects as a little warmer than they are.
@@ -203,24 +204,52 @@ bool Quotas::MustEvict(const Quota& quota, uint64_t stored_bytes) const {
   const uint64_t excess = ExcessOf(quota);
   if (excess == 0 || KVTARN_MUTANT("quota_not_enforced")) return false;
   if (quota.order.First().value().time <= peers_.Of(quota.id).coldest) return true;
-  const bool over_share = excess > 2 * stored_bytes && quota.used_bytes() >= ShareOf(quota) + stored_bytes;
+  const bool over_share =
+      excess > 2 * stored_bytes && quota.account.kept_bytes() >= ShareOf(quota.limit_bytes) + stored_bytes;
   if (over_share) KVTARN_REACHED("quota_evicts_beyond_share");
   return over_share;
 }
 
-bool Quotas::MustPutsWait(Instant now, const Quota& quota) const {
-  if (ExcessOf(quota) <= quota.limit_bytes / 32 || !quota.ordered()) return false;
-  const std::optional<EvictionOrder::Entry> first = quota.order.First();
-  return first && first->time > now;
+int64_t Quotas::RoomOf(const Quota& quota, uint64_t taken_here) const {
+  const PeerUsage::Usage elsewhere = peers_.Of(quota.id);
+  const uint64_t limit = std::min(quota.limit_bytes, uint64_t{1} << 62);  // So that nothing overflows.
+  const uint64_t most = limit + std::max(limit / kMarginDivisor, kLeastMarginGranules * GranuleBytes());
+  return static_cast<int64_t>(most - taken_here - elsewhere.kept_bytes - elsewhere.passing_bytes);
 }
 
-Instant Quotas::Poll(Instant now, Outbox& outbox, Reviewer review) {
+// The claim's own size is left out. So whatever keeps a claim waiting is either being evicted or passing.
+bool Quotas::HasRoom(Instant now, Quota& quota) const {
+  const uint64_t taken = quota.account.taken_bytes();
+  const uint64_t heard =
+      KVTARN_MUTANT("every_server_gives_all_the_room") ? taken : quota.account.RecentLow(now, kHeardAfter);
+  const int64_t room = RoomOf(quota, heard);
+  return room >= 0 && taken - heard <= ShareOf(room);
+}
+
+bool Quotas::JoinLine(Quota& quota, const Quota::Waiter& waiter) {
+  if (quota.line.size() >= kLongestLine) return false;
+  quota.line.push_back(waiter);
+  if (quota.line.size() == 1) Changed(quota);
+  crowded_.insert(quota.id);
+  return true;
+}
+
+bool Quotas::HasRoomForCopy(Instant now, const Quota& quota, uint64_t bytes) const {
+  const uint64_t planned = quota.account[Charge::kPlannedCopy] + bytes;
+  if (planned > ShareOf(quota.limit_bytes) / 2) return false;
+  return quota.EvictsForCopies(now) ||
+         planned <= ShareOf(std::max<int64_t>(RoomOf(quota, quota.account.taken_bytes()), 0));
+}
+
+Instant Quotas::Poll(Instant now, Outbox& outbox, Reviewer review, Usher call_up) {
   if (empty()) return kNever;
   const bool report_due = now >= next_report_;
   if (report_due) {
     next_report_ = now + kReportEvery;
     peers_.Expire(now);
-    ExpireCopies(now);
+    charges_.Expire(now);
+    may_move_.merge(crowded_);
+    crowded_.clear();
     for (const uint64_t id : std::exchange(blocked_, {})) {
       if (Quota* quota = Find(id)) Enqueue(*quota);
     }
@@ -229,12 +258,33 @@ Instant Quotas::Poll(Instant now, Outbox& outbox, Reviewer review) {
   const Instant next_step = budget_.NextStep(now);
   const bool steps = now >= next_step;
   Enforce(now, std::exchange(paid_work_, 0) + steps * kWorkPerStep, review);
+  CallUp(now, call_up);
   if (report_due) Report(now, outbox);
 
   if (!due_.empty() && steps) budget_.Step(now);
+  if (!may_move_.empty()) return now;
   if (!due_.empty()) return steps ? now : std::min(next_step, next_report_);
-  const bool idle = unreported_.empty() && blocked_.empty() && copies_.empty();
-  return idle ? std::max(next_complete_report_, next_report_) : next_report_;
+  const bool idle = unreported_.empty() && blocked_.empty() && crowded_.empty();
+  return idle ? std::max(std::min(next_complete_report_, charges_.next_expiry()), next_report_)
+              : next_report_;
+}
+
+// A line that is cut short goes on at the next report, so that it holds up no other for longer.
+void Quotas::CallUp(Instant now, Usher call_up) {
+  size_t called = 0;
+  while (!may_move_.empty() && called < kMostCalledUpPerTurn) {
+    const uint64_t id = *may_move_.begin();
+    if (Quota* quota = Find(id)) {
+      for (; !quota->line.empty() && called < kMostCalledUpPerTurn && HasRoom(now, *quota); ++called) {
+        const Quota::Waiter first = quota->line.front();
+        quota->line.pop_front();
+        call_up(first);
+        if (quota->line.empty()) Changed(*quota);
+      }
+      if (!quota->line.empty()) crowded_.insert(id);
+    }
+    may_move_.erase(id);
+  }
 }
 
 // Quotas take turns, an object each, so one that has been cut by a terabyte holds up no other.
@@ -247,7 +297,8 @@ void Quotas::Enforce(Instant now, uint64_t most_work, Reviewer review) {
     const std::optional<EvictionOrder::Entry> first = quota->order.First();
     if (!first || !quota->ordered() || ExcessOf(*quota) == 0) continue;
     // A quota that changes is put back in the queue. So is one that was spared, by the report that ends that.
-    const Review outcome = first->time > now ? Review::kLater : review(*quota, *first);
+    const bool too_soon = first->time > now && quota->line.empty() && !peers_.Of(quota->id).claims_wait;
+    const Review outcome = too_soon ? Review::kLater : review(*quota, *first);
     if (outcome == Review::kLater) blocked_.insert(quota->id);
     if (outcome == Review::kEvicted) work += kWorkOfEviction - 1;
   }
@@ -272,7 +323,9 @@ void Quotas::Report(Instant now, Outbox& outbox) {
                                              : now + 24h;
     wire::QuotaReport::Entry& entry = *report.add_entries();
     entry.set_quota(quota.id);
-    entry.set_bytes(quota.used_bytes());
+    entry.set_kept_bytes(quota.account.kept_bytes());
+    entry.set_passing_bytes(quota.account.passing_bytes());
+    entry.set_claims_wait(!quota.line.empty());
     entry.set_coldest_idle_us((now - coldest) / 1us);
   };
   for (const uint64_t id : std::exchange(unreported_, {})) {
@@ -283,7 +336,7 @@ void Quotas::Report(Instant now, Outbox& outbox) {
     next_complete_report_ = now + kCompleteQuotaReportEvery;
     for (const ShardId shard : led_) report.add_shards(Raw(shard));
     for (auto& [prefix, quota] : by_prefix_) {
-      if (quota.used_bytes() == 0) continue;
+      if (quota.account.taken_bytes() == 0 && quota.line.empty()) continue;
       add(quota);
       Enqueue(quota);  // It may have been spared for a server that has since fallen silent.
     }

@@ -1,15 +1,19 @@
 // One metadata server's part in keeping each tenant within its quota.
 //
 // A tenant's objects are spread over all the shards, so no server knows its usage exactly, and none asks.
-// Each counts what the tenant has in the shards that it leads, and reports that to the others every few
-// milliseconds, with the age of the coldest such object. A Put is stored first, and paid for afterwards.
-// While the sum of the counts is over the limit, a server evicts its own coldest object if either:
+// Each keeps an account of what the tenant takes in the shards that it leads (account.h), and reports that to
+// the others every few milliseconds, with the age of the coldest such object. A claim is granted first, and
+// paid for at once: while the tenant keeps more than the limit, a server evicts its own coldest object if
+// either:
 //   1. No other server has a colder one. This is exact, but costs a report whenever the turn passes on.
 //   2. The excess is several objects, and this server has more than its shards' share of the limit. All the
 //      servers can do this at once, at any rate. Keys are hashed, so their coldest objects are about as cold.
 //
-// An object under lease is not evicted, nor one that has only just been published. A tenant could exceed its
-// limit without end by leasing all that it has, so then its Puts wait for a lease to end, as in a full pool.
+// Neither a ticket nor an object under lease is evicted, and one that has only just been published only if
+// claims are waiting. They wait in line while the tenant takes more than the limit and a margin. Of the room
+// below that, a server gives away only its shards' share before the others have had time to hear of it. The
+// tenant therefore takes at most the limit, the margin, and one more object for each server, however its
+// claims are timed.
 //
 // Lookups do no work for any of this. An object stays in the eviction order under the time at which it was
 // filed. Only when it comes first is its record looked at, and if it has been used since, it is filed again.
@@ -27,9 +31,8 @@
 #include <string>
 #include <vector>
 
-#include "base/timing.h"
-#include "meta/index/spaces.h"
 #include "meta/leader/time_budget.h"
+#include "meta/tenants/charges.h"
 #include "meta/tenants/eviction_order.h"
 #include "meta/tenants/peer_usage.h"
 
@@ -37,26 +40,36 @@ namespace kvtarn::meta {
 
 // All but the first three are of the shards that this server leads.
 struct Quota {
+  // A claim that waits for room. Its leader has the rest of it, unless its writer has gone.
+  struct Waiter {
+    ShardId shard;
+    Key key;
+    uint64_t attempt;
+  };
+
   std::string pattern;
   uint64_t id = 0;  // A digest of that.
   uint64_t limit_bytes = 0;
-  Holdings held;
-  uint64_t planned_copy_bytes = 0;  // Of fan-out copies.
-  uint64_t copy_bytes = 0;          // Of those of them that have been ordered.
-  uint64_t evictions = 0;           // Since this server started.
+  Account account;
+  uint64_t evictions = 0;  // Since this server started.
   EvictionOrder order;
+  std::deque<Waiter> line;
+  // A token that cannot write must not make the quota evict. The demand that it adds may cause a fan-out copy
+  // at anybody's lookup, so for as long as that demand counts, no copy is charged.
+  Instant read_only_demand_until = Instant::min();
 
   bool due = false;         // It is in the queue for a review.
   bool unreported = false;  // It has changed since the last report.
 
-  uint64_t used_bytes() const { return held.stored_bytes + copy_bytes; }
+  bool EvictsForCopies(Instant now) const { return now >= read_only_demand_until; }
   // Until all its objects are in the order, nobody knows which is the coldest.
-  bool ordered() const { return order.size() == held.objects; }
+  bool ordered() const { return order.size() == account.held.objects; }
 };
 
 class Quotas {
  public:
-  Quotas(uint32_t shard_count, const Timing& timing) : timing_(timing), filed_at_(shard_count) {}
+  explicit Quotas(uint32_t shard_count) : filed_at_(shard_count) {}
+  Quotas(const Quotas&) = delete;
 
   // ---- Limits. No two patterns overlap. ----
 
@@ -74,12 +87,13 @@ class Quotas {
   void Add(Quota& quota, const Holdings& holdings);
   void Subtract(Quota& quota, const Holdings& holdings);
 
-  // Fan-out copies get half of a quota at most, as they get half of a node.
-  bool HasRoomForCopy(const Quota& quota, uint64_t bytes) const;
-  // A reader is to be sent to the copy. It is remembered for as long as its node will then keep it.
-  void PlanCopy(Instant now, Quota& quota, ReplicaId copy, uint64_t bytes);
-  // Its order has left. Only now does it count, since a leader that has been replaced never sends its orders.
-  void ChargeCopy(ReplicaId copy);
+  // A ticket is charged from when it is issued until its claim ends. Returns whether it is newly charged.
+  bool ChargeTicket(Instant now, Quota& quota, ShardId shard, const Object& object);
+  void TicketSent(ObjectId id);
+  void TicketEnded(ObjectId id);
+  void ChargeUntil(Instant until, Quota& quota, ShardId shard, const Charges::Name& name, uint64_t bytes) {
+    charges_.Add(name, {&quota, shard, bytes, until});
+  }
 
   // ---- The eviction order ----
 
@@ -96,19 +110,25 @@ class Quotas {
 
   // Whether the first object in the order, which takes so much space, is to be evicted.
   bool MustEvict(const Quota& quota, uint64_t stored_bytes) const;
-  // Whether the tenant is well over its limit, and nothing that it has here may be evicted yet.
-  bool MustPutsWait(Instant now, const Quota& quota) const;
+  // Whether a claim may be granted now: there is room, and no other waits for it.
+  bool AdmitsAtOnce(Instant now, Quota& quota) const { return quota.line.empty() && HasRoom(now, quota); }
+  // False if the line is too long.
+  bool JoinLine(Quota& quota, const Quota::Waiter& waiter);
+  // Fan-out copies get half of a quota at most, as they get half of a node. One that may not make the quota
+  // evict must also fit in the room that is left.
+  bool HasRoomForCopy(Instant now, const Quota& quota, uint64_t bytes) const;
 
   enum class Review {
     kEvicted,
     kRefiled,  // It has been used since it was filed.
     kSpared,   // MustEvict said no.
-    kLater,    // Its shard is too busy.
+    kLater,    // Its shard is too busy, or it is leased or not yet confirmed.
   };
   using Reviewer = absl::FunctionRef<Review(Quota& quota, const EvictionOrder::Entry& first)>;
-  // Has `review` look at a few objects of quotas that are exceeded, and reports to the other servers. Returns
-  // when to call again.
-  Instant Poll(Instant now, Outbox& outbox, Reviewer review);
+  using Usher = absl::FunctionRef<void(const Quota::Waiter& waiter)>;
+  // Has `review` look at a few objects of quotas that are exceeded, gives `call_up` the claims for which
+  // there is now room, and reports to the other servers. Returns when to call again.
+  Instant Poll(Instant now, Outbox& outbox, Reviewer review, Usher call_up);
   void Hear(Instant now, const wire::QuotaReport& report);
 
   // Those that lie wholly within the pattern. A wider one would tell a tenant what others hold.
@@ -116,23 +136,18 @@ class Quotas {
   uint64_t version() const { return version_; }
 
  private:
-  struct Copy {
-    uint64_t quota = 0;
-    uint64_t bytes = 0;
-    Instant until{};
-    bool charged = false;
-  };
-
   Quota* Find(uint64_t id);
-  uint64_t ShareOf(const Quota& quota) const;
+  uint64_t ShareOf(uint64_t bytes) const;
+  // What is left of the limit and its margin if this server has taken so much. Negative if they are exceeded.
+  int64_t RoomOf(const Quota& quota, uint64_t taken_here) const;
+  bool HasRoom(Instant now, Quota& quota) const;
   uint64_t ExcessOf(const Quota& quota) const;
   void Changed(Quota& quota);
   void Enqueue(Quota& quota);
   void Enforce(Instant now, uint64_t most_work, Reviewer review);
-  void ExpireCopies(Instant now);
+  void CallUp(Instant now, Usher call_up);
   void Report(Instant now, Outbox& outbox);
 
-  const Timing timing_;
   PoolId pool_{};
   Incarnation self_{};
   std::vector<Address> others_;
@@ -144,20 +159,21 @@ class Quotas {
   // By shard and position: the time under which a record was last filed, by which its entry is found again.
   std::vector<std::deque<Instant>> filed_at_;
   uint64_t unfiled_version_ = 0;
-  absl::flat_hash_map<ReplicaId, Copy> copies_;
+  Charges charges_{[this](Quota& quota) { Changed(quota); }};
   PeerUsage peers_;
 
   // These hold ids, since a quota may be removed at any time.
   std::deque<uint64_t> due_;
   absl::btree_set<uint64_t> blocked_;  // Exceeded, with nothing to evict just now.
   std::vector<uint64_t> unreported_;
+  absl::btree_set<uint64_t> crowded_;   // Their lines were left waiting, until the next report at the latest.
+  absl::btree_set<uint64_t> may_move_;  // Their lines are to be looked at in this turn.
 
-  uint64_t paid_work_ = 0;  // By the objects that were added in this turn.
+  uint64_t paid_work_ = 0;  // By the objects and tickets that were added in this turn.
   TimeBudget budget_;
   uint64_t sequence_ = 0;
   Instant next_report_{};
   Instant next_complete_report_{};
-  Instant next_copy_expiry_{};
 };
 
 }  // namespace kvtarn::meta

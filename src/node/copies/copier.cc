@@ -2,13 +2,18 @@
 
 #include "base/parity.h"
 #include "base/probe.h"
+#include "peer/link_queue.h"
 
 namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostCopies = 1024;
-
-bool IsFanOut(const wire::CopyOrder& order) { return order.purpose() == wire::CopyOrder::FAN_OUT; }
+// Puts and repairs share what restores leave of a link, and the oldest goes first. When Puts are offered
+// faster than the link can take them, each waits in line for most of its timeout, and so would every step of
+// a repair. But a repair protects what has been saved, and a Put may be refused. So a node's repairs go
+// before every Put that has not begun, as long as they leave Puts half of the turns.
+constexpr ptrdiff_t kRepairsBeforePuts = LinkQueue::kBackgroundTurns / 2;
+constexpr Duration kHeadStart = 10min;  // Longer than any Put waits in a line.
 
 const wire::Location& SourceOf(const wire::CopyOrder& order, size_t index) {
   return index == 0 ? order.source() : order.xor_with(static_cast<int>(index - 1));
@@ -20,24 +25,22 @@ void Copier::Begin(Instant now, const wire::CopyOrder& order) {
   const ReplicaId id{order.replica()};
   if (copies_.contains(id) || table_.Find(id) != nullptr) return;  // A repeat.
   std::unique_ptr<Reservation> reservation = copies_.size() < kMostCopies ? Reserve(now, order) : nullptr;
-  if (!reservation) return Decline(now, order);
-  if (IsFanOut(order)) relays_.Ordered(now, order);
-  copies_[id] = {
-      .order = order, .reservation = std::move(reservation), .next_report = now + timing_.claim_term / 4};
+  if (!reservation) return Decline(order);
+  copies_[id] = {.order = order,
+                 .ordered_at = now,
+                 .reservation = std::move(reservation),
+                 .next_report = now + timing_.claim_term / 4};
 }
 
 std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder& order) {
   const ReplicaId id{order.replica()};
   if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
     if (order.tier() != wire::MEMORY) return nullptr;
-    const bool fan_out = IsFanOut(order);
     const size_t sources = 1 + order.xor_with().size();
-    if (sources > 1 && (fan_out || sources != order.object().data_pieces())) return nullptr;
-    if (fan_out && !relays_.HasRoomFor(order)) return nullptr;
-    if (!fan_out && !ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
-    auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()),
-                                                fan_out ? Urgency::kFanOut : Urgency::kBackground, {});
-    if (reservation) reservation->replica().cold = !fan_out && order.source().tier() == wire::SSD;
+    if (sources > 1 && sources != order.object().data_pieces()) return nullptr;
+    if (!ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
+    auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()), Urgency::kRepair, {});
+    if (reservation) reservation->replica().cold = order.source().tier() == wire::SSD;
     return reservation;
   }
 
@@ -61,10 +64,14 @@ Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
   return fit ? source : nullptr;
 }
 
-void Copier::Decline(Instant now, const wire::CopyOrder& order) {
+void Copier::Decline(const wire::CopyOrder& order) {
   if (table_.Find(ReplicaId{order.replica()}) != nullptr) return;
-  if (IsFanOut(order)) relays_.Ordered(now, order);
   Report(order, wire::CopyProgress::FAILED);
+}
+
+uint32_t Copier::unconfirmed_repairs() const {
+  return std::ranges::count_if(
+      copies_, [](const auto& copy) { return copy.second.order.protects() && !copy.second.reservation; });
 }
 
 void Copier::Poll(Instant now, bool routine_waits) {
@@ -77,7 +84,7 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
   const ReplicaId id{copy.order.replica()};
   if (!copy.reservation) {
     const Replica* replica = table_.Find(id);
-    if (replica == nullptr || replica->state != ReplicaState::kSealed || IsFanOut(copy.order)) return false;
+    if (replica == nullptr || replica->state != ReplicaState::kSealed) return false;
     if (!TicketHolds(copy.order)) {
       verdict_poller_.Add(now, id);
       return false;
@@ -92,9 +99,8 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
   }
 
   if (copy.reservation->state() == Reservation::State::kEnded) {
-    relays_.Changed(id);
     if (copy.transfer) {
-      mover_.Cancel(*copy.transfer);  // The space stays pinned until the mover has let go of it.
+      copy.transfer->Cancel(mover_);  // The space stays pinned until the mover has let go of it.
     } else {
       Report(copy.order, wire::CopyProgress::FAILED);
     }
@@ -102,13 +108,14 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
   }
 
   if (copy.reservation->state() == Reservation::State::kOpen && !copy.transfer && !copy.on_disk) {
-    copy.order.purpose() == wire::CopyOrder::CHANGE_TIER ? ChangeTier(copy) : Fetch(now, copy);
+    copy.order.purpose() == wire::CopyOrder::CHANGE_TIER ? ChangeTier(copy) : Fetch(copy);
     if (!copy.reservation) return false;
   }
   if (now >= copy.next_report) {
-    const uint64_t moved = copy.transfer ? mover_.BytesMoved(*copy.transfer) : 0;
     // A disk that stalls is for DiskHealth to judge.
-    if (moved > std::exchange(copy.bytes_moved, moved) || copy.on_disk) copy.reservation->Advanced(now);
+    if (copy.on_disk ||
+        (copy.transfer && (copy.transfer->Observe(now, mover_, timing_) || mover_.Queued(copy.transfer->id))))
+      copy.reservation->Advanced(now);
     Report(copy.order, wire::CopyProgress::ADVANCING);
     copy.next_report = now + timing_.claim_term / 4;
   }
@@ -141,7 +148,7 @@ void Copier::TierChanged(Instant now, ReplicaId id, bool copied) {
   copy.next_report = now;
 }
 
-void Copier::Fetch(Instant now, Copy& copy) {
+void Copier::Fetch(Copy& copy) {
   const wire::CopyOrder& order = copy.order;
   const ReplicaId id{order.replica()};
   const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
@@ -150,22 +157,17 @@ void Copier::Fetch(Instant now, Copy& copy) {
   *part.request.mutable_key() = order.object().key();
   part.request.set_replica(source.replica());
   part.request.set_length(PieceBytesOf(order.object()));
-  part.request.set_relay(source.relay());
-  part.request.set_background(!IsFanOut(order));
-  if (IsFanOut(order)) {
-    // It goes before the readers who are waiting at its source, since it is what will relieve them.
-    part.request.set_due_us(-static_cast<int64_t>(ToMicros(timing_.max_lease)));
-    // Relayed bytes are unverified, which is safe since every reader verifies them for itself.
-    part.on_bytes = [this, replica = &copy.reservation->replica()](uint64_t bytes, const Checksum& sum) {
-      replica->payload_sum = sum;
-      replica->readable_bytes = static_cast<uint32_t>(bytes);
-      relays_.Changed(replica->id);
-    };
-  }
+  part.request.set_background(true);
 
-  Transfer transfer{.node = source.node(), .began_at = now};
+  if (!copy.goes_first) {
+    const auto goes_first = [](const auto& other) {
+      return other.second.goes_first && other.second.transfer;
+    };
+    copy.goes_first = std::ranges::count_if(copies_, goes_first) < kRepairsBeforePuts;
+  }
+  Transfer transfer{.node = source.node(), .began_at = copy.ordered_at - (copy.goes_first ? kHeadStart : 0s)};
   transfer.reads.push_back(std::move(part));
-  copy.transfer = mover_.Start(
+  copy.transfer.emplace().id = mover_.Start(
       std::move(transfer),
       [this, id](Instant then, std::vector<PartResult> results) { Fetched(then, id, results.front()); });
 }
@@ -176,7 +178,6 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
   std::unique_ptr<Reservation> reservation = std::move(copy.reservation);
   bytes_received_ += result.bytes;
-  relays_.Changed(id);
 
   const bool whole = result.status == wire::OK && result.bytes == PieceBytesOf(order.object());
   if (whole && result.sum == result.stored_sum && reservation->state() == Reservation::State::kOpen) {
@@ -185,7 +186,6 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
       reservation->Advanced(now);
       copy.reservation = std::move(reservation);
       copy.transfer.reset();
-      copy.bytes_moved = 0;
       return;
     }
     if (order.xor_with().empty() || AddsUp(copy, result.xored_sum)) {
@@ -203,7 +203,7 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   Report(order, wire::CopyProgress::FAILED);
   const bool bad_source = (whole && result.sum != result.stored_sum) || result.status == wire::NO_REPLICA ||
                           result.status == wire::DAMAGED;
-  if (bad_source && !source.relay()) Complain(order, source, /*wrong_object=*/false);
+  if (bad_source) Complain(order, source, /*wrong_object=*/false);
 }
 
 // Whether the data pieces, the rebuilt one among them, are those that the writer's checksum was made from
@@ -229,7 +229,7 @@ void Copier::Complain(const wire::CopyOrder& order, const wire::Location& source
 }
 
 void Copier::Report(const wire::CopyOrder& order, wire::CopyProgress::State state) {
-  if (IsFanOut(order) || !TicketHolds(order)) return;
+  if (!TicketHolds(order)) return;
   auto& progress = sessions_.Tell(FromWire(order.object().key()), &wire::Message::add_copy_progress);
   progress.set_replica(order.replica());
   progress.set_state(state);

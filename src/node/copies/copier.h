@@ -1,17 +1,16 @@
 // The one way to make a copy: fetch an object from the replica that the leader names, verify it, and have
 // the leader publish it. Repair and draining fetch from another node, and demotion and promotion from this
 // node's other tier. A lost piece is rebuilt: the others are fetched one after another, each XORed into the
-// same space. A fan-out copy is fetched the same way, but is left to Relays and never published.
+// same space. Fan-out copies, which are never published, belong to Relays.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include "node/copies/relays.h"
 #include "node/replicas/reservation_queue.h"
 #include "node/sessions/sessions.h"
 #include "node/sessions/verdict_poller.h"
 #include "node/ssd/ssd_tier.h"
-#include "peer/mover.h"
+#include "peer/watched_transfer.h"
 
 namespace kvtarn::node {
 
@@ -19,33 +18,35 @@ namespace kvtarn::node {
 class Copier {
  public:
   Copier(ReplicaTable& table, Sessions& sessions, ReservationQueue& reservation_queue, SsdTier& ssd,
-         VerdictPoller& verdict_poller, Relays& relays, Mover& mover, Outbox& outbox, const Timing& timing)
+         VerdictPoller& verdict_poller, Mover& mover, Outbox& outbox, const Timing& timing)
       : table_(table),
         sessions_(sessions),
         reservation_queue_(reservation_queue),
         ssd_(ssd),
         verdict_poller_(verdict_poller),
-        relays_(relays),
         mover_(mover),
         outbox_(outbox),
         timing_(timing) {}
 
   // For an order whose scope has been accepted.
   void Begin(Instant now, const wire::CopyOrder& order);
-  void Decline(Instant now, const wire::CopyOrder& order);
+  void Decline(const wire::CopyOrder& order);
   // While `routine_waits`, a change of tier that has been sealed is not yet reported.
   void Poll(Instant now, bool routine_waits);
 
+  // For NodeStats.
+  uint32_t unconfirmed_repairs() const;
   uint64_t bytes_received() const { return bytes_received_; }
 
  private:
   struct Copy {
     wire::CopyOrder order;
+    Instant ordered_at;
+    bool goes_first = false;  // A repair that is ahead of the Puts on its links.
     // Until it is sealed, or has failed and its transfer has ended.
     std::unique_ptr<Reservation> reservation;
-    std::optional<TransferId> transfer;
-    bool on_disk = false;  // The disk is at work on it, and pins both ends for itself.
-    uint64_t bytes_moved = 0;
+    std::optional<WatchedTransfer> transfer;
+    bool on_disk = false;                // The disk is at work on it, and pins both ends for itself.
     std::vector<Checksum> fetched_sums;  // One for each source that has arrived.
     Instant next_report;
   };
@@ -56,7 +57,7 @@ class Copier {
   Replica* LocalSource(const wire::CopyOrder& order) const;
   void ChangeTier(Copy& copy);
   void TierChanged(Instant now, ReplicaId id, bool copied);
-  void Fetch(Instant now, Copy& copy);
+  void Fetch(Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
   bool AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const;
   void Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object);
@@ -68,7 +69,6 @@ class Copier {
   ReservationQueue& reservation_queue_;
   SsdTier& ssd_;
   VerdictPoller& verdict_poller_;
-  Relays& relays_;
   Mover& mover_;
   Outbox& outbox_;
   Timing timing_;

@@ -6,106 +6,248 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
+namespace {
 
+// A plan takes about a kilobyte. So many are the pieces of several of the longest prompts.
+constexpr size_t kMostPlans = 16'384;
+
+void Subtract(absl::btree_map<uint64_t, uint64_t>& bytes_by_tenant, uint64_t tenant, uint64_t bytes) {
+  if ((bytes_by_tenant[tenant] -= bytes) == 0) bytes_by_tenant.erase(tenant);
+}
+
+}  // namespace
+
+// It hands out its whole range at once, so that sending it takes one turn on the link like any other.
 class Relays::Relay final : public Reading {
  public:
-  Relay(Relays& relays, Instant now, const wire::Read& request, Wake wake)
-      : relays_(relays),
-        name_(ReplicaId{request.replica()}, relays.opened_++),
-        key_(FromWire(request.key())),
-        next_(request.offset()),
-        end_(next_ + request.length()),
-        advanced_(now) {
-    relays_.readers_.emplace(name_, std::move(wake));
+  Relay(Relays& relays, Instant now, const wire::Read& read, Wake waker)
+      : request(read),
+        opened_at(now),
+        interest(waker ? Interest::kWaiting : Interest::kAnnounced),
+        wake(waker ? std::move(waker) : [] {}),
+        relays_(relays),
+        number_(relays.opened_++) {
+    relays_.readers_.emplace(std::pair(id(), number_), this);
+    if (relays_.fetching_.contains(id())) return;
+    relays_.unsupplied_.emplace(number_, this);
+    relays_.needs_poll_ = true;
   }
-  ~Relay() override { relays_.readers_.erase(name_); }
-
-  Slice Next(Instant now) override {
-    if (!pin_) {
-      if (Replica* found = relays_.table_.Find(key_, name_.first)) pin_.emplace(relays_.table_, *found);
-    }
-    if (!pin_) return {relays_.copies_.contains(name_.first) ? wire::NO_REPLICA : KeepWaiting(now)};
-
-    const Replica& replica = pin_->replica();
-    if (end_ > replica.object.piece_bytes() || replica.tier != wire::MEMORY) return {wire::NO_REPLICA};
-    if (replica.readable_bytes > std::exchange(seen_bytes_, replica.readable_bytes)) advanced_ = now;
-    if (const uint64_t ready = std::min(end_, seen_bytes_); ready > next_) {
-      const uint64_t begin = std::exchange(next_, ready);
-      return {.bytes = AsConst(pin_->bytes(begin, ready - begin)), .payload_sum = replica.payload_sum};
-    }
-    if (replica.state != ReplicaState::kFreeing) return {KeepWaiting(now)};
-    KVTARN_REACHED("relay_aborted");
-    return {wire::NO_REPLICA};
+  ~Relay() override {
+    relays_.readers_.erase({id(), number_});
+    relays_.unsupplied_.erase(number_);
   }
+
+  Slice Next(Instant /*now*/) override {
+    if (failure != wire::OK) return {failure};
+    ReplicaTable& table = relays_.context_.table;
+    Replica* replica = table.Find(FromWire(request.key()), id());
+    const uint64_t end = uint64_t{request.offset()} + request.length();
+    if (replica != nullptr && (end > replica->object.piece_bytes() || replica->tier != wire::MEMORY))
+      return {wire::NO_REPLICA};
+    if (replica != nullptr && end <= replica->readable_bytes) {
+      pin_.emplace(table, *replica);
+      return {.bytes = AsConst(pin_->bytes(request.offset(), request.length())),
+              .payload_sum = replica->payload_sum,
+              .lendable = true};
+    }
+    const bool coming = relays_.unsupplied_.contains(number_) || relays_.fetching_.contains(id());
+    return coming ? Slice{.awaits_source = true} : Slice{wire::BUSY};
+  }
+
+  void Expose() override { pin_->replica().exposed = true; }
+  ReplicaId id() const { return ReplicaId{request.replica()}; }
+
+  const wire::Read request;
+  const Instant opened_at;
+  const Interest interest;
+  const Wake wake;
+  Instant patient_since = opened_at;
+  wire::TransferStatus failure = wire::OK;
 
  private:
-  wire::TransferStatus KeepWaiting(Instant now) const {
-    return now - advanced_ < relays_.timing_.claim_term ? wire::OK : wire::BUSY;
-  }
-
   Relays& relays_;
-  std::pair<ReplicaId, uint64_t> name_;
-  Key key_;
-  uint64_t next_;
-  uint64_t end_;
-  uint64_t seen_bytes_ = 0;
-  Instant advanced_;
+  const uint64_t number_;
   std::optional<Pin> pin_;
 };
 
-bool Relays::HasRoomFor(const wire::CopyOrder& order) const {
-  const uint64_t size_bytes = PieceBytesOf(order.object());
-  const uint64_t capacity = table_.memory().capacity_bytes();
-  const auto tenant = bytes_by_tenant_.find(order.tenant());
-  const uint64_t tenant_bytes = tenant == bytes_by_tenant_.end() ? 0 : tenant->second;
-  return bytes_ + size_bytes <= FanOutRoom(capacity) &&
-         tenant_bytes + size_bytes <= FanOutRoom(capacity, order.tenant());
-}
-
-void Relays::Ordered(Instant now, const wire::CopyOrder& order) {
+void Relays::Plan(Instant now, const wire::CopyOrder& order) {
   const ReplicaId id{order.replica()};
-  const Copy& copy = copies_[id] = {now, order.tenant()};
-  if (const Replica* replica = table_.Find(id)) Count(copy, *replica);
-  Changed(id);
+  const uint64_t longest_us = ToMicros(context_.timing.LongestPlan());
+  const auto relays = std::ranges::count(order.further_sources(), true, &wire::Location::relay);
+  Planned& plan = plans_[id];
+  expiries_.erase({plan.expires, id});
+  plan.order = order;
+  plan.expires = now + FromMicros(order.term_us() == 0 ? longest_us : std::min(order.term_us(), longest_us));
+  plan.level = std::min<size_t>(order.source().relay() + relays, kLevels - 1);
+  expiries_.emplace(plan.expires, id);
+  if (plans_.size() > kMostPlans) ForgetEarliestPlan();
 }
 
-void Relays::Count(const Copy& copy, const Replica& replica) {
-  bytes_ += replica.object.piece_bytes();
-  bytes_by_tenant_[copy.tenant] += replica.object.piece_bytes();
-}
-
-void Relays::Changed(ReplicaId id) {
-  for (auto it = readers_.lower_bound({id, 0}); it != readers_.end() && it->first.first == id; ++it) {
-    it->second();
-  }
+void Relays::ForgetEarliestPlan() {
+  plans_.erase(expiries_.begin()->second);
+  expiries_.erase(expiries_.begin());
 }
 
 std::unique_ptr<Reading> Relays::Open(Instant now, const wire::Read& request, Wake wake) {
   return std::make_unique<Relay>(*this, now, request, std::move(wake));
 }
 
-void Relays::Tick(Instant now) {
-  bytes_ = 0;
-  bytes_by_tenant_.clear();
-  for (auto it = copies_.begin(); it != copies_.end();) {
-    auto& [id, copy] = *it;
-    Instant& used = copy.used;
-    if (Replica* replica = table_.Find(id)) {
-      used = replica->pins > 0 ? now : std::max(used, replica->last_used);
-      // Half as long again as the leader hands it out.
-      if (replica->state == ReplicaState::kSealed && now - used >= timing_.fan_out_idle * 3 / 2) {
-        KVTARN_REACHED("fan_out_copy_dropped");
-        table_.Drop(*replica);
-      } else {
-        Count(copy, *replica);
-      }
-    } else if (now - used >= timing_.max_lease) {
-      it = copies_.erase(it);
+void Relays::Poll(Instant now, bool draining) {
+  needs_poll_ = false;
+  for (auto it = fetching_.begin(); it != fetching_.end();) {
+    Copy& copy = it->second;
+    const wire::TransferStatus status = copy.fetch->Poll(now);
+    if (status == wire::WAIT) {
+      ++it;
       continue;
     }
-    ++it;
+    copy.fetch.reset();
+    copy.used = now;
+    --fetches_by_level_[copy.level];
+    Subtract(fetching_bytes_by_tenant_, copy.tenant, copy.bytes);
+    if (status == wire::OK) {
+      WakeReadersOf(copy.id);
+      sealed_.push_back(std::move(copy));
+    } else {
+      Release(copy);
+      if (HasReaders(copy.id)) Fail(now, copy.id, status);
+    }
+    it = fetching_.erase(it);
   }
-  for (const auto& [name, wake] : readers_) wake();  // To look at the time.
+  for (auto it = unsupplied_.begin(); it != unsupplied_.end();)
+    it = Supply(now, *it->second, draining) ? unsupplied_.erase(it) : std::next(it);
+}
+
+bool Relays::Supply(Instant now, Relay& reader, bool draining) {
+  const auto refuse = [&](wire::TransferStatus status) {
+    KVTARN_REACHED("relay_aborted");
+    reader.failure = status;
+    reader.wake();
+    return true;
+  };
+  const auto wait = [&] {
+    return now - reader.patient_since >= context_.timing.claim_term && refuse(wire::BUSY);
+  };
+
+  const auto found = plans_.find(reader.id());
+  if (found == plans_.end()) return fetching_.contains(reader.id()) || wait();
+  const Planned& plan = found->second;
+  const Object object = FromWire(plan.order.object());
+  if (object.key != FromWire(reader.request.key())) return refuse(wire::NO_REPLICA);
+  if (fetching_.contains(reader.id())) return true;
+  if (context_.table.Find(reader.id()) != nullptr) return reader.wake(), true;
+  if (plan.failure != wire::OK && now - plan.failed_at < context_.timing.claim_term)
+    return refuse(plan.failure);
+
+  const uint64_t room = FanOutRoom(context_.table.memory().capacity_bytes(), plan.order.tenant());
+  const uint64_t bytes = object.piece_bytes();
+  if (draining || bytes > room) return refuse(wire::BUSY);
+  // These two wait for fetches that are under way, which end. The server's own readers leave half the room to
+  // other nodes, or two nodes could each be full of fetches that wait for the other.
+  const auto fetching = fetching_bytes_by_tenant_.find(plan.order.tenant());
+  const bool at_home_behind_others = reader.request.local() && fetching != fetching_bytes_by_tenant_.end();
+  const bool no_connection = fetches_by_level_[plan.level] == kFetchesPerLevel;
+  if (at_home_behind_others || no_connection) reader.patient_since = now;
+  if (no_connection || (at_home_behind_others && fetching->second + bytes > room / 2)) return false;
+  // A read that is waiting goes before those that are only announced. Another node's has its next source to
+  // turn to.
+  const bool has_room =
+      MakeRoom(plan.order.tenant(), bytes, Interest::kAnnounced) ||
+      (reader.interest == Interest::kWaiting && MakeRoom(plan.order.tenant(), bytes, Interest::kWaiting));
+  if (!has_room) return reader.request.local() ? wait() : refuse(wire::BUSY);
+  auto reservation = reservation_queue_.Begin(now, reader.id(), object, Urgency::kFanOut, {});
+  if (!reservation) return wait();
+
+  if (plan.order.charged()) unlisted_.Add(reader.id());
+  bytes_ += bytes;
+  bytes_by_tenant_[plan.order.tenant()] += bytes;
+  fetching_bytes_by_tenant_[plan.order.tenant()] += bytes;
+  ++fetches_by_level_[plan.level];
+  auto fetch = std::make_unique<RelayFetch>(context_, plan.order, std::move(reservation), reader.request,
+                                            reader.opened_at);
+  fetch->Poll(now);
+  fetching_.emplace(reader.id(),
+                    Copy{reader.id(), plan.order.tenant(), bytes, plan.level, now, std::move(fetch)});
+  return true;
+}
+
+// Drops the oldest copies that nobody is reading.
+bool Relays::MakeRoom(uint64_t tenant, uint64_t bytes, Interest spared) {
+  const uint64_t capacity = context_.table.memory().capacity_bytes();
+  for (auto it = sealed_.begin();;) {
+    const auto held = bytes_by_tenant_.find(tenant);
+    const bool over_share =
+        held != bytes_by_tenant_.end() && held->second + bytes > FanOutRoom(capacity, tenant);
+    if (!over_share && bytes_ + bytes <= FanOutRoom(capacity)) return true;
+    it = std::find_if(it, sealed_.end(), [&](const Copy& copy) {
+      const Replica* replica = context_.table.Find(copy.id);
+      return (!over_share || copy.tenant == tenant) && (replica == nullptr || replica->pins == 0) &&
+             !HasReaders(copy.id, spared);
+    });
+    if (it == sealed_.end()) return false;
+    KVTARN_REACHED("fan_out_copy_made_room");
+    if (Replica* replica = context_.table.Find(it->id)) context_.table.Drop(*replica);
+    Release(*it);
+    it = sealed_.erase(it);
+  }
+}
+
+void Relays::Fail(Instant now, ReplicaId id, wire::TransferStatus status) {
+  if (const auto plan = plans_.find(id); plan != plans_.end()) {
+    plan->second.failure = status;
+    plan->second.failed_at = now;
+  }
+  for (auto it = readers_.lower_bound({id, 0}); it != readers_.end() && it->first.first == id; ++it)
+    it->second->failure = status;
+  WakeReadersOf(id);
+}
+
+void Relays::Release(const Copy& copy) {
+  bytes_ -= copy.bytes;
+  Subtract(bytes_by_tenant_, copy.tenant, copy.bytes);
+}
+
+bool Relays::HasReaders(ReplicaId id, Interest least) const {
+  for (auto it = readers_.lower_bound({id, 0}); it != readers_.end() && it->first.first == id; ++it) {
+    if (it->second->interest >= least) return true;
+  }
+  return false;
+}
+
+void Relays::WakeReadersOf(ReplicaId id) {
+  for (auto it = readers_.lower_bound({id, 0}); it != readers_.end() && it->first.first == id; ++it)
+    it->second->wake();
+}
+
+void Relays::Tick(Instant now, uint64_t link_bytes_per_s) {
+  const Timing& timing = context_.timing;
+  context_.link_bytes_per_s = link_bytes_per_s;
+  absl::erase_if(context_.shunned, [&](const auto& entry) { return entry.second <= now; });
+  for (auto& [id, copy] : fetching_) {
+    copy.fetch->Watch(now);
+    if (HasReaders(id)) copy.used = now;
+    Replica* replica = context_.table.Find(id);
+    if (now - copy.used < timing.claim_term || replica == nullptr || replica->state >= ReplicaState::kSealed)
+      continue;
+    reservation_queue_.Cancel(*replica);
+  }
+
+  for (Copy& copy : sealed_) {
+    Replica* replica = context_.table.Find(copy.id);
+    if (replica == nullptr) continue;
+    copy.used = replica->pins > 0 ? now : std::max(copy.used, replica->last_used);
+    if (replica->state != ReplicaState::kSealed || now - copy.used < timing.FanOutCopyLife()) continue;
+    KVTARN_REACHED("fan_out_copy_dropped");
+    context_.table.Drop(*replica);
+  }
+  std::erase_if(sealed_, [&](const Copy& copy) {
+    // One that a verdict has freed may be on its way again already.
+    const bool gone = context_.table.Find(copy.id) == nullptr || fetching_.contains(copy.id);
+    if (gone) Release(copy);
+    return gone;
+  });
+
+  while (!expiries_.empty() && expiries_.begin()->first <= now) ForgetEarliestPlan();
 }
 
 }  // namespace kvtarn::node

@@ -1,50 +1,100 @@
-// Fan-out copies: read while they are still arriving, and dropped once nobody reads them.
+// Fan-out copies: fetched when they are first read, read while they are still arriving, and dropped once
+// nobody reads them (docs/fan-out.md).
+//
+// A leader's order is only a *plan*: it names the copy and its sources. Since readers cause the fetches,
+// bytes come in the order of the prompt and no faster than they are wanted. A copy that has made room for
+// another is simply fetched again, so a prompt may be larger than the room.
 //
 // Such a copy is never published and never leased, so the node needs no leader's word to drop it. Only pins
-// protect its readers, who fall back on the object's replicas if it has gone.
+// protect its readers.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include "base/timing.h"
+#include <array>
+#include <deque>
+
+#include "node/copies/relay_fetch.h"
 #include "node/replicas/reading.h"
-#include "wire/node.pb.h"
+#include "node/sessions/unlisted.h"
 
 namespace kvtarn::node {
 
+// The mover's transfers point into this object: stop them before destroying it.
 class Relays {
  public:
-  Relays(ReplicaTable& table, const Timing& timing) : table_(table), timing_(timing) {}
+  // A fetch holds a connection while it waits for its parent's. So each level of the trees has connections of
+  // its own, or two nodes could each spend all theirs waiting for the other. Trees of four have seven levels
+  // at 20,000 nodes.
+  static constexpr size_t kLevels = 7;
+  static constexpr size_t kFetchesPerLevel = 128;
 
-  bool HasRoomFor(const wire::CopyOrder& order) const;
-  // An order has been acted on: its replica is in the table now, or never will be.
-  void Ordered(Instant now, const wire::CopyOrder& order);
-  // More of the copy is readable, or it has been dropped.
-  void Changed(ReplicaId id);
+  Relays(ReplicaTable& table, Sessions& sessions, ReservationQueue& reservation_queue, Unlisted& unlisted,
+         Mover& mover, Outbox& outbox, const Timing& timing)
+      : context_{table, sessions, outbox, mover, timing, [this](ReplicaId id) { WakeReadersOf(id); }},
+        reservation_queue_(reservation_queue),
+        unlisted_(unlisted) {}
 
-  // The read may overtake the order. It fails once the copy has not advanced for a claim term.
+  // For an order whose scope has been accepted.
+  void Plan(Instant now, const wire::CopyOrder& order);
+  // For a copy that is not sealed. The read may overtake its plan. Without `wake` it is only announced.
   std::unique_ptr<Reading> Open(Instant now, const wire::Read& request, Wake wake);
 
-  void Tick(Instant now);
+  bool needs_poll() const { return needs_poll_; }
+  // A node that is draining makes no copy.
+  void Poll(Instant now, bool draining);
+  void Tick(Instant now, uint64_t link_bytes_per_s);
+
+  uint64_t bytes_received() const { return context_.bytes_received; }
+  uint64_t sources_failed() const { return context_.sources_failed; }
 
  private:
   class Relay;
 
+  enum class Interest { kAnnounced, kWaiting };
+  struct Planned {
+    wire::CopyOrder order;
+    Instant expires;
+    size_t level;  // How many relays are above it.
+    // Readers are told this, and no new fetch is tried, for a claim term.
+    wire::TransferStatus failure = wire::OK;
+    Instant failed_at = {};
+  };
+  // A copy that has space, or is waiting for it.
   struct Copy {
+    ReplicaId id;
+    uint64_t tenant;
+    uint64_t bytes;
+    size_t level;
     Instant used;
-    uint64_t tenant = 0;
+    std::unique_ptr<RelayFetch> fetch;  // Until it has ended.
   };
 
-  void Count(const Copy& copy, const Replica& replica);
+  // Returns whether the reader has no more to wait for from this.
+  bool Supply(Instant now, Relay& reader, bool draining);
+  bool MakeRoom(uint64_t tenant, uint64_t bytes, Interest spared);
+  void Fail(Instant now, ReplicaId id, wire::TransferStatus status);
+  void Release(const Copy& copy);
+  void ForgetEarliestPlan();
+  bool HasReaders(ReplicaId id, Interest least = Interest::kAnnounced) const;
+  void WakeReadersOf(ReplicaId id);
 
-  ReplicaTable& table_;
-  Timing timing_;
-  // One that has gone is remembered a while, so that nobody waits for it.
-  absl::btree_map<ReplicaId, Copy> copies_;
-  uint64_t bytes_ = 0;
+  RelayFetch::Context context_;
+  ReservationQueue& reservation_queue_;
+  Unlisted& unlisted_;
+  absl::btree_map<ReplicaId, Planned> plans_;
+  absl::btree_set<std::pair<Instant, ReplicaId>> expiries_;  // Of the plans.
+  absl::btree_map<ReplicaId, Copy> fetching_;
+  std::deque<Copy> sealed_;  // The oldest first.
+  std::array<size_t, kLevels> fetches_by_level_{};
+  absl::btree_map<uint64_t, uint64_t> fetching_bytes_by_tenant_;
+  uint64_t bytes_ = 0;  // Of both.
   absl::btree_map<uint64_t, uint64_t> bytes_by_tenant_;
-  absl::btree_map<std::pair<ReplicaId, uint64_t>, Wake> readers_;
+  // Both by the order in which they came; and the second holds those whose copy has not been begun.
+  absl::btree_map<std::pair<ReplicaId, uint64_t>, Relay*> readers_;
+  absl::btree_map<uint64_t, Relay*> unsupplied_;
   uint64_t opened_ = 0;
+  bool needs_poll_ = false;
 };
 
 }  // namespace kvtarn::node

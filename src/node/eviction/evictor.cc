@@ -67,6 +67,13 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
     if (sessions_.IsOpen(spare.object.key)) Send(spare, proposal->second, now);
   }
 
+  for (const ReplicaId id : std::exchange(offered_, {})) {
+    Replica* spare = table_.Find(id);
+    if (spare != nullptr && table_.Find(spare->counterpart) != nullptr && CanAskAbout(*spare) &&
+        recency_.Remove(*spare))
+      Propose(*spare, now);
+  }
+
   int steps = kMostStepsPerPoll;
   for (; !aside_.empty() && aside_.begin()->first <= now && steps > kMostStepsPerPoll / 2; --steps) {
     Replica* replica = table_.Find(aside_.begin()->second);
@@ -88,8 +95,7 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
       SetAside(*replica, now + timing_.resend);
       continue;
     }
-    Send(*replica, proposals_[replica->id] = {.expected_bytes = bytes}, now);
-    expected_bytes_ += bytes;
+    Propose(*replica, now);
     if (KVTARN_MUTANT("free_without_verdict")) {
       EndProposal(replica->id);
       table_.Drop(*replica);
@@ -137,6 +143,11 @@ bool Evictor::BeingCopied(const Replica& replica) const {
 
 bool Evictor::CanAskAbout(const Replica& replica) const {
   return sessions_.IsOpen(replica.object.key) && !silent_.contains(sessions_.LeaderOf(replica.object.key));
+}
+
+void Evictor::Propose(Replica& replica, Instant now) {
+  expected_bytes_ += FootprintOf(replica);
+  Send(replica, proposals_[replica.id] = {.expected_bytes = FootprintOf(replica)}, now);
 }
 
 void Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {

@@ -38,6 +38,8 @@ class Evictor {
   void Restored(Replica& replica) { recency_.Insert(replica); }
   // Makes it the next to go, until it is used again.
   void Shun(Replica& replica) { recency_.Shun(replica); }
+  // Has a spare proposed at the end of this turn, whether or not space is wanted.
+  void Offer(const Replica& replica) { offered_.push_back(replica.id); }
   // The leader has answered its proposal with an order to demote it.
   void Demoting(const Replica& replica);
   // It has become a spare. Its proposal is repeated at the end of this turn, unless it is freed first.
@@ -70,6 +72,7 @@ class Evictor {
     uint64_t demoting_bytes = 0;
   };
 
+  void Propose(Replica& replica, Instant now);
   void Send(Replica& replica, Proposal& proposal, Instant now);
   void SetDemoting(Proposal& proposal, uint64_t bytes);
   void SetAside(const Replica& replica, Instant until) { aside_.emplace(until, replica.id); }
@@ -88,6 +91,7 @@ class Evictor {
   Recency recency_;
   absl::btree_map<ReplicaId, Proposal> proposals_;
   std::vector<ReplicaId> demoted_;
+  std::vector<ReplicaId> offered_;
   uint64_t expected_bytes_ = 0;
   bool writers_wait_ = false;  // At the last Poll.
   size_t demotions_ = 0;

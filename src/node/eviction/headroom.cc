@@ -3,8 +3,6 @@
 namespace kvtarn::node {
 namespace {
 
-// A demotion takes a disk's time and not a round's, so it runs further ahead of the writers.
-constexpr uint64_t kMostDemotionHeadroom = uint64_t{2} << 30;
 constexpr size_t kMostDemotions = 256;
 
 }  // namespace
@@ -13,7 +11,8 @@ uint64_t Headroom::WantedBytes() const {
   if (drainer_.draining()) return 0;
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
-  return std::max(usual, ssd_.usable() ? std::min(capacity / 8, kMostDemotionHeadroom) : 0);
+  const uint64_t for_demotions = ssd_.usable() ? DemotionHeadroom(capacity) : 0;
+  return std::max(usual, for_demotions - std::min(for_demotions, ssd_.borrowed_bytes()));
 }
 
 bool Headroom::IsAmple() const {

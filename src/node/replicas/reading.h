@@ -20,8 +20,9 @@ class Reading {
     wire::TransferStatus status = wire::OK;
     // None yet: call again once woken, which happens within a bounded time and may happen for nothing.
     ConstPieces bytes;
-    Checksum payload_sum;   // Of the whole object. Set with the first bytes.
-    bool lendable = false;  // The bytes are the whole range, in memory that Expose can make safe.
+    Checksum payload_sum;        // Of the whole object. Set with the first bytes.
+    bool lendable = false;       // The bytes are the whole range, in memory that Expose can make safe.
+    bool awaits_source = false;  // There are none yet because this node is itself waiting for them.
   };
 
   virtual ~Reading() = default;

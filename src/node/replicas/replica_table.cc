@@ -10,6 +10,7 @@ namespace {
 
 // A record with its share of every index, and of the allocator's and malloc's own tables.
 constexpr uint64_t kTableBytesPerGranule = 320;
+static_assert(kTableBytesPerGranule * 1000 / 15 < kLargestGranuleBytes);  // See LimitsFor.
 
 // The deliberate bugs that reuse space from under a reader or a writer.
 bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
@@ -180,6 +181,12 @@ uint64_t ReplicaTable::CapacityOf(DriveId id) const {
   if (of.replicas < replicas_per_drive_ / 2 + 1) return of.space.capacity_bytes();
   return std::min(of.space.capacity_bytes(),
                   std::max(of.bytes, of.bytes / of.replicas * replicas_per_drive_));
+}
+
+const Replica* ReplicaTable::FindEvenIfPinned(ReplicaId id) const {
+  const auto it = replicas_.find(id);
+  if (it == replicas_.end()) return nullptr;
+  return it->second->state != ReplicaState::kFreeing || it->second->pins > 0 ? it->second.get() : nullptr;
 }
 
 Replica* ReplicaTable::Find(ReplicaId id) const {

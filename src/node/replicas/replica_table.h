@@ -102,6 +102,8 @@ class ReplicaTable {
   // Whether the replica has been dropped, but a restart could still bring it back.
   bool Lingers(ReplicaId id) const;
 
+  // Also one that has been dropped, while a pin keeps its space.
+  const Replica* FindEvenIfPinned(ReplicaId id) const;
   // None of these sees a replica that has been dropped.
   Replica* Find(ReplicaId id) const;
   Replica* Find(const Key& key, ReplicaId id) const;

@@ -27,7 +27,8 @@ Reservation::State Reservation::state() const {
 }
 
 std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, const Object& object,
-                                                     Urgency urgency, ReservationEvents events) {
+                                                     Urgency urgency, ReservationEvents events,
+                                                     bool held_back) {
   const uint64_t footprint = table_.space(tier_, drive_).Footprint(object.piece_bytes());
   if (id == ReplicaId{} || !object.HasValidSize()) return nullptr;
   if (line_.size() >= kLongestLine || footprint > table_.space(tier_, drive_).capacity_bytes())
@@ -38,12 +39,18 @@ std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, 
   auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(events), now);
   reservations_.emplace(id, reservation.get());
   const bool first = line_.empty() || urgency < line_.begin()->first.first;
-  if (!first || !table_.Reserve(*replica)) {
-    reservation->place_in_line_ = {urgency, arrivals_++};
-    line_.emplace(reservation->place_in_line_, reservation.get());
-    waiting_bytes_ += footprint;
-  }
+  reservation->place_in_line_ = {urgency, arrivals_++};
+  reservation->held_back_ = held_back;
+  if (!held_back && (!first || !table_.Reserve(*replica))) JoinLine(*reservation);
   return reservation;
+}
+
+void ReservationQueue::Decide(Replica& replica, bool admitted) {
+  const auto found = reservations_.find(replica.id);
+  if (found == reservations_.end() || !found->second->held_back_) return;
+  if (!admitted || line_.size() >= kLongestLine) return Cancel(replica);
+  found->second->held_back_ = false;
+  JoinLine(*found->second);
 }
 
 void ReservationQueue::Grant(Instant now) {
@@ -64,7 +71,7 @@ void ReservationQueue::Tick(Instant now) {
       KVTARN_REACHED("write_found_no_space");
       if (Replica* source = table_.Find(reservation->replica().counterpart))
         source->found_no_ssd_space = source->tier == wire::MEMORY;
-      KVTARN_LOG(kWarn, "refused a write: nothing could be evicted in time",
+      KVTARN_LOG(kWarn, "refused a write: nothing could be evicted in time, or its leader did not answer",
                  {"size_bytes", reservation->replica().object.piece_bytes()});
       Cancel(reservation->replica());
     } else if (reservation->state() == Reservation::State::kOpen && idle >= timing_.write_stall) {
@@ -91,8 +98,14 @@ void ReservationQueue::Cancel(Replica& replica) {
 }
 
 void ReservationQueue::End(Reservation& reservation) {
-  if (reservation.state() == Reservation::State::kWaiting) LeaveLine(reservation);
+  const bool held_back = std::exchange(reservation.held_back_, false);
+  if (reservation.state() == Reservation::State::kWaiting && !held_back) LeaveLine(reservation);
   table_.Drop(reservation.replica());
+}
+
+void ReservationQueue::JoinLine(Reservation& reservation) {
+  line_.emplace(reservation.place_in_line_, &reservation);
+  waiting_bytes_ += table_.space(tier_, drive_).Footprint(reservation.replica().object.piece_bytes());
 }
 
 void ReservationQueue::LeaveLine(Reservation& reservation) {

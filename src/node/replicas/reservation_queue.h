@@ -12,8 +12,8 @@
 
 namespace kvtarn::node {
 
-// Who gets space first.
-enum class Urgency { kFanOut, kPut, kBackground };
+// Who gets space first. The leaders keep few repairs going into any node, so those cannot crowd out the Puts.
+enum class Urgency { kFanOut, kRepair, kPut, kBackground };
 
 // Both are called from inside the logic, so they must not call back into it.
 struct ReservationEvents {
@@ -47,6 +47,7 @@ class Reservation {
   ReservationEvents events_;
   Instant advanced_;
   std::pair<Urgency, uint64_t> place_in_line_;
+  bool held_back_ = false;
 };
 
 class ReservationQueue {
@@ -54,9 +55,12 @@ class ReservationQueue {
   ReservationQueue(ReplicaTable& table, wire::Tier tier, const Timing& timing, DriveId drive = {})
       : table_(table), tier_(tier), drive_(drive), timing_(timing) {}
 
-  // Null if the id is taken, the object can never fit, or too much is waiting already.
+  // Null if the id is taken, the object can never fit, or too much is waiting already. One that is
+  // `held_back` waits outside the line, so that nothing is evicted for it.
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
-                                     ReservationEvents events);
+                                     ReservationEvents events, bool held_back = false);
+  // Lets a replica that is held back into the line, or else cancels it. Any other is left alone.
+  void Decide(Replica& replica, bool admitted);
   // Drops a replica that is waiting or reserved.
   void Cancel(Replica& replica);
 
@@ -73,6 +77,7 @@ class ReservationQueue {
  private:
   friend class Reservation;
 
+  void JoinLine(Reservation& reservation);
   void LeaveLine(Reservation& reservation);
   void End(Reservation& reservation);
 

@@ -104,10 +104,11 @@ std::vector<ShardId> Sessions::Unattached() const {
   return unattached;
 }
 
-void Sessions::Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state) {
+wire::ReplicaReport& Sessions::Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state) {
   auto& report = Tell(key, &wire::Message::add_replica_reports);
   report.set_replica(Raw(replica));
   report.set_state(state);
+  return report;
 }
 
 void Sessions::FillScope(ShardId id, wire::Scope* scope) const {

@@ -46,7 +46,7 @@ class Sessions {
     FillScope(ShardOf(key, shard_count()), item.mutable_scope());
     return item;
   }
-  void Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state);
+  wire::ReplicaReport& Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state);
 
  private:
   struct Shard {

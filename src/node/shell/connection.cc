@@ -16,9 +16,8 @@ constexpr size_t kBatchFrames = 64;
 constexpr uint64_t kTurnBytes = 2 << 20;
 constexpr uint64_t kRequestBytes = 16 << 10;
 constexpr size_t kMostLoans = 128;
-// Nobody waits longer than this for a turn on the link. A writer is reminded this often that it is in line.
+// Nobody waits longer than this for a turn on the link.
 constexpr Duration kLongestWait = 1min;
-constexpr Duration kReminderPeriod = 250ms;
 // A request's word for its place in the line is believed this far.
 constexpr int64_t kFurthestDueMicros = 3'600'000'000;
 // A write takes the node's mutex this often, to say that it has not stalled.
@@ -26,6 +25,29 @@ constexpr Duration kProgressPeriod = 50ms;
 
 Instant Ago(Instant now, uint64_t micros) {
   return now - FromMicros(std::min<uint64_t>(micros, kFurthestDueMicros));
+}
+
+// A restore that is short on its reader's link passes others. It may not be short on this one.
+Instant PlaceOf(const wire::Read& request, Instant began, const LinkQueue& queue) {
+  const Instant arrived = Ago(began, request.waited_us());
+  if (request.background()) return arrived;
+  const Instant due = began + std::chrono::microseconds(
+                                  std::clamp(request.due_us(), -kFurthestDueMicros, kFurthestDueMicros));
+  return queue.IsShort(request.lacking_bytes()) ? due : std::max(due, arrived);
+}
+
+// How long a read may wait for its turn. In a burst, that is for as long as its restore could still end, with
+// a quarter to spare. But if the line has stood for a whole timeout, there is more work than the link can
+// do. Every restore would then begin at its last moment and miss its end, so the reader's shorter limit
+// holds.
+Duration PatienceOf(const wire::Read& request, const LinkQueue& queue) {
+  if (!request.optional()) return kLongestWait;
+  const auto bounded = [](uint64_t micros) { return FromMicros(std::min(micros, ToMicros(kLongestWait))); };
+  const Duration patience = bounded(request.patience_us());
+  const Duration time_left = bounded(request.time_left_us());
+  if (queue.StandingFor(Now()) > bounded(request.waited_us()) + time_left) return patience;
+  const Duration needed = queue.TimeToCarryNow(std::min<uint64_t>(request.lacking_bytes(), 1ULL << 40));
+  return std::max(patience, time_left - needed - needed / 4);
 }
 
 wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = false) {
@@ -41,11 +63,16 @@ wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = f
 
 bool Connection::Stalled(Instant now) const { return !idle_ && stream_->waiting_since() < now - kPatience; }
 
+bool Connection::ServesRestoreFrom(Instant time, Instant now) const {
+  return restore_began_.load() < time && (!idle_ || now - read_at_.load() < Timing().node_heartbeat);
+}
+
 net::Task<void> Connection::Serve() {
   same_host_ = link_.NoteConnection(*stream_);
   bool healthy = true;
   while (healthy) {
     wire::NodeMessage request;
+    read_at_ = Now();
     idle_ = !batch_ && !loans_ && !stream_->HasInput();
     healthy = co_await stream_->ReadFrame(request, kMaxNodeFrameBytes);
     idle_ = false;
@@ -65,12 +92,20 @@ net::Task<void> Connection::Serve() {
   sending_.reset();
 }
 
+bool Connection::Allows(const wire::NodeMessage& request) const {
+  if (rights_.Allows(request, node_.address(), [this] { return identity_.Tokens(); })) return true;
+  KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+  ++net::rejections.requests;
+  return false;
+}
+
 net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
-  if (!rights_.Allows(request, node_.address(), [this] { return identity_.Tokens(); })) {
-    KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
-    ++net::rejections.requests;
-    co_return false;
-  }
+  if (!Allows(request)) co_return false;
+  restore_began_ = request.has_receipt() ? restore_began_.load()
+                   : request.has_read() && !request.read().background()
+                       ? Ago(Now(), request.read().waited_us())
+                       : kNever;
+  if (request.read().more_follow()) co_return co_await ServeReads(request.read());
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
   if (request.has_receipt() && (loans_ || sending_)) {
@@ -90,8 +125,34 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   co_return true;
 }
 
-net::Task<bool> Connection::ServeRead(const wire::Read& request) {
+// A relay fetches a copy when it is first read. Several reads are opened together, so that their copies come
+// side by side although they are answered in turn.
+net::Task<bool> Connection::ServeReads(wire::Read first) {
+  std::vector<wire::Read> reads;
+  reads.push_back(std::move(first));
+  while (reads.back().more_follow()) {
+    wire::NodeMessage next;
+    const bool sound = co_await stream_->ReadFrame(next, kMaxNodeFrameBytes);
+    if (!sound || !next.has_read() || reads.size() == kMostRelayReads || !Allows(next)) co_return false;
+    reads.push_back(next.read());
+  }
+  std::vector<SharedNode::Held<Reading>> wishes;
+  node_.With([&](StorageNode& node, Instant now) {
+    for (const wire::Read& read : reads) wishes.push_back(node_.Hold(node.Announce(now, read)));
+  });
+  bool sound = true;
+  for (size_t i = 0; sound && i < reads.size(); ++i) {
+    sound = co_await ServeRead(reads[i]);
+    wishes[i].reset();
+  }
+  co_return sound;
+}
+
+net::Task<bool> Connection::ServeRead(wire::Read request) {
   const Instant began = Now();
+  const Link::Path path = link_.To(same_host_, request.local());
+  const uint64_t asked_bytes = request.length();
+  if (request.takes_steps()) request.set_length(path.queue.StepOf(asked_bytes));
   Reading::Slice slice;
   SharedNode::Held<Reading> reading = node_.With([&](StorageNode& node, Instant now) {
     auto opened = node.OpenRead(now, request, [this] { signal_.Raise(); });
@@ -100,12 +161,12 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
   });
 
   if (!sending_) {
-    sending_ = std::make_unique<Pace>(link_.To(same_host_, request.local()),
-                                      request.background() ? Priority::kBackground : Priority::kRestore,
+    sending_ = std::make_unique<Pace>(path, request.background() ? Priority::kBackground : Priority::kRestore,
                                       *stream_, signal_);
   }
 
   uint64_t queued_bytes = 0;
+  Instant remind_at = began;
   while (slice.status == wire::OK) {
     const uint64_t bytes = SizeOf(slice.bytes);
     if (bytes > 0 && queued_bytes == 0) {
@@ -113,10 +174,14 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
       slice.status = co_await AwaitTurn(request, began);
       if (slice.status == wire::BROKEN) co_return false;
       if (slice.status != wire::OK) break;
-      if (slice.lendable && MayLend(request.length())) {
-        co_return co_await Lend(std::move(reading), std::move(slice), request.background() ? kNever : began);
+      wire::NodeMessage answer = ReadAnswerFor(slice, sending_->has_turn());
+      if (request.length() < asked_bytes) answer.mutable_read_answer()->set_step_bytes(request.length());
+      // A loan lasts until the whole transfer has ended, and a later copy of that may need this one's room.
+      if (slice.lendable && !request.more_follow() && MayLend(request.length())) {
+        co_return co_await Lend(std::move(reading), std::move(slice), std::move(answer),
+                                request.background() ? kNever : began);
       }
-      Queue(ReadAnswerFor(slice, sending_->has_turn()));
+      Queue(answer);
     }
     if (bytes > 0) {
       if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
@@ -128,9 +193,20 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
         co_return true;
       }
     }
+    const bool reminds = slice.awaits_source && request.takes_reminders();
+    if (reminds && Now() >= remind_at) {
+      wire::NodeMessage reminder = ReadAnswerFor({.status = wire::WAIT});
+      reminder.mutable_read_answer()->set_awaits_source(true);
+      Queue(reminder);
+      remind_at = Now() + Timing().node_heartbeat;
+    }
     const bool sent = co_await Flush();
-    if (!sent) co_return false;
-    if (bytes == 0) co_await signal_.Wait();
+    if (!sent || stream_->aborted()) co_return false;
+    if (reminds) {
+      co_await signal_.WaitAtMost(remind_at - Now());
+    } else if (bytes == 0) {
+      co_await signal_.Wait();
+    }
     slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now); });
   }
   if (queued_bytes > 0) co_return false;
@@ -138,21 +214,26 @@ net::Task<bool> Connection::ServeRead(const wire::Read& request) {
   co_return true;
 }
 
-// The requests of one transfer share a turn, which their receipt ends. A relay takes none: its bytes leave as
-// they come.
+// The requests of one transfer share a turn, which their receipt ends.
 net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began) {
-  if (sending_->has_turn() || request.relay() || request.length() < kUnscheduledBytes) co_return wire::OK;
-  const bool sent = co_await Flush();
-  if (!sent) co_return wire::BROKEN;
-  const std::chrono::microseconds due_in(
-      std::clamp(request.due_us(), -kFurthestDueMicros, kFurthestDueMicros));
-  sending_->SetPlace(request.background() ? Ago(began, request.waited_us()) : began + due_in);
-  const Duration patience =
-      request.optional() ? std::min(FromMicros(request.patience_us()), kLongestWait) : kLongestWait;
-  const bool has_turn = co_await sending_->NextTurn(Now() + patience);
-  if (has_turn) co_return wire::OK;
+  if (sending_->has_turn() || request.length() < kUnscheduledBytes) co_return wire::OK;
+  bool sound = co_await Flush();
+  const LinkQueue& queue = link_.To(same_host_, request.local()).queue;
+  sending_->SetPlace(PlaceOf(request, began, queue));
+  const Instant joined = Now();
+  for (Instant until = joined; sound;) {
+    const bool has_turn = co_await sending_->NextTurn(until, request.length());
+    if (has_turn) co_return wire::OK;
+    const Instant give_up_at = joined + PatienceOf(request, queue);
+    if (Now() >= give_up_at || stream_->aborted()) break;
+    until = std::min(give_up_at, Now() + Timing().ReminderAfter(Now() - began));
+    wire::NodeMessage reminder = ReadAnswerFor({.status = wire::WAIT});
+    reminder.mutable_read_answer()->set_link_bytes_per_s(link_.ProvenBytesPerSecond(same_host_));
+    if (request.takes_reminders()) stream_->QueueFrame(reminder);
+    sound = co_await stream_->Flush();
+  }
   sending_->EndTurn();
-  co_return stream_->aborted() ? wire::BROKEN : wire::BEHIND;
+  co_return !sound || stream_->aborted() ? wire::BROKEN : wire::BEHIND;
 }
 
 // A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
@@ -162,13 +243,13 @@ bool Connection::MayLend(uint64_t bytes) const {
          (!loans_ || loans_->readings.size() < kMostLoans);
 }
 
-net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Instant began) {
+net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice,
+                                 wire::NodeMessage answer, Instant began) {
   bool sent = co_await Flush();
   if (!sent) co_return false;
   if (!loans_) loans_ = node_.Hold(std::make_unique<Loans>());
   loans_->readings.emplace_back(reading.release());
 
-  wire::NodeMessage answer = ReadAnswerFor(slice, sending_->has_turn());
   answer.mutable_read_answer()->set_lent(true);
   stream_->QueueFrame(answer);
   uint64_t sent_bytes = 0;
@@ -194,8 +275,8 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_);
   if (request.in_steps()) {
     pace.SetPlace(Ago(began, request.waited_us()));
-    const bool sound =
-        co_await AwaitTurn(pace, began + std::min(FromMicros(request.patience_us()), kLongestWait), nullptr);
+    const bool sound = co_await AwaitTurn(
+        pace, began + std::min(FromMicros(request.patience_us()), kLongestWait), size_bytes, nullptr);
     if (!sound) co_return false;
     if (!pace.has_turn()) {
       pace.EndTurn();
@@ -254,7 +335,8 @@ net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {
   };
   bool must_wait = node_.With([&](StorageNode& node, Instant now) {
     room.reservation = node_.Hold(node.BeginWrite(
-        now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }}));
+        now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }},
+        /*narrow=*/!rights_.unlimited()));
     return waiting();
   });
   while (must_wait) {
@@ -272,7 +354,7 @@ net::Task<bool> Connection::ReceiveInSteps(Pieces space, PayloadSummer& summer, 
   const uint64_t size_bytes = SizeOf(space);
   bool sound = true;
   for (uint64_t offset = 0; sound && offset < size_bytes;) {
-    if (offset > 0) sound = co_await AwaitTurn(pace, Now() + kLongestWait, progress);
+    if (offset > 0) sound = co_await AwaitTurn(pace, Now() + kLongestWait, size_bytes - offset, progress);
     if (!sound || !pace.has_turn()) co_return false;
     const uint64_t bytes = pace.StepOf(size_bytes - offset);
     sound = co_await Answer(wire::SEND, bytes);
@@ -284,9 +366,9 @@ net::Task<bool> Connection::ReceiveInSteps(Pieces space, PayloadSummer& summer, 
 
 // The first reminder goes at once, so that the writer can give its own link's turn to another copy. A wait is
 // this node's doing, so it counts as progress.
-net::Task<bool> Connection::AwaitTurn(Pace& pace, Instant until, Progress progress) {
-  for (Duration wait{};; wait = kReminderPeriod) {
-    const bool has_turn = co_await pace.NextTurn(std::min(Now() + wait, until));
+net::Task<bool> Connection::AwaitTurn(Pace& pace, Instant until, uint64_t bytes, Progress progress) {
+  for (Duration wait{};; wait = Timing().node_heartbeat) {
+    const bool has_turn = co_await pace.NextTurn(std::min(Now() + wait, until), bytes);
     if (has_turn || Now() >= until) co_return true;
     if (progress) progress(0);
     const bool told = co_await Answer(wire::WAIT);

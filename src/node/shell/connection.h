@@ -32,6 +32,8 @@ class Connection {
   bool idle() const { return idle_; }
   // Whether the peer has kept a request waiting for too long.
   bool Stalled(Instant now) const;
+  // Whether a restore that began before `time` is being served, or may be about to ask for more.
+  bool ServesRestoreFrom(Instant time, Instant now) const;
   bool RevokedBy(const std::vector<std::string>& tokens) const { return rights_.RevokedBy(tokens); }
   void Abort() {
     stream_->Abort();
@@ -64,10 +66,12 @@ class Connection {
 
   // Each returns whether the connection can go on.
   net::Task<bool> ServeRequest(const wire::NodeMessage& request);
-  net::Task<bool> ServeRead(const wire::Read& request);
-  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, Instant began);
+  net::Task<bool> ServeRead(wire::Read request);
+  net::Task<bool> ServeReads(wire::Read first);
+  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, wire::NodeMessage answer,
+                       Instant began);
   net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began);
-  net::Task<bool> AwaitTurn(Pace& pace, Instant until, Progress progress);
+  net::Task<bool> AwaitTurn(Pace& pace, Instant until, uint64_t bytes, Progress progress);
   net::Task<bool> ServeWrite(const wire::Write& request);
   net::Task<bool> Reserve(const wire::Write& request, Room& room);
   net::Task<bool> ReceiveInSteps(Pieces space, PayloadSummer& summer, Progress progress, Pace& pace);
@@ -75,6 +79,7 @@ class Connection {
   net::Task<bool> Flush();
 
   net::Task<bool> Answer(wire::TransferStatus status, uint64_t step_bytes = 0);
+  bool Allows(const wire::NodeMessage& request) const;
   bool MayLend(uint64_t bytes) const;
   void Queue(const wire::NodeMessage& answer);
 
@@ -88,6 +93,9 @@ class Connection {
   SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.
   SharedNode::Held<Loans> loans_;  // Likewise.
   std::unique_ptr<Pace> sending_;  // Until the batch has left and any receipt has come.
+  // Of its latest read for a client: when that restore began, and when the read was last at work.
+  std::atomic<Instant> restore_began_ = kNever;
+  std::atomic<Instant> read_at_ = kNever;
   bool same_host_ = false;
   uint64_t turn_bytes_ = 0;
 };

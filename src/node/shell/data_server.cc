@@ -41,9 +41,13 @@ net::Task<void> DataServer::Watch() {
   while (true) {
     co_await net::Sleep(250ms);
     // In a pool on one machine, nothing crosses a link.
-    uint64_t bytes_per_s = link_.queues().inbound.bytes_per_s();
-    if (bytes_per_s == 0) bytes_per_s = link_.queues().loopback.bytes_per_s();
-    node_.With([&](StorageNode& node, Instant) { node.NoteLinkRate(bytes_per_s); });
+    const LinkQueues& queues = link_.queues();
+    const uint64_t estimated =
+        std::max(queues.inbound.estimated_bytes_per_s(), queues.outbound.estimated_bytes_per_s());
+    wire::LinkReport report;
+    report.set_bytes_per_s(estimated > 0 ? estimated : queues.loopback.estimated_bytes_per_s());
+    report.set_sent_bytes_per_s(link_.ProvenBytesPerSecond(/*same_host=*/estimated == 0));
+    node_.With([&](StorageNode& node, Instant) { node.NoteLink(report); });
 
     const Instant now = Now();
     const std::vector<std::string> tokens = identity_.Tokens();
@@ -66,17 +70,24 @@ size_t DataServer::AbortIf(const std::function<bool(const Connection&)>& conditi
 }
 
 void DataServer::Finish(Duration grace) {
-  const Instant deadline = Now() + grace;
+  const Instant began = Now();
+  const Instant deadline = began + grace;
   std::unique_lock lock(mutex_);
+  const auto pause = [&] {
+    lock.unlock();
+    std::this_thread::sleep_for(5ms);
+    lock.lock();
+  };
+  // A restore asks for a range at a time, perhaps on a new connection, so all go on while one is under way.
+  const auto under_way = [&](const Connection* each) { return each->ServesRestoreFrom(began, Now()); };
+  while (Now() < deadline && std::ranges::any_of(connections_, under_way)) pause();
   finishing_ = true;
   while (!connections_.empty()) {
     const bool late = Now() >= deadline;
     for (Connection* connection : connections_) {
       if (late || connection->idle()) connection->Abort();
     }
-    lock.unlock();
-    std::this_thread::sleep_for(5ms);
-    lock.lock();
+    pause();
   }
 }
 

@@ -16,8 +16,8 @@ class DataServer {
  public:
   DataServer(SharedNode& node, Link& link, net::Workers& workers, net::Identity identity, net::Fd listener);
 
-  // Takes no more requests, gives those in progress `grace` to end, and returns once every connection has.
-  // The node's actor must keep running meanwhile.
+  // Gives the restores and other requests that are under way `grace` to end, takes no more, and returns once
+  // every connection has. The node's actor must keep running meanwhile.
   void Finish(Duration grace);
 
  private:

@@ -6,22 +6,28 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/parallel.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "net/ask.h"
 #include "node/shell/data_server.h"
 #include "node/shell/disk/file_disk.h"
 #include "node/shell/memory/arena.h"
 #include "node/shell/memory/host_memory.h"
+#include "node/shell/memory/image_folder.h"
 #include "node/shell/memory/memory_image.h"
 #include "peer/socket_mover.h"
 
 namespace kvtarn::node {
 namespace {
 
-constexpr size_t kConnectionsToOtherNodes = 256;
+// Repairs have what relays can never take.
+constexpr size_t kConnectionsToOtherNodes = Relays::kLevels * Relays::kFetchesPerLevel + 256;
 constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
 constexpr Duration kTimeToFinishPuts = 3s;
 constexpr Duration kTimeToFinishTransfers = 3s;
+// For the metadata servers' status. A dead one delays the start by this much, once in an upgrade.
+constexpr Duration kTimeToAskOfPredecessor = 3s;
 
 // Leaves out those on bad drives. A folder that is in use is an error.
 absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
@@ -44,6 +50,30 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
   return {unready, status};
 }
 
+// A server that has started since the last process stopped has no figures for it, and so no say.
+bool PredecessorDidNotSign(const NodeOptions& options) {
+  wire::Message question;
+  question.mutable_status_request();
+  std::atomic<bool> heard = false;
+  std::atomic<bool> signed_image = false;
+  InParallel(options.meta_servers.size(), options.meta_servers.size(), [&](size_t i) {
+    const absl::StatusOr<wire::Message> answer =
+        net::AskMeta(options.meta_servers[i], options.identity, question, kTimeToAskOfPredecessor);
+    if (!answer.ok()) return;
+    for (const wire::NodeStatus& node : answer->meta_status().nodes()) {
+      if (node.name() != options.name || node.stats().memory_bytes() == 0) continue;
+      heard = true;
+      if (node.stats().signs_image()) signed_image = true;
+    }
+  });
+  return heard && !signed_image;
+}
+
+// With the tokens as they are now.
+ImageOwner OwnerOf(const NodeOptions& options) {
+  return {options.name, options.identity.Tokens(), [&options] { return PredecessorDidNotSign(options); }};
+}
+
 // Maps the node's memory, and fills it with what the last process kept, if anything.
 absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, size_t drives,
                                                   KeptMemory& kept) {
@@ -58,11 +88,11 @@ absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, si
   KVTARN_TRY(arena.status());
 
   const uint64_t granule_bytes = LimitsFor(options.memory_bytes, drives).granule_bytes;
-  if (image.ok()) kept = std::move(*image).Load(options.name, (*arena)->bytes(), granule_bytes);
+  if (image.ok()) kept = std::move(*image).Load(OwnerOf(options), (*arena)->bytes(), granule_bytes);
   const Extent last = kept.replicas.empty() ? Extent{} : kept.replicas.back().entry.extents.back();
   (*arena)->TouchFrom(last.offset + last.length);
 
-  const uint64_t room = MemoryImage::RoomIn(options.memory_folder).value_or(0);
+  const uint64_t room = RoomForImage(options.memory_folder).value_or(0);
   if (options.keep_memory > 0s && room < options.memory_bytes) {
     KVTARN_LOG(kWarn, "--memory-dir is too small for all of the memory to outlive a restart",
                {"folder", options.memory_folder}, {"room", FormatSize(room)});
@@ -71,17 +101,18 @@ absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, si
 }
 
 // Takes no more Puts, and waits for the verdicts on those that it has taken. Reads go on meanwhile.
-void FinishPuts(SharedNode& node) {
+void FinishPuts(SharedNode& node, Duration back_within) {
   const Instant deadline = Now() + kTimeToFinishPuts;
-  node.With([](StorageNode& logic, Instant) { logic.BeginStop(); });
-  while (node.With([&](StorageNode& logic, Instant now) { return now < deadline && logic.OwesWriters(); }))
+  node.With([&](StorageNode& logic, Instant) { logic.BeginStop(back_within); });
+  while (node.With([&](StorageNode& logic, Instant now) { return now < deadline && logic.MustStay(); }))
     std::this_thread::sleep_for(5ms);
 }
 
-// Serves until `wait_for_stop` returns. `kept` is what `memory` holds at the start, and then at the end.
+// Serves until `wait_for_stop` returns how soon the node is to be back, or zero. `kept` is what `memory`
+// holds at the start, and then at the end.
 absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std::span<std::byte> memory,
                    KeptMemory& kept, net::Fd listener, net::Window<wire::NodeStatus>& window,
-                   const std::function<void()>& wait_for_stop) {
+                   const std::function<Duration()>& wait_for_stop) {
   // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
   // link needs the kernel's own tuning more.
   if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
@@ -117,6 +148,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std:
                    .rack = options.rack,
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
+                   .signs_image = !options.identity.Tokens().empty(),
                    .ssd = options.ssd_policy,
                    .drives_failed_at_start = static_cast<uint32_t>(options.ssd_folders.size() - disks.size()),
                    .seed = FreshSeed()},
@@ -131,12 +163,13 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std:
   KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},
              {"memory", FormatSize(options.memory_bytes)}, {"threads", workers.size()});
 
+  Duration back_within{};
   {
     const auto open = window.Open(loop, ViewOf(node));
-    wait_for_stop();
+    back_within = wait_for_stop();
   }
   KVTARN_LOG(kInfo, "node is finishing its transfers");
-  FinishPuts(node);
+  FinishPuts(node, back_within);
   server.Finish(kTimeToFinishTransfers);
   loop.Stop();
   actor.join();
@@ -165,19 +198,21 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
 
   std::optional<MemoryImage> image;
   const auto wait_for_stop = [&] {
-    if (hooks.wait_for_stop() == Stop::kForGood || options.keep_memory == 0s) return;
+    if (hooks.wait_for_stop() == Stop::kForGood || options.keep_memory == 0s) return Duration::zero();
     // Now, while the node still has its port (memory_image.h).
     if (absl::StatusOr<MemoryImage> created = MemoryImage::Create(options.memory_folder); created.ok()) {
       image = *std::move(created);
     } else {
       KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
     }
+    return image || !options.ssd_folders.empty() ? options.keep_memory : Duration::zero();
   };
   const absl::Status status = Serve(options, *std::move(folders), (*arena)->bytes(), kept,
                                     std::move(listener), window, wait_for_stop);
   // Only now, with every connection closed, so that no peer waits for the node while it copies.
   if (image && !kept.replicas.empty()) hooks.on_keeping_memory();
-  if (image) std::move(*image).Save(options.name, std::move(kept), (*arena)->bytes(), options.keep_memory);
+  if (image)
+    std::move(*image).Save(OwnerOf(options), std::move(kept), (*arena)->bytes(), options.keep_memory);
   return status;
 }
 

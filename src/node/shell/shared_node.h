@@ -63,6 +63,8 @@ class SharedNode final : public Actor, private Mover {
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override { mover_.Cancel(transfer); }
   uint64_t BytesMoved(TransferId transfer) const override { return mover_.BytesMoved(transfer); }
+  Reminders RemindersOf(TransferId transfer) const override { return mover_.RemindersOf(transfer); }
+  bool Queued(TransferId transfer) override { return mover_.Queued(transfer); }
 
   const Address address_;
   net::ActorLoop& loop_;

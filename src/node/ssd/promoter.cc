@@ -1,5 +1,7 @@
 #include "node/ssd/promoter.h"
 
+#include "base/probe.h"
+
 namespace kvtarn::node {
 namespace {
 
@@ -14,19 +16,39 @@ void Promoter::Add(ReplicaId id) {
     waiting_.push_back(id);
 }
 
-void Promoter::Poll(Instant now) {
-  uint64_t window_bytes = Prune(now);
+void Promoter::Borrow(const Replica& spare, Instant now) {
+  if (!on_loan_.insert(spare.id).second) return;
+  KVTARN_REACHED("promotion_borrowed_headroom");
+  loans_.push_back({spare.id, spare.object.piece_bytes(), now + longest_loan_});
+  loan_bytes_ += loans_.back().bytes;
+}
+
+void Promoter::EndLoans(Instant now) {
+  for (; !loans_.empty(); loans_.pop_front()) {
+    const Loan& loan = loans_.front();
+    const Replica* spare = table_.Find(loan.spare);
+    if (spare != nullptr && table_.Find(spare->counterpart) != nullptr && now < loan.until) break;
+    loan_bytes_ -= loan.bytes;
+    on_loan_.erase(loan.spare);
+  }
+}
+
+void Promoter::Poll(Instant now, bool may_ask) {
+  EndLoans(now);
+  window_bytes_ = Prune(now);
+  if (!may_ask) return;
   // A large node asks only with its heartbeats, so its window must hold what is wanted between two of them.
   const uint64_t capacity = table_.memory().capacity_bytes();
   const uint64_t most_bytes = std::min(std::max(kWindowBytes, capacity / 256), capacity / 8);
-  for (; !waiting_.empty() && asked_.size() < kWindowReplicas && window_bytes < most_bytes;
+  for (; !waiting_.empty() && asked_.size() < kWindowReplicas && window_bytes_ < most_bytes &&
+         borrowed_bytes() < MostBorrowed(capacity);
        waiting_.pop_front()) {
     const Replica* source = table_.Find(waiting_.front());
     if (source == nullptr || source->damaged || table_.Find(source->counterpart) != nullptr ||
         !sessions_.IsOpen(source->object.key) || !asked_.emplace(source->id, now).second) {
       continue;
     }
-    window_bytes += source->object.piece_bytes();
+    window_bytes_ += source->object.piece_bytes();
     sessions_.Tell(source->object.key, &wire::Message::add_copy_requests).set_source(Raw(source->id));
   }
 }

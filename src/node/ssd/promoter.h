@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 
@@ -10,22 +11,51 @@
 
 namespace kvtarn::node {
 
+// How much of its memory a node with an SSD keeps free. A demotion takes a disk's time and not a round's, so
+// it runs further ahead of the writers than eviction does.
+inline uint64_t DemotionHeadroom(uint64_t memory_bytes) {
+  return std::min(memory_bytes / 8, uint64_t{2} << 30);
+}
+
+// How much of that promotions may take. The other half is kept for the Puts.
+inline uint64_t MostBorrowed(uint64_t memory_bytes) { return DemotionHeadroom(memory_bytes) / 2; }
+
 class Promoter {
  public:
   Promoter(ReplicaTable& table, Sessions& sessions, const Timing& timing)
-      : table_(table), sessions_(sessions), patience_(timing.resend) {}
+      : table_(table), sessions_(sessions), patience_(timing.resend), longest_loan_(timing.max_lease) {}
 
   // Ignored if too many wait already: its readers will be back.
   void Add(ReplicaId id);
-  void Poll(Instant now);
+  // Asks for promotions only if `may_ask`.
+  void Poll(Instant now, bool may_ask);
+
+  // A promotion is a swap: something else is demoted into the space of the spare on SSD. But that is under
+  // its reader's lease for a while, and a full SSD would meanwhile evict an object to take the demotion. So
+  // until the spare has gone, its promotion borrows from the memory's headroom.
+  void Borrow(const Replica& spare, Instant now);
+  // That includes the promotions under way.
+  uint64_t borrowed_bytes() const { return loan_bytes_ + window_bytes_; }
 
  private:
+  struct Loan {
+    ReplicaId spare;
+    uint64_t bytes;
+    Instant until;
+  };
+
+  void EndLoans(Instant now);
   // Forgets the promotions that are over or were never granted. Returns the size of the rest.
   uint64_t Prune(Instant now);
 
   ReplicaTable& table_;
   Sessions& sessions_;
   Duration patience_;
+  Duration longest_loan_;
+  std::deque<Loan> loans_;
+  absl::btree_set<ReplicaId> on_loan_;  // The spares of those.
+  uint64_t loan_bytes_ = 0;
+  uint64_t window_bytes_ = 0;  // As of the last Poll.
   std::deque<ReplicaId> waiting_;
   absl::btree_map<ReplicaId, Instant> asked_;
 };

@@ -8,6 +8,11 @@ namespace {
 constexpr uint64_t kMostDemotionBytes = 256 << 20;
 // While the disk is behind. Twice this must leave the evictor room for proposals that are not demotions.
 constexpr size_t kMostPromptDemotions = 256;
+// Eviction keeps one part in so many of a drive free, so that a demotion seldom waits for it. Of 2 TB that is
+// thirty times what can be on its way to the disk at once. While routine work waits for a heartbeat, the free
+// part may shrink a little.
+constexpr uint64_t kFreeShare = 256;
+constexpr uint64_t kLeastFreeShare = 320;
 
 SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
   events.restored = [&evictor](Replica& replica) { evictor.Restored(replica); };
@@ -55,7 +60,8 @@ bool SsdTier::prompt() const {
 }
 
 // By the key's hash. That spreads a prompt's chunks, and so the reads of one restore, over all the drives,
-// and it wears them evenly. And a demotion is reserved on the drive whose budget admitted it.
+// and it wears them evenly. Room may come or go before a demotion is reserved, so Reserve asks the budget of
+// the drive that it then gets.
 std::optional<DriveId> SsdTier::DriveFor(const Object& object) const {
   absl::InlinedVector<DriveId, 8> able;
   for (const Drive& drive : drives_) {
@@ -63,7 +69,15 @@ std::optional<DriveId> SsdTier::DriveFor(const Object& object) const {
     if (drive.store.takes_writes() && space.Footprint(object.piece_bytes()) <= space.capacity_bytes())
       able.push_back(drive.id);
   }
-  return able.empty() ? std::nullopt : std::optional(able[object.key.low % able.size()]);
+  if (able.empty()) return std::nullopt;
+  // A small drive has no room for it until it has evicted, while a spare may have left some on another.
+  for (size_t i = 0; i < able.size(); ++i) {
+    const DriveId drive = able[(object.key.low % able.size() + i) % able.size()];
+    const uint64_t wanted = table_.drive(drive).space.Footprint(object.piece_bytes()) +
+                            drives_[Raw(drive)].reservation_queue.waiting_bytes();
+    if (RoomOn(drive) >= wanted + table_.CapacityOf(drive) / kFreeShare / 2) return drive;
+  }
+  return able[object.key.low % able.size()];
 }
 
 wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now) {
@@ -144,9 +158,28 @@ void SsdTier::Published(Replica& replica, Instant now) {
 
   memory_evictor_.Published(replica, now);
   if (replica.cold && DriveFor(replica.object)) memory_evictor_.Shun(replica);
+  if (source != nullptr) GiveUp(*source, now);
+}
+
+// A demotion that a reader has overtaken ends as a promotion does.
+void SsdTier::Kept(const Replica& replica, Instant now) {
+  Replica* spare = table_.Find(replica.counterpart);
+  if (replica.tier == wire::MEMORY && !replica.damaged && spare != nullptr &&
+      spare->state == ReplicaState::kPublished)
+    GiveUp(*spare, now);
+}
+
+void SsdTier::GiveUp(Replica& spare, Instant now) {
   // Keeping the spare saves writing it again, and costs its space. Only scarce writes make that worth it.
-  if (source != nullptr && Budget(source->drive, now).IsAmple(now) && !behind())
-    evictor(source->drive).Shun(*source);
+  if (!Budget(spare.drive, now).IsAmple(now) || behind()) return;
+  evictor(spare.drive).Shun(spare);
+  if (!IsFull(spare.drive)) return;
+  evictor(spare.drive).Offer(spare);
+  promoter_.Borrow(spare, now);
+}
+
+bool SsdTier::IsFull(DriveId drive) const {
+  return RoomOn(drive) < table_.CapacityOf(drive) / kFreeShare + table_.memory().capacity_bytes();
 }
 
 void SsdTier::Freeing(const Replica& replica) {
@@ -165,6 +198,10 @@ void SsdTier::ReadBegins(Replica& replica, Instant now) {
   // One read proves little, and promoting it would double the disk's work in the middle of a restore.
   if (!std::exchange(replica.was_read, true) || replica.tier != wire::SSD) return;
   const ExtentAllocator& memory = table_.memory();
+  // One that neither fits nor can borrow its space would be paid for by evictions.
+  const uint64_t bytes = replica.object.piece_bytes();
+  const bool fits = memory.free_bytes() >= bytes + DemotionHeadroom(memory.capacity_bytes());
+  if (IsFull(replica.drive) && !fits && bytes > MostBorrowed(memory.capacity_bytes())) return;
   if (memory.free_bytes() > memory.capacity_bytes() / 4 ||
       now - replica.last_used < memory_evictor_.Age(now)) {
     promoter_.Add(replica.id);
@@ -187,12 +224,12 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits) {
     drive.reservation_queue.Grant(now);
     // Replicas that have been dropped count as room, which they will be once their entries are erased.
     const uint64_t capacity = table_.CapacityOf(drive.id);
-    const uint64_t room = capacity - table_.drive(drive.id).bytes;
-    const uint64_t headroom = draining ? 0 : capacity / (routine_waits ? 80 : 64);
+    const uint64_t room = RoomOn(drive.id);
+    const uint64_t headroom = draining ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
     next = std::min(
         next, drive.evictor.Poll(now, ShortfallOf(room, drive.reservation_queue.waiting_bytes(), headroom)));
   }
-  if (usable() && !draining && !routine_waits) promoter_.Poll(now);
+  promoter_.Poll(now, usable() && !draining && !routine_waits);
   return next;
 }
 
@@ -220,6 +257,7 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_reads_shed(stats.ssd_reads_shed() + store.read_queue().reads_shed());
     stats.set_ssd_bytes_scrubbed(stats.ssd_bytes_scrubbed() + store.bytes_scrubbed());
     if (!store.usable()) continue;
+    stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + store.ailing());
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
     stats.set_ssd_bytes(stats.ssd_bytes() + held.space.capacity_bytes());
     stats.set_ssd_used_bytes(stats.ssd_used_bytes() + held.bytes);

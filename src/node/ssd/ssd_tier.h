@@ -46,6 +46,8 @@ class SsdTier {
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
   // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.
   uint64_t DemotionWindow() const;
+  // How much of the memory's headroom need not be restored yet (promoter.h).
+  uint64_t borrowed_bytes() const { return promoter_.borrowed_bytes(); }
   // Whether Puts must not wait for demotions (write_pace.h).
   bool behind() const { return pace_.behind(); }
 
@@ -55,6 +57,7 @@ class SsdTier {
 
   // These take replicas of either tier. The first is called in place of Evictor::Published.
   void Published(Replica& replica, Instant now);
+  void Kept(const Replica& replica, Instant now);
   void Freeing(const Replica& replica);
   // For a client's read. Call before the use is recorded. Does not touch the outbox.
   void ReadBegins(Replica& replica, Instant now);
@@ -81,6 +84,11 @@ class SsdTier {
     std::optional<WriteBudget> budget;  // From the first write on.
   };
 
+  // For a replica on SSD whose counterpart is to stay in memory.
+  void GiveUp(Replica& spare, Instant now);
+  uint64_t RoomOn(DriveId drive) const { return table_.CapacityOf(drive) - table_.drive(drive).bytes; }
+  // Whether what is in memory could make the drive evict.
+  bool IsFull(DriveId drive) const;
   bool Any(bool (SsdStore::*is)() const) const;
   // Whether there are drives, and none takes writes, through a fault of their own.
   bool Ailing() const;

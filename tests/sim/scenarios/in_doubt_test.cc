@@ -21,8 +21,10 @@ class InDoubt : public Scenario {
     PutUntil([](const Packet& packet) { return !packet.message->publish_answers().empty(); });
     ASSERT_EQ(Get(item_), StopReason::kNone);
   }
-  void Remove() {
-    client().Remove(item_.key.key, 5s, [this](bool confirmed) { erased_ = confirmed; });
+  void Remove() { Remove(item_); }
+  void Remove(const Item& item) {
+    erased_ = false;
+    client().Remove(item.key.key, 5s, [this](bool confirmed) { erased_ = confirmed; });
     ASSERT_TRUE(RunUntil([&] { return erased_; }));
   }
   void ExpectPutToEnd(PutResult result, StopReason read) {
@@ -43,6 +45,27 @@ TEST_F(InDoubt, OnlyItsLeaderHasDied) {
   PutUntil([](const Packet& packet) { return !packet.message->publishes().empty(); });
   Restart({&leader()});
   ExpectPutToEnd(PutResult::kStored, StopReason::kNone);
+}
+
+TEST_F(InDoubt, ItsLeaderHasDiedAndTheHeirHasRemovedAnotherKey) {
+  PutUntil([](const Packet& packet) { return !packet.message->publishes().empty(); });
+  Restart({&leader()});
+  ASSERT_TRUE(AwaitReady());
+  Remove(NewItem());
+  ExpectPutToEnd(PutResult::kStored, StopReason::kNone);
+}
+
+TEST_F(InDoubt, ItsObjectIsRemoved) {
+  PublishUnheard();
+  Remove();
+  ExpectPutToEnd(PutResult::kUnknown, StopReason::kMiss);
+}
+
+TEST_F(InDoubt, ItsObjectIsRemovedAndThenMoreKeysThanTheLeaderRemembers) {
+  PublishUnheard();
+  Remove();
+  for (int i = 0; i < 300; ++i) Remove(world().NewItem());
+  ExpectPutToEnd(PutResult::kUnknown, StopReason::kMiss);
 }
 
 TEST_F(InDoubt, ItsObjectIsCleared) {

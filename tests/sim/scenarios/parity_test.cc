@@ -151,6 +151,16 @@ TEST_F(Parity, WrongParityBecomesNeitherBytesNorAPiece) {
   EXPECT_TRUE(Reached("rebuilt_piece_does_not_add_up"));
 }
 
+TEST_F(Parity, DataPiecesThatDoNotAddUpDoNotPoisonTheirKey) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  for (const uint32_t piece : {1u, kParity}) Falsify(*PieceOf(item, piece));
+  EXPECT_NE(Get(item), StopReason::kNone);
+  RunFor(1s);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  EXPECT_EQ(Put(item), PutResult::kStored);
+}
+
 TEST_F(Parity, RottenPieceIsReadAroundAndRebuilt) {
   Boot({.nodes = 6, .racks = 0, .replicas = 0});
   const Item item = Saved();

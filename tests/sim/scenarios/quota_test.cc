@@ -35,9 +35,60 @@ class Quota : public Scenario {
     for (const Item& item : items) picture += ReplicasOf(item).empty() ? '.' : '#';
     return picture;
   }
+  Items NewItems(size_t count) {
+    Items items;
+    while (items.size() < count) items.push_back(world().NewItem(kLimitedNamespace));
+    return items;
+  }
+  // From now on, `tickets_` has the first grant of each claim.
+  void WatchTickets() {
+    world().network.on_sent.push_back([this](const Packet& packet) {
+      for (const wire::ClaimAnswer& answer : packet.message->claim_answers()) {
+        if (answer.outcome() == wire::ClaimAnswer::GRANTED)
+          tickets_.try_emplace(answer.object().id(), answer);
+      }
+    });
+  }
+  // Two writers ask for five times the limit at once, and publish none of it. Returns how many get a ticket.
+  size_t TicketsInABurst(uint64_t limit, bool reports_are_lost) {
+    WatchTickets();
+    world().network.filter = [=](Packet& packet) {
+      packet.message->clear_publishes();
+      if (reports_are_lost) packet.message->clear_quota_report();
+      return true;
+    };
+    for (ClientHost& writer : world().clients) writer.Publish(NewItems(limit * 5 / 2), 10s, [](auto) {});
+    RunFor(kTiming.claim_term / 2);
+    StopHolding();
+    return tickets_.size();
+  }
+  NodeHost& NodeOf(const wire::Target& target) {
+    return *std::ranges::find(world().nodes, target.node(), &NodeHost::name);
+  }
+  // Begins the write of one replica, and sends no bytes.
+  std::unique_ptr<node::Reservation> Present(const wire::ClaimAnswer& ticket, int target) {
+    wire::Write write;
+    *write.mutable_object() = ticket.object();
+    *write.mutable_target() = ticket.targets(target);
+    NodeHost& node = NodeOf(write.target());
+    return node.node().BeginWrite(node.Now(), write, {}, /*narrow=*/true);
+  }
+  uint64_t Used() {
+    uint64_t bytes = 0;
+    for (MetaHost& server : world().metas) bytes += server.Status().quotas(0).used_bytes();
+    return bytes;
+  }
+  void GiveEachClientANode() {
+    for (size_t i = 0; i < world().clients.size(); ++i) {
+      client(i).settings.local_node = world().nodes[i].name();
+      Restart({&client(i)});
+    }
+  }
   static std::string Picture(size_t gone, size_t held) {
     return std::string(gone, '.') + std::string(held, '#');
   }
+
+  std::map<uint64_t, wire::ClaimAnswer> tickets_;
 };
 
 TEST_F(Quota, AFloodEvictsOnlyItsOwnObjectsAndTheOldestFirst) {
@@ -185,6 +236,138 @@ TEST_F(Quota, NothingIsEvictedForAFanOutCopyWhoseOrderHasNotLeft) {
   Release();
   RunFor(1s);
   EXPECT_GT(leader().Status().quotas(0).evictions(), 0);
+}
+
+TEST_F(Quota, AFanOutCopyThatItsNodeDeclinesIsNotCharged) {
+  BootWithLimit(4,
+                {.metas = 1, .nodes = 12, .clients = 12, .memory_bytes = 100'000, .link_bytes_per_s = 2000});
+  GiveEachClientANode();
+  const Items items = Save(4);
+  RunFor(1s);
+  // No node has room for a copy of this size.
+  world().network.filter = [](Packet& packet) {
+    for (wire::CopyOrder& order : *packet.message->mutable_copy_orders())
+      order.mutable_object()->set_size_bytes(100'000);
+    return true;
+  };
+  for (ClientHost& reader : world().clients) reader.Restore({items.back()}, 5s, [](auto) {});
+  RunFor(1s);
+  EXPECT_EQ(leader().Status().counters().at("fan_out_copies"), 4);
+  EXPECT_EQ(Held(items), Picture(0, 4));
+  StopHolding();
+}
+
+// One reader's lookups are enough to have the copies made at the others'.
+TEST_F(Quota, NothingIsEvictedForCopiesWhileATokenThatCannotWriteAddsToTheDemand) {
+  BootWithLimit(5,
+                {.metas = 1, .nodes = 12, .clients = 12, .memory_bytes = 100'000, .link_bytes_per_s = 2000});
+  GiveEachClientANode();
+  const Items items = Save(4);
+  RunFor(1s);
+  world().network.filter = [this](Packet& packet) {
+    for (wire::Lookup& lookup : *packet.message->mutable_lookups())
+      lookup.set_read_only(&packet.from == &client());
+    return true;
+  };
+  client().Restore({items.back()}, 5s, [](auto) {});
+  RunFor(20ms);
+  for (size_t i = 1; i < world().clients.size(); ++i) client(i).Restore({items.back()}, 5s, [](auto) {});
+  RunFor(1s);
+  EXPECT_EQ(leader().Status().counters().at("fan_out_copies"), 2);
+  EXPECT_EQ(Held(items), Picture(0, 4));
+  StopHolding();
+}
+
+// The margin is one object here.
+TEST_F(Quota, ClaimsAtEveryServerAtOnceGetTheLimitAndTheMarginAndOneObjectForEachServer) {
+  BootWithLimit(32);
+  const size_t granted = TicketsInABurst(32, /*reports_are_lost=*/false);
+  EXPECT_GT(granted, 32);
+  EXPECT_LE(granted, 32 + 1 + 3);
+}
+
+TEST_F(Quota, ServersThatHearNoReportsEachHoldTheTenantToTheWholeLimit) {
+  BootWithLimit(12);
+  const size_t granted = TicketsInABurst(12, /*reports_are_lost=*/true);
+  EXPECT_GT(granted, 12 + 3);
+  EXPECT_LE(granted, 3 * (12 + 1));
+  RunFor(10s);
+  EXPECT_EQ(world().BytesHeld(kLimitedNamespace), 12 * kStoredBytes);
+}
+
+TEST_F(Quota, APublishOfTenTimesTheLimitIsAllStoredAndNeverTakesMuchMore) {
+  BootWithLimit(32);
+  const Items others = Save(60, NamespaceId{1}, 0ms);
+  std::vector<PutResult> results;
+  client().Publish(NewItems(320), 5s, [&](auto each) { results = each; });
+  uint64_t most = 0;
+  ASSERT_TRUE(RunUntil([&] { return most = std::max(most, Used()), !results.empty(); }));
+  EXPECT_EQ(results, std::vector(320, PutResult::kStored));
+  EXPECT_LE(most, (32 + 1 + 3) * kStoredBytes);
+  EXPECT_EQ(Held(others), Picture(0, 60));
+}
+
+TEST_F(Quota, AnObjectThatIsLargerThanTheLimitIsRefusedAndEvictsNothing) {
+  BootWithLimit(2);
+  const Items items = Save(2);
+  Item large = world().NewItem(kLimitedNamespace);
+  large.size_bytes = kStoredBytes + 1;
+  EXPECT_EQ(Put(large), PutResult::kRefused);
+  EXPECT_EQ(Held(items), Picture(0, 2));
+  --large.size_bytes;
+  EXPECT_EQ(Put(large), PutResult::kStored);
+}
+
+TEST_F(Quota, AnAbandonedTicketsSpaceIsGivenBackAtOnceAndHoldsUpNoPut) {
+  BootWithLimit(1, {.metas = 1});
+  Hold([](const Packet& packet) { return packet.message->claim_answers_size() > 0; });
+  BeginPut(world().NewItem(kLimitedNamespace), 50ms);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  EXPECT_EQ(Used(), kStoredBytes);
+  const wire::ClaimAnswer ticket = held_.front().message->claim_answers(0);
+  NodeHost& begun = NodeOf(ticket.targets(0));
+  const auto reservation = Present(ticket, 0);
+  ASSERT_GT(begun.Stats().reserved_bytes(), 0);
+
+  RunFor(100ms);
+  EXPECT_EQ(Used(), 0);
+  EXPECT_EQ(begun.Stats().reserved_bytes(), 0);
+  EXPECT_EQ(Present(ticket, 1), nullptr);
+  StopHolding();
+  EXPECT_EQ(Put(world().NewItem(kLimitedNamespace), 100ms), PutResult::kStored);
+}
+
+TEST_F(Quota, WhatIsRemovedUnderALeaseIsChargedUntilThatEndsAndEvictsNothing) {
+  BootWithLimit(4, {.metas = 1, .memory_bytes = 100'000});
+  const Items items = Save(4);
+  ASSERT_EQ(Lookup(items[3]), StopReason::kNone);
+  client().Remove(items[3].key.key, 1s, [](bool) {});
+  RunFor(kTiming.lookup_lease / 2);
+  EXPECT_EQ(Used(), 4 * kStoredBytes);
+  Save(1);
+  RunFor(kTiming.lookup_lease);
+  EXPECT_EQ(Held(items), "###.");
+  EXPECT_EQ(Used(), 4 * kStoredBytes);
+}
+
+TEST_F(Quota, AnOldTicketWorksIfItsClaimIsLiveAndOnlyOnce) {
+  BootWithLimit(4, {.metas = 1});
+  WatchTickets();
+  Hold([](const Packet& packet) { return packet.message->claim_answers_size() > 0; });
+  const Item item = world().NewItem(kLimitedNamespace);
+  const auto& result = BeginPut(item);
+  RunFor(kTiming.claim_term * 5 / 4);
+  StopHolding();
+  while (held_.size() > 1) held_.pop_back();
+  Release();
+  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
+  EXPECT_EQ(result, PutResult::kStored);
+  EXPECT_TRUE(Reached("old_ticket_waits_for_its_leader"));
+  ASSERT_EQ(tickets_.size(), 1);
+
+  client().Remove(item.key.key, 1s, [](bool) {});
+  ASSERT_TRUE(RunUntil([&] { return ReplicasOf(item).empty(); }));
+  EXPECT_EQ(Present(tickets_.begin()->second, 0), nullptr);
 }
 
 TEST_F(Quota, AChangeThatArrivesAgainUndoesNoLaterOne) {

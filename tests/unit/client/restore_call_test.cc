@@ -216,6 +216,17 @@ TEST_F(RestoreCallTest, GivesUpEarlyOnAChunkThatTheLinkCannotCarryInTime) {
   EXPECT_TRUE(IsWhole(just_in_time.result));
 }
 
+TEST_F(RestoreCallTest, ARateThatWasMeasuredFromACrawlingNodeShedsNothingThatIsKeepingPace) {
+  pace_ = {{"a", kMiB / 1000}};
+  for (int i = 0; i < 24; ++i) Restore(kMiB / 4, 60s);
+  Pass(8s);
+
+  pace_ = {{"b", 4 * kMiB}};
+  const Outcome& outcome = Restore(100 * kMiB);
+  Pass(1s);
+  EXPECT_TRUE(IsWhole(outcome.result));
+}
+
 TEST_F(RestoreCallTest, AShortRestorePassesLongOnesThatAreOverdue) {
   pace_ = {{"a", kMiB}};
   for (int i = 0; i < 3; ++i) Restore(100 * kMiB);

@@ -200,11 +200,34 @@ TEST_F(LeaderTest, ABadReplicaDoesNotPoisonAHotKey) {
     EXPECT_EQ(Lookup(wrong_object, 2s).outcome(), LookupAnswer::HIT) << "the node vouched for it";
 
     Pass(timing_.verdict_wait);
-    complaint.set_wrong_object(wrong_object);
-    if (!wrong_object) nodes_["a"].published.clear();
+    complaint.set_does_not_add_up(wrong_object);
+    complaint.mutable_binding();
+    wrong_object ? void(nodes_["a"].sum_error = 1) : nodes_["a"].published.clear();
     Send("reader", message);
     EXPECT_EQ(Lookup(wrong_object).outcome(), LookupAnswer::MISS);
     Put(wrong_object, 1);
+  }
+}
+
+TEST_F(LeaderTest, AReadersWordAloneDropsNothing) {
+  AddNodes({"a"});
+  const auto replicas = Put(1, 1);
+  for (const bool node_answers : {true, false}) {
+    nodes_["a"].rechecks = node_answers;
+    for (const bool from_last_release : {true, false}) {
+      wire::Message message;
+      wire::Complaint& complaint = *message.add_complaints();
+      *complaint.mutable_key() = KeyOf(1);
+      complaint.set_replica(replicas[0].replica());
+      complaint.set_wrong_object(from_last_release);
+      complaint.set_does_not_add_up(!from_last_release);
+      if (!from_last_release) complaint.mutable_binding();
+      nodes_["a"].verdicts.clear();
+      Send("reader", message);
+      EXPECT_EQ(nodes_["a"].verdicts.at(0).outcome(), Verdict::RECHECK);
+      Pass(timing_.grace);
+      EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::HIT);
+    }
   }
 }
 
@@ -218,7 +241,7 @@ TEST_F(LeaderTest, ABadReplicaDoesNotReturnWithANodeThatWasGivenUp) {
   *complaint.mutable_key() = KeyOf(1);
   complaint.set_replica(replicas[0].replica());
   complaint.set_wrong_object(true);
-  Send("reader", message);
+  SendFromNode("b", message);
 
   Pass(2 * timing_.grace);
   nodes_["a"].silent = false;

@@ -1,4 +1,6 @@
 // When a leader spreads an object's readers, and how.
+#include <ranges>
+
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -9,16 +11,23 @@ class FanOutTest : public LeaderTest {
   static constexpr int kNodes = 64;
   static std::string Name(int node) { return "n" + std::to_string(node); }
 
-  FanOutTest() {
+  explicit FanOutTest(uint32_t replicas = 2) : LeaderTest(replicas) {
     object_bytes_ = 40'000'000;
     for (int i = 0; i < kNodes; ++i) AddNodes({Name(i)});
+    SetLinks(1'250'000'000);
     Put(1);
+  }
+
+  void SetLinks(uint64_t bytes_per_s) {
+    for (auto& [name, node] : nodes_) node.link.set_bytes_per_s(bytes_per_s);
+    Pass(1s);
   }
 
   wire::LookupAnswer Read(uint64_t key, const std::string& local_node = "", uint64_t failed_relay = 0) {
     wire::Message message;
     wire::Lookup& lookup = *message.add_lookups();
     *lookup.mutable_key() = KeyOf(key);
+    message.set_sender_host(host_);
     lookup.set_will_read(true);
     lookup.set_local_node(local_node);
     lookup.set_failed_relay(failed_relay);
@@ -44,6 +53,8 @@ class FanOutTest : public LeaderTest {
     for (; parents.contains(copy); copy = parents.at(copy)) line.push_back(copy);
     return line;
   }
+
+  uint64_t host_ = 0;  // Of the next reader.
 };
 
 TEST_F(FanOutTest, DemandThatTheReplicasCanCarryMakesNoCopy) {
@@ -59,8 +70,7 @@ TEST_F(FanOutTest, DemandThatTheReplicasCanCarryMakesNoCopy) {
 TEST_F(FanOutTest, LinksThatNodesHaveFoundSlowAreSwampedByFewerReaders) {
   for (const uint64_t bytes_per_s : {2'000'000'000, 60'000'000}) {
     EXPECT_TRUE(Parents().empty());
-    for (auto& [name, node] : nodes_) node.link.set_bytes_per_s(bytes_per_s);
-    Pass(1s);
+    SetLinks(bytes_per_s);
     for (int i = 0; i < 8; ++i) {
       Read(1, Name(i));
       Pass(50ms);
@@ -70,12 +80,39 @@ TEST_F(FanOutTest, LinksThatNodesHaveFoundSlowAreSwampedByFewerReaders) {
 }
 
 TEST_F(FanOutTest, FastLinksCarryAShortRushButNotALongOne) {
-  for (auto& [name, node] : nodes_) node.link.set_bytes_per_s(3'000'000'000);
-  Pass(1s);
+  SetLinks(12'500'000'000);
   for (int i = 0; i < 24; ++i) Read(1);
   EXPECT_TRUE(Parents().empty());
   for (int i = 0; i < 24; ++i) Read(1);
   EXPECT_FALSE(Parents().empty());
+}
+
+TEST_F(FanOutTest, APoolThatKnowsNothingOfItsLinksExpectsTheWorst) {
+  SetLinks(0);
+  for (int i = 0; i < 4; ++i) Read(1, Name(i));
+  EXPECT_FALSE(Parents().empty());
+}
+
+TEST_F(FanOutTest, AReadersNodeIsFoundByItsAddressUnlessSeveralHaveThat) {
+  for (int i = 0; i < kNodes; ++i) nodes_[Name(i)].host = std::min(i + 1, kNodes - 1);
+  Pass(1s);
+  for (int i = 0; i < 20; ++i) Read(1);
+  for (int i = 0; i < kNodes; ++i) {
+    host_ = nodes_[Name(i)].host;
+    const wire::Location first = Read(1).locations(0);
+    EXPECT_EQ(first.local() && first.node() == Name(i), i < kNodes - 2);
+  }
+}
+
+TEST_F(FanOutTest, ReadersOnOneServerShareOneCopyStraightFromAReplica) {
+  SetLinks(50'000'000'000);
+  const auto holders = Readable(1);
+  const std::string server =
+      std::ranges::find_if(nodes_, [&](auto& node) { return !holders.contains(node.first); })->first;
+  EXPECT_FALSE(Read(1, server).locations(0).relay());
+  for (int rank = 1; rank < 8; ++rank) EXPECT_TRUE(Read(1, server).locations(0).local());
+  ASSERT_EQ(Parents().size(), 1);
+  EXPECT_FALSE(nodes_[server].orders.at(0).source().relay());
 }
 
 TEST_F(FanOutTest, ReadersWithNodesOfTheirOwnGrowABinaryTree) {
@@ -83,9 +120,11 @@ TEST_F(FanOutTest, ReadersWithNodesOfTheirOwnGrowABinaryTree) {
   ReadFromEveryNode();
   std::map<uint64_t, int> children;
   for (const auto& [copy, parent] : Parents()) {
-    EXPECT_LE(++children[parent], 2);
-    EXPECT_LE(LineOf(copy).size(), 5);
+    EXPECT_LE(++children[parent], 3);
+    EXPECT_LE(LineOf(copy).size(), 6);
   }
+  // The group's own nodes relay nothing, so when every node reads, a few others must stand in for them.
+  EXPECT_LE(std::ranges::count(children | std::views::values, 3), 8);
   EXPECT_EQ(Parents().size(), kNodes - 2);
 
   for (int i = 0; i < kNodes; ++i) {
@@ -100,6 +139,8 @@ TEST_F(FanOutTest, ASlowNodeGetsNoCopyAndPassesNoneOn) {
   int reader = 0;
   while (Parents().empty()) Read(1, Name(reader++));
   const std::string slow = Name(reader - 1);
+  for (auto& [name, node] : nodes_)
+    node.link.set_sent_bytes_per_s(name == slow ? 100'000'000 : 1'000'000'000);
   wire::Message report;
   report.add_slow_nodes(slow);
   for (int round = 0; round < 2; ++round) {
@@ -116,10 +157,11 @@ TEST_F(FanOutTest, ASlowNodeGetsNoCopyAndPassesNoneOn) {
   for (const auto& [copy, parent] : Parents()) EXPECT_NE(parent, its_copy);
 }
 
-TEST_F(FanOutTest, OtherReadersAreSpreadOverThePool) {
+// One whole copy has one of the two trees, and so 28 inner nodes.
+TEST_F(FanOutTest, OtherReadersAreSpreadEvenlyOverATree) {
   std::map<std::string, int> readers;
   for (int i = 0; i < 900; ++i) {
-    EXPECT_LE(++readers[Read(1).locations(0).node()], 25);
+    EXPECT_LE(++readers[Read(1).locations(0).node()], 900 / 28 + 2);
     Pass(1ms);
   }
   for (const auto& [name, node] : nodes_) EXPECT_LE(node.orders.size(), 1);
@@ -134,13 +176,45 @@ TEST_F(FanOutTest, ALongPromptThatCoversThePoolNeedsFewCopies) {
   EXPECT_LT(Parents().size(), kChunks);
 }
 
-TEST_F(FanOutTest, NobodyIsSentDownABranchThatHasFailed) {
+TEST_F(FanOutTest, EveryCopyKnowsAllThatAreAboveItAndTheReplicas) {
   ReadFromEveryNode();
-  const uint64_t failed = LineOf(Read(1, Name(kNodes - 1)).locations(0).replica()).back();
-  Read(1, "", failed);
-  for (int i = 0; i < kNodes; ++i) {
-    EXPECT_EQ(std::ranges::count(LineOf(Read(1, Name(i)).locations(0).replica()), failed), 0);
+  for (const auto& [name, node] : nodes_) {
+    for (const wire::CopyOrder& order : node.orders) {
+      std::vector<uint64_t> known = {order.replica()};
+      if (order.source().relay()) known.push_back(order.source().replica());
+      for (const wire::Location& source : order.further_sources()) {
+        if (source.relay()) known.push_back(source.replica());
+      }
+      EXPECT_EQ(known, LineOf(order.replica()));
+      EXPECT_EQ(order.further_sources_size() + 1, known.size() - 1 + 2);
+    }
   }
+}
+
+TEST_F(FanOutTest, APlanIsSentAgainForAsLongAsItIsHandedOut) {
+  ReadFromEveryNode();
+  const std::string reader = Name(kNodes - 1);
+  const uint64_t copy = Read(1, reader).locations(0).replica();
+  const std::vector<uint64_t> line = LineOf(copy);
+  for (int second = 0; second < 100; ++second) {
+    if (second == 95) {
+      for (auto& [name, node] : nodes_) node.orders.clear();
+    }
+    ASSERT_EQ(Read(1, reader).locations(0).replica(), copy);
+    Pass(1s);
+  }
+  EXPECT_GT(line.size(), 1);
+  EXPECT_EQ(LineOf(copy), line);
+}
+
+TEST_F(FanOutTest, ManyOtherHotPromptsDoNotKeepACrowdFromItsTrees) {
+  for (group_ = 2; group_ < 400; ++group_) {
+    Put(group_);
+    for (int rank = 0; rank < 3; ++rank) Read(group_, Name(static_cast<int>(group_ % kNodes)));
+  }
+  int relayed = 0;
+  for (int i = 0; i < 100; ++i) relayed += Read(1).locations(0).relay();
+  EXPECT_GT(relayed, 50) << "it takes a while for its holders to stand out in so busy a pool";
 }
 
 TEST_F(FanOutTest, CopiesAreForgottenWhenDemandEndsAndNeverCountAsReplicas) {
@@ -164,6 +238,81 @@ TEST_F(FanOutTest, CanBeTurnedOff) {
   leader_->DisableFanOut();
   ReadFromEveryNode();
   EXPECT_TRUE(Parents().empty());
+}
+
+// A prompt of chunks in four pieces, in a pool of 200.
+class SplitTreesTest : public FanOutTest {
+ protected:
+  static constexpr int kWide = 200;
+  static constexpr uint64_t kChunks = 8;
+
+  SplitTreesTest() : FanOutTest(/*replicas=*/0) {
+    for (int i = kNodes; i < kWide; ++i) AddNodes({Name(i)});
+    SetLinks(12'500'000);
+    Remove(1);
+    group_ = 7;
+    for (uint64_t key = 1; key <= kChunks; ++key) Put(key);
+  }
+
+  // How many pieces each node is to send, to readers and to other relays, for each of a prompt's.
+  std::map<std::string, double> Crowd(int readers, bool with_nodes) {
+    std::map<std::string, double> sent;
+    for (int reader = 0; reader < readers; ++reader) {
+      for (uint64_t key = 1; key <= kChunks; ++key) {
+        std::set<uint64_t> pieces;
+        const wire::LookupAnswer answer = Read(key, with_nodes ? Name(reader % kWide) : "");
+        for (const wire::Location& location : answer.locations()) {
+          if (pieces.size() < 4 && pieces.insert(location.replica() % 5).second && !location.local())
+            sent[location.node()] += 1.0 / (4 * kChunks);
+        }
+      }
+      Pass(1ms);
+    }
+    for (const auto& [name, node] : nodes_) {
+      for (const wire::CopyOrder& order : node.orders) sent[order.source().node()] += 1.0 / (4 * kChunks);
+    }
+    return sent;
+  }
+};
+
+TEST_F(SplitTreesTest, RelaysSendOnePromptEachAndNoneIsFarFromAReplica) {
+  std::set<std::string> holders;
+  for (uint64_t key = 1; key <= kChunks; ++key) holders.merge(Readable(key));
+  // The holders also serve the readers who came before anybody knew of a crowd.
+  // They relay nothing, so when every node reads, a few others have one child more.
+  size_t overloaded = 0;
+  for (const auto& [name, prompts] : Crowd(kWide + 20, /*with_nodes=*/true)) {
+    EXPECT_LE(prompts, 1.25) << name;
+    overloaded += prompts > 1 && !holders.contains(name);
+  }
+  EXPECT_LE(overloaded, 2 * holders.size());
+  for (const auto& [copy, parent] : Parents()) EXPECT_LE(LineOf(copy).size(), 4);
+}
+
+TEST_F(SplitTreesTest, ReadersWithoutNodesAreSpreadOverThePool) {
+  for (const auto& [name, prompts] : Crowd(900, /*with_nodes=*/false))
+    EXPECT_LE(prompts, 1.25 * 900 / kWide + 1) << name;
+}
+
+TEST_F(SplitTreesTest, ASmallCrowdUsesFewOtherNodes) {
+  Crowd(16, /*with_nodes=*/true);
+  EXPECT_LE(Parents().size(), 2 * 16 * 4 * kChunks);
+}
+
+TEST_F(SplitTreesTest, AReaderThatIsTurnedBackGetsTheParityAtHomeAndTheRestElsewhere) {
+  Crowd(kWide, /*with_nodes=*/true);
+  const auto holders = Readable(1);
+  const std::string server =
+      std::ranges::find_if(nodes_, [&](auto& node) { return !holders.contains(node.first); })->first;
+  const uint64_t failed = Read(1, server).locations(0).replica();
+  std::set<uint64_t> relayed;
+  const wire::LookupAnswer answer = Read(1, server, failed);
+  for (const wire::Location& location : answer.locations()) {
+    if (!location.relay()) continue;
+    relayed.insert(location.replica() % 5);
+    EXPECT_EQ(location.local(), location.replica() % 5 == 4);
+  }
+  EXPECT_EQ(relayed.size(), 5);
 }
 
 }  // namespace

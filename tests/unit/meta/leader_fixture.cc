@@ -55,6 +55,7 @@ void LeaderTest::Restart(const std::string& name, bool keeps_replicas) {
   PlayedNode& node = nodes_[name];
   ++node.incarnation;
   node.attached = node.silent = false;
+  node.back_within = {};
   node.sealed.clear();
   if (!keeps_replicas) node.published.clear();
   Beat();
@@ -65,12 +66,17 @@ void LeaderTest::Beat() {
     if (node.silent) continue;
     wire::Message message;
     wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
+    message.set_sender_host(node.host);
     heartbeat.set_name(name);
     heartbeat.set_address(name);
     heartbeat.set_rack(node.rack);
     heartbeat.set_incarnation(node.incarnation);
     heartbeat.set_draining(node.draining);
+    heartbeat.set_back_within_us(ToMicros(node.back_within));
     heartbeat.mutable_stats()->set_memory_bytes(node.memory_bytes);
+    if (node.eviction_age > 0s)
+      heartbeat.mutable_stats()->set_memory_used_bytes(
+          static_cast<uint64_t>(node.fill * static_cast<double>(node.memory_bytes)));
     *heartbeat.mutable_stats()->mutable_link() = node.link;
     heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
     if (!node.attached) heartbeat.add_unattached_shards(0);
@@ -134,9 +140,14 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
       node.published.insert(node.sealed.extract(verdict.replica()));
     if (verdict.outcome() == wire::Verdict::FREE) node.published.erase(verdict.replica());
     if (verdict.outcome() == wire::Verdict::PENDING || verdict.outcome() == wire::Verdict::KEEP) continue;
+    const bool recheck = verdict.outcome() == wire::Verdict::RECHECK;
+    if (recheck && !node.rechecks) continue;
     wire::ReplicaReport& report = About(name, verdict.key().low(), reply.add_replica_reports());
     report.set_replica(verdict.replica());
-    if (node.published.contains(verdict.replica())) report.set_state(wire::ReplicaReport::HELD);
+    if (!node.published.contains(verdict.replica())) continue;
+    report.set_state(wire::ReplicaReport::HELD);
+    // Of a whole copy, this is right for a binding of zero.
+    if (recheck) report.mutable_verified_sum()->set_low(verdict.checksum().low() + node.sum_error);
   }
 
   *reply.mutable_withdrawn() = message.withdrawals();

@@ -18,12 +18,17 @@ class LeaderTest : public testing::Test, private ShardLog {
     uint64_t incarnation = 1;
     std::string rack;
     uint64_t memory_bytes = 1 << 30;
+    double fill = 1;  // Of its memory, once it has an eviction age.
     Duration eviction_age{};
     wire::LinkReport link;
+    uint64_t host = 0;
     bool draining = false;
-    bool silent = false;  // Neither sends nor hears.
-    bool copies = true;   // Carries out copy orders at once.
-    int pages = 1 << 30;  // Of inventory, that it will still send.
+    Duration back_within{};
+    bool rechecks = true;    // Answers them.
+    uint64_t sum_error = 0;  // Its replicas are as they were sealed, but not as their writers meant.
+    bool silent = false;     // Neither sends nor hears.
+    bool copies = true;      // Carries out copy orders at once.
+    int pages = 1 << 30;     // Of inventory, that it will still send.
 
     uint64_t session = 0;
     bool attached = false;

@@ -222,6 +222,144 @@ TEST_F(PiecesTest, ARepairIntoASharedRackIsReportedAndMovedWhenTheRackReturns) {
   EXPECT_EQ(nodes_["0"].published.size(), 1);
 }
 
+TEST_F(PiecesTest, AnObjectIsExposedAgainWhenTheDuplicateThatStoodInIsLost) {
+  MakePool(10, 5);
+  for (auto& [name, node] : nodes_) node.rechecks = false;  // So the duplicate stays.
+  Put(1);
+  const std::string holder = nodes_["0"].published.empty() ? "5" : "0";
+  nodes_["5"].silent = true;
+  Lose("0");
+  Restart(holder, /*keeps_replicas=*/true);
+  Pass(5s);
+  ASSERT_EQ(Status().leads(0).rack_exposed(), 0);
+
+  for (auto& [name, node] : nodes_) node.copies = false;
+  Restart(holder, /*keeps_replicas=*/false);
+  Pass(1s);
+  EXPECT_EQ(Status().leads(0).under_replicated(), 0);
+  EXPECT_EQ(Status().leads(0).rack_exposed(), 1);
+}
+
+TEST_F(PiecesTest, NewLabelsAreCountedAndUntilThenTheCountIsUnknown) {
+  MakePool(6);
+  const Targets pieces = Put(1);
+  for (auto& [name, node] : nodes_) node.copies = false;
+  ASSERT_TRUE(Status().leads(0).racks_counted());
+
+  congested_ = true;  // The leader does no chores.
+  nodes_[pieces[0].node()].rack = nodes_[pieces[1].node()].rack = "shared";
+  Pass(1s);
+  EXPECT_FALSE(Status().leads(0).racks_counted());
+  congested_ = false;
+  Pass(1s);
+  EXPECT_TRUE(Status().leads(0).racks_counted());
+  EXPECT_EQ(Status().leads(0).rack_exposed(), 1);
+
+  // An heir has to learn the label of every holder.
+  nodes_[pieces[1].node()].silent = true;
+  FailOver();
+  Pass(1s);
+  EXPECT_FALSE(Status().leads(0).racks_counted());
+  nodes_[pieces[1].node()].silent = false;
+  Pass(1s);
+  EXPECT_TRUE(Status().leads(0).racks_counted());
+  EXPECT_EQ(Status().leads(0).rack_exposed(), 1);
+
+  EXPECT_EQ(Evict(1, pieces[2]).outcome(), wire::Verdict::FREE);
+  EXPECT_EQ(Status().leads(0).rack_exposed(), 0);
+}
+
+TEST_F(PiecesTest, ASurplusPieceStaysIfTheRestWouldShareARack) {
+  MakePool(10, 5);
+  Put(1);
+  const std::string holder = nodes_["0"].published.empty() ? "5" : "0";
+  nodes_["5"].silent = true;
+  Lose("0");
+  nodes_[holder].eviction_age = 1s;  // It has more need of the room than the node that took its place.
+  for (auto& [name, node] : nodes_) node.copies = false;
+  Restart(holder, /*keeps_replicas=*/true);
+  Pass(5s);
+  EXPECT_EQ(Status().counters().at("replicas_drained"), 1);
+  EXPECT_EQ(nodes_[holder].published.size(), 1);
+}
+
+TEST_F(PiecesTest, ASurplusThatTwoCrowdedRacksBothNeedIsFreedOnceAPieceHasMoved) {
+  MakePool(10, 5);
+  const Targets pieces = Put(1);
+  Lose(pieces[0].node());
+  const auto holders = [&] {
+    std::set<std::string> names;
+    for (const auto& [name, node] : nodes_) {
+      if (!node.published.empty()) names.insert(name);
+    }
+    return names;
+  };
+  std::set<std::string> heirs = holders();
+  for (const wire::Target& piece : pieces) heirs.erase(piece.node());
+  ASSERT_EQ(heirs.size(), 1);
+
+  for (auto& [name, node] : nodes_) node.rechecks = false;
+  Restart(pieces[0].node(), /*keeps_replicas=*/true);
+  Pass(500ms);
+  for (auto& [name, node] : nodes_) node.rack = "spare";
+  nodes_[pieces[0].node()].rack = nodes_[pieces[1].node()].rack = "one";
+  nodes_[*heirs.begin()].rack = nodes_[pieces[2].node()].rack = "two";
+  nodes_[pieces[3].node()].rack = "three";
+  nodes_[pieces[4].node()].rack = "four";
+  Pass(timing_.node_heartbeat);
+  ASSERT_EQ(holders().size(), 6);
+
+  for (auto& [name, node] : nodes_) node.rechecks = true, node.copies = false;
+  Pass(10s);
+  ASSERT_EQ(holders().size(), 6) << "without either duplicate, one rack's loss would take the object";
+  for (auto& [name, node] : nodes_) node.copies = true;
+  Pass(20s);
+  std::set<std::string> racks;
+  for (const std::string& name : holders()) racks.insert(nodes_[name].rack);
+  EXPECT_EQ(holders().size(), 5);
+  EXPECT_EQ(racks.size(), 5);
+}
+
+TEST_F(PiecesTest, RepairGoesOnWhilePutsAreShed) {
+  MakePool(8);
+  const Targets pieces = Put(1);
+  rounds_finish_ = false;
+  wire::Message flood;
+  for (int i = 0; i < 20'000; ++i) *flood.add_lookups()->mutable_key() = KeyOf(2);
+  *flood.add_claims()->mutable_key() = KeyOf(2);
+  ASSERT_EQ(Send("writer", flood).deferrals_size(), 1);
+
+  nodes_[pieces[0].node()].silent = true;
+  Pass(timing_.node_absent + timing_.grace + 500ms);
+  EXPECT_EQ(Status().counters().at("live_copies"), 1);
+}
+
+TEST_F(PiecesTest, AFragmentIsDemotedLikeAnyObjectForAnHour) {
+  MakePool(8);
+  wire::Eviction demotion;
+  demotion.set_demotion(wire::Eviction::WANTED);
+  const Targets pieces = Put(1);
+  nodes_[pieces[0].node()].silent = true;
+  Lose(pieces[1].node());
+  EXPECT_EQ(Status().leads(0).fragments_lack(), 1);
+  Pass(timing_.fragment_term - 1min);
+  EXPECT_EQ(Evict(1, pieces[2], demotion).outcome(), wire::Verdict::PUBLISHED);
+  EXPECT_TRUE(Holds(pieces[3]));
+  Pass(1min);
+  EXPECT_EQ(Evict(1, pieces[3], demotion).outcome(), wire::Verdict::FREE);
+}
+
+TEST_F(PiecesTest, AFragmentOutlivesAPutThatFails) {
+  MakePool(8);
+  const Targets pieces = Put(1);
+  nodes_[pieces[0].node()].silent = true;
+  Lose(pieces[1].node());
+  ASSERT_EQ(Claim(1, 2).outcome(), wire::ClaimAnswer::GRANTED);
+  Pass(2 * timing_.claim_term);
+  Restart(pieces[0].node(), /*keeps_replicas=*/true);
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::HIT);
+}
+
 TEST_F(PiecesTest, ADrainedPieceIsCopiedAsItIsBeforeItGoes) {
   MakePool(8);
   const wire::Target piece = Put(1)[2];
@@ -282,6 +420,16 @@ TEST_F(PiecesTest, AGroupIsTheSameFewNodesAtEveryServerAndGroupsCoverThePoolEven
   EXPECT_LT(most, 500 * 1.2);
 }
 
+TEST_F(PiecesTest, OfNodesWhoseReplicasAreEquallyOldOneWithSomeRoomGetsMore) {
+  MakePool(8);
+  for (auto& [name, node] : nodes_) node.eviction_age = 100s;
+  nodes_["0"].fill = 0.9;
+  Pass(1s);
+  std::map<std::string, int> copies;
+  for (int i = 0; i < 2000; ++i) ++copies[Claim(++last_key_, 1, /*replicas=*/1).targets(0).node()];
+  EXPECT_NEAR(copies["0"], 1.5 * copies["1"], 0.1 * copies["1"]);
+}
+
 TEST_F(PiecesTest, AConversationIsFollowedAndASystemPromptIsNot) {
   MakePool(8);
   group_ = 7;
@@ -296,6 +444,8 @@ TEST_F(PiecesTest, AConversationIsFollowedAndASystemPromptIsNot) {
 
 TEST_F(PiecesTest, ALongPromptIsSpreadForReadersTooFewToSwampAnyOneChunk) {
   MakePool(32);
+  for (auto& [name, node] : nodes_) node.link.set_bytes_per_s(1'250'000'000);
+  Pass(1s);
   object_bytes_ = 20'000'000;
   NodesOfGroup(7, 64);
   // One server reads it at the speed of its link, and then twenty a second do.

@@ -12,8 +12,17 @@ class SlowNodeTest : public LeaderTest {
  protected:
   SlowNodeTest() { AddNodes({"a", "b", "c", "d"}); }
 
-  // Ten clients name each of these nodes.
+  static constexpr uint64_t kUsualRate = 1'000'000'000;
+
+  // These nodes find their links a tenth as fast as the others do, and ten clients name each of them.
   void Report(std::initializer_list<std::string> nodes) {
+    for (auto& [name, node] : nodes_)
+      node.link.set_sent_bytes_per_s(kUsualRate / (std::ranges::count(nodes, name) > 0 ? 10 : 1));
+    Pass(timing_.node_heartbeat);
+    Name(nodes);
+  }
+
+  void Name(std::initializer_list<std::string> nodes) {
     wire::Message message;
     for (const std::string& node : nodes) message.add_slow_nodes(node);
     for (int i = 0; i < 10; ++i) Send("client-" + std::to_string(i), message);
@@ -42,24 +51,27 @@ TEST_F(SlowNodeTest, OnlyANodeThatStandsOutIsMarked) {
   EXPECT_THAT(Slow(), IsEmpty()) << "a burst";
   Pass(20s);
 
+  nodes_["a"].link.set_sent_bytes_per_s(kUsualRate / 100);
+  Pass(1s);
   wire::Message repeats;
   for (int i = 0; i < 100; ++i) repeats.add_slow_nodes("a");
   Send("client", repeats);
-  Report({"nobody"});
+  Name({"nobody"});
   EXPECT_THAT(Slow(), IsEmpty()) << "the streams of one restore, and an unknown address";
 
   Report({"a"});
   EXPECT_THAT(Slow(), ElementsAre("a"));
 }
 
-TEST_F(SlowNodeTest, ALargeNodeMayBeNamedAsMuchMoreOftenAsItIsLarger) {
-  for (const std::string large : {"a", "nobody"}) {
-    for (auto& [name, node] : nodes_) node.memory_bytes = uint64_t{name == large ? 8U : 1U} << 30;
-    Pass(20s);
-    Report({"b", "c", "d"});
-    for (int i = 0; i < 8; ++i) Report({"a"});
-    EXPECT_EQ(Slow().empty(), large == "a");
+TEST_F(SlowNodeTest, ANodeThatIsMerelyPopularOrLargeIsNotMarkedInAPoolOfAnySize) {
+  for (const size_t size : {4, 200}) {
+    while (nodes_.size() < size) AddNodes({"n" + std::to_string(nodes_.size())});
+    Report({});
+    for (int i = 0; i < 20; ++i) Name({"a"});
+    EXPECT_THAT(Slow(), IsEmpty());
   }
+  Report({"a"});
+  EXPECT_THAT(Slow(), ElementsAre("a"));
 }
 
 TEST_F(SlowNodeTest, ClientsCannotHaveMuchOfThePoolAvoided) {

@@ -41,7 +41,7 @@ class NamespacesTest : public testing::Test, ShardLog {
   }
 
   Instant now_ = Instant{} + 100s;
-  Quotas quotas_{1, Timing()};
+  Quotas quotas_{1};
   Namespaces namespaces_{*this, quotas_};
 
  private:

@@ -1,4 +1,4 @@
-// The one copy operation, and relaying a copy that is still arriving.
+// The one copy operation.
 #include "unit/node/node_fixture.h"
 
 namespace kvtarn::node {
@@ -8,7 +8,7 @@ using wire::CopyProgress;
 
 class CopierTest : public NodeTest {
  protected:
-  void Order(uint64_t n, wire::CopyOrder::Purpose purpose = wire::CopyOrder::REPAIR) {
+  void Order(uint64_t n) {
     wire::Message message;
     auto& order = *message.add_copy_orders();
     *order.mutable_scope() = ScopeOf(n);
@@ -16,7 +16,6 @@ class CopierTest : public NodeTest {
     order.mutable_source()->set_node("source:1");
     order.mutable_source()->set_replica(77);
     order.set_replica(n);
-    order.set_purpose(purpose);
     Deliver(n, message);
   }
 
@@ -30,12 +29,6 @@ class CopierTest : public NodeTest {
   PartResult Arrive(uint64_t n) {
     const Checksum sum = Fill(Part().into, n);
     return {.status = wire::OK, .bytes = kQuarter, .sum = sum, .stored_sum = sum};
-  }
-
-  std::unique_ptr<Reading> OpenRelay(uint64_t n) {
-    wire::Read read = ReadOf(n);
-    read.set_relay(true);
-    return Open(read);
   }
 };
 
@@ -91,63 +84,6 @@ TEST_F(CopierTest, ACopySealedUnderAnEndedSessionIsNotOffered) {
   Pass(1s);
   EXPECT_EQ(sent_.copy_progress_size(), 0);
   EXPECT_GT(sent_.verdict_requests_size(), 0);
-}
-
-TEST_F(CopierTest, ARelayMayBeReadBeforeItsOrderAndAsItArrives) {
-  const auto reading = OpenRelay(1);
-  EXPECT_EQ(reading->Next(now_).status, wire::OK);
-  Order(1, wire::CopyOrder::FAN_OUT);
-  const PartResult result = Arrive(1);
-
-  wakes_ = 0;
-  Part().on_bytes(100, result.sum);
-  EXPECT_EQ(wakes_, 1);
-  const Reading::Slice first = reading->Next(now_);
-  EXPECT_EQ(SizeOf(first.bytes), 100);
-  EXPECT_EQ(first.payload_sum, result.sum);
-  EXPECT_TRUE(reading->Next(now_).bytes.empty());
-
-  EndTransfer(result);
-  EXPECT_EQ(SizeOf(reading->Next(now_).bytes), kQuarter - 100);
-}
-
-TEST_F(CopierTest, ARelaysReadersLearnAtOnceThatItHasFailed) {
-  Order(1, wire::CopyOrder::FAN_OUT);
-  const auto reading = OpenRelay(1);
-  EXPECT_EQ(reading->Next(now_).status, wire::OK);
-  wakes_ = 0;
-  EndTransfer({});
-  EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
-  EXPECT_EQ(OpenRelay(1)->Next(now_).status, wire::NO_REPLICA);
-  EXPECT_EQ(Stats().stale_reads(), 0);
-}
-
-TEST_F(CopierTest, AFanOutCopyStaysWhileItIsReadAndThenGoesUnasked) {
-  Order(1, wire::CopyOrder::FAN_OUT);
-  Pass(timing_.claim_term / 2);
-  EndTransfer(Arrive(1));
-  for (int i = 0; i < 3; ++i) {
-    Pass(timing_.fan_out_idle);
-    EXPECT_TRUE(Holds(1));
-  }
-  Pass(2 * timing_.fan_out_idle);
-  EXPECT_EQ(Stats().memory_used_bytes(), 0);
-  EXPECT_EQ(sent_.copy_progress_size() + sent_.verdict_requests_size(), 0);
-}
-
-TEST_F(CopierTest, FanOutCopiesTakeHalfTheMemoryAtMost) {
-  for (uint64_t n = 1; n <= 3; ++n) Order(n, wire::CopyOrder::FAN_OUT);
-  EXPECT_EQ(Stats().memory_used_bytes(), kMemoryBytes / 2);
-  EXPECT_EQ(OpenRelay(3)->Next(now_).status, wire::NO_REPLICA);
-}
-
-TEST_F(CopierTest, ARelayThatNeverComesIsNotAwaitedForEver) {
-  const auto reading = OpenRelay(1);
-  EXPECT_EQ(reading->Next(now_).status, wire::OK);
-  Pass(timing_.claim_term);
-  EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(reading->Next(now_).status, wire::BUSY);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include "node/shell/memory/memory_image.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <future>
 
@@ -40,7 +42,7 @@ class MemoryImageTest : public testing::Test {
   }
 
   void Save(Duration keep_for = 1h) {
-    MemoryImage::Create(folder_).value().Save("node", kept_, arena_->bytes(), keep_for);
+    MemoryImage::Create(folder_).value().Save({"node", tokens_}, kept_, arena_->bytes(), keep_for);
   }
 
   // The replicas that come back. Their bytes must be right.
@@ -49,7 +51,8 @@ class MemoryImageTest : public testing::Test {
     if (!image.ok()) return {};
     std::vector<std::byte> memory(memory_bytes);
     std::vector<uint64_t> ids;
-    for (const KeptReplica& replica : std::move(*image).Load(node, memory, kGranule).replicas) {
+    const ImageOwner owner{node, tokens_, [this] { return predecessor_did_not_sign_; }};
+    for (const KeptReplica& replica : std::move(*image).Load(owner, memory, kGranule).replicas) {
       const KeptReplica& saved = kept_.replicas.at(ids.emplace_back(Raw(replica.entry.replica)) - 1);
       EXPECT_EQ(PayloadSum(BytesOf(replica.entry, memory)), PayloadSum(BytesOf(saved.entry, before_)));
       EXPECT_EQ(replica.counterpart, saved.counterpart);
@@ -59,8 +62,10 @@ class MemoryImageTest : public testing::Test {
     return ids;
   }
 
+  std::vector<std::string> tokens_ = {"token"};
+  bool predecessor_did_not_sign_ = false;
   Scratch scratch_;
-  const fs::path folder_ = scratch_.path() / "memory";
+  fs::path folder_ = scratch_.path() / "memory";
   std::vector<std::byte> before_{24 * kMiB};
   std::unique_ptr<Arena> arena_ = Arena::Map(before_.size()).value();
   KeptMemory kept_{.pool = PoolId{7}};
@@ -78,13 +83,20 @@ TEST_F(MemoryImageTest, ASmallerMemoryTakesTheHottest) {
   EXPECT_THAT(Load(13 * kMiB), ElementsAre(1, 2));
 }
 
-TEST_F(MemoryImageTest, AReplicaThatRottedInMemoryGoesAlone) {
+// With a token, the signature might catch what these are meant to try.
+class SignedOrNot : public MemoryImageTest, public testing::WithParamInterface<bool> {
+ protected:
+  SignedOrNot() { tokens_.resize(GetParam()); }
+};
+INSTANTIATE_TEST_SUITE_P(MemoryImage, SignedOrNot, testing::Bool());
+
+TEST_P(SignedOrNot, AReplicaThatRottedInMemoryGoesAlone) {
   arena_->bytes()[7 * kMiB] ^= std::byte{1};
   Save();
   EXPECT_THAT(Load(), ElementsAre(1, 3));
 }
 
-TEST_F(MemoryImageTest, AnyDamageToTheTableDiscardsIt) {
+TEST_P(SignedOrNot, AnyDamageToTheTableDiscardsIt) {
   for (uint64_t offset = 0;; offset += 37) {
     Save();
     if (offset >= fs::file_size(folder_ / "table")) break;
@@ -94,7 +106,7 @@ TEST_F(MemoryImageTest, AnyDamageToTheTableDiscardsIt) {
   }
 }
 
-TEST_F(MemoryImageTest, ACopyOfTheFolderIsWorthNothing) {
+TEST_P(SignedOrNot, ACopyOfTheFolderIsWorthNothing) {
   Save();
   fs::copy(folder_, scratch_.path() / "copy");
   EXPECT_THAT(Load(), ElementsAre(1, 2, 3));
@@ -102,15 +114,60 @@ TEST_F(MemoryImageTest, ACopyOfTheFolderIsWorthNothing) {
   EXPECT_THAT(Load(), IsEmpty());
 }
 
-TEST_F(MemoryImageTest, NorIsAnotherNodesImage) {
+TEST_P(SignedOrNot, NorIsAnotherNodesImage) {
   Save();
   EXPECT_THAT(Load(24 * kMiB, "other"), IsEmpty());
 }
 
-TEST_F(MemoryImageTest, NorOneThatHasExpired) {
+TEST_P(SignedOrNot, NorOneThatHasExpired) {
   Save(/*keep_for=*/0s);
   std::this_thread::sleep_for(1ms);
   EXPECT_THAT(Load(), IsEmpty());
+}
+
+TEST_F(MemoryImageTest, NeedsTheSignatureOfOneOfTheNodesTokens) {
+  const struct {
+    std::string_view claim;
+    std::vector<std::string> before;
+    std::vector<std::string> after;
+    bool predecessor_did_not_sign;
+    bool loads;
+  } cases[] = {
+      {"a token is added", {"old"}, {"old", "new"}, false, true},
+      {"the new one comes first", {"old"}, {"new", "old"}, false, true},
+      {"the old one is dropped", {"old", "new"}, {"new"}, false, true},
+      {"a pool with no token", {}, {}, false, true},
+      {"a pool gives up its token", {"old"}, {}, false, true},
+      {"an upgrade", {}, {"token"}, true, true},
+      {"it only claims to be an upgrade", {}, {"token"}, false, false},
+      {"somebody else's token", {"forger's"}, {"token"}, false, false},
+  };
+  for (const auto& each : cases) {
+    std::ranges::copy(before_, arena_->bytes().begin());
+    tokens_ = each.before;
+    Save();
+    tokens_ = each.after;
+    predecessor_did_not_sign_ = each.predecessor_did_not_sign;
+    EXPECT_EQ(Load().size(), each.loads ? 3u : 0u) << each.claim;
+  }
+}
+
+// A forger can make other bytes with the same checksum, and a write through a mapping leaves a file's times
+// alone on a tmpfs. Here the checksum is that of the forged bytes from the start.
+TEST_F(MemoryImageTest, BytesThatWereChangedToMatchTheirChecksumAreRefused) {
+  constexpr uint64_t kOffset = 7 * kMiB;
+  folder_ = "/dev/shm" / scratch_.path().filename();
+  arena_->bytes()[kOffset] ^= std::byte{1};
+  Save();
+  const fs::path part = folder_ / "part-01";
+  const net::Fd file(open(part.c_str(), O_RDWR | O_CLOEXEC));
+  const size_t size = fs::file_size(part);
+  auto* bytes =
+      static_cast<std::byte*>(mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
+  ASSERT_EQ(bytes[kOffset - 4 * kMiB], before_[kOffset] ^ std::byte{1});
+  bytes[kOffset - 4 * kMiB] = before_[kOffset];
+  munmap(bytes, size);
+  EXPECT_THAT(Load(), ElementsAre(1, 3));
 }
 
 TEST_F(MemoryImageTest, ATableThatOthersCouldHaveWrittenIsNotRead) {
@@ -123,7 +180,7 @@ TEST_F(MemoryImageTest, ASuccessorWaitsForAnImageThatIsBeingWritten) {
   std::optional<MemoryImage> image = MemoryImage::Create(folder_).value();
   auto loaded = std::async(std::launch::async, [&] { return Load(); });
   EXPECT_EQ(loaded.wait_for(50ms), std::future_status::timeout);
-  std::move(*image).Save("node", kept_, arena_->bytes(), 1h);
+  std::move(*image).Save({"node", tokens_}, kept_, arena_->bytes(), 1h);
   image.reset();
   EXPECT_THAT(loaded.get(), ElementsAre(1, 2, 3));
 }

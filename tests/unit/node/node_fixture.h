@@ -15,6 +15,8 @@ class HandMover final : public Mover {
     Transfer transfer;
     Done done;
     bool cancelled = false;
+    Reminders reminders = {};
+    uint64_t moved_bytes = 0;
   };
 
   TransferId Start(Transfer transfer, Done done) override {
@@ -22,7 +24,8 @@ class HandMover final : public Mover {
     return TransferId{started.size() - 1};
   }
   void Cancel(TransferId id) override { started[Raw(id)].cancelled = true; }
-  uint64_t BytesMoved(TransferId) const override { return 0; }
+  uint64_t BytesMoved(TransferId id) const override { return started[Raw(id)].moved_bytes; }
+  Reminders RemindersOf(TransferId id) const override { return started[Raw(id)].reminders; }
 
   std::vector<Started> started;
 };

@@ -6,7 +6,9 @@
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <list>
 
+#include "base/checksum.h"
 #include "base/random.h"
 #include "peer/link_file.h"
 
@@ -113,13 +115,174 @@ TEST(LinkQueue, AStalledPeersTurnsLapse) {
   EXPECT_EQ(next.TakeAll(kStart + lapse), LinkQueue::kRestoreTurns);
 }
 
+// Readers who always want another step, over a link that shares itself evenly among the open turns.
+struct SharedEvenly {
+  struct Flow {
+    LinkQueue::Turn turn;
+    uint64_t bytes;
+    uint64_t left = bytes;
+  };
+
+  // Returns the most turns that were open at once.
+  size_t Run(uint64_t bytes_per_s, Duration duration) {
+    size_t most = 0;
+    for (const Instant end = now + duration; now < end; now += 1ms) {
+      place.Join(now, kStart);
+      while (flows.size() < kReaders) {
+        std::optional<LinkQueue::Turn> turn = place.Take(now);
+        if (!turn) break;
+        const uint64_t bytes = queue.StepOf(1 << 20);
+        turn->Book(now, bytes);
+        flows.push_back({*std::move(turn), bytes});
+      }
+      most = std::max(most, flows.size());
+      const uint64_t share = bytes_per_s / 1000 / std::max<size_t>(flows.size(), 1);
+      for (Flow& flow : flows) {
+        const uint64_t bytes = std::min(flow.left, share);
+        carried_bytes += bytes;
+        if ((flow.left -= bytes) == 0) flow.turn.End(now + 1ms, flow.bytes);
+      }
+      flows.remove_if([](const Flow& flow) { return flow.left == 0; });
+    }
+    return most;
+  }
+
+  static constexpr size_t kReaders = 10;
+  LinkQueue queue;
+  LinkQueue::Place place{queue, Priority::kRestore, [] {}};
+  std::list<Flow> flows;
+  Instant now = kStart;
+  uint64_t carried_bytes = 0;
+};
+
+TEST(LinkQueue, ALinkThatSlowsIsSoonKeptFullByAFewTurnsAndOneThatRecoversIsFound) {
+  constexpr uint64_t kSlowRate = 6'000'000;
+  SharedEvenly link;
+  EXPECT_EQ(link.Run(kRate, 1s), LinkQueue::kRestoreTurns);
+  link.Run(kSlowRate, 4s);
+  link.carried_bytes = 0;
+  EXPECT_LE(link.Run(kSlowRate, 2s), 3u);
+  EXPECT_GE(link.carried_bytes, 2 * kSlowRate * 95 / 100);
+
+  link.Run(kRate, 200ms);
+  link.carried_bytes = 0;
+  link.Run(kRate, 1s);
+  EXPECT_GE(link.carried_bytes, kRate * 85 / 100);
+}
+
+TEST(LinkQueue, APeerThatDoesNotStartCostsASlowLinkOnlyItsBooking) {
+  LinkQueue queue(nullptr, 10 * kBlockBytes);
+  LinkQueue::Place place(queue, Priority::kRestore, [] {});
+  place.Join(kStart, kStart);
+  std::optional<LinkQueue::Turn> stalled = place.Take(kStart);
+  stalled->Book(kStart, kBlockBytes);
+  EXPECT_FALSE(place.Take(kStart + 50ms));
+  EXPECT_TRUE(place.Take(kStart + 100ms));
+}
+
+// Others' notices as a test sets them.
+struct Board : NoticeBoard {
+  void Post(const LinkNotice&) override {}
+  std::vector<LinkNotice> Read() override { return ++reads, notices; }
+
+  std::vector<LinkNotice> notices;
+  uint64_t reads = 0;
+};
+
+// Each waiter wants one turn, and looks when it is woken or when it was told to, as a node's connections do.
+TEST(LinkQueue, ANodesWorkForEachReadDoesNotGrowWithItsLine) {
+  constexpr size_t kWaiters = 2000;
+  Board board;
+  LinkQueue queue(&board, kRate);
+  std::deque<LinkQueue::Place> places;
+  std::vector<Instant> look_at(kWaiters, kStart);
+  for (size_t i = 0; i < kWaiters; ++i) {
+    places.emplace_back(queue, Priority::kRestore, [&look_at, i] { look_at[i] = kStart; });
+    places.back().Join(kStart, kStart + i * 1ms);
+  }
+
+  uint64_t looks = 0;
+  size_t served = 0;
+  std::deque<LinkQueue::Turn> never_ended;  // So that nobody is there to wake the next in line.
+  for (Instant now = kStart; served < kWaiters && now < kStart + 30s; now += 2ms) {
+    for (size_t i = served; i < kWaiters; ++i) {
+      if (look_at[i] > now) continue;
+      ++looks;
+      if (std::optional<LinkQueue::Turn> turn = places[i].Take(now)) {
+        ASSERT_EQ(i, served++);
+        never_ended.push_back(*std::move(turn));
+        places[i].Leave(now);
+      } else {
+        look_at[i] = places[i].retry_at();
+      }
+    }
+  }
+  EXPECT_EQ(served, kWaiters);
+  EXPECT_LE(looks, 10 * kWaiters);
+  EXPECT_LE(board.reads, 10 * kWaiters);
+  EXPECT_EQ(queue.places_walked(), 0u);
+}
+
+TEST(LinkQueue, NorDoesAClientsForEachRestoreThatAsksHowLongItWillWait) {
+  constexpr uint64_t kWaiters = 8000;
+  constexpr uint64_t kBytes = 1 << 20;
+  LinkQueue queue(nullptr, kRate);
+  Greedy running(queue, Priority::kRestore, kStart);
+  running.TakeAll(kStart);
+  running.place.Leave(kStart);
+  std::deque<LinkQueue::Place> places;
+  for (uint64_t i = 0; i < kWaiters; ++i) {
+    places.emplace_back(queue, Priority::kRestore, [] {}).Join(kStart, kStart + i * 1ms, kBytes);
+    ASSERT_FALSE(places.back().Take(kStart));
+    ASSERT_EQ(places.back().time_ahead(), queue.TimeToCarry(i * kBytes));
+  }
+  for (uint64_t i = 0; i < kWaiters / 2; ++i) places.pop_front();
+  for (LinkQueue::Place& place : places) ASSERT_FALSE(place.Take(kStart));
+  EXPECT_EQ(places.back().time_ahead(), queue.TimeToCarry((kWaiters / 2 - 1) * kBytes));
+  EXPECT_LE(queue.places_walked(), 100 * kWaiters);
+}
+
+// Says that every turn is taken, and that endless bytes are due before anybody else's over a very slow link.
+LinkNotice Lie(Instant at) {
+  const LinkNotice::Traffic all{.turns = LinkQueue::kRestoreTurns, .first_due = Instant::min()};
+  return {.expires = at + 1s,
+          .traffic = {all, all},
+          .waiting_bytes = UINT64_MAX,
+          .background_turn_at = at,
+          .measured_at = at,
+          .bytes_per_s = 1000};
+}
+
+TEST(LinkQueue, WhateverIsPostedAndHoweverOftenATransferWaitsTwoSecondsAtMost) {
+  for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
+    for (const uint64_t own_rate : {uint64_t{0}, kRate}) {
+      Board board;
+      LinkQueue queue(&board, own_rate);
+      // A false rate can make a restore think that it is not due for a long time.
+      Greedy victim(queue, priority, priority == Priority::kRestore ? kStart + 1h : kStart);
+      Instant now = kStart;
+      for (; now < kStart + 2s; now += 10ms) {
+        board.notices = {Lie(now)};
+        ASSERT_EQ(victim.TakeAll(now), 0u);
+        ASSERT_LE(now + victim.place.time_ahead(), kStart + 2s) << "it would give up as overloaded";
+        ASSERT_EQ(queue.recent_bytes_per_s(), own_rate);
+      }
+      for (int step = 0; step < 10; ++step, now += 1ms) {
+        board.notices = {Lie(now)};
+        ASSERT_EQ(victim.TakeAll(now), 1u);
+        victim.EndOne(now);
+      }
+    }
+  }
+}
+
 TEST(LinkRate, IsTheBestLatelyAndFollowsALinkThatHasSlowed) {
   LinkRate rate(0);
   Instant now = kStart;
   const auto carry = [&](uint64_t bytes_per_s, Duration duration) {
     for (const Instant end = now + duration; now < end;) {
       rate.WasBusy(10ms);
-      rate.TurnEnded(now += 10ms, bytes_per_s / 100);
+      rate.TurnEnded(now += 10ms, bytes_per_s / 100, 10ms, /*lapsed=*/false);
     }
     return static_cast<double>(rate.bytes_per_s());
   };
@@ -152,6 +315,22 @@ TEST_F(SharedLink, ProcessesShareTheTurnsAndTheOrder) {
   EXPECT_EQ(later.TakeAll(kStart), 1u);
 }
 
+TEST_F(SharedLink, ProcessesKeepToEachOthersBookingsOnlyOnASlowLink) {
+  for (const uint64_t rate : {25 * kBlockBytes, kRate}) {
+    LinkQueue their_queue(&their_file_, rate);
+    LinkQueue our_queue(&our_file_, rate);
+    LinkQueue::Place theirs(their_queue, Priority::kRestore, [] {});
+    theirs.Join(kStart, kStart);
+    std::optional<LinkQueue::Turn> turn = theirs.Take(kStart);
+    turn->Book(kStart, rate / 25);
+    theirs.Leave(kStart);
+    Greedy ours(our_queue, Priority::kRestore, kStart);
+    EXPECT_EQ(ours.TakeAll(kStart + 20ms) > 0, rate == kRate);
+    ours.TakeAll(kStart + 30ms);
+    EXPECT_FALSE(ours.turns.empty());
+  }
+}
+
 TEST_F(SharedLink, APausedProcessHoldsUpTheOthersForOneLapse) {
   Greedy paused(theirs_, Priority::kRestore, kStart);
   Greedy awake(ours_, Priority::kRestore, kStart + 1s);
@@ -159,6 +338,17 @@ TEST_F(SharedLink, APausedProcessHoldsUpTheOthersForOneLapse) {
   const Duration lapse = ours_.lapse(Priority::kRestore);
   EXPECT_EQ(awake.TakeAll(kStart + lapse - 1ms), 0u);
   EXPECT_EQ(awake.TakeAll(kStart + lapse), LinkQueue::kRestoreTurns);
+}
+
+TEST_F(SharedLink, OneWriteOfNoticesThatComeDueInTurnHoldsUpTheOthersForOneLapse) {
+  std::vector<LinkNotice> lies(8);
+  for (int i = 0; i < 248; ++i) lies.push_back(Lie(kStart + i * 1s));
+  std::ofstream(path_).write(reinterpret_cast<const char*>(lies.data()),
+                             std::ssize(lies) * int{sizeof(LinkNotice)});
+  const Duration lapse = ours_.lapse(Priority::kRestore);
+  EXPECT_EQ(Greedy(ours_, Priority::kRestore, kStart).TakeAll(kStart), 0u);
+  for (Instant now = kStart + lapse; now < kStart + 5min; now += 700ms)
+    ASSERT_EQ(Greedy(ours_, Priority::kRestore, now).TakeAll(now), LinkQueue::kRestoreTurns);
 }
 
 TEST_F(SharedLink, RubbishInTheFileHoldsUpNobody) {

@@ -87,6 +87,12 @@ securityContext:
     items: [{key: {{ index . 1 }}, path: token}]
 {{- end }}
 
+{{/* The folder through which a machine's node and engines take turns on its link. It holds nothing else. */}}
+{{- define "kvtarn.linksVolume" -}}
+- name: links
+  hostPath: {path: /run/kvtarn-links, type: DirectoryOrCreate}
+{{- end }}
+
 {{/* Variables for a map of settings. Helm would print a large whole number as 1e+06, and JSON does not. */}}
 {{- define "kvtarn.settings" -}}
 {{- range $name, $value := . }}

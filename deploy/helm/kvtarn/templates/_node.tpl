@@ -25,6 +25,7 @@ initContainers:
       - |
         . /scripts/api.sh
         describe_rack "$MACHINE" {{ squote .Values.node.rackLabel }} >/etc/kvtarn-machine/node.toml
+        chmod 1777 /run/kvtarn-links
         {{- range $folders }}
         chown 65534:65534 {{ . }}
         {{- end }}
@@ -34,6 +35,7 @@ initContainers:
     volumeMounts:
       - {name: scripts, mountPath: /scripts}
       - {name: machine, mountPath: /etc/kvtarn-machine}
+      - {name: links, mountPath: /run/kvtarn-links}
       {{- range $folders }}
       - {name: {{ base . }}, mountPath: {{ . }}}
       {{- end }}
@@ -66,6 +68,7 @@ containers:
       - {name: token, mountPath: /etc/kvtarn, readOnly: true}
       - {name: machine, mountPath: /etc/kvtarn-machine, readOnly: true}
       - {name: shm, mountPath: /dev/shm}
+      - {name: links, mountPath: /run/kvtarn-links}
       {{- range $folders }}
       - {name: {{ base . }}, mountPath: {{ . }}}
       {{- end }}
@@ -77,6 +80,7 @@ volumes:
     emptyDir: {}
   - name: shm
     hostPath: {path: /dev/shm, type: Directory}
+  {{- include "kvtarn.linksVolume" . | nindent 2 }}
   {{- range $i, $path := .Values.node.ssdFolders }}
   - name: ssd-{{ $i }}
     hostPath: {path: {{ quote $path }}, type: DirectoryOrCreate}

@@ -21,7 +21,7 @@ spec:
       automountServiceAccountToken: false
       nodeSelector: {{ toJson .Values.node.nodeSelector }}
       tolerations: {{ toJson .Values.node.tolerations }}
-      # With the machine's network and its /dev/shm, the client takes turns on the link with the machine's node.
+      # With the machine's network and its link files, the client takes turns on the link with the machine's node.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       initContainers:
@@ -33,6 +33,10 @@ spec:
       containers:
         - name: vllm
           image: {{ quote .Values.engine.image }}
+          # The image runs as root, which needs none of root's powers here.
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
           command:
             - vllm
             - serve
@@ -56,12 +60,15 @@ spec:
             - {name: client, mountPath: /kvtarn-client, readOnly: true}
             - {name: token, mountPath: /etc/kvtarn, readOnly: true}
             - {name: shm, mountPath: /dev/shm}
+            - {name: links, mountPath: /run/kvtarn-links}
       volumes:
         {{- include "kvtarn.tokenVolume" (list . "engine-token") | nindent 8 }}
         - name: client
           emptyDir: {}
+        # Never the machine's own: a restarting node keeps every tenant's state there.
         - name: shm
-          hostPath: {path: /dev/shm, type: Directory}
+          emptyDir: {medium: Memory}
+        {{- include "kvtarn.linksVolume" . | nindent 8 }}
 ---
 apiVersion: v1
 kind: Service

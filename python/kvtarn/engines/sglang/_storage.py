@@ -1,5 +1,6 @@
 """SGLang's calls. They come from its prefetch and backup threads, and may wait."""
 
+import collections
 import dataclasses
 import threading
 import time
@@ -8,6 +9,7 @@ from typing import Any, NoReturn
 
 import sglang
 import torch
+from sglang.srt.distributed.parallel_state import get_attn_tp_group, model_parallel_is_initialized
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
     HiCacheStorageConfig,
@@ -20,10 +22,16 @@ from sglang.srt.observability.metrics_collector import StorageMetrics
 from sglang.srt.runtime_context import get_context, get_model, get_serving
 
 from kvtarn import MAX_KEYS_PER_CALL
-from kvtarn.engines import _identity
-from kvtarn.engines._cache import Cache, Settings, Transfer, leading, log
+from kvtarn.engines import _identity, _weights
+from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
+from kvtarn.engines._shared_reads import Hit
+from kvtarn.engines._shared_slots import SharedSlots
 from kvtarn.engines.sglang._pages import Pages, refuse
+from kvtarn.engines.sglang._reuse import check_server
+
+# A hit is kept from its lookup to its load, which may never come. This is a million tokens, and a few MB.
+_MOST_HITS = 16384
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -49,10 +57,14 @@ class KvtarnStorage(HiCacheStorage):
             raise ValueError('kvtarn: add "interface_v1": 1 to --hicache-storage-backend-extra-config')
         if storage_config.unified_suffixes or storage_config.unified_pool_plans:
             raise ValueError("kvtarn: the unified key scheme is not supported")
+        check_server()
         self._config = storage_config
         self._settings = SGLangSettings.parse(extra.get("kvtarn", {}))
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
+        self._readers: dict[str, list[int]] = {}  # For each pool that several ranks load alike, those ranks.
+        self._hits_lock = threading.Lock()
+        self._hits: collections.OrderedDict[bytes, Hit] = collections.OrderedDict()
         self._weights = _current_weights()
         self._tally = Exported("sglang:kvtarn_")
         self._stats_lock = threading.Lock()
@@ -69,6 +81,15 @@ class KvtarnStorage(HiCacheStorage):
         name = str(host_pool_name)
         self._pages[name] = Pages(name, host_pool, self._config, self._settings.head_shards)
 
+    def on_host_pools_registered(self) -> None:
+        """Every rank comes here at start-up, so they can find out which of them load the same objects."""
+        if not model_parallel_is_initialized() or (group := get_attn_tp_group()).world_size == 1:
+            return
+        kinds = {(name, self._cache.namespace, *p.tags): p.object_bytes for name, p in self._pages.items()}
+        slots, readers = SharedSlots.join(group.rank_in_group, group.all_gather_object, kinds)
+        self._cache.share_reads(slots)
+        self._readers = {name: ranks for (name, *_), ranks in readers.items()}
+
     # Lookups.
 
     def exists(self, key: str) -> bool:
@@ -82,17 +103,22 @@ class KvtarnStorage(HiCacheStorage):
     ) -> PoolTransferResult:
         """The lengths of prefix, in pages, after which every pool has what it needs."""
         transfers, began = pool_transfers or [], time.monotonic()
-        if self._weights_changed():
-            return PoolTransferResult(0, {}, [])
+        self._check_weights()
         lookups = {}
+        # Of the windows and states, few are loaded. Those few are looked up again.
+        seldom_loaded = {t.name for t in transfers if t.hit_policy != PoolHitPolicy.ALL_PAGES}
         for name in dict.fromkeys([PoolName.KV, *(transfer.name for transfer in transfers)]):
             all_keys = self._pages[name].keys(keys)
             batches = range(0, len(all_keys), MAX_KEYS_PER_CALL)
-            lookups[name] = [self._cache.lookup(all_keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
-        found = {
-            name: self._pages[name].by_page([key for lookup in some for key in lookup.result()])
-            for name, some in lookups.items()
-        }
+            will_load = name not in seldom_loaded
+            lookups[name] = [
+                self._cache.lookup(all_keys[n : n + MAX_KEYS_PER_CALL], will_load=will_load) for n in batches
+            ]
+        found = {}
+        for name, some in lookups.items():
+            answers = [hit for lookup in some for hit in lookup.hits()]
+            self._keep_hits(self._pages[name].keys(keys), answers)
+            found[name] = self._pages[name].by_page([hit is not None for hit in answers])
 
         hits = {PoolName.KV: leading(found[PoolName.KV])}
         restorable = range(1, hits[PoolName.KV] + 1)
@@ -110,6 +136,15 @@ class KvtarnStorage(HiCacheStorage):
         self._tally.add("wait_seconds", "lookup", time.monotonic() - began)
         return PoolTransferResult(hit, hits, list(restorable))
 
+    def _keep_hits(self, keys: list[bytes], hits: list[Hit | None]) -> None:
+        with self._hits_lock:
+            for key, hit in zip(keys, hits, strict=True):
+                self._hits.pop(key, None)
+                if hit is not None:
+                    self._hits[key] = hit
+            while len(self._hits) > _MOST_HITS:
+                self._hits.popitem(last=False)
+
     # Loads and saves. The first version of the interface is for the main pool, and the second for the others.
 
     def batch_get_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
@@ -121,24 +156,30 @@ class KvtarnStorage(HiCacheStorage):
         ]
 
     def batch_get_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
-        return self._move(transfers, self._cache.load, "load")
+        def load(name: str, keys: list[bytes], objects: list) -> Transfer:
+            with self._hits_lock:
+                hits = [self._hits.get(key, Hit()) for key in keys]
+            return self._cache.load_hits(keys, objects, hits, [self._readers.get(name, ())] * len(keys))
+
+        return self._move(transfers, load, "load")
 
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
         prefix = self._pages[PoolName.KV].keys(getattr(extra_info, "prefix_keys", None) or [])
-        return self._move(transfers, lambda keys, objects: self._cache.save(keys, objects, prefix), "save")
+        return self._move(transfers, lambda _, keys, objects: self._cache.save(keys, objects, prefix), "save")
 
     def _move(
         self, transfers: list[PoolTransfer], start: Callable[..., Transfer], call: str
     ) -> dict[str, list[bool]]:
         results: dict[str, list[bool]] = {transfer.name: [] for transfer in transfers}
         began, started = time.monotonic(), []
+        self._check_weights()
         for transfer in filter(lambda transfer: transfer.keys, transfers):
             pages = self._pages[transfer.name]
             keys, objects = pages.keys(transfer.keys), pages.objects(transfer.host_indices)
-            if len(keys) != len(objects) or self._weights_changed():
+            if len(keys) != len(objects):
                 results[transfer.name] += [False] * len(transfer.keys)
             else:
-                started.append((transfer.name, pages, start(keys, objects)))
+                started.append((transfer.name, pages, start(str(transfer.name), keys, objects)))
 
         moved_pages = moved_bytes = 0
         for name, pages, moving in started:
@@ -173,13 +214,10 @@ class KvtarnStorage(HiCacheStorage):
 
     get = set = batch_get = batch_set = _copying_interface
 
-    def _weights_changed(self) -> bool:
-        if self._weights is not None and self._weights != _current_weights():
-            log.error(
-                "kvtarn: the weights have changed, so the pool is not used. Restart with a new revision"
-            )
-            self._weights = None
-        return self._weights is None
+    def _check_weights(self) -> None:
+        """An operator may announce new weights that were written by a way that SGLang does not see."""
+        if self._weights != _current_weights():
+            _weights.note_change()
 
     def _namespace(self) -> str:
         """SGLang's keys hash the tokens and little else."""

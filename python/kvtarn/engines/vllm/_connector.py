@@ -5,8 +5,7 @@ from typing import Any
 
 import torch
 from prometheus_client import Counter, Histogram
-from vllm.config import VllmConfig
-from vllm.distributed import get_pp_group, get_tp_group
+from vllm.config import VllmConfig, get_current_vllm_config
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
@@ -22,11 +21,15 @@ from vllm.v1.request import Request
 
 from kvtarn.engines._cache import Cache
 from kvtarn.engines._metrics import Observations, Series, Tally
+from kvtarn.engines.vllm import _combined
 from kvtarn.engines.vllm._layout import Layout, groups_of
 from kvtarn.engines.vllm._plan import Plan, Report, Share
 from kvtarn.engines.vllm._planner import Planner
+from kvtarn.engines.vllm._reuse import check_model
 from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
 from kvtarn.engines.vllm._worker import Worker
+
+_combined.register(__name__)
 
 
 class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
@@ -35,8 +38,11 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         self._settings = VllmSettings.parse(self._kv_transfer_config.kv_connector_extra_config)
+        if role is KVConnectorRole.WORKER:  # Only there can the server's own configuration be had.
+            _combined.check_connectors(get_current_vllm_config().kv_transfer_config)
+        check_model(vllm_config, self._settings.harmless)
         self._groups = groups_of(kv_cache_config)
-        check_supported(vllm_config, self._groups)
+        check_supported(self._settings, vllm_config, self._groups)
         self._tally = Tally()
         self._cache: Cache | None = None
         self._worker: Worker | None = None
@@ -63,12 +69,10 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         )
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
         roles = {"loads": config.is_kv_consumer, "saves": config.is_kv_producer}
-        self._planner = Planner(
-            self._settings, self._cache, self._tally, layout, shares, manager.block_pool, **roles
-        )
+        self._planner = Planner(self._settings, self._cache, self._tally, layout, shares, manager, **roles)
 
     def on_new_request(self, request: Request) -> None:
-        self._planner.visit(request)
+        self._planner.receive(request)
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
@@ -116,8 +120,6 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             self._groups,
             kv_caches,
             blocks=self._kv_cache_config.num_blocks,
-            stage=get_pp_group().rank_in_group,
-            rank=get_tp_group().rank_in_group,
         )
 
     def get_handshake_metadata(self) -> Share:

@@ -65,8 +65,6 @@ def groups_of(kv_cache: KVCacheConfig) -> list[Group]:
         for spec in kinds:
             if type(spec).__name__ not in _SPECS or keeps is None:
                 refuse(f"layers of type {type(spec).__name__}")
-            if getattr(spec, "non_causal", False):
-                refuse("attention that is not causal")
         if index not in kv_cache.prefix_cacheable_group_ids or group.host_resident:
             refuse("layers whose state vLLM does not offer to a cache")
         groups.append(Group(keeps, block_tokens, specs))

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
@@ -12,6 +13,10 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from kvtarn.engines._paged import Chunk
 
 
+def this_host() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text()
+
+
 @dataclass
 class Share(KVConnectorHandshakeMetadata):
     """A worker's share of the state, which it reports at start-up. The lists have an entry for each group."""
@@ -20,6 +25,7 @@ class Share(KVConnectorHandshakeMetadata):
     tags: list[list[bytes]]
     block_bytes: list[int]
     facts: dict[str, str]
+    host: str
 
 
 @dataclass
@@ -52,6 +58,8 @@ class Plan(KVConnectorMetadata):
     namespace: str
     loads: list[PlannedLoad] = field(default_factory=list)
     saves: list[PlannedSave] = field(default_factory=list)
+    # Of state that earlier steps computed. These do not wait for this step, which may have no tokens at all.
+    earlier_saves: list[PlannedSave] = field(default_factory=list)
     # The requests whose saves must have ended before the step does.
     awaited: set[str] = field(default_factory=set)
     # The engine is short of blocks, so saves must not wait in theirs.
@@ -68,10 +76,12 @@ class Report(KVConnectorWorkerMetadata):
     # For each load: the seconds for each byte, and whether the load was too slow to finish.
     load_speeds: list[tuple[float, bool]] = field(default_factory=list)
     step_times: list[tuple[Prefill, float]] = field(default_factory=list)
+    weights_changed: bool = False
 
     def aggregate(self, other: "Report") -> "Report":
         return Report(
             self.released + other.released,
             self.load_speeds + other.load_speeds,
             self.step_times + other.step_times,
+            self.weights_changed or other.weights_changed,
         )

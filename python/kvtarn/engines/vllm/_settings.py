@@ -16,38 +16,37 @@ class VllmSettings(Settings):
     """docs/vllm.md describes each."""
 
     chunk_tokens: int = 256
-    head_shards: int = 8
+    head_shards: int = 1
     staging_mib: int = 1024
     always_load: bool = False
     wait_for_saves: bool = False
+    save_generated: bool = False
 
     def __post_init__(self) -> None:
         super().__post_init__()
         for name in ("chunk_tokens", "head_shards", "staging_mib"):
             if type(getattr(self, name)) is not int or getattr(self, name) < 1:
                 raise ValueError(f"kvtarn: {name} must be a whole number, at least 1")
-        for name in ("always_load", "wait_for_saves"):
+        for name in ("always_load", "wait_for_saves", "save_generated"):
             if type(getattr(self, name)) is not bool:
                 raise ValueError(f"kvtarn: {name} must be true or false")
 
 
-def check_supported(config: VllmConfig, groups: list[Group]) -> None:
-    if config.kv_transfer_config.kv_load_failure_policy != "recompute":
+def check_supported(settings: VllmSettings, config: VllmConfig, groups: list[Group]) -> None:
+    if settings.save_generated and {group.keeps for group in groups} not in ({Keeps.ALL}, {Keeps.WINDOW}):
         raise ValueError(
-            'kvtarn: add "kv_load_failure_policy": "recompute", or an eviction would fail a request'
+            "kvtarn: save_generated does not work with recurrent layers, or with sliding windows beside full "
+            "attention. By the end of an answer vLLM has dropped the state from which a next turn would go on"
         )
-    if not config.cache_config.prefix_caching_hash_algo.startswith("sha256"):
-        raise ValueError("kvtarn: use --prefix-caching-hash-algo sha256; a collision would be a wrong answer")
-    if config.weight_transfer_config is not None:
-        raise ValueError("kvtarn: a server whose weights change in place would restore old weights' state")
     cache, parallel = config.cache_config, config.parallel_config
-    keeps_states = cache.enable_prefix_caching and getattr(cache, "mamba_cache_mode", "align") == "align"
+    # In 0.32 a setting of its own can have vLLM keep the states in a way that is not known here.
+    keeps_states = cache.enable_prefix_caching and (
+        not vllm.__version__.startswith("0.32.") or cache.mamba_cache_mode == "align"
+    )
     if any(group.keeps is Keeps.STATE for group in groups) and not keeps_states:
         raise ValueError("kvtarn: add --enable-prefix-caching, or vLLM keeps no recurrent state to save")
     if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
         refuse("context parallelism")
-    if config.attention_config.use_non_causal:
-        refuse("attention that is not causal")
 
 
 def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:

@@ -9,6 +9,11 @@ namespace {
 
 constexpr size_t kMaxTickets = 32'768;
 
+bool ListsPieceOf(const Record& record, ReplicaId replica) {
+  const auto piece_of = [&](const Replica& each) { return record.object.PieceOf(each.id); };
+  return std::ranges::count(record.replicas, record.object.PieceOf(replica), piece_of) > 0;
+}
+
 }  // namespace
 
 CopyTickets::~CopyTickets() {
@@ -18,7 +23,7 @@ CopyTickets::~CopyTickets() {
 }
 
 void CopyTickets::Order(const Object& object, const Replicas& sources, Slot target, Tier tier,
-                        Purpose purpose) {
+                        Purpose purpose, bool protects) {
   KVTARN_CHECK(sources.size() == 1 || sources.size() == object.data_pieces);
   uint32_t piece = object.PieceOf(sources.front().id);
   if (sources.size() > 1) {
@@ -32,6 +37,7 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
                     .target_session = sessions_.IdOf(target),
                     .tier = tier,
                     .purpose = purpose,
+                    .protects = protects,
                     .ordered_at = leadership_.now()};
   for (const Replica& source : sources) ticket.sources.push_back({source, sessions_.NodeIdOf(source.slot)});
   std::vector<CopyTicket>& tickets = tickets_[object.key];
@@ -152,6 +158,7 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_replica(Raw(ticket.replica));
   order.set_tier(ToWire(ticket.tier));
   order.set_purpose(ticket.purpose);
+  order.set_protects(ticket.protects);
 }
 
 void CopyTickets::Renew(const Name& name) {
@@ -175,10 +182,11 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
   const bool stale = record && record->object.id != ticket.object &&
                      !(record->object.IsParity(replica.id) && KVTARN_MUTANT("stale_parity_published"));
   // The object may also have lost more pieces while this one was made. Readers have then been told that it is
-  // a miss, and only an inventory may take that back.
-  const bool fragment = record && IsFragment(*record) && !KVTARN_MUTANT("repair_revives_fragment");
-  if (record && !stale && !fragment && record->object.has_parity()) ReplaceDuplicate(*record, replica);
-  if (!record || stale || fragment || !sessions_.MayAdd(*record, replica)) {
+  // a miss, and only an inventory may take that back. The pieces that a fragment has may still move.
+  const bool revives = record && IsFragment(*record) && !ListsPieceOf(*record, replica.id) &&
+                       !KVTARN_MUTANT("repair_revives_fragment");
+  if (record && !stale && !revives && record->object.has_parity()) ReplaceDuplicate(*record, replica);
+  if (!record || stale || revives || !sessions_.MayAdd(*record, replica)) {
     KVTARN_REACHED("copy_of_unpublished_object");
     return false;
   }
@@ -213,12 +221,8 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
 
 // A piece that the object lacks is worth more on its node than one that another node has too.
 void CopyTickets::ReplaceDuplicate(Record& record, const Replica& rebuilt) {
-  const Object& object = record.object;
   const auto elsewhere = [&](const Replica& replica) { return replica.slot != rebuilt.slot; };
-  const auto same = [&](const Replica& each) {
-    return object.PieceOf(each.id) == object.PieceOf(rebuilt.id);
-  };
-  if (std::ranges::all_of(record.replicas, elsewhere) || std::ranges::any_of(record.replicas, same) ||
+  if (std::ranges::all_of(record.replicas, elsewhere) || ListsPieceOf(record, rebuilt.id) ||
       CountPieces(record, elsewhere) < CountPieces(record))
     return;
   KVTARN_REACHED("repair_replaced_a_duplicate");
@@ -252,7 +256,6 @@ CopyTickets::CopyTicket CopyTickets::End(const Name& name) {
 void CopyTickets::CountRepair(const CopyTicket& ticket, int change) {
   if (ticket.purpose != wire::CopyOrder::REPAIR) return;
   leadership_.shared_state().repairs += change;
-  repairs_under_way_ += change;
   repairs_ended_ += change < 0;
   // A node reads its sources one after another, so each of them is busy for only its share of the time.
   const int whole = change * static_cast<int>(Node::kWholeRepair);

@@ -23,7 +23,8 @@ class CopyTickets {
 
   // Of one source, a copy. Of several, which are all of an object's pieces but one, that one, rebuilt. Every
   // session must be open.
-  void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose);
+  void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose,
+             bool protects = false);
 
   // Has the source's node copy it to its other tier, or repeats that order. False if too much is being
   // copied.
@@ -45,7 +46,6 @@ class CopyTickets {
   bool IsRepairing(const Key& key) const;
   size_t size() const { return size_; }
   uint64_t repairs_ended() const { return repairs_ended_; }
-  uint64_t repairs_under_way() const { return repairs_under_way_; }
 
   Instant Poll();
 
@@ -62,6 +62,7 @@ class CopyTickets {
     SessionId target_session;
     Tier tier;
     Purpose purpose;
+    bool protects;
     Instant ordered_at;
     Instant lapses_at;
 
@@ -90,7 +91,6 @@ class CopyTickets {
   size_t size_ = 0;
   Timers<Name> lapses_;
   uint64_t repairs_ended_ = 0;
-  uint64_t repairs_under_way_ = 0;
 };
 
 }  // namespace kvtarn::meta

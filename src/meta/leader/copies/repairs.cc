@@ -22,13 +22,34 @@ void Repairs::TryToBypass(const Key& key, ReplicaId slow) {
   if (leadership_.shared_state().repairs < kMaxRepairsPerServer) Start(key, slow);
 }
 
-bool Repairs::CanSpare(const Record& record, const Replica& replica) const {
+Replicas Repairs::SuccessorsOf(const Record& record, const Replica& replica) const {
   const Object& object = record.object;
-  const auto stands_in = [&](const Replica& other) {
-    return other.slot != replica.slot && object.PieceOf(other.id) == object.PieceOf(replica.id) &&
-           sessions_.IsOpen(other.slot) && sessions_.NodeOf(other.slot).takes_replicas();
-  };
-  return CountPieces(record, stands_in) >= (object.has_parity() ? 1 : object.wanted_replicas);
+  Replicas successors;
+  for (const Replica& other : record.replicas) {
+    if (other.slot != replica.slot && object.PieceOf(other.id) == object.PieceOf(replica.id) &&
+        sessions_.IsOpen(other.slot) && sessions_.NodeOf(other.slot).takes_replicas() &&
+        std::ranges::count(successors, other.slot, &Replica::slot) == 0)
+      successors.push_back(other);
+  }
+  return successors;
+}
+
+bool Repairs::CanSpare(const Record& record, const Replica& replica) const {
+  return SuccessorsOf(record, replica).size() >=
+         (record.object.has_parity() ? 1 : record.object.wanted_replicas);
+}
+
+bool Repairs::WouldExpose(const Record& record, const Replica& leaving) const {
+  const Racks& racks = leadership_.racks();
+  return racks.OutliveAny(record, [](const Replica&) { return true; }) &&
+         !racks.OutliveAny(record, [&](const Replica& other) { return other.slot != leaving.slot; });
+}
+
+// A successor goes into a rack that is shared only for want of another. But another may have come since, and
+// the pool is then reported as healthy, so that the shared rack may be taken away at any moment.
+bool Repairs::MayLeave(const Record& record, const Replica& replica) {
+  return CanSpare(record, replica) &&
+         !(WouldExpose(record, replica) && ChooseTarget(record, &replica, /*must_be_apart=*/true));
 }
 
 Instant Repairs::due() const {
@@ -39,9 +60,10 @@ Instant Repairs::due() const {
 
 // During a rebuild most records are short only because an inventory has yet to come.
 Instant Repairs::SearchDue() const {
-  const bool racks = racks_in_doubt_ && leadership_.shared_state().placement.has_racks();
-  if (leadership_.index().short_records() == 0 && !racks && cursor_ == 0) return kNever;
-  return std::max(next_search_, *leadership_.index().grace_until());
+  const Index& index = leadership_.index();
+  const uint64_t findings = index.short_records() + index.surplus_records() + leadership_.racks().exposed();
+  if (findings == 0 && !leadership_.fleet().hurried() && cursor_ == 0) return kNever;
+  return std::max(next_search_, *index.grace_until());
 }
 
 void Repairs::Step() {
@@ -71,23 +93,24 @@ void Repairs::Search() {
   for (uint32_t rows = 0; rows < kRowsPerStep && cursor_ < records.end(); ++rows, ++cursor_) {
     if (!records.Holds(cursor_)) continue;
     const Record record = records.At(cursor_);
-    const bool exposed = removals_.IsTidy(record) && Crowded(record) != nullptr;
-    exposed_so_far_ += exposed;
-    if (exposed || IsShort(record)) Enqueue(record, ReplicaId{});
+    const bool tidy = removals_.IsTidy(record);
+    if (IsShort(record) || (tidy && leadership_.racks().Crowded(record) != nullptr)) {
+      Enqueue(record, ReplicaId{});
+    } else if (tidy && (surplus_.CanTrim(record) || surplus_.Knot(record) != nullptr)) {
+      Enqueue(record, ReplicaId{}, /*only_surplus=*/true);
+    }
   }
   if (cursor_ < records.end()) return;
 
   cursor_ = 0;
-  rack_exposed_ = std::exchange(exposed_so_far_, 0);
-  // A repair that has yet to end may be into a rack that is shared.
-  racks_in_doubt_ = rack_exposed_ > 0 || copies_.repairs_under_way() > 0;
   // Searching takes a fifth of the time at most, however large the shard.
   next_search_ = now + std::max<Duration>(leadership_.timing().claim_term, 4 * (now - search_began_));
 }
 
-void Repairs::Enqueue(const Record& record, ReplicaId leaving) {
+void Repairs::Enqueue(const Record& record, ReplicaId leaving, bool only_surplus) {
   if (!queued_.insert(record.object.key).second) return;
-  queue_.insert({.short_of_nothing = !IsShort(record),
+  queue_.insert({.only_surplus = only_surplus,
+                 .short_of_nothing = !IsShort(record),
                  .unpopularity = -static_cast<int>(std::bit_width(record.uses)),
                  .staleness = Instant{} - record.used_at,
                  .key = record.object.key,
@@ -97,39 +120,14 @@ void Repairs::Enqueue(const Record& record, ReplicaId leaving) {
   queue_.erase(std::prev(queue_.end()));
 }
 
-// A replica on an absent node is not yet lost, so it is not replaced.
-bool Repairs::IsShort(const Record& record) const {
-  const uint32_t held =
-      CountPieces(record, [&](const Replica& replica) { return !sessions_.IsEnded(replica.slot); });
-  return held >= record.object.data_pieces && held < record.object.wanted_replicas;
+// A replica on an absent node is not yet lost, so as a rule it is not replaced.
+bool Repairs::IsCountedOn(const Replica& replica) const {
+  return !sessions_.IsEnded(replica.slot) && !sessions_.NodeOf(replica.slot).replace_now;
 }
 
-const Replica* Repairs::Crowded(const Record& record) const {
-  const Placement& placement = leadership_.shared_state().placement;
-  const Object& object = record.object;
-  if (!placement.has_racks() || object.wanted_replicas == 1 || CountPieces(record) < object.wanted_replicas)
-    return nullptr;
-  // A search asks this of every record, and nearly all have their holders in different racks.
-  bool apart = true;
-  for (auto one = record.replicas.begin(); one != record.replicas.end(); ++one) {
-    for (auto other = record.replicas.begin(); other != one; ++other) {
-      apart &= one->slot == other->slot ||
-               !placement.ShareRack(sessions_.NodeIdOf(one->slot), sessions_.NodeIdOf(other->slot));
-    }
-  }
-  if (apart) return nullptr;
-  for (const Replica& replica : record.replicas) {
-    const auto elsewhere = [&](const Replica& other) {
-      return !placement.ShareRack(sessions_.NodeIdOf(other.slot), sessions_.NodeIdOf(replica.slot));
-    };
-    const auto stands_in = [&](const Replica& other) {
-      return elsewhere(other) && object.PieceOf(other.id) == object.PieceOf(replica.id);
-    };
-    if (CountPieces(record, elsewhere) < object.data_pieces &&
-        std::ranges::none_of(record.replicas, stands_in))
-      return &replica;
-  }
-  return nullptr;
+bool Repairs::IsShort(const Record& record) const {
+  const uint32_t held = CountPieces(record, [&](const Replica& replica) { return IsCountedOn(replica); });
+  return held >= record.object.data_pieces && held < record.object.wanted_replicas;
 }
 
 Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
@@ -158,43 +156,45 @@ Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const 
 // have left on two nodes can take up every node, or every rack, that a repair could use.
 std::optional<Slot> Repairs::FindDuplicate(const Record& record) const {
   if (!record.object.has_parity() || confirmations_.IsAwaiting(record.object.key)) return std::nullopt;
-  const Placement& placement = leadership_.shared_state().placement;
   std::optional<Slot> chosen;
   ptrdiff_t most_neighbours = -1;  // Or it would undo the spreading of a piece to another rack.
   for (const Replica& replica : record.replicas) {
     if (!CanSpare(record, replica) || !sessions_.NodeOf(replica.slot).takes_replicas()) continue;
     const ptrdiff_t neighbours = std::ranges::count_if(record.replicas, [&](const Replica& other) {
-      return other.slot != replica.slot &&
-             placement.ShareRack(sessions_.NodeIdOf(other.slot), sessions_.NodeIdOf(replica.slot));
+      return other.slot != replica.slot && leadership_.racks().Shared(other.slot, replica.slot);
     });
     if (neighbours > most_neighbours) chosen = replica.slot, most_neighbours = neighbours;
   }
   return chosen;
 }
 
-bool Repairs::Start(const Key& key, ReplicaId leaving) {
-  std::optional<Record> record = removals_.Find(key);
-  if (!record || copies_.IsRepairing(key)) return true;
-  const Object& object = record->object;
-  const Replica* moving = record->Find(leaving);
-  if (moving != nullptr && CanSpare(*record, *moving)) return true;
-  const bool spreading = moving == nullptr && !IsShort(*record);
-  if (spreading && (moving = Crowded(*record)) == nullptr) return true;
+// The restart gate may be counting on the duplicate, in which case a drain has to wait for another node.
+void Repairs::MakeWay(const Record& record, const Replica& duplicate) {
+  if (WouldExpose(record, duplicate)) return;
+  const Replicas successors = SuccessorsOf(record, duplicate);
+  rechecks_.Begin(record.object, successors,
+                  [this, key = record.object.key, duplicate, successors](const auto&) {
+                    std::optional<Record> latest = removals_.Find(key);
+                    if (!latest || latest->Find(duplicate.id) == nullptr ||
+                        SuccessorsOf(*latest, duplicate) != successors || WouldExpose(*latest, duplicate) ||
+                        confirmations_.IsAwaiting(key))
+                      return;
+                    KVTARN_REACHED("duplicate_piece_made_way");
+                    removals_.Drop(*latest, Cause::kDrained,
+                                   [&](const Replica& each) { return each.slot == duplicate.slot; });
+                  });
+}
 
+std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica* replaced,
+                                            bool must_be_apart) {
+  const Object& object = record.object;
   const Fleet& fleet = leadership_.fleet();
-  const Replicas sources = SourcesFor(*record, moving);
-  if (sources.empty()) return true;
-  const auto busy = [&](const Replica& source) {
-    return sessions_.NodeOf(source.slot).repairs >= kMaxRepairsPerNode;
-  };
-  if (std::ranges::any_of(sources, busy)) return false;
-
-  // The new replica is to be apart from those that stay. A piece that moves may stay in its own rack.
   NodeList staying;
-  for (const Replica& replica : record->replicas) {
+  for (const Replica& replica : record.replicas) {
     const NodeId holder = sessions_.NodeIdOf(replica.slot);
-    const bool replaced = !spreading && moving != nullptr && replica.slot == moving->slot;
-    if (!fleet[holder].draining && !replaced) staying.push_back(holder);
+    if (!fleet[holder].draining && IsCountedOn(replica) &&
+        (replaced == nullptr || replica.slot != replaced->slot))
+      staying.push_back(holder);
   }
   Placement& placement = leadership_.shared_state().placement;
   const auto suits = [&](NodeId node) {
@@ -203,17 +203,39 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
     const wire::NodeStats& stats = fleet[node].stats;
     const bool declines =
         stats.ssd_ailing() && stats.memory_used_bytes() + object.piece_bytes() > stats.memory_bytes() / 8 * 7;
-    return sessions_.OpenOf(node) && !declines && std::ranges::none_of(record->replicas, holds) &&
-           !(spreading && std::ranges::any_of(staying, beside));
+    return sessions_.OpenOf(node) && !declines && std::ranges::none_of(record.replicas, holds) &&
+           !(must_be_apart && std::ranges::any_of(staying, beside));
   };
-  std::optional<NodeId> target = placement.Choose(object, object.group, staying, suits);
+  return placement.Choose(object, object.group, staying, suits);
+}
+
+bool Repairs::Start(const Key& key, ReplicaId leaving) {
+  std::optional<Record> record = removals_.Find(key);
+  if (!record || copies_.IsRepairing(key)) return true;
+  const Object& object = record->object;
+  const Replica* moving = record->Find(leaving);
+  const bool has_successor = moving != nullptr && CanSpare(*record, *moving);
+  if (has_successor && !WouldExpose(*record, *moving)) return true;
+  const bool spreading = moving == nullptr && !IsShort(*record);
+  if (spreading) moving = leadership_.racks().Crowded(*record);
+  if (spreading && moving == nullptr) moving = surplus_.Knot(*record);
+  if (spreading && moving == nullptr) return surplus_.Trim(*record);
+
+  const Replicas sources = SourcesFor(*record, moving);
+  if (sources.empty()) return true;
+  const auto busy = [&](const Replica& source) {
+    return sessions_.NodeOf(source.slot).repairs >= kMaxRepairsPerNode;
+  };
+  if (std::ranges::any_of(sources, busy)) return false;
+
+  // A piece that leaves its node may stay in its own rack.
+  std::optional<NodeId> target =
+      ChooseTarget(*record, spreading ? nullptr : moving, spreading || has_successor);
+  if (!target && has_successor) return true;
   const bool drain = moving != nullptr && sessions_.NodeOf(moving->slot).draining;
   if (const std::optional<Slot> duplicate = target ? std::nullopt : FindDuplicate(*record)) {
-    if (drain || spreading) {
-      KVTARN_REACHED("duplicate_piece_made_way");
-      removals_.Drop(*record, Cause::kDrained, [&](const Replica& each) { return each.slot == duplicate; });
-      return true;
-    }
+    if (drain || spreading)
+      MakeWay(*record, *std::ranges::find(record->replicas, *duplicate, &Replica::slot));
     // An object that is short may yet need the duplicate, so that stays until the repair takes its place.
     if (moving == nullptr && sessions_.IsOpen(*duplicate)) target = sessions_.NodeIdOf(*duplicate);
   }
@@ -222,12 +244,13 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
     if (drain) KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }
-  if (fleet[*target].repairs >= kMaxRepairsPerNode) return false;
+  if (leadership_.fleet()[*target].repairs >= kMaxRepairsPerNode) return false;
   if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
-  racks_in_doubt_ |=
-      std::ranges::any_of(staying, [&](NodeId holder) { return placement.ShareRack(holder, *target); });
+  if (moving == nullptr && CountPieces(*record) == object.wanted_replicas)
+    KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.
-  copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR);
+  copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR,
+                /*protects=*/IsShort(*record) || leadership_.racks().Crowded(*record) != nullptr);
   return true;
 }
 

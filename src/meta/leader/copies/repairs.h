@@ -1,5 +1,5 @@
 // Making replicas on other nodes: for objects that have lost one, that would not outlive a rack, or that have
-// one on a node that is draining or slow.
+// one on a node that is draining or slow. The same search finds those that have too many (surplus.h).
 //
 // The most used objects go first. The rate is bounded by how many copies one server keeps going, in all and
 // on any one node.
@@ -8,34 +8,35 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "meta/leader/copies/copy_tickets.h"
+#include "meta/leader/copies/surplus.h"
 
 namespace kvtarn::meta {
 
 class Repairs {
  public:
   Repairs(Leadership& leadership, Sessions& sessions, Removals& removals, CopyTickets& copies,
-          const Confirmations& confirmations)
+          const Confirmations& confirmations, Rechecks& rechecks, Surplus& surplus)
       : leadership_(leadership),
         sessions_(sessions),
         removals_(removals),
         copies_(copies),
-        confirmations_(confirmations) {}
+        confirmations_(confirmations),
+        rechecks_(rechecks),
+        surplus_(surplus) {}
 
   // Queues a copy that lets `leaving` go. If the queue is full, its node will propose it again.
   void MakeWayFor(const Record& record, ReplicaId leaving);
   // The same copy, of a replica on a slow node. It is not queued, where it would delay those that matter.
   void TryToBypass(const Key& key, ReplicaId slow);
 
-  // Whether the object does as well without the replica's node, not counting nodes that are draining or
-  // absent.
-  bool CanSpare(const Record& record, const Replica& replica) const;
+  // Whether a draining node's replica may go: it has a successor, in a rack of its own if there is a node for
+  // that.
+  bool MayLeave(const Record& record, const Replica& replica);
+  // The same piece on other nodes, one from each, not counting nodes that are draining or absent.
+  Replicas SuccessorsOf(const Record& record, const Replica& replica) const;
 
   // An inventory has brought replicas, so the next ones may bring those that their objects lack.
   void HoldOff() { next_search_ = leadership_.now() + leadership_.timing().claim_term; }
-
-  // How many objects the last search found to have all their replicas, and too many of them in one rack.
-  uint64_t rack_exposed() const { return rack_exposed_; }
 
   // When Step next has something to do.
   Instant due() const;
@@ -45,6 +46,7 @@ class Repairs {
  private:
   struct Job {
     // The lowest goes first.
+    bool only_surplus = false;
     bool short_of_nothing = false;
     int unpopularity = 0;
     Duration staleness{};
@@ -57,14 +59,23 @@ class Repairs {
 
   Instant SearchDue() const;
   void Search();
-  void Enqueue(const Record& record, ReplicaId leaving);
+  void Enqueue(const Record& record, ReplicaId leaving, bool only_surplus = false);
   // Returns false if the job must wait its turn.
   bool Start(const Key& key, ReplicaId leaving);
+  // Whether the replica has enough successors.
+  bool CanSpare(const Record& record, const Replica& replica) const;
+  // Whether the object outlives any rack, and would not without that replica's node.
+  bool WouldExpose(const Record& record, const Replica& leaving) const;
+  // A node for a new replica, other than the holders. If possible, or if `must_be_apart`, it is in none of
+  // the racks of the holders that stay. The node of `replaced`, if any, does not stay.
+  std::optional<NodeId> ChooseTarget(const Record& record, const Replica* replaced, bool must_be_apart);
   // A holder whose piece another node has too.
   std::optional<Slot> FindDuplicate(const Record& record) const;
+  // Frees that holder for another piece, once the other node has verified its own.
+  void MakeWay(const Record& record, const Replica& duplicate);
+  // Whether the replica's node is there, or is still being waited for.
+  bool IsCountedOn(const Replica& replica) const;
   bool IsShort(const Record& record) const;
-  // A replica whose rack holds too much of the object, if there is one.
-  const Replica* Crowded(const Record& record) const;
   // What to make a new replica from: in place of `moving`, or else of one that has been lost. Empty if too
   // little can be reached.
   Replicas SourcesFor(const Record& record, const Replica* moving) const;
@@ -74,6 +85,8 @@ class Repairs {
   Removals& removals_;
   CopyTickets& copies_;
   const Confirmations& confirmations_;
+  Rechecks& rechecks_;
+  Surplus& surplus_;
 
   absl::btree_set<Job> queue_;
   absl::flat_hash_set<Key> queued_;
@@ -85,11 +98,6 @@ class Repairs {
   RecordTable::Position cursor_ = 0;
   Instant search_began_{};
   Instant next_search_{};
-  // No count in the index tells of racks, so a new leader looks once, and again while there may be anything
-  // to find.
-  bool racks_in_doubt_ = true;
-  uint64_t exposed_so_far_ = 0;
-  uint64_t rack_exposed_ = 0;
 };
 
 }  // namespace kvtarn::meta

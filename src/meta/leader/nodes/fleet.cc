@@ -1,5 +1,6 @@
 #include "meta/leader/nodes/fleet.h"
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "base/probe.h"
 
@@ -16,6 +17,31 @@ bool IsValid(const wire::Heartbeat& heartbeat) {
              Fleet::kMaxNameBytes;
 }
 
+// An empty node that has been drained is meant to leave.
+bool MayHoldReplicas(const Node& node) { return !node.draining || node.stats.replicas() > 0; }
+
+// Whether any of some nodes lies outside a given rack.
+class RackSet {
+ public:
+  void Add(const Node& node) {
+    several_ |= first_ && *first_ != node.rack_id;
+    first_ = node.rack_id;
+  }
+  bool HasOtherThan(const Node& node) const { return several_ || (first_ && *first_ != node.rack_id); }
+
+ private:
+  std::optional<uint64_t> first_;
+  bool several_ = false;
+};
+
+// A node that has not been read yet, or that runs release 0.2.0, knows only how fast it was written to.
+uint64_t LinkRateOf(const wire::NodeStats& stats) {
+  const wire::LinkReport& link = stats.link();
+  const uint64_t measured = link.sent_bytes_per_s() > 0 ? link.sent_bytes_per_s() : link.bytes_per_s();
+  const uint64_t cap = stats.link_bytes_per_s();
+  return measured > 0 && cap > 0 ? std::min(measured, cap) : std::max(measured, cap);
+}
+
 }  // namespace
 
 std::optional<NodeId> Fleet::Find(const std::string& name) const {
@@ -29,8 +55,13 @@ std::optional<NodeId> Fleet::FindAt(const std::string& address) const {
 }
 
 NodeId Fleet::Expect(const std::string& name) {
-  if (const auto known = Find(name)) return *known;
-  return Add(name);
+  const std::optional<NodeId> known = Find(name);
+  if (!known) return Add(name);
+  if (Node& node = (*this)[*known]; std::exchange(node.gone_by_hearsay, false)) {
+    node.presence = Node::Presence::kAbsent;
+    node.silence = timing_.node_absent;
+  }
+  return *known;
 }
 
 NodeId Fleet::Add(const std::string& name) {
@@ -77,15 +108,97 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.presence = Node::Presence::kPresent;
   node.silence = {};
   if (arrived || node.address != heartbeat.address()) SetAddress(*id, heartbeat.address());
-  node.rack = heartbeat.rack();
+  SetRack(node, heartbeat.rack());
+  node.back_within = BoundedRestart(heartbeat.back_within_us());
+  node.replace_now = false;
   node.draining = heartbeat.draining();
-  node.retired = false;
+  node.retired = node.gone_by_hearsay = false;
+  node.published_bytes = 0;
   node.unhurried = heartbeat.unhurried();
+  node.stamp = heartbeat.stamp();
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
   node.stats = heartbeat.stats();
-  node.stated_bytes_per_s = node.stats.link_bytes_per_s();
-  node.measured_bytes_per_s = node.stats.link().bytes_per_s();
+  node.link_bytes_per_s = LinkRateOf(node.stats);
   return Heard{*id, arrived};
+}
+
+void Fleet::IndexHosts() {
+  by_host_.clear();
+  for (uint32_t i = 0; i < size(); ++i) {
+    if (!nodes_[i].present() || nodes_[i].host == 0) continue;
+    if (const auto [entry, added] = by_host_.try_emplace(nodes_[i].host, NodeId{i}); !added)
+      entry->second.reset();
+  }
+}
+
+std::optional<NodeId> Fleet::FindOn(uint64_t sender_host) const {
+  const auto found = by_host_.find(sender_host);
+  return found == by_host_.end() ? std::nullopt : found->second;
+}
+
+void Fleet::FindUsualLink() {
+  std::vector<uint64_t> rates;
+  for (const Node& node : nodes_) {
+    if (node.present() && node.link_bytes_per_s > 0) rates.push_back(node.link_bytes_per_s);
+  }
+  const auto median = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, median);
+  usual_link_bytes_per_s_ = rates.empty() ? 0 : *median;
+}
+
+void Fleet::SetRack(Node& node, const std::string& rack) {
+  if (node.rack_id != 0 && node.rack == rack) return;
+  node.rack = rack;
+  const std::string identity = rack.empty() ? "node " + node.name : "rack " + rack;
+  node.rack_id = PayloadSum({std::as_bytes(std::span(identity))}).low | 1;
+  has_racks_ |= !rack.empty();
+  ++racks_version_;
+}
+
+Duration Fleet::BoundedRestart(uint64_t micros) const {
+  return FromMicros(std::min(micros, ToMicros(timing_.longest_restart)));
+}
+
+void Fleet::ListAwaited(wire::Message& message) const {
+  for (const Node& node : nodes_) {
+    const bool lost = node.presence == Node::Presence::kGone && !node.retired && MayHoldReplicas(node);
+    const Duration left = (lost ? timing_.grace + kRemembered : node.back_within) - node.silence;
+    if (node.name.empty() || left <= 0s) continue;
+    wire::AwaitedNode& report = *message.add_awaited_nodes();
+    report.set_name(node.name);
+    report.set_rack(node.rack);
+    lost ? report.set_remembered_for_us(ToMicros(left)) : report.set_back_within_us(ToMicros(left));
+  }
+}
+
+void Fleet::HearOf(const wire::AwaitedNode& report) {
+  if (report.name().empty() || std::max(report.name().size(), report.rack().size()) > kMaxNameBytes) return;
+  const std::optional<NodeId> id = Find(report.name());
+  if (!id && report.remembered_for_us() > 0 && by_name_.size() < kMaxNodes) {
+    KVTARN_REACHED("loss_heard_of_through_a_peer");
+    Node& node = (*this)[Add(report.name())];
+    node.rack = report.rack();
+    node.presence = Node::Presence::kGone;
+    node.gone_by_hearsay = true;
+    node.silence =
+        timing_.grace + kRemembered - std::min<Duration>(FromMicros(report.remembered_for_us()), kRemembered);
+  }
+  if (!id || report.back_within_us() == 0) return;
+  Node& node = (*this)[*id];
+  // The first report stands, and so does whatever has since ended the wait.
+  if (node.rack_id != 0 || node.retired || node.presence != Node::Presence::kAbsent) return;
+  KVTARN_REACHED("restart_heard_of_through_a_peer");
+  SetRack(node, report.rack());
+  node.back_within = node.silence + BoundedRestart(report.back_within_us());
+}
+
+bool Fleet::Retire(const std::string& name) {
+  const std::optional<NodeId> id = Find(name);
+  if (!id) return true;
+  Node& node = (*this)[*id];
+  node.retired = !node.reachable();
+  if (node.retired) node.back_within = {};
+  return node.retired;
 }
 
 void Fleet::Connect(NodeId id, const Address& connection) {
@@ -119,9 +232,14 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
   ++version_;
 
   size_t expected = 0;
+  ptrdiff_t roomy_less_full = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
+    if (node.takes_replicas()) roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
   }
+  most_have_room_ = roomy_less_full > 0;
+  FindUsualLink();
+  IndexHosts();
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.
   // But they may really be dead, so the grace period only slows (R11).
   const bool doubtful = 2 * heard_ < expected;
@@ -142,21 +260,49 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
       --heard_;
       KVTARN_LOG(kWarn, "node is absent", {"node", node.name});
     } else if (node.presence == Node::Presence::kAbsent &&
-               (node.silence >= timing_.node_absent + timing_.grace || KVTARN_MUTANT("absent_means_gone"))) {
+               (node.silence >= std::max(timing_.node_absent + timing_.grace, node.back_within) ||
+                KVTARN_MUTANT("absent_means_gone"))) {
       if (doubtful) KVTARN_REACHED("node_gone_while_most_are_unheard");
       node.presence = Node::Presence::kGone;
+      node.back_within = {};
       gone.push_back(NodeId{i});
       KVTARN_LOG(kWarn, "node is gone; its replicas count as lost", {"node", node.name});
     } else if (node.presence == Node::Presence::kGone && node.silence >= timing_.grace + kRemembered) {
       Forget(NodeId{i});
     }
   }
+  WeighRestarts(gone);
   return gone;
+}
+
+// Waiting for a restart saves a repair, which in a full pool evicts other objects. It is a fair bet only
+// while the rest of the pool is whole, since an object can spare one rack and no more. So while a node of
+// another rack is absent too, the replicas of those that are restarting are made again at once; and if that
+// node is given up, so is the wait.
+void Fleet::WeighRestarts(const std::vector<NodeId>& gone) {
+  RackSet absent, lost;
+  for (const Node& node : nodes_) {
+    // Of a node that this server has never heard, it takes a moment to learn whether it is there.
+    const bool silent = node.presence == Node::Presence::kAbsent && (node.rack_id != 0 || KnowsWhoIsAbsent());
+    if (silent && MayHoldReplicas(node)) absent.Add(node);
+  }
+  for (const NodeId id : gone) {
+    if (MayHoldReplicas((*this)[id])) lost.Add((*this)[id]);
+  }
+  hurried_ = false;
+  for (Node& node : nodes_) {
+    if (node.restarting() && lost.HasOtherThan(node)) {
+      KVTARN_REACHED("wait_for_restart_ended_by_a_loss");
+      node.back_within = {};
+    }
+    node.replace_now = node.restarting() && !node.present() && absent.HasOtherThan(node);
+    hurried_ |= node.replace_now;
+  }
 }
 
 bool Fleet::AwaitsFirstHeartbeats() const {
   const auto unheard = [](const Node& node) {
-    return !node.name.empty() && node.incarnation == Incarnation{};
+    return !node.name.empty() && node.incarnation == Incarnation{} && !node.gone_by_hearsay;
   };
   return !KnowsWhoIsAbsent() && std::ranges::any_of(nodes_, unheard);
 }
@@ -180,6 +326,9 @@ void Fleet::Report(wire::MetaStatus& status) const {
     out.set_up(node.reachable());
     out.set_draining(node.draining);
     out.set_slow(node.slow);
+    out.set_incarnation(Raw(node.incarnation));
+    if (node.restarting())
+      out.set_back_within_us(ToMicros(std::max<Duration>(node.back_within - node.silence, 1us)));
     out.set_unattached_shards(node.unattached_shards);
     *out.mutable_stats() = node.stats;
   }

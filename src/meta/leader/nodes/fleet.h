@@ -22,14 +22,15 @@ struct alignas(64) Node {
   enum class Presence : uint8_t {
     kPresent,
     kAbsent,  // Silent: its replicas are hidden.
-    kGone,    // Silent for a grace period more: its replicas are lost.
+    kGone,    // Silent for a grace period more, or past the time that it gave: its replicas are lost.
   };
 
   static constexpr uint32_t kWholeRepair = 12;
 
   bool present() const { return presence == Presence::kPresent; }
   bool reachable() const { return present() && connected; }
-  bool takes_replicas() const { return reachable() && !draining; }
+  bool restarting() const { return back_within > 0s; }
+  bool takes_replicas() const { return reachable() && !draining && !restarting(); }
   double capacity_bytes() const {
     return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
   }
@@ -37,28 +38,39 @@ struct alignas(64) Node {
   Presence presence = Presence::kAbsent;
   bool connected = false;
   bool draining = false;
-  bool retired = false;  // An operator has called it dead, and it has not spoken since.
+  bool retired = false;          // An operator has called it dead, and it has not spoken since.
+  bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;
-  bool slow = false;     // This belongs to Stragglers.
-  uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
-  std::string address;   // Where it serves bytes.
-  // These two repeat `stats`.
-  uint64_t stated_bytes_per_s = 0;
-  uint64_t measured_bytes_per_s = 0;
+  bool slow = false;  // This belongs to Stragglers.
+  // It is restarting, but another rack's node is absent too. Its replicas are kept, and meanwhile made again
+  // elsewhere.
+  bool replace_now = false;
+  uint32_t repairs = 0;    // Those in progress that it sends or receives, in parts of kWholeRepair.
+  Duration back_within{};  // Counted from its last heartbeat. Zero unless it has said that it is restarting.
+  std::string address;     // Where it serves bytes.
+  // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.
+  uint64_t link_bytes_per_s = 0;
+  uint64_t stamp = 0;  // For its tickets.
+  // Of this server's tickets: those that are live, and those published since the last
+  // heartbeat. These belong to Claims.
+  uint64_t claimed_bytes = 0;
+  uint64_t published_bytes = 0;
   Address connection;  // Where it hears this server.
   std::string name;
   std::string rack;
+  // Equal for the nodes that share a label. A node that has none is a rack of its own. Zero until this server
+  // knows.
+  uint64_t rack_id = 0;
   Incarnation incarnation{};
   Incarnation former_incarnation{};
   Duration silence{};
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;
+  uint32_t protocol_version = 0;
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;
-  // These belong to FanOut.
-  Duration hot_load{};
-  Instant hot_load_at{};
+  uint64_t host = 0;  // The Message.sender_host of its heartbeats.
 };
 
 class Fleet {
@@ -73,6 +85,9 @@ class Fleet {
   std::optional<NodeId> Find(const std::string& name) const;
   // The node that arrived last with this address.
   std::optional<NodeId> FindAt(const std::string& address) const;
+  // As of the last tick, the node on the machine that a message came from. There is none if several nodes
+  // have that address, since it may then be a gateway's.
+  std::optional<NodeId> FindOn(uint64_t sender_host) const;
   // Finds a node that a session names. One that this server has not heard is absent from now.
   NodeId Expect(const std::string& name);
 
@@ -83,6 +98,15 @@ class Fleet {
   // Returns nothing for a heartbeat that is invalid or out of date.
   std::optional<Heard> Hear(const Address& from, const wire::Heartbeat& heartbeat);
   void Disconnected(const Address& connection);
+  // An operator calls the node dead, so it is no longer reported or waited for. Returns false if it is still
+  // heard.
+  bool Retire(const std::string& name);
+
+  // A server that starts while nodes are restarting or lost has missed their last heartbeats, so the others
+  // tell it. It believes only the first report of each node, so they cannot keep renewing each other's
+  // memories.
+  void ListAwaited(wire::Message& message) const;
+  void HearOf(const wire::AwaitedNode& report);
 
   // Lets time pass for the silent. Returns the nodes that have just gone.
   std::vector<NodeId> Tick(Instant now);
@@ -109,6 +133,24 @@ class Fleet {
   // So lately that a client's news of it may be older.
   bool HasJustArrived(NodeId id) const { return listened_ < (*this)[id].arrived_after + timing_.node_absent; }
 
+  // Whether a node is reachable, and has not missed a heartbeat.
+  bool IsFresh(const Node& node) const {
+    return node.reachable() && node.silence < 2 * timing_.node_heartbeat;
+  }
+  // Whether any node is to be replaced now.
+  bool hurried() const { return hurried_; }
+
+  // As of the last tick, over half of the nodes that take replicas were not yet evicting.
+  bool most_have_room() const { return most_have_room_; }
+
+  // As of the last tick, the median of the present nodes' links, of those that are known. Zero if none is.
+  uint64_t usual_link_bytes_per_s() const { return usual_link_bytes_per_s_; }
+
+  // Whether any node has ever had a label.
+  bool has_racks() const { return has_racks_; }
+  // Grows whenever a node's rack_id changes.
+  uint64_t racks_version() const { return racks_version_; }
+
   // Grows with every tick, and whenever a node arrives.
   uint64_t version() const { return version_; }
 
@@ -118,6 +160,11 @@ class Fleet {
   NodeId Add(const std::string& name);
   void Connect(NodeId id, const Address& connection);
   void SetAddress(NodeId id, const std::string& address);
+  void SetRack(Node& node, const std::string& rack);
+  Duration BoundedRestart(uint64_t micros) const;
+  void WeighRestarts(const std::vector<NodeId>& gone);
+  void FindUsualLink();
+  void IndexHosts();
   void Forget(NodeId id);
 
   Timing timing_;
@@ -126,13 +173,19 @@ class Fleet {
   absl::flat_hash_map<std::string, NodeId> by_name_;
   absl::flat_hash_map<std::string, NodeId> by_address_;
   absl::flat_hash_map<Address, NodeId> by_connection_;
+  absl::flat_hash_map<uint64_t, std::optional<NodeId>> by_host_;
   Instant last_tick_{};
   Duration listened_{};
   Duration reconnection_due_{};
   Duration hearing_due_{};
   uint32_t heard_ = 0;
   uint32_t heard_in_doubt_ = UINT32_MAX;  // At the last tick, if that was under half.
+  uint64_t usual_link_bytes_per_s_ = 0;
   uint64_t version_ = 0;
+  uint64_t racks_version_ = 0;
+  bool has_racks_ = false;
+  bool hurried_ = false;
+  bool most_have_room_ = true;
 };
 
 }  // namespace kvtarn::meta

@@ -43,16 +43,6 @@ std::optional<Slot> Sessions::OpenOf(NodeId node) const {
   return slot && IsOpen(*slot) ? slot : std::nullopt;
 }
 
-bool Sessions::OutliveAnyRack(const Record& record, absl::FunctionRef<bool(const Replica&)> counts) const {
-  const Placement& placement = leadership_.shared_state().placement;
-  return std::ranges::all_of(record.replicas, [&](const Replica& lost) {
-    const auto survives = [&](const Replica& replica) {
-      return counts(replica) && !placement.ShareRack(NodeIdOf(replica.slot), NodeIdOf(lost.slot));
-    };
-    return CountPieces(record, survives) >= record.object.data_pieces;
-  });
-}
-
 bool Sessions::MayAdd(const Record& record, const Replica& replica) const {
   const auto clashes = [&](const Replica& other) {
     return NodeIdOf(other.slot) == NodeIdOf(replica.slot) &&
@@ -126,7 +116,7 @@ void Sessions::Join(Slot slot, NodeId node) {
   switch (session.state) {
     case State::kEnded:
       ended_.push_back(slot);
-      losses_ += leadership_.index().RecordsAt(slot) > 0;
+      if (leadership_.index().RecordsAt(slot) > 0) ++losses_, last_loss_at_ = leadership_.now();
       break;
     case State::kSuperseded:
       superseded_.push_back(slot);

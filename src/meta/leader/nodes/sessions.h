@@ -28,8 +28,6 @@ class Sessions {
   bool IsVisible(Slot slot) const { return IsOpen(slot) && NodeOf(slot).present(); }
   bool IsReachable(Slot slot) const { return IsOpen(slot) && NodeOf(slot).reachable(); }
 
-  // Whether the replicas that `counts` accepts could still be read after the loss of any one rack.
-  bool OutliveAnyRack(const Record& record, absl::FunctionRef<bool(const Replica&)> counts) const;
   // A node holds at most one piece of an object, perhaps in both its tiers. Otherwise its loss could cost
   // two.
   bool MayAdd(const Record& record, const Replica& replica) const;
@@ -43,6 +41,11 @@ class Sessions {
 
   // Grows whenever a session that holds replicas ends.
   uint64_t losses() const { return losses_; }
+  // Whether that has happened so lately that a node may yet return to complete a fragment (R13). A new leader
+  // cannot tell what its forerunners lost, so it counts from when it began.
+  bool AwaitsLostNodes() const {
+    return leadership_.now() < last_loss_at_ + leadership_.timing().fragment_term;
+  }
 
   // An item for the session's node, with its scope set.
   template <typename Item>
@@ -77,6 +80,7 @@ class Sessions {
   std::vector<Slot> ended_;
   uint64_t last_id_;
   uint64_t losses_ = 0;
+  Instant last_loss_at_ = leadership_.now();
 };
 
 }  // namespace kvtarn::meta

@@ -3,12 +3,14 @@
 #include <cmath>
 
 #include "base/log.h"
+#include "peer/lateness.h"
+#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
 
 constexpr Duration kMemory = 2s;
-// A node needs this many reports, and as many again for each that the others' would lead one to expect.
+// A node needs this many reports.
 constexpr double kEvidence = 4;
 // A node that is soon found slow again is marked for four times as long.
 constexpr Duration kShortestTerm = 4s;
@@ -27,10 +29,9 @@ void Stragglers::Hear(const std::string& address, const Address& client) {
   if (clients.size() < kMaxClientsPerTick) clients.insert(client);
 }
 
-Stragglers::Totals Stragglers::CountReports(Instant now) {
+void Stragglers::CountReports(Instant now) {
   const double kept = std::exp(-ToSeconds(now - std::exchange(last_tick_, now)) / ToSeconds(kMemory));
   records_.resize(fleet_.size());
-  Totals total;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
     const Node& node = fleet_[NodeId{i}];
     double& reports = records_[i].reports;
@@ -40,27 +41,24 @@ Stragglers::Totals Stragglers::CountReports(Instant now) {
     }
     const auto named = news_.find(node.address);
     reports = reports * kept + (named == news_.end() ? 0 : static_cast<double>(named->second.size()));
-    total.reports += reports;
-    total.capacity_bytes += node.capacity_bytes();
   }
   news_.clear();
-  return total;
 }
 
 void Stragglers::Tick(Instant now) {
-  const Totals total = CountReports(now);
+  CountReports(now);
   for (const NodeId id : std::vector(marked_)) {
     if (now >= records_[Raw(id)].marked_until || !fleet_[id].present()) Unmark(id);
   }
-  const uint32_t nodes = fleet_.heard();
-  if (nodes < kLeastNodes) return;
+  if (fleet_.heard() < kLeastNodes) return;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
-    const double reports = records_[i].reports;
-    if (reports < kEvidence) continue;
-    // A large node has a large share of all transfers, and so of those that lag.
-    const double capacity = fleet_[NodeId{i}].capacity_bytes();
-    const double share = std::max(1.0 / (nodes - 1), capacity / (total.capacity_bytes - capacity + 1));
-    if (reports >= kEvidence * (1 + share * (total.reports - reports))) Mark(now, NodeId{i});
+    const Node& node = fleet_[NodeId{i}];
+    const uint64_t rate = node.link_bytes_per_s;
+    // Release 0.2.0 reports no rate until it is well measured.
+    const bool proven =
+        node.stats.link().sent_bytes_per_s() > 0 || node.protocol_version < wire::kSentRateVersion;
+    const bool lags = proven && rate > 0 && rate < fleet_.usual_link_bytes_per_s() / kSlowLinkDivisor;
+    if (lags && records_[i].reports >= kEvidence) Mark(now, NodeId{i});
   }
 }
 

@@ -1,9 +1,11 @@
 // Finds the nodes that are alive but far slower than the rest, as when a link has come up at a tenth of its
 // speed, and marks them as `slow`. They are then read last and given nothing new (journal/slow-nodes.md).
 //
-// Such a node's heartbeats are punctual, so only clients can tell. They report the transfers that lag. A
-// burst makes them lag everywhere, so a node is marked only if it is named far more often than the others. A
-// mark lapses, since a node that is avoided makes no news.
+// Such a node's heartbeats are punctual, so it takes two witnesses. Clients report the transfers that lag,
+// but so they do at a node that is merely popular. A node reports how fast it can send, but that is also low
+// while its only reader is slow. So a node is marked if it is named, and its own figure is far below the
+// usual one. Neither depends on the size of the pool. A mark lapses, since a node that is avoided makes no
+// news.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,13 +31,7 @@ class Stragglers {
     Instant marked_until = Instant::min();
   };
 
-  // Of the nodes that are present.
-  struct Totals {
-    double reports = 0;
-    double capacity_bytes = 0;
-  };
-
-  Totals CountReports(Instant now);
+  void CountReports(Instant now);
   void Mark(Instant now, NodeId id);
   void Unmark(NodeId id);
 

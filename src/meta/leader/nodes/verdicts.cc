@@ -15,8 +15,8 @@ namespace kvtarn::meta {
 // ticket may yet list it, or a lease from when it was listed may still run. Otherwise FREE, which no publish
 // can contradict: a ticket never comes back to life, and no other leader can publish it.
 void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
-  const auto tell = [&](wire::Verdict::Outcome outcome) {
-    leader.sessions.TellVerdict(from, key, replica, outcome);
+  const auto tell = [&](wire::Verdict::Outcome outcome) -> wire::Verdict& {
+    return leader.sessions.TellVerdict(from, key, replica, outcome);
   };
   const std::optional<Record> record = leader.removals.Find(key);
   if (record && record->Find(replica) != nullptr)
@@ -27,7 +27,7 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
       ticket != nullptr && std::ranges::count(ticket->targets, replica, &Ticket::Target::replica) > 0;
   if (claimed || KVTARN_MUTANT("tickets_never_die") || leader.copies.HasTicket(key, replica) ||
       leader.removals.FreeAt(replica) > leader.leadership.now()) {
-    return tell(wire::Verdict::PENDING);
+    return tell(wire::Verdict::PENDING).set_claimed(claimed);
   }
   KVTARN_REACHED("ticket_called_dead");
   tell(wire::Verdict::FREE);
@@ -36,6 +36,8 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
 void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   const Key key = FromWire(report.key());
   const ReplicaId id{report.replica()};
+  for (Rechecks* rechecks : {&leader.rechecks, &leader.readers_rechecks})
+    rechecks->Hear(from, key, id, report);
   if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
   leader.confirmations.NotHeld(key, id);
 

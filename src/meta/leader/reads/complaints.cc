@@ -1,5 +1,8 @@
-// Bad replicas (R4): a reader complains, and the node is told to recheck. Its report goes to verdicts.cc.
+// Bad replicas (R4). A reader's complaint proves nothing, since its own buffer may be at fault, and one
+// reader must not be able to take an object from all the others. So it only has nodes recheck what they hold.
+// What they report goes to verdicts.cc.
 #include "base/log.h"
+#include "base/parity.h"
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
@@ -7,42 +10,84 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr size_t kMaxRechecks = 256;
+constexpr size_t kMaxComplaints = 256;
 
 // A recheck reads the whole replica, and 900 readers may complain of the same one.
-bool MayRecheck(Leader& leader, ReplicaId replica) {
+bool IsNews(Leader& leader, ReplicaId replica) {
   const Instant now = leader.leadership.now();
-  absl::erase_if(leader.rechecks, [&](const auto& recheck) { return recheck.second <= now; });
-  return leader.rechecks.size() < kMaxRechecks &&
-         leader.rechecks.emplace(replica, now + leader.leadership.timing().verdict_wait).second;
+  absl::erase_if(leader.complaints, [&](const auto& complaint) { return complaint.second <= now; });
+  return leader.complaints.size() < kMaxComplaints &&
+         leader.complaints.emplace(replica, now + leader.leadership.timing().verdict_wait).second;
+}
+
+// The replica has the sum that it was sealed with, but that is not what the object's checksum was made from.
+void DropWrongReplica(Leader& leader, Record& record, const Replica& replica) {
+  KVTARN_REACHED("replica_of_wrong_object");
+  KVTARN_LOG(kWarn, "dropping a replica that does not match its object's checksum",
+             {"key", ToString(record.object.key)}, {"node", leader.sessions.NodeOf(replica.slot).name});
+  // Data pieces that are each sound and do not add up together leave nothing to repair from.
+  if (record.object.has_parity() && !record.object.IsParity(replica.id))
+    return leader.removals.DropAll(record, Cause::kDamaged);
+  leader.removals.DropOne(record, Cause::kDamaged, replica.id);
+}
+
+// The replicas from whose sums the object's checksum can be made: the one whole copy, or each data piece in
+// order. Empty if they are not all at hand. The repair of a missing piece makes the same comparison.
+Replicas Summands(const Leader& leader, const Record& record, const Replica& accused) {
+  if (!record.object.has_parity()) return {accused};
+  Replicas pieces;
+  for (uint32_t piece = 0; piece < record.object.data_pieces; ++piece) {
+    const auto replica = std::ranges::find_if(record.replicas, [&](const Replica& each) {
+      return record.object.PieceOf(each.id) == piece && leader.sessions.IsReachable(each.slot);
+    });
+    if (replica == record.replicas.end()) return {};
+    pieces.push_back(*replica);
+  }
+  return pieces;
+}
+
+// No recheck of a single replica finds an object whose writer gave it a wrong checksum. Its key would then be
+// a miss for every reader, and "exists" for every writer, for as long as it was hot. Returns whether the
+// nodes have been asked.
+bool AddUp(Leader& leader, const Record& record, const Replica& accused, const wire::Complaint& complaint) {
+  const Object& object = record.object;
+  const Replicas summands = Summands(leader, record, accused);
+  if (summands.empty() || !(object.has_parity() || complaint.has_binding())) return false;
+  const auto compare = [&leader, object, first = summands.front().id,
+                        binding = FromWire(complaint.binding())](const std::vector<Checksum>& sums) {
+    if (sums.empty()) return;
+    if (object.has_parity() ? MatchesPieces(object.checksum, sums)
+                            : ChecksumOf(sums, binding) == object.checksum)
+      return;
+    std::optional<Record> latest = leader.removals.Find(object.key);
+    if (const Replica* replica = latest ? latest->Find(first) : nullptr)
+      DropWrongReplica(leader, *latest, Replica(*replica));
+  };
+  return leader.readers_rechecks.Begin(object, summands, compare);
 }
 
 }  // namespace
 
-void Complain(Leader& leader, const wire::Complaint& complaint) {
+void Complain(Leader& leader, const wire::Complaint& complaint, bool from_node) {
   Counters& counters = leader.leadership.counters();
   const Key key = FromWire(complaint.key());
   ++counters.complaints;
   std::optional<Record> record = leader.removals.Find(key);
-  const Replica* replica = record ? record->Find(ReplicaId{complaint.replica()}) : nullptr;
-  if (replica == nullptr) return;
+  const Replica* listed = record ? record->Find(ReplicaId{complaint.replica()}) : nullptr;
+  if (listed == nullptr) return;
+  const Replica replica = *listed;
   counters.complaints_under_lease += record->leased_until > leader.leadership.now();
+  if (complaint.wrong_object() && from_node) return DropWrongReplica(leader, *record, replica);
 
-  if (complaint.wrong_object()) {
-    KVTARN_REACHED("replica_of_wrong_object");
-    KVTARN_LOG(kWarn, "dropping a replica that does not match its object's checksum", {"key", ToString(key)},
-               {"node", leader.sessions.NodeOf(replica->slot).name});
-    // Data pieces that are each sound and do not add up together leave nothing to repair from.
-    if (record->object.has_parity() && !record->object.IsParity(replica->id))
-      return leader.removals.DropAll(*record, Cause::kDamaged);
-    return leader.removals.DropOne(*record, Cause::kDamaged, replica->id);
-  }
   // While a publish awaits its nodes, they are being asked anyway.
-  if (leader.sessions.IsOpen(replica->slot) && !leader.confirmations.IsAwaiting(key) &&
-      MayRecheck(leader, replica->id)) {
-    KVTARN_REACHED("replica_rechecked");
-    leader.sessions.TellVerdict(replica->slot, record->object, replica->id, wire::Verdict::RECHECK);
-  }
+  if (!leader.sessions.IsOpen(replica.slot) || leader.confirmations.IsAwaiting(key) ||
+      !IsNews(leader, replica.id))
+    return;
+  KVTARN_REACHED("replica_rechecked");
+  // A client of release 0.2.0 says `wrong_object` for this.
+  const bool does_not_add_up = complaint.does_not_add_up() || complaint.wrong_object();
+  if (does_not_add_up && AddUp(leader, *record, replica, complaint)) return;
+  leader.sessions.TellVerdict(replica.slot, record->object, replica.id, wire::Verdict::RECHECK);
 }
 
 }  // namespace kvtarn::meta

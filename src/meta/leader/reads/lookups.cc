@@ -23,9 +23,8 @@ using Candidates = absl::InlinedVector<Candidate, 10>;
 // Reachable comes before doubtful. Of whole copies, memory then comes before SSD, the reader's own node
 // before others, and a slow one last; then chance spreads the readers. Of pieces, a reader does without the
 // last, which is the parity unless a node is slow.
-Candidates Rank(const Leader& leader, const Record& record, const std::string& local_node) {
+Candidates Rank(const Leader& leader, const Record& record, std::optional<NodeId> readers_node) {
   const Object& object = record.object;
-  const std::optional<NodeId> readers_node = leader.leadership.fleet().Find(local_node);
   Candidates candidates;
   for (const Replica& replica : record.replicas) {
     if (!leader.sessions.IsVisible(replica.slot)) continue;
@@ -73,13 +72,16 @@ void AddLocations(const Candidates& candidates, wire::LookupAnswer& answer) {
 
 }  // namespace
 
-void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
+void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host) {
   Leadership& leadership = leader.leadership;
   Counters& counters = leadership.counters();
   const Key key = FromWire(request.key());
   std::optional<Record> record = leader.removals.Find(key);
   if (record && IsFragment(*record)) record.reset();
-  const Candidates candidates = record ? Rank(leader, *record, request.local_node()) : Candidates();
+  const Fleet& fleet = leadership.fleet();
+  const std::optional<NodeId> readers_node =
+      request.local_node().empty() ? fleet.FindOn(sender_host) : fleet.Find(request.local_node());
+  const Candidates candidates = record ? Rank(leader, *record, readers_node) : Candidates();
   if (record && MaySoonKnowBetter(leader, *record, candidates)) {
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::NOT_LEADER);
   }
@@ -111,7 +113,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request) {
   ToWire(record->object, answer.mutable_object());
   AddLocations(candidates, answer);
   if (!request.will_read()) return;
-  leader.fan_out.Direct(*record, request, answer);
+  leader.fan_out.Direct(*record, request, readers_node, answer);
   // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
   if (const Candidate& worst = needed.back(); worst.node->slow && !worst.local) {
     KVTARN_REACHED("object_wanted_from_a_slow_node");

@@ -38,14 +38,43 @@ void Unlist(const Proposal& proposal, Record& record, Cause cause) {
   if (free_at > leader.leadership.now()) proposal.Keep(kLongAgo, free_at);
 }
 
+// A drain that has too few racks leaves an object with two replicas in one. That rack may have been taken
+// away a moment ago, with the blessing of the restart gate, which counted on the replica that is now to go:
+//   1. The gate says that rack A may restart. An object has two pieces there, but one of them is also on node
+//   N.
+//   2. A loses power. For up to 1.5 s its nodes still count as present.
+//   3. N is drained, and its piece goes since A has that too. The object is lost.
+// So the successors must first answer. From then on the drain is known, and the gate says no.
+void DrainOnceSuccessorsAnswer(Leader& leader, const Record& record, const Replica& leaving) {
+  const Replicas successors = leader.repairs.SuccessorsOf(record, leaving);
+  leader.rechecks.Begin(
+      record.object, successors, [&leader, key = record.object.key, leaving, successors](const auto&) {
+        std::optional<Record> latest = leader.removals.Find(key);
+        if (!latest || latest->Find(leaving.id) == nullptr || !leader.sessions.IsOpen(leaving.slot) ||
+            !leader.sessions.NodeOf(leaving.slot).draining || leader.confirmations.IsAwaiting(key) ||
+            leader.repairs.SuccessorsOf(*latest, leaving) != successors ||
+            !leader.repairs.MayLeave(*latest, leaving))
+          return;
+        KVTARN_REACHED("replica_drained_into_a_shared_rack");
+        leader.removals.DropOne(*latest, Cause::kDrained, leaving.id);
+      });
+}
+
 // The object must outlive the replica, so the replica first gets a successor.
 void Drain(const Proposal& proposal, Record& record) {
   Leader& leader = proposal.leader;
-  if (!leader.repairs.CanSpare(record, *record.Find(proposal.replica))) {
+  const Replica leaving = *record.Find(proposal.replica);
+  if (!leader.repairs.MayLeave(record, leaving)) {
     leader.repairs.MakeWayFor(record, proposal.replica);
     return proposal.KeepBriefly();
   }
   if (leader.confirmations.IsAwaiting(proposal.key)) return proposal.KeepBriefly();
+  const auto stays = [&](const Replica& replica) { return replica.slot != leaving.slot; };
+  if (!leader.leadership.racks().OutliveAny(record, stays) &&
+      !KVTARN_MUTANT("drain_trusts_silent_successors")) {
+    DrainOnceSuccessorsAnswer(leader, record, leaving);
+    return proposal.KeepBriefly();
+  }
   KVTARN_REACHED("replica_drained");
   Unlist(proposal, record, Cause::kDrained);
 }
@@ -53,9 +82,16 @@ void Drain(const Proposal& proposal, Record& record) {
 // Whether the object is as well protected without the replica, as after a drain or a node's return.
 bool IsSurplus(const Leader& leader, const Record& record, const Replica& replica) {
   const auto other = [&](const Replica& each) { return each.id != replica.id; };
-  if (CountPieces(record, other) < record.object.wanted_replicas) return false;
-  return record.object.wanted_replicas == 1 || leader.sessions.OutliveAnyRack(record, other) ||
-         !leader.sessions.OutliveAnyRack(record, [](const Replica&) { return true; });
+  const Object& object = record.object;
+  const auto stands_in = [&](const Replica& each) {
+    return other(each) && object.PieceOf(each.id) == object.PieceOf(replica.id) &&
+           leader.sessions.IsOpen(each.slot) && leader.sessions.NodeOf(each.slot).takes_replicas();
+  };
+  if (CountPieces(record, other) < object.wanted_replicas ||
+      CountPieces(record, stands_in) < (object.has_parity() ? 1 : object.wanted_replicas))
+    return false;
+  const Racks& racks = leader.leadership.racks();
+  return racks.OutliveAny(record, other) || !racks.OutliveAny(record, [](const Replica&) { return true; });
 }
 
 bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::Demotion demotion) {
@@ -89,14 +125,19 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     return proposal.Keep(record.used_at, now);
   }
 
-  const bool alone = has_counterpart || IsSurplus(leader, record, proposed);
-  if (!alone && proposed.tier == Tier::kMemory && !IsFragment(record) &&
+  const bool awaited =
+      IsFragment(record) && leader.sessions.AwaitsLostNodes() && !KVTARN_MUTANT("fragment_not_demoted");
+  if (!has_counterpart && proposed.tier == Tier::kMemory && (awaited || !IsFragment(record)) &&
       WantsDemotion(leader, record, request.demotion())) {
+    if (awaited) KVTARN_REACHED("fragment_demoted");
     if (!leader.copies.ChangeTier(record.object, proposed)) proposal.KeepBriefly();
     return;
   }
+  // A surplus replica is as a rule freed only once its stand-in has been verified (copies/surplus.h). But if
+  // it can stay in neither tier, the only other choice is to evict the whole object.
+  const bool alone = has_counterpart || IsSurplus(leader, record, proposed);
   const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE &&
-                    CountPieces(record, other) >= record.object.data_pieces;
+                    (awaited || CountPieces(record, other) >= record.object.data_pieces);
   const auto goes = [&](const Replica& replica) { return !(alone || lost) || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
     return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);

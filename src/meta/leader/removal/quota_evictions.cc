@@ -1,7 +1,9 @@
-// Evicting a tenant's coldest object, when the tenant is over its quota (tenants/quotas.h).
+// Evicting a tenant's coldest object when the tenant is over its quota (tenants/quotas.h), and charging it
+// for the space that only nodes know of.
 #include "base/check.h"
 #include "base/probe.h"
 #include "meta/leader/leader.h"
+#include "meta/leader/wire_records.h"
 
 namespace kvtarn::meta {
 
@@ -14,13 +16,16 @@ Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder:
 
   const Object object = record.object;
   const Instant now = leadership.now();
-  const Instant evictable_at = leader.confirmations.IsAwaiting(object.key) ? now + leadership.timing().resend
-                                                                           : leadership.EvictableAt(record);
+  const bool unconfirmed = leader.confirmations.IsAwaiting(object.key);
+  if (unconfirmed && first.time > now) return Quotas::Review::kLater;
+  const Instant evictable_at =
+      unconfirmed ? now + leadership.timing().resend : leadership.EvictableAt(record);
   if (evictable_at > first.time) {
     KVTARN_REACHED("quota_spares_what_was_used");
     leadership.quotas().File(quota, leadership.shard(), first.position, evictable_at);
     return Quotas::Review::kRefiled;
   }
+  if (record.leased_until > now || leadership.rebuilding()) return Quotas::Review::kLater;
   if (!leadership.quotas().MustEvict(quota, object.stored_bytes())) return Quotas::Review::kSpared;
 
   KVTARN_REACHED("evicted_for_quota");
@@ -31,6 +36,15 @@ Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder:
       .Evicted(record.used_at > kLongAgo ? now - record.used_at : 0s);
   leader.removals.DropAll(record, Cause::kOverQuota);
   return Quotas::Review::kEvicted;
+}
+
+// The charge outlasts one heartbeat that is lost, and another that is late.
+void ChargeUnlisted(Leader& leader, Slot /*from*/, const wire::UnlistedReplica& report) {
+  const Leadership& leadership = leader.leadership;
+  KVTARN_REACHED("node_reports_unlisted_replica");
+  leadership.ChargeUntil(leadership.now() + 3 * leadership.timing().node_heartbeat, FromWire(report.key()),
+                         report.freed() ? Charge::kLeaving : Charge::kCopy, report.replica(),
+                         ReplicaSpace(report.size_bytes()));
 }
 
 }  // namespace kvtarn::meta

@@ -183,7 +183,7 @@ std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
 
 Instant Removals::Poll() {
   const Instant now = leadership_.now();
-  for (Timers<ReplicaId>* timers : {&repeats_, &lagging_, &stranded_}) {
+  for (Timers<ReplicaId>* timers : {&repeats_, &lagging_, &stranded_, &restarting_}) {
     while (const std::optional<ReplicaId> replica = timers->TakeDue(now)) {
       if (leadership_.index().tombstones().contains(*replica)) reminders_.emplace(now, *replica);
     }
@@ -219,6 +219,10 @@ void Removals::Remind(ReplicaId replica) {
     if (stays) return stranded_.Set(leadership_.now() + leadership_.timing().grace, replica);
     return leadership_.Commit(EraseTombstone{replica});
   }
+  // A rack's restart gathers minutes of evictions. Each is condemned anew when its node's inventory offers
+  // it.
+  if (const Node& node = sessions_.NodeOf(*slot); node.restarting() && !node.present())
+    return restarting_.Set(leadership_.now() + leadership_.timing().grace, replica);
   if (sessions_.IsReachable(*slot)) sessions_.TellVerdict(*slot, tombstone.key, replica, wire::Verdict::FREE);
   repeats_.Set(leadership_.now() + leadership_.timing().verdict_wait, replica);
 }

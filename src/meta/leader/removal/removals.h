@@ -84,8 +84,9 @@ class Removals {
   absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
   // These become reminders at the first Poll after their time, which the fleet's ticks bring soon enough.
   Timers<ReplicaId> repeats_;
-  Timers<ReplicaId> lagging_;   // Their first FREE waits for a heartbeat.
-  Timers<ReplicaId> stranded_;  // Their nodes have been given up.
+  Timers<ReplicaId> lagging_;     // Their first FREE waits for a heartbeat.
+  Timers<ReplicaId> stranded_;    // Their nodes have been given up.
+  Timers<ReplicaId> restarting_;  // Their nodes are being waited for.
   // Tombstones whose nodes have confirmed. Erasing one is not worth a round, so it waits to share another's.
   absl::btree_set<ReplicaId> freed_;
   std::deque<Departure> departures_;

@@ -26,7 +26,7 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   const Birth cutoff = FromWire(request.cutoff());
   // One from the future would have the nodes withdraw Puts that are yet to come.
   if (const Birth now = leader.claims.NextBirth(); !request.has_cutoff() || cutoff > now) {
-    leadership.Commit(SetCutoff{now});
+    leader.claims.LogCutoff(FromWire(request.key()), now);
     return ToWire(now, leadership.Answer<wire::Cutoff>(caller).mutable_birth());
   }
 

@@ -19,7 +19,9 @@ bool Sweeper::HasWork() {
   const bool unfiled = std::exchange(unfiled_seen_, quotas.unfiled_version()) != quotas.unfiled_version() &&
                        quotas.HasUnfiled();
   pass_wanted_ |= cleared || lost || unfiled;
-  return pass_wanted_ || cursor_ > 0;
+  const bool has_work = pass_wanted_ || cursor_ > 0;
+  has_losses_ = has_work && (has_losses_ || lost);
+  return has_work;
 }
 
 void Sweeper::Step() {

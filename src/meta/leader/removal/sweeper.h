@@ -1,4 +1,4 @@
-// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. Nothing depends
+// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. No answer depends
 // on its speed, since Removals::Find drops the same when it comes across it.
 //
 // The same walk enters objects in the eviction order of their quota, when the quota or the leader is new.
@@ -15,6 +15,8 @@ class Sweeper {
 
   bool HasWork();
   void Step();
+  // Whether a lost node is among the reasons for that work. Repair finds an object once it has been swept.
+  bool has_losses() const { return has_losses_; }
 
   // Records of cleared namespaces that are still in the index.
   uint64_t ClearedRecords() const;
@@ -27,6 +29,7 @@ class Sweeper {
   std::optional<uint64_t> generations_seen_;
   std::optional<uint64_t> unfiled_seen_;
   RecordTable::Position cursor_ = 0;
+  bool has_losses_ = false;
   bool pass_wanted_ = false;  // A whole one, after any that is under way.
 };
 

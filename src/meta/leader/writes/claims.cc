@@ -12,6 +12,11 @@ constexpr size_t kMaxWaitersPerClaim = 4'096;
 constexpr size_t kMaxWaiters = 32'768;
 constexpr int kMaxAvoidedNodes = 32;
 constexpr size_t kDeadTicketsRemembered = 256;
+// A node calls itself full when less than one part in so many is free (node/eviction/evictor.cc), which is
+// before it has to evict.
+constexpr uint64_t kRoomShare = 8;
+// A writer in doubt asks again within a failover's time. Few shards are sent this many Removes in a second.
+constexpr size_t kCutoffsRemembered = 256;
 
 // Of the last few addresses, the nodes that this server hears. No other would be chosen anyway.
 std::vector<NodeId> NodesAt(const Fleet& fleet, const google::protobuf::RepeatedPtrField<std::string>& all) {
@@ -25,12 +30,18 @@ std::vector<NodeId> NodesAt(const Fleet& fleet, const google::protobuf::Repeated
 
 }  // namespace
 
+Claims::~Claims() {
+  for (const auto& [key, claim] : claims_) CountOnNodes(claim, -1);
+}
+
 void Claims::Claim(const Address& from, const wire::Claim& request) {
   const Key key = FromWire(request.key());
   Caller caller{from, request.tag()};
   const auto live = claims_.find(key);
-  if (live != claims_.end() && live->second.attempt == request.attempt()) return Grant(live->second, caller);
-  if (request.renewal()) {
+  const bool holds_it = live != claims_.end() && live->second.attempt == request.attempt();
+  if (holds_it && !closed_) return Grant(live->second, caller);
+  // A claim that is closed stays live until its writer abandons it, since a publish may cross this answer.
+  if (holds_it || request.renewal()) {
     KVTARN_REACHED("renewal_of_lapsed_claim");
     Answer(caller, wire::ClaimAnswer::LAPSED);
     return;
@@ -48,7 +59,8 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
        .heard_at = leadership_.now()});
 }
 
-void Claims::Decide(const Key& key, Writer writer) {
+void Claims::Decide(const Key& key, Writer writer, bool called_up) {
+  const bool in_line = !quota_waiters_.empty() && quota_waiters_.erase({key, writer.attempt}) > 0;
   Counters& counters = leadership_.counters();
   const auto refuse = [&](uint64_t& counter) {
     ++counter;
@@ -60,6 +72,12 @@ void Claims::Decide(const Key& key, Writer writer) {
   std::optional<Record> record = removals_.Find(key);
   if (record && !IsFragment(*record) && !KVTARN_MUTANT("two_winners"))
     return AnswerFromRecord(*record, writer.caller);
+  if (closed_) {
+    KVTARN_REACHED("claim_left_to_the_heir");
+    leadership_.shared_state().misdirected.insert(writer.caller.peer);
+    return Defer(leadership_.shared_state().outbox, writer.caller.peer, writer.caller.tag,
+                 wire::Deferral::NOT_LEADER);
+  }
   if (leadership_.rebuilding()) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
@@ -72,26 +90,87 @@ void Claims::Decide(const Key& key, Writer writer) {
     return Wait(live->second, std::move(writer));
 
   if (!leadership_.namespaces().HasRoomFor(key.name_space)) return refuse(counters.claims_refused_namespaces);
-  if (const Quota* quota = leadership_.namespaces().QuotaOf(key.name_space);
-      quota != nullptr && leadership_.quotas().MustPutsWait(leadership_.now(), *quota)) {
-    KVTARN_REACHED("claim_waits_for_quota");
-    ++counters.claims_waited_for_quota;
-    Answer(writer.caller, wire::ClaimAnswer::WAIT);
+  Quota* quota = leadership_.namespaces().QuotaOf(key.name_space);
+  if (quota != nullptr && !called_up && !leadership_.quotas().AdmitsAtOnce(leadership_.now(), *quota))
+    return WaitForQuota(*quota, key, std::move(writer), in_line);
+  if (claims_.size() >= kMaxClaims) return refuse(counters.claims_refused_placement);
+  const GroupId group = writer.group != GroupId{}
+                            ? writer.group
+                            : static_cast<GroupId>(leadership_.shared_state().random.Next() | 1);
+
+  // A quota is for the whole pool, but it is a node that evicts. A long prompt goes to one group, and a
+  // writer can name nodes to avoid, so a tenant could fill a few nodes at others' cost and still be within
+  // its quota. So while the pool has room, its Puts go where the room is. If there is none to be had, only a
+  // writer that has ruled out no node may evict.
+  std::optional<Placement::Layout> layout = Place(writer, group, [](NodeId) { return true; });
+  const auto has_room = [&](NodeId node) {
+    return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/false);
+  };
+  if (layout && quota != nullptr && leadership_.fleet().most_have_room() &&
+      !std::ranges::all_of(layout->nodes, has_room) && !KVTARN_MUTANT("quota_fills_one_group")) {
+    const auto as_good_among = [&](Placement::Filter nodes) {
+      std::optional<Placement::Layout> other = Place(writer, group, nodes);
+      return other && other->data_pieces >= layout->data_pieces ? other : std::nullopt;
+    };
+    if (std::optional<Placement::Layout> roomy = as_good_among(has_room)) {
+      layout = std::move(roomy);
+    } else if (as_good_among(
+                   [&](NodeId node) { return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/true); })) {
+      Answer(writer.caller, wire::ClaimAnswer::WAIT);  // The next heartbeats will tell.
+      return;
+    } else if (!writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty()) {
+      return refuse(counters.claims_refused_placement);
+    }
+  }
+  if (!layout) {
+    leadership_.shared_state().unplaced[writer.replicas] = leadership_.now();
+    if (!PutOff(writer.caller)) refuse(counters.claims_refused_placement);
     return;
   }
-  std::optional<Ticket> ticket = claims_.size() < kMaxClaims ? Issue(key, writer) : std::nullopt;
-  if (!ticket && PutOff(writer.caller)) return;
-  if (!ticket) return refuse(counters.claims_refused_placement);
-  if (record && IsFragment(*record)) {
-    KVTARN_REACHED("claim_displaces_fragment");
-    removals_.DropAll(*record, Cause::kSuperseded);
+  Ticket ticket = Issue(key, writer, group, *layout);
+  if (quota != nullptr && ticket.object.stored_bytes() > quota->limit_bytes) {
+    KVTARN_REACHED("claim_larger_than_its_quota");
+    return refuse(counters.claims_refused_quota);
   }
   ++counters.claims_granted;
-  Grant(claims_[key] = {.ticket = std::move(*ticket), .attempt = writer.attempt}, writer.caller);
+  LiveClaim& claim = claims_[key] = {.ticket = std::move(ticket), .attempt = writer.attempt};
+  CountOnNodes(claim, +1);
+  Grant(claim, writer.caller);
+}
+
+// A writer that finds no place in the line is considered whenever it asks again.
+void Claims::WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line) {
+  KVTARN_REACHED("claim_waits_for_quota");
+  Answer(writer.caller, wire::ClaimAnswer::WAIT);
+  leadership_.counters().claims_waited_for_quota += !in_line;
+  const Attempt attempt{key, writer.attempt};
+  if (!in_line && (quota_waiters_.size() >= kMaxWaiters ||
+                   !leadership_.quotas().JoinLine(quota, {leadership_.shard(), key, writer.attempt})))
+    return;
+  if (!in_line) quota_waiter_lapses_.Set(leadership_.now() + leadership_.timing().claim_term, attempt);
+  quota_waiters_.emplace(attempt, std::move(writer));
+}
+
+void Claims::CallUp(const Key& key, uint64_t attempt) {
+  auto waiter = quota_waiters_.extract({key, attempt});
+  if (waiter && waiter.mapped().heard_at + leadership_.timing().claim_term > leadership_.now() &&
+      leadership_.Admits(Leadership::Priority::kNewPut))
+    Decide(key, std::move(waiter.mapped()), /*called_up=*/true);
+}
+
+void Claims::LogCutoff(const Key& key, Birth cutoff) {
+  leadership_.Commit(SetCutoff{cutoff});
+  cutoffs_.emplace_back(key, cutoff);
+  if (cutoffs_.size() <= kCutoffsRemembered) return;
+  cutoff_of_any_key_ = std::max(cutoff_of_any_key_, cutoffs_.front().second);
+  cutoffs_.pop_front();
 }
 
 bool Claims::MayHaveBeenErased(const Object& object) const {
-  return object.birth() < leadership_.index().cutoff() ||
+  const auto covers_it = [&](const auto& given) {
+    return given.first == object.key && object.birth() < given.second;
+  };
+  return object.birth() < cutoff_of_any_key_ || std::ranges::any_of(cutoffs_, covers_it) ||
          object.generation != leadership_.GenerationOf(object.key.name_space);
 }
 
@@ -128,8 +207,31 @@ void Claims::Wait(LiveClaim& claim, Writer writer) {
     waiters_ += claim.waiters.insert_or_assign(attempt, std::move(writer)).second;
 }
 
-std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
-  SharedState& shared_state = leadership_.shared_state();
+void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
+  const uint64_t bytes = claim.ticket.object.piece_bytes();
+  for (const Ticket::Target& target : claim.ticket.targets) {
+    uint64_t& claimed = leadership_.fleet()[target.node].claimed_bytes;
+    // A node that has been forgotten meanwhile has lost its count.
+    claimed = sign > 0 ? claimed + bytes : claimed - std::min(claimed, bytes);
+  }
+}
+
+// Whether the node could take so much without evicting, on top of what its last heartbeat does not show. The
+// other servers hand out its room too, so this one supposes that their shards do as its own. With
+// `after_heartbeat`, whether it might once the next one has said what became of the objects that were
+// published since.
+bool Claims::HasRoom(NodeId id, uint64_t bytes, bool after_heartbeat) const {
+  const Node& node = leadership_.fleet()[id];
+  const SharedState& shared_state = leadership_.shared_state();
+  const uint64_t unreported = (node.claimed_bytes + (after_heartbeat ? 0 : node.published_bytes)) *
+                              shared_state.shard_count / std::max<uint64_t>(shared_state.shards_led, 1);
+  const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
+  const auto capacity = static_cast<uint64_t>(node.capacity_bytes());
+  return used + unreported + bytes <= capacity - capacity / kRoomShare;
+}
+
+std::optional<Placement::Layout> Claims::Place(const Writer& writer, GroupId group,
+                                               Placement::Filter admits) {
   const auto suits = [&](NodeId node) {
     return sessions_.OpenOf(node) && std::ranges::count(writer.avoid_nodes, node) == 0 &&
            std::ranges::count(writer.unreachable_nodes, node) == 0;
@@ -138,20 +240,22 @@ std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
   // with it. The writer would need an attempt to find that out of each node, and a rack has many.
   const auto in_sound_rack = [&](NodeId node) {
     const auto beside = [&](NodeId unreachable) {
-      return shared_state.placement.ShareRack(node, unreachable);
+      return leadership_.shared_state().placement.ShareRack(node, unreachable);
     };
     return suits(node) && std::ranges::none_of(writer.unreachable_nodes, beside);
   };
-  const GroupId group =
-      writer.group != GroupId{} ? writer.group : static_cast<GroupId>(shared_state.random.Next() | 1);
+  const auto among = [&](Placement::Filter nodes) {
+    return leadership_.shared_state().placement.Place(
+        group, writer.size_bytes, writer.replicas, [&](NodeId node) { return nodes(node) && admits(node); });
+  };
   std::optional<Placement::Layout> layout;
   if (!writer.unreachable_nodes.empty() && !KVTARN_MUTANT("unreachable_rack_used"))
-    layout = shared_state.placement.Place(group, writer.size_bytes, writer.replicas, in_sound_rack);
-  if (!layout) layout = shared_state.placement.Place(group, writer.size_bytes, writer.replicas, suits);
-  if (!layout) {
-    shared_state.unplaced[writer.replicas] = leadership_.now();
-    return std::nullopt;
-  }
+    layout = among(in_sound_rack);
+  return layout ? layout : among(suits);
+}
+
+Ticket Claims::Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout) {
+  SharedState& shared_state = leadership_.shared_state();
 
   const Birth birth = NextBirth();
   Ticket ticket{.object = {.key = key,
@@ -159,12 +263,12 @@ std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
                            .epoch = birth.epoch,
                            .id = birth.id,
                            .size_bytes = writer.size_bytes,
-                           .wanted_replicas = static_cast<uint32_t>(layout->nodes.size()),
-                           .data_pieces = layout->data_pieces,
+                           .wanted_replicas = static_cast<uint32_t>(layout.nodes.size()),
+                           .data_pieces = layout.data_pieces,
                            .group = group}};
-  for (uint32_t i = 0; i < layout->nodes.size(); ++i) {
-    ticket.targets.push_back({layout->nodes[i], ticket.object.NewReplicaId(i % ticket.object.piece_count(),
-                                                                           shared_state.random.Next())});
+  for (uint32_t i = 0; i < layout.nodes.size(); ++i) {
+    ticket.targets.push_back({layout.nodes[i], ticket.object.NewReplicaId(i % ticket.object.piece_count(),
+                                                                          shared_state.random.Next())});
   }
   return ticket;
 }
@@ -172,6 +276,9 @@ std::optional<Ticket> Claims::Issue(const Key& key, const Writer& writer) {
 void Claims::Grant(LiveClaim& claim, const Caller& caller) {
   claim.lapses_at = leadership_.now() + leadership_.timing().claim_term;
   lapses_.Set(claim.lapses_at, claim.ticket.object.key);
+  // At a renewal too, since the quota may be newer than the claim.
+  if (Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space))
+    leadership_.ChargeTicket(*quota, claim.ticket.object);
   wire::ClaimAnswer& answer = Answer(caller, wire::ClaimAnswer::GRANTED);
   ToWire(claim.ticket.object, answer.mutable_object());
   answer.set_unhurried(std::ranges::all_of(claim.ticket.targets, [&](const Ticket::Target& target) {
@@ -181,6 +288,7 @@ void Claims::Grant(LiveClaim& claim, const Caller& caller) {
     wire::Target& out = *answer.add_targets();
     out.set_node(leadership_.fleet()[target.node].address);
     out.set_replica(Raw(target.replica));
+    out.set_stamp(leadership_.fleet()[target.node].stamp);
   }
 }
 
@@ -192,6 +300,7 @@ wire::ClaimAnswer& Claims::Answer(const Caller& caller, wire::ClaimAnswer::Outco
 
 void Claims::Abandon(const wire::Abandon& request) {
   const Key key = FromWire(request.key());
+  quota_waiters_.erase({key, request.attempt()});
   const auto live = claims_.find(key);
   if (live == claims_.end()) return;
   if (live->second.attempt == request.attempt()) return EndUnpublished(key);
@@ -213,11 +322,38 @@ void Claims::EndUnpublished(const Key& key) {
   if (ticket == nullptr) return;
   if (dead_.size() == kDeadTicketsRemembered) dead_.pop_back();
   dead_.push_front(*ticket);
+  if (leadership_.namespaces().QuotaOf(key.name_space) != nullptr &&
+      !KVTARN_MUTANT("dead_ticket_not_revoked"))
+    Revoke(*ticket);
+  End(key);
+}
+
+// A quota stops charging for a ticket when its claim ends. So its nodes are told at once, rather than when
+// they ask: they give back what they have reserved, and refuse the ticket from then on.
+void Claims::Revoke(const Ticket& ticket) {
+  for (const Ticket::Target& target : ticket.targets) {
+    const std::optional<Slot> slot = sessions_.OpenOf(target.node);
+    if (!slot || !sessions_.IsReachable(*slot) || removals_.FreeAt(target.replica) > leadership_.now())
+      continue;
+    KVTARN_REACHED("ticket_revoked");
+    sessions_.TellVerdict(*slot, ticket.object.key, target.replica, wire::Verdict::FREE)
+        .set_needs_no_answer(true);
+  }
+}
+
+void Claims::EndPublished(const Key& key) {
+  if (const auto live = claims_.find(key); live != claims_.end()) {
+    const Ticket& ticket = live->second.ticket;
+    for (const Ticket::Target& target : ticket.targets)
+      leadership_.fleet()[target.node].published_bytes += ticket.object.piece_bytes();
+  }
   End(key);
 }
 
 void Claims::End(const Key& key) {
   const auto ended = claims_.extract(key);
+  if (ended) CountOnNodes(ended.mapped(), -1);
+  if (ended) leadership_.quotas().TicketEnded(ended.mapped().ticket.object.id);
   if (!ended || ended.mapped().waiters.empty()) return;
   waiters_ -= ended.mapped().waiters.size();
   std::vector<Writer> waiters;
@@ -249,7 +385,17 @@ Instant Claims::Poll() {
     ++leadership_.counters().claims_lapsed;
     EndUnpublished(*key);
   }
-  return lapses_.next();
+  while (const std::optional<Attempt> attempt = quota_waiter_lapses_.TakeDue(leadership_.now())) {
+    const auto waiter = quota_waiters_.find(*attempt);
+    if (waiter == quota_waiters_.end()) continue;
+    const Duration term = leadership_.timing().claim_term;
+    if (waiter->second.heard_at + term > leadership_.now()) {
+      quota_waiter_lapses_.Set(leadership_.now() + term, *attempt);
+    } else {
+      quota_waiters_.erase(waiter);
+    }
+  }
+  return std::min(lapses_.next(), quota_waiter_lapses_.next());
 }
 
 }  // namespace kvtarn::meta

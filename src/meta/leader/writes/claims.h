@@ -31,8 +31,12 @@ class Claims {
   Claims(Leadership& leadership, Sessions& sessions, Removals& removals)
       : leadership_(leadership), sessions_(sessions), removals_(removals) {}
 
+  ~Claims();
+
   void Claim(const Address& from, const wire::Claim& request);
   void Abandon(const wire::Abandon& request);
+  // The quota for which this writer was waiting has room, and it is the first in line.
+  void CallUp(const Key& key, uint64_t attempt);
 
   // The ticket of the key's live claim; and one that lately ended unpublished. Either pointer lasts until the
   // next call that is not const.
@@ -40,11 +44,23 @@ class Claims {
   const Ticket* Dead(ObjectId id) const;
 
   // These end the key's claim, if it has one, and answer its waiters as if they had just asked.
-  void EndPublished(const Key& key) { End(key); }
+  void EndPublished(const Key& key);
   void EndUnpublished(const Key& key);
+
+  // Before a handover: grants and renews no more claims, so that all have ended within a claim term. A leader
+  // that left with a live claim could leave its writer in doubt for good (R3):
+  //   1. The writer sends its publish, which arrives just after the leader has stopped.
+  //   2. It asks the heir, which finds no record, and cannot tell whether there ever was one.
+  //   3. Some Remove on the shard has come between, so the writer may not try again, and says "unknown".
+  void Close() { closed_ = true; }
 
   // Later than every ticket so far, this leader's or another's.
   Birth NextBirth() { return {leadership_.epoch(), ObjectId{++last_id_}}; }
+
+  // A Remove of the key has been given this cutoff. A writer in doubt about an earlier ticket for the key may
+  // not try again (R3). The log does not say which key it was, so later leaders must refuse every such
+  // writer.
+  void LogCutoff(const Key& key, Birth cutoff);
 
   size_t size() const { return claims_.size(); }
 
@@ -70,23 +86,36 @@ class Claims {
     absl::btree_map<uint64_t, Writer> waiters;  // By attempt.
   };
 
-  void Decide(const Key& key, Writer writer);
+  using Attempt = std::pair<Key, uint64_t>;
+
+  void Decide(const Key& key, Writer writer, bool called_up = false);
+  void WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line);
   bool MayHaveBeenErased(const Object& object) const;
   void AnswerFromRecord(const Record& record, const Caller& caller);
   bool PutOff(const Caller& caller);
   void Wait(LiveClaim& claim, Writer writer);
-  std::optional<Ticket> Issue(const Key& key, const Writer& writer);
+  std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
+  Ticket Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout);
+  bool HasRoom(NodeId node, uint64_t bytes, bool after_heartbeat) const;
+  // Adds the claim's replicas to its nodes' claimed_bytes, or takes them off.
+  void CountOnNodes(const LiveClaim& claim, int sign);
   void Grant(LiveClaim& claim, const Caller& caller);
   wire::ClaimAnswer& Answer(const Caller& caller, wire::ClaimAnswer::Outcome outcome);
+  void Revoke(const Ticket& ticket);
   void End(const Key& key);
 
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
+  bool closed_ = false;
   size_t waiters_ = 0;  // Of all the claims.
   Timers<Key> lapses_;
+  absl::flat_hash_map<Attempt, Writer> quota_waiters_;  // Each has a place in its quota's line.
+  Timers<Attempt> quota_waiter_lapses_;
   std::deque<Ticket> dead_;
+  std::deque<std::pair<Key, Birth>> cutoffs_;  // The latest that this leader has given, oldest first.
+  Birth cutoff_of_any_key_ = leadership_.index().cutoff();  // The latest that is not among those.
   // It starts anywhere, so that shards do not share ids, and low enough never to wrap round.
   uint64_t last_id_ = leadership_.shared_state().random.Next() >> 1;
 };

@@ -25,6 +25,9 @@ class Confirmations {
   void NotHeld(const Key& key, ReplicaId replica);
 
   bool IsAwaiting(const Key& key) const { return awaited_.contains(key); }
+  bool HasWriters() const {
+    return std::ranges::any_of(awaited_, [](const auto& entry) { return entry.second.writer.has_value(); });
+  }
 
   Instant Poll();
 

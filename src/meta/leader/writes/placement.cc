@@ -17,10 +17,24 @@ constexpr size_t kMostCandidates = 256;  // When those will not do.
 constexpr double kMaxCorrection = 2;
 // A node that evicts at less than this share of the usual age is passed over while there are others.
 constexpr double kOverfull = 2.0 / 3;
+// An object leaves all its nodes when the first of them evicts it, so nodes that are short of full by a
+// little have replicas just as old as those that are full, and only their room tells them apart. Each
+// hundredth of room gives a node this many hundredths more turns. A replica reaches an SSD long after it was
+// placed, so a much stronger answer would overshoot.
+constexpr double kTurnsForRoom = 4;
+constexpr double kMostRoom = 1.0 / 8;  // A node with more reports no age.
 // So that a node which is one large object behind does not get the next thousand small ones.
 constexpr uint32_t kLeastTurnBytes = 1 << 20;
 constexpr double kNeverEvicts = std::numeric_limits<double>::infinity();
 constexpr size_t kWidest = 8;
+
+// As a share of the tier that evicts for good.
+double RoomOf(const wire::NodeStats& stats) {
+  const bool on_ssd = stats.ssd_bytes() > 0;
+  return 1 -
+         static_cast<double>(on_ssd ? stats.ssd_used_bytes() : stats.memory_used_bytes()) /
+             static_cast<double>(std::max<uint64_t>(on_ssd ? stats.ssd_bytes() : stats.memory_bytes(), 1));
+}
 
 // These two are the same on every server.
 uint64_t HashOf(const std::string& text) { return PayloadSum({std::as_bytes(std::span(text))}).low | 1; }
@@ -47,11 +61,12 @@ void Placement::Hear(NodeId id) {
     member.name = HashOf(node.name);
     for (size_t point = 0; point < kPointsPerNode; ++point) ring_.emplace(Mix(member.name, ~point - 1), id);
   }
-  has_racks_ |= !node.rack.empty();
-  member.rack = node.rack.empty() ? ~member.name : HashOf(node.rack);
+  member.rack = node.rack_id;
   member.capacity = std::max(node.capacity_bytes(), 1.0);
   const uint64_t age_us = node.stats.eviction_age_us();
   member.age = age_us == 0 ? kNeverEvicts : static_cast<double>(age_us) / 1e6;
+  member.eagerness =
+      age_us == 0 ? 1 : std::exp(kTurnsForRoom * std::clamp(RoomOf(node.stats), 0.0, kMostRoom));
 }
 
 void Placement::Forget(NodeId id) {
@@ -108,8 +123,26 @@ std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std
     chosen = TakeTurns(ranking, members, 1, object.piece_bytes()).front();
     return true;
   };
-  if (!Widen(group, fits_apart, attempt) && has_racks_) Widen(group, fits, attempt);
+  if (!Widen(group, fits_apart, attempt) && fleet_.has_racks()) Widen(group, fits, attempt);
   return chosen;
+}
+
+std::vector<NodeId> Placement::OthersFirst(const Object& object) const {
+  Ranking ranking;
+  Rank(object.group, kCandidates, ranking);
+  const NodeList own = Gather(ranking, kWidest, 0, [&](NodeId id) { return fleet_[id].takes_replicas(); });
+  std::vector<std::tuple<bool, uint64_t, NodeId>> scored;
+  for (uint32_t i = 0; i < members_.size(); ++i) {
+    if (members_[i].name != 0)
+      scored.emplace_back(std::ranges::count(own, NodeId{i}) > 0, Mix(Raw(object.group), members_[i].name),
+                          NodeId{i});
+  }
+  std::ranges::sort(scored);
+  std::vector<NodeId> nodes;
+  for (const auto& [is_own, score, id] : scored) {
+    if (!is_own || 4 * own.size() > scored.size()) nodes.push_back(id);
+  }
+  return nodes;
 }
 
 bool Placement::Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
@@ -197,10 +230,10 @@ NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, siz
   double longest = 0;
   for (const NodeId id : group) {
     const Member& member = members_[Raw(id)];
-    const double correction =
-        member.age == kNeverEvicts || ranking.mean_age == 0
-            ? kMaxCorrection
-            : std::clamp(member.age / ranking.mean_age, 1 / kMaxCorrection, kMaxCorrection);
+    const double correction = member.age == kNeverEvicts || ranking.mean_age == 0
+                                  ? kMaxCorrection
+                                  : std::clamp(member.eagerness * member.age / ranking.mean_age,
+                                               1 / kMaxCorrection, kMaxCorrection);
     // A larger node is in more groups, until it is in all of them. Only from there on does it need more
     // turns.
     const double weight =

@@ -7,10 +7,10 @@
 // or goes changes one member.
 //
 // Within a group nodes take turns, so that each gets bytes in proportion to its capacity, corrected by how
-// long its replicas last beside the others'. Turns, unlike dice, stripe each prompt evenly and keep every
-// node's replicas the same age; an object lasts only as long as it does on the node that evicts soonest. The
-// correction is bounded, so an empty node fills at a few times its share and is not flooded, and all the
-// leaders, which act on the same stale figures, do not herd.
+// long its replicas last beside the others', and by how much room it has left. Turns, unlike dice, stripe
+// each prompt evenly and keep every node's replicas the same age; an object lasts only as long as it does on
+// the node that evicts soonest. The correction is bounded, so an empty node fills at a few times its share
+// and is not flooded, and all the leaders, which act on the same stale figures, do not herd.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -57,11 +57,14 @@ class Placement {
   std::optional<NodeId> Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
                                Filter suits);
 
+  // The nodes that have been heard, in an order that depends only on the object's group. That group's own
+  // nodes come last, and only if they are over a quarter of all.
+  std::vector<NodeId> OthersFirst(const Object& object) const;
+
   // A node without a label is a rack of its own.
   bool ShareRack(NodeId one, NodeId other) const {
     return MemberOf(one).rack == MemberOf(other).rack || one == other;
   }
-  bool has_racks() const { return has_racks_; }
 
   // The simulator's objects are tiny.
   void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
@@ -72,8 +75,9 @@ class Placement {
     uint64_t name = 0;  // A hash. Zero unless it is on the ring.
     uint64_t rack = 0;  // Likewise.
     double capacity = 0;
-    double age = 0;  // At which it evicts, in seconds. Infinite while it has room.
-    double due = 0;  // When its next turn is, in bytes for each unit of weight.
+    double age = 0;        // At which it evicts, in seconds. Infinite while it has room.
+    double eagerness = 1;  // For more turns, because it is not quite full.
+    double due = 0;        // When its next turn is, in bytes for each unit of weight.
   };
   // A group's candidates, the best first.
   struct Ranking {
@@ -99,7 +103,6 @@ class Placement {
   const Fleet& fleet_;
   Random& random_;
   uint32_t least_piece_bytes_ = kLeastPieceBytes;
-  bool has_racks_ = false;       // Some node has ever had a label.
   std::vector<Member> members_;  // By node.
   absl::btree_set<std::pair<uint64_t, NodeId>> ring_;
   std::array<Ranking, 64> recent_;  // A prompt's chunks come together.

@@ -72,8 +72,14 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
     leader.claims.EndUnpublished(key);
     return Reject(leader, caller, /*never_published=*/true);
   }
-  // A claim is granted only on a key with no record, and an adoption ends it, so this replaces nothing.
-  KVTARN_INVARIANT(!leader.leadership.index().Find(key));
+  // A claim is granted only on a key that is vacant or holds a fragment, and an adoption ends it, so this
+  // replaces nothing that can be read. A fragment has stayed until now, in case the Put failed and its own
+  // nodes returned.
+  if (std::optional<Record> fragment = leader.removals.Find(key)) {
+    KVTARN_REACHED("put_displaces_fragment");
+    KVTARN_INVARIANT(IsFragment(*fragment));
+    leader.removals.DropAll(*fragment, Cause::kSuperseded);
+  }
   ++leader.leadership.counters().publishes;
   leader.leadership.Commit(
       SetRecord{{.object = object, .replicas = *replicas, .used_at = leader.leadership.now()}});

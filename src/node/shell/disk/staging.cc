@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/check.h"
@@ -75,6 +76,18 @@ void Staging::SetLabel(const Buffer& buffer, const Label& label, Instant now) {
   buffer->label_ = label;
   buffer->labelled_at_ = now;
   labelled_[label] = buffer.get();
+  RecycleExpired(now);
+}
+
+// So that a node which seldom reads goes on using a few buffers, and never touches the memory of the rest.
+void Staging::RecycleExpired(Instant now) {
+  const auto expired = [&](const Slot* slot) {
+    return !slot->label_ || now - slot->labelled_at_ > kLabelLife;
+  };
+  const auto first = std::ranges::find_if(free_, [](const Slot* slot) { return slot->label_.has_value(); });
+  const auto last = std::find_if_not(first, free_.end(), expired);
+  std::for_each(first, last, [&](Slot* slot) { Unlabel(*slot); });
+  if (first != free_.begin()) free_.splice(free_.begin(), free_, first, last);
 }
 
 Staging::Buffer Staging::Find(const Label& label, Instant now) {

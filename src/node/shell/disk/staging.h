@@ -81,6 +81,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   Buffer LendBlank();
   void GiveBack(Slot& slot);
   void Unlabel(Slot& slot);
+  void RecycleExpired(Instant now);
 
   const size_t reserve_;
   const std::unique_ptr<std::byte, void (*)(void*)> memory_;

@@ -12,12 +12,15 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/parallel.h"
+#include "base/probe.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "net/clock.h"
 #include "node/shell/disk/catalogue.h"
 #include "node/shell/disk/folder.h"
 #include "node/shell/memory/arena.h"
+#include "node/shell/memory/image_folder.h"
+#include "node/shell/memory/image_key.h"
 #include "node/shell/memory/memory_image.pb.h"
 
 namespace kvtarn::node {
@@ -31,6 +34,8 @@ constexpr char kPartPrefix[] = "part-";
 constexpr uint64_t kMostParts = 32;
 // What each thread holds twice while it copies. A multiple of the huge page, so that giving it up frees it.
 constexpr uint64_t kStretchBytes = 4 << 20;
+// A node has two tokens while one is being replaced. Checking a signature takes a pass over the table.
+constexpr int kMostSignatures = 8;
 constexpr Duration kLockPatience = 5min;
 constexpr Duration kLockPause = 20ms;
 
@@ -71,15 +76,38 @@ bool MoveAll(Call call, const net::Fd& file, Bytes bytes, uint64_t offset) {
   return true;
 }
 
-absl::Status WriteTable(const net::Fd& file, const fs::path& path, const ImageTable& table) {
+absl::Status WriteTable(const net::Fd& file, const fs::path& path, const ImageTable& table,
+                        const ImageKey& key, const std::vector<std::string>& tokens) {
   std::string text = table.SerializeAsString();
+  ImageTable ending;
+  for (const std::string& token : tokens) {
+    if (ending.signatures_size() < kMostSignatures) ending.add_signatures(key.Sign(token, text));
+  }
+  ending.AppendToString(&text);
   const uint64_t hash = XXH3_64bits(text.data(), text.size());
   text.append(reinterpret_cast<const char*>(&hash), sizeof hash);
   return MoveAll(pwrite, file, std::span(text), 0) ? absl::OkStatus() : FileError("write", path);
 }
 
-// Leaves the file empty.
-absl::StatusOr<ImageTable> TakeTable(const net::Fd& file) {
+// The image's key, if one of these tokens has signed `text`, which is `table` as it was written.
+std::optional<ImageKey> Authenticate(const ImageTable& table, std::string_view text,
+                                     const std::vector<std::string>& tokens) {
+  ImageTable ending;
+  *ending.mutable_signatures() = table.signatures();
+  if (table.signatures_size() > kMostSignatures || !text.ends_with(ending.SerializeAsString()))
+    return std::nullopt;
+  text.remove_suffix(ending.ByteSizeLong());
+  for (const std::string& token : tokens) {
+    for (const std::string& signature : table.signatures()) {
+      if (std::optional<ImageKey> key = ImageKey::Verify(token, text, signature)) return key;
+    }
+  }
+  return std::nullopt;
+}
+
+// Leaves the file empty. Sets `key` if the table is signed.
+absl::StatusOr<ImageTable> TakeTable(const net::Fd& file, const ImageOwner& owner,
+                                     std::optional<ImageKey>& key) {
   std::string text(std::min<uint64_t>(StatOf(file).st_size, INT_MAX), '\0');
   const bool read = MoveAll(pread, file, std::span(text), 0);
   if (ftruncate(file.get(), 0) != 0) return absl::UnavailableError("its table cannot be emptied");
@@ -92,7 +120,22 @@ absl::StatusOr<ImageTable> TakeTable(const net::Fd& file) {
       !table.ParseFromArray(text.data(), static_cast<int>(size)) || table.part_bytes() == 0) {
     return absl::DataLossError("its table is damaged");
   }
+  key = Authenticate(table, std::string_view(text).substr(0, size), owner.tokens);
+  if (key || owner.tokens.empty() || KVTARN_MUTANT("unsigned_image_loaded")) return table;
+  if (!owner.predecessor_did_not_sign()) {
+    return absl::DataLossError(
+        "none of this node's tokens has signed it, and the metadata servers do not say that the node last "
+        "ran "
+        "a release that signs nothing");
+  }
+  KVTARN_LOG(kWarn, "loading a memory image that is not signed, since this node last ran an older release");
   return table;
+}
+
+ConstPieces BytesOf(const CatalogueEntry& entry, std::span<const std::byte> memory) {
+  ConstPieces pieces;
+  for (const Extent& extent : entry.extents) pieces.push_back(memory.subspan(extent.offset, extent.length));
+  return Slice(pieces, 0, entry.object.piece_bytes());
 }
 
 void ToStored(const KeptReplica& kept, ImageTable::Replica* stored) {
@@ -154,7 +197,8 @@ bool LoadReplica(const std::vector<net::Fd>& parts, uint64_t part_bytes, const C
 }
 
 std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& table,
-                                      std::span<std::byte> memory, uint64_t granule_bytes) {
+                                      const std::optional<ImageKey>& key, std::span<std::byte> memory,
+                                      uint64_t granule_bytes) {
   std::vector<net::Fd> parts;
   for (uint64_t index = 0; index < kMostParts; ++index) {
     absl::StatusOr<net::Fd> part = OpenOwnFile(PartPath(folder, index));
@@ -165,23 +209,29 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
   ExtentAllocator space(memory.size(), granule_bytes);
   std::vector<KeptReplica> replicas;
   std::vector<Extent> places;
-  for (const ImageTable::Replica& stored : table.replicas()) {
-    KeptReplica kept = FromStored(stored);
+  std::vector<int> rows;
+  for (int row = 0; row < table.replicas_size(); ++row) {
+    KeptReplica kept = FromStored(table.replicas(row));
     if (!kept.entry.object.HasValidSize()) continue;
     const std::optional<Extents> place = space.Allocate(kept.entry.object.piece_bytes());
     if (!place) break;
     replicas.push_back(std::move(kept));
     places.push_back(place->front());
+    rows.push_back(row);
   }
 
   InParallel(replicas.size(), Threads(), [&](size_t i) {
     CatalogueEntry& entry = replicas[i].entry;
     const auto into = memory.subspan(places[i].offset, entry.object.piece_bytes());
-    entry.extents = LoadReplica(parts, table.part_bytes(), entry, into) ? Extents{places[i]} : Extents{};
+    // The tag is checked on this process's own copy, which nobody can change afterwards.
+    const bool sound = LoadReplica(parts, table.part_bytes(), entry, into) &&
+                       (!key || SameSecret(key->Tag(rows[i], {into}), table.replicas(rows[i]).tag()) ||
+                        KVTARN_MUTANT("image_tags_unchecked"));
+    entry.extents = sound ? Extents{places[i]} : Extents{};
   });
   if (const size_t bad =
           std::erase_if(replicas, [](const auto& kept) { return kept.entry.extents.empty(); })) {
-    KVTARN_LOG(kWarn, "replicas kept from before the restart do not match their checksums; dropping them",
+    KVTARN_LOG(kWarn, "replicas kept from before the restart have been damaged or changed; dropping them",
                {"replicas", bad});
   }
   return replicas;
@@ -190,8 +240,19 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
 }  // namespace
 
 absl::StatusOr<MemoryImage> MemoryImage::Create(const fs::path& folder) {
+  absl::StatusOr<MemoryImage> image = CreateIn(folder);
+  if (image.ok()) return image;
+  const absl::StatusOr<fs::path> spare = MakeSpareFolder(folder);
+  if (!spare.ok()) return image;
+  KVTARN_LOG(kWarn, "--memory-dir cannot be used, so the memory goes in a folder beside it",
+             {"error", std::string(image.status().message())}, {"folder", spare->string()});
+  return CreateIn(*spare);
+}
+
+absl::StatusOr<MemoryImage> MemoryImage::CreateIn(const fs::path& folder) {
   std::error_code ignored;  // Opening the table tells the story.
   fs::create_directories(folder, ignored);
+  if (IsSquatted(folder)) return absl::UnavailableError(folder.string() + " belongs to another user");
   absl::StatusOr<net::Fd> table = OpenOwnFile(folder / kTable, O_CREAT | O_EXCL);
   KVTARN_TRY(table.status());
   if (flock(table->get(), LOCK_EX) != 0) return FileError("lock", folder / kTable);
@@ -205,6 +266,17 @@ absl::StatusOr<MemoryImage> MemoryImage::OpenUnlocked(const fs::path& folder) {
 }
 
 absl::StatusOr<MemoryImage> MemoryImage::Open(const fs::path& folder) {
+  absl::StatusOr<MemoryImage> found = absl::NotFoundError("there is no image");
+  for (const fs::path& each : ImageFolders(folder)) {
+    absl::StatusOr<MemoryImage> image = OpenIn(each);
+    if (absl::IsFailedPrecondition(image.status())) return image;
+    if (found.ok() && image.ok()) image->Delete();  // None may be left for a later start.
+    if (!found.ok() && !absl::IsNotFound(image.status())) found = std::move(image);
+  }
+  return found;
+}
+
+absl::StatusOr<MemoryImage> MemoryImage::OpenIn(const fs::path& folder) {
   absl::StatusOr<MemoryImage> image = OpenUnlocked(folder);
   KVTARN_TRY(image.status());
   for (const Instant give_up_at = Now() + kLockPatience;
@@ -221,8 +293,14 @@ absl::StatusOr<MemoryImage> MemoryImage::Open(const fs::path& folder) {
   return image;
 }
 
-// It follows the one table that it opened, so it cannot take a later image for the one that it was watching.
 absl::Status MemoryImage::Release(const fs::path& folder, Duration after) {
+  absl::Status status;
+  for (const fs::path& each : ImageFolders(folder)) status.Update(ReleaseIn(each, after));
+  return status;
+}
+
+// It follows the one table that it opened, so it cannot take a later image for the one that it was watching.
+absl::Status MemoryImage::ReleaseIn(const fs::path& folder, Duration after) {
   absl::StatusOr<MemoryImage> image = OpenUnlocked(folder);
   if (!image.ok()) return absl::IsNotFound(image.status()) ? absl::OkStatus() : image.status();
   for (Instant due = kNever;; std::this_thread::sleep_for(kLockPause)) {
@@ -235,16 +313,6 @@ absl::Status MemoryImage::Release(const fs::path& folder, Duration after) {
   }
   image->Delete();
   return absl::OkStatus();
-}
-
-absl::StatusOr<uint64_t> MemoryImage::RoomIn(const fs::path& folder) {
-  std::error_code error;
-  fs::path nearest = fs::absolute(folder, error);
-  while (!fs::exists(nearest, error) && nearest.has_relative_path()) nearest = nearest.parent_path();
-  if (access((nearest / ".").c_str(), W_OK) != 0) return FileError("write in", nearest);
-  const uint64_t available = fs::space(nearest, error).available;
-  if (error) return FileError("measure", nearest, error.value());
-  return available - available / 10;
 }
 
 uint64_t MemoryImage::size_bytes() const {
@@ -261,10 +329,10 @@ std::string MemoryImage::Origin(const std::string& node) const {
                       Fingerprint(folder_, {kPartPrefix}));
 }
 
-void MemoryImage::Save(const std::string& node, KeptMemory kept, std::span<std::byte> memory,
+void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::byte> memory,
                        Duration keep_for) && {
   const Instant began = Now();
-  const uint64_t room = RoomIn(folder_).value_or(0);
+  const uint64_t room = RoomForImage(folder_).value_or(0);
   ImageTable table;
   std::vector<Extent> extents;
   uint64_t bytes = 0;
@@ -282,6 +350,11 @@ void MemoryImage::Save(const std::string& node, KeptMemory kept, std::span<std::
   if (extents.empty()) return Delete();
   std::ranges::sort(extents, {}, &Extent::offset);
 
+  const ImageKey key = ImageKey::Random();
+  InParallel(owner.tokens.empty() ? 0 : table.replicas_size(), Threads(), [&](size_t i) {
+    table.mutable_replicas(static_cast<int>(i))->set_tag(key.Tag(i, BytesOf(kept.replicas[i].entry, memory)));
+  });
+
   const uint64_t part_bytes = (memory.size() / kMostParts / kStretchBytes + 1) * kStretchBytes;
   std::vector<absl::Status> results((memory.size() + part_bytes - 1) / part_bytes);
   InParallel(results.size(), Threads(), [&](size_t index) {
@@ -296,11 +369,11 @@ void MemoryImage::Save(const std::string& node, KeptMemory kept, std::span<std::
     stored.set_rank_us(ToMicros(standing.rank));
     stored.set_merit(standing.merit);
   }
-  table.set_origin(Origin(node));
+  table.set_origin(Origin(owner.name));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
   table.set_part_bytes(part_bytes);
-  absl::Status status = WriteTable(table_, folder_ / kTable, table);
+  absl::Status status = WriteTable(table_, folder_ / kTable, table, key, owner.tokens);
   if (!status.ok()) Delete();
   for (const absl::Status& result : results) status.Update(result);
   if (!status.ok()) {
@@ -312,11 +385,12 @@ void MemoryImage::Save(const std::string& node, KeptMemory kept, std::span<std::
              {"took_ms", (Now() - began) / 1ms});
 }
 
-KeptMemory MemoryImage::Load(const std::string& node, std::span<std::byte> memory,
+KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memory,
                              uint64_t granule_bytes) && {
   const Instant began = Now();
-  absl::StatusOr<ImageTable> table = TakeTable(table_);
-  if (table.ok() && table->origin() != Origin(node)) {
+  std::optional<ImageKey> key;
+  absl::StatusOr<ImageTable> table = TakeTable(table_, owner, key);
+  if (table.ok() && table->origin() != Origin(owner.name)) {
     table =
         absl::DataLossError("it is another node's, is from before a reboot, or has been changed or copied");
   } else if (table.ok() && ToMicros(began.time_since_epoch()) > table->expires_us()) {
@@ -325,7 +399,7 @@ KeptMemory MemoryImage::Load(const std::string& node, std::span<std::byte> memor
 
   KeptMemory kept;
   if (table.ok()) {
-    kept = {PoolId{table->pool()}, LoadReplicas(folder_, *table, memory, granule_bytes)};
+    kept = {PoolId{table->pool()}, LoadReplicas(folder_, *table, key, memory, granule_bytes)};
     for (const ImageTable::Standing& stored : table->on_ssd()) {
       kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
                                              static_cast<uint8_t>(stored.merit())};

@@ -19,43 +19,63 @@
 // 2. Every start empties the table, whether or not it has any use for it, before it serves.
 // 3. The table names the files that it was written with, so a copy of the folder is worth nothing.
 // 4. An image expires, which covers a node that has been running with another folder.
+//
+// Nor may an image be loaded that somebody else has written, or they could put any bytes under any key. Files
+// that only the node's user can open keep out other users, but not root in a container that shares the
+// folder. So a node with a token signs its image (image_key.h).
+//
+// Release 0.2.0 signs nothing. If that alone were a reason to load an unsigned image, a forger would just
+// strip the signatures. Nothing in the folder can tell the two apart, so the node asks the metadata servers
+// whether the last process that they heard under its name was one that signs.
 #pragma once
 
 #include <absl/status/statusor.h>
 
 #include <filesystem>
+#include <functional>
 
 #include "net/socket.h"
 #include "node/replicas/warm_restart.h"
 
 namespace kvtarn::node {
 
+// The node whose image it is.
+struct ImageOwner {
+  std::string name;
+  std::vector<std::string> tokens;  // With none, it signs nothing and demands no signature.
+  // Whether the node's last process is known not to have signed its image. It may block.
+  std::function<bool()> predecessor_did_not_sign;
+};
+
 class MemoryImage {
  public:
-  // Makes the folder and an empty image in it.
+  // Makes the folder, or a spare (image_folder.h), and an empty image in it.
   static absl::StatusOr<MemoryImage> Create(const std::filesystem::path& folder);
   // The image that a node left there, once that node has finished it. NotFound if there is none.
   static absl::StatusOr<MemoryImage> Open(const std::filesystem::path& folder);
   // Deletes the image, unless a node loads it first. One that was never finished goes at once.
   static absl::Status Release(const std::filesystem::path& folder, Duration after);
-  // How many bytes an image may take there: most of what is free, since engines need /dev/shm too.
-  static absl::StatusOr<uint64_t> RoomIn(const std::filesystem::path& folder);
 
   // The memory that loading or deleting it would give back.
   uint64_t size_bytes() const;
 
   // Moves in as much of the head of `kept` as there is room for, and leaves `memory` empty. A failure costs
   // the replicas that it touches, and is logged.
-  void Save(const std::string& node, KeptMemory kept, std::span<std::byte> memory, Duration keep_for) &&;
+  void Save(const ImageOwner& owner, KeptMemory kept, std::span<std::byte> memory, Duration keep_for) &&;
   // Moves as much of the head as fits to the start of `memory`, which is untouched so far, and deletes the
   // image. What it returns has been verified, and has extents of this granule.
-  KeptMemory Load(const std::string& node, std::span<std::byte> memory, uint64_t granule_bytes) &&;
+  KeptMemory Load(const ImageOwner& owner, std::span<std::byte> memory, uint64_t granule_bytes) &&;
 
  private:
   MemoryImage(std::filesystem::path folder, net::Fd table)
       : folder_(std::move(folder)), table_(std::move(table)) {}
 
+  // These four are for exactly that folder.
+  static absl::StatusOr<MemoryImage> CreateIn(const std::filesystem::path& folder);
   static absl::StatusOr<MemoryImage> OpenUnlocked(const std::filesystem::path& folder);
+  static absl::StatusOr<MemoryImage> OpenIn(const std::filesystem::path& folder);
+  static absl::Status ReleaseIn(const std::filesystem::path& folder, Duration after);
+
   std::string Origin(const std::string& node) const;
   void Delete();
 

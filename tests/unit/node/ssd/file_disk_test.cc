@@ -155,6 +155,20 @@ TEST(FileDisk, MoreReadersThanBuffersAllFinishThoughSomeWalkAway) {
   }
 }
 
+TEST(Staging, ANodeThatSeldomReadsUsesFewBuffers) {
+  const auto staging = std::make_shared<Staging>(128, 0);
+  std::set<const std::byte*> used;
+  Instant now = Now();
+  for (uint64_t replica = 1; replica <= 200; ++replica, now += 400ms) {
+    const Staging::Buffer buffer = staging->TakeSpare();
+    staging->SetLabel(buffer, {ReplicaId{replica}, 0}, now);
+    buffer->Filled(absl::OkStatus());
+    used.insert(buffer->data());
+  }
+  EXPECT_LE(used.size(), 5);
+  EXPECT_TRUE(staging->Find({ReplicaId{199}, 0}, now));
+}
+
 TEST(Staging, ABufferIsFoundByItsLabelUntilItIsReusedOldFailedOrForgotten) {
   const auto staging = std::make_shared<Staging>(2, 0);
   const Instant now = Now();

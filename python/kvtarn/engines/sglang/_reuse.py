@@ -1,0 +1,80 @@
+"""Which servers may reuse a prefix from the pool.
+
+A backend is given SGLang's hashes of pages, and never sees a request. So a server on which the hashes of any
+request could fail to name its state is refused as a whole.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import Any, NoReturn
+
+from sglang.srt.arg_groups.model_override_base import model_config_of
+from sglang.srt.model_executor.model_runner_components.weight_updater import WeightUpdater
+from sglang.srt.model_executor.weight_checker import WeightChecker
+from sglang.srt.runtime_context import get_context
+
+from kvtarn.engines import _weights
+
+# SGLang need not change `weight_version` in any of these.
+for _method in (
+    "begin_weight_update",
+    "load_weights_from_distributed",
+    "update_weights_from_disk",
+    "update_weights_from_ipc",
+    "update_weights_from_tensor",
+):
+    _weights.watch(WeightUpdater, _method)
+# /weights_checker fills them with noise, to test a later update.
+_weights.watch(WeightChecker, "_reset_tensors")
+
+
+def check_server() -> None:
+    context = get_context()
+    server, model = context.resolved_server_args_dict(), model_config_of(context.server_args)
+    text = model.hf_text_config.to_dict()
+
+    # SGLang records a new backend only after it has made it, and a detached one at once.
+    detached = any("hicache_storage_backend" in fields for _, fields in context.overrides_log())
+    if server["hicache_storage_backend"] != "dynamic" or detached:
+        _refuse("was started without this backend, and its weights may have changed since")
+    if server["enable_memory_saver"] and not server["enable_weights_cpu_backup"]:
+        _refuse("may discard its weights. Add --enable-weights-cpu-backup")
+    if server["lora_paths"]:
+        _refuse(
+            "has --lora-paths, whose adapters SGLang names by their paths and not by their contents. Load "
+            "them with /load_lora_adapter, which gives each a name of its own"
+        )
+    if server["disable_radix_cache"]:
+        _refuse("has no radix cache, and so takes requests whose tokens do not decide their state")
+    if server["enable_return_routed_experts"] or server["enable_return_indexer_topk"]:
+        _refuse("returns what each token chose, which the pool does not hold")
+    if model.is_encoder_decoder:
+        _refuse("has an encoder, on whose input all of its state depends")
+    if not model.is_generation:
+        _refuse("makes embeddings or scores, which may need the outputs of tokens that a hit would skip")
+    # Attention both ways within an image is safe, since the hashes cover each image whole.
+    within_images = text.get("use_bidirectional_attention") == "vision" and text.get("is_causal") is not False
+    if (model.has_noncausal_attention and not within_images) or server["dllm_algorithm"] is not None:
+        _refuse("has attention that is not causal")
+    for length in _lengths_that_change_rope(text):
+        if model.context_len > length:
+            _refuse(
+                f"scales RoPE by the longest sequence in each batch, once that passes {length} tokens. "
+                f"Add --context-length {length}"
+            )
+
+
+def _lengths_that_change_rope(config: Mapping[str, Any]) -> Iterator[int]:
+    """Every model has LongRoPE so in SGLang, and Gemma 3 has dynamic scaling so too."""
+    parameters = config.get("rope_parameters") or config.get("rope_scaling") or {}
+    # A model may have parameters for each kind of layer.
+    for rope in (parameters, *(inner for inner in parameters.values() if isinstance(inner, Mapping))):
+        kind = rope.get("rope_type", rope.get("type"))
+        if kind in ("longrope", "su"):
+            limits = [place.get("original_max_position_embeddings") for place in (rope, config)]
+            yield min(filter(None, limits), default=0)
+        elif kind == "dynamic" and config["model_type"].startswith("gemma3"):
+            yield config["max_position_embeddings"]
+
+
+def _refuse(what: str) -> NoReturn:
+    raise ValueError(f"kvtarn cannot reuse this server's prefixes: it {what}")

@@ -1,0 +1,53 @@
+"""What must hold of the server's whole configuration of connectors, of which kvtarn's may be one part.
+
+vLLM's MultiConnector gives each of its connectors a copy of the configuration with only that connector's own
+settings. The scheduler reads the original.
+"""
+
+import vllm
+from vllm.config import KVTransferConfig
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
+NAME = "KvtarnConnector"
+# The connectors that have been run beside this one, by class. None of them lets a step run on a load that may
+# yet be reported as failed. One that does would have us save that step's state, which is nonsense.
+_KNOWN_CONNECTORS = ("NixlPullConnector", "OffloadingConnector")
+_NEED_A_HANDSHAKE = ("NixlPullConnector",)
+
+
+def register(module: str) -> None:
+    """MultiConnector passes on a connector's metrics under its class's name, and finds the class by that."""
+    if NAME not in KVConnectorFactory._registry:
+        KVConnectorFactory.register_connector(NAME, module, NAME)
+
+
+def check_connectors(outermost: KVTransferConfig) -> None:
+    if outermost.kv_load_failure_policy != "recompute":
+        raise ValueError(
+            'kvtarn: add "kv_load_failure_policy": "recompute" at the top level of --kv-transfer-config, '
+            "or an eviction would fail a request"
+        )
+    if outermost.kv_connector == NAME:
+        return
+    if outermost.kv_connector != "MultiConnector":
+        raise ValueError(f"kvtarn cannot run inside {outermost.kv_connector}, but only inside MultiConnector")
+    extra = outermost.kv_connector_extra_config
+    if extra.get("load_policy") is not None:
+        raise ValueError('kvtarn has not been run with a "load_policy" for MultiConnector; leave it out')
+    others = [
+        KVConnectorFactory.get_connector_class(KVTransferConfig(**one)).__name__
+        for one in extra["connectors"]
+    ]
+    if NAME in others:  # Or else it is further inside, in one that is refused.
+        others.remove(NAME)
+    for other in others:
+        if other not in _KNOWN_CONNECTORS:
+            raise ValueError(
+                f"kvtarn cannot run beside {other}: it is not known that what that loads is fit to "
+                "save. It can run beside NixlConnector and OffloadingConnector"
+            )
+        if other in _NEED_A_HANDSHAKE and vllm.__version__.startswith("0.32."):
+            raise ValueError(
+                f"kvtarn cannot run beside {other} in vLLM 0.32, whose MultiConnector passes on only one "
+                "connector's handshake. Use vLLM 0.36"
+            )

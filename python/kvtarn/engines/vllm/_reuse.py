@@ -1,0 +1,156 @@
+"""Which servers and requests may reuse a prefix from the pool.
+
+A key is vLLM's hash of a prefix. That names the state only if attention is causal and the hash covers all
+that the request brings. It must also mean the same on every server and after a restart, which is more than
+vLLM asks of it. Each check here wants evidence that reuse is safe, so an attribute that vLLM drops stops the
+server, and is never taken for a no.
+"""
+
+import hashlib
+from collections.abc import Iterable, Sequence
+from fnmatch import fnmatchcase
+from typing import Any, NoReturn
+
+from vllm.config import ModelConfig, VllmConfig
+from vllm.model_executor.layers.attention import Attention, MLAAttention
+from vllm.model_executor.layers.mamba.abstract import MambaBase
+from vllm.model_executor.models.config import MODELS_CONFIG_MAP
+from vllm.model_executor.models.registry import _VLLM_MODELS
+from vllm.utils.import_utils import resolve_obj_by_qualname
+from vllm.v1.request import Request
+
+from kvtarn.engines import _weights
+
+# By exact name. The other subclasses of Attention change what a token attends to.
+_CAUSAL_ATTENTION = ("Attention", "ChunkedLocalAttention")
+# The other layers with a cache, besides the latent and the recurrent ones, that are known to be causal.
+_OTHER_CAUSAL_LAYERS = ("MultiHeadLatentAttention", "DeepseekV32IndexerCache")
+# Those of a request's free-form arguments that never reach the model. Not all of kv_transfer_params is
+# among them: its mrope_position_delta moves the prompt's positions.
+_HARMLESS_ARGUMENTS = (
+    "ec_transfer_params",
+    "kv_cache_report_mode",
+    "kv_transfer_params.do_remote_*",
+    "kv_transfer_params.remote_*",
+    "kv_transfer_params.max_offload_tokens",
+    "kv_transfer_params.tp_size",
+    "kv_transfer_params.dcp_size",
+    "kv_transfer_params.pp_size",
+    "kv_transfer_params.transfer_mode",
+    "kv_transfer_params.transfer_id",
+    # NIXL's connector notes these in a request as it goes.
+    "kv_transfer_params._p_side_truncated",
+    "kv_transfer_params._remote_blocks_processed",
+)
+# From this level on, vLLM's sleep discards the weights.
+_DISCARDING_SLEEP = 2
+
+
+def check_model(config: VllmConfig, harmless: Sequence[str]) -> None:
+    """Refuses a server for which a prefix from the pool could be wrong, whatever the request."""
+    model = config.model_config
+    if model.is_encoder_decoder:
+        _refuse("has an encoder, on whose input all of its state depends")
+    # Only a model that is not causal has a word about it in its configuration.
+    says_causal = all(c.to_dict().get("is_causal", True) for c in (model.hf_config, model.hf_text_config))
+    if not says_causal or config.attention_config.use_non_causal or config.diffusion_config is not None:
+        _refuse("has attention that is not causal")
+    if model.pooler_config is not None and not model.is_prefix_caching_supported:
+        _refuse("pools the outputs of tokens that a hit would skip")
+    if config.aux_output_config.enable_return_routed_experts:
+        _refuse("returns each token's experts, which the pool does not hold")
+    if model.multimodal_config is not None and model.multimodal_config.is_multimodal_pruning_enabled():
+        _refuse("prunes videos, and corrects the later tokens' positions only if it has computed the video")
+    if not config.cache_config.enable_prefix_caching and not _is_plain(model):
+        raise ValueError(
+            "kvtarn: add --enable-prefix-caching. Without it vLLM may name images by a counter, and does not "
+            "say whether this model's prefixes can be reused. If vLLM turns it off again, they cannot: the "
+            "model has attention that is not causal, or the like"
+        )
+    if not config.cache_config.prefix_caching_hash_algo.startswith("sha256"):
+        raise ValueError("kvtarn: use --prefix-caching-hash-algo sha256; a collision would be a wrong answer")
+    if config.weight_transfer_config is not None:
+        _refuse("has weight transfer, which changes its weights in place")
+    extension = "parallel_config.worker_extension_cls"
+    if config.parallel_config.worker_extension_cls and not _is_among(extension, harmless):
+        _refuse(f'has a worker extension. If that never changes the weights, add "{extension}" to "harmless"')
+
+
+def _is_plain(model: ModelConfig) -> bool:
+    """Whether prefix caching, if it is off, cannot be off on this model's account.
+
+    vLLM turns it off for a model whose prefixes must not be reused, and leaves no sign of who did. It does so
+    in a rule for that model, which a model from a plug-in may keep anywhere.
+    """
+    has_no_rule = model.architecture in _VLLM_MODELS and model.architecture not in MODELS_CONFIG_MAP
+    return has_no_rule and model.runner_type == "generate" and not model.is_multimodal_model
+
+
+def check_layers(layers: Iterable[Any]) -> None:
+    """Refuses by the layers that have a cache, which only a worker sees. Their specs need not say."""
+    for layer in layers:
+        kind = type(layer).__name__
+        if isinstance(layer, Attention):
+            causal = kind in _CAUSAL_ATTENTION and layer.attn_type == "decoder"
+        else:
+            causal = isinstance(layer, MLAAttention | MambaBase) or kind in _OTHER_CAUSAL_LAYERS
+        if not causal:
+            _refuse(f"has attention that is not causal, or not known to be: a {kind}")
+
+
+def watch_weights(config: VllmConfig) -> None:
+    """In a worker. These are the calls that need no weight transfer."""
+    worker = resolve_obj_by_qualname(config.parallel_config.worker_cls)
+    _weights.watch(worker, "reload_weights")
+    _weights.watch(worker, "reset_weights")
+    _weights.watch(worker, "sleep", lambda level=1: level >= _DISCARDING_SLEEP)
+
+
+def may_share(request: Request, harmless: Sequence[str]) -> bool:
+    """Whether the request's block hashes name its state. If not, it neither loads nor saves."""
+    return (
+        # The hashes have an adapter's name and path. Its files say no more, since a worker may have read them
+        # before they changed, and vLLM's own cache keeps the old adapter's state through a reload.
+        request.lora_request is None
+        # They have the embeddings' bytes, but not their type, nor which positions hold tokens instead.
+        and request.prompt_embeds is None
+        # A prompt that arrives in parts is rewritten as it goes.
+        and not request.resumable
+        # They have none of these, which carry token types, and the masks of some models.
+        and not _unhashed_arguments(request, harmless)
+    )
+
+
+def keep_apart(request: Request, harmless: Sequence[str]) -> None:
+    """Salts a new request with the arguments that its hashes lack.
+
+    Otherwise it would leave its state in vLLM's own cache under the hashes of a plain request, and the next
+    plain one would find it there and save it to the pool.
+    """
+    if arguments := _unhashed_arguments(request, harmless):
+        request.cache_salt = hashlib.sha256(ascii((request.cache_salt, arguments)).encode()).hexdigest()
+        request.block_hashes.clear()
+        request.update_block_hashes()
+
+
+def _unhashed_arguments(request: Request, harmless: Sequence[str]) -> dict[str, Any]:
+    if request.pooling_params is not None:
+        arguments = dict(request.pooling_params.extra_kwargs or {})
+    else:
+        arguments = dict(request.sampling_params.extra_args or {})
+    if isinstance(arguments.get("kv_transfer_params"), dict):
+        transfer = arguments.pop("kv_transfer_params")
+        arguments |= {f"kv_transfer_params.{name}": value for name, value in transfer.items()}
+    return {
+        name: value
+        for name, value in arguments.items()
+        if not _is_among(name, _HARMLESS_ARGUMENTS) and not _is_among(f"request.{name}", harmless)
+    }
+
+
+def _is_among(name: str, patterns: Sequence[str]) -> bool:
+    return any(fnmatchcase(name, pattern) for pattern in patterns)
+
+
+def _refuse(what: str) -> NoReturn:
+    raise ValueError(f"kvtarn cannot reuse this server's prefixes: it {what}")

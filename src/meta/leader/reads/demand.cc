@@ -1,0 +1,91 @@
+#include "meta/leader/reads/demand.h"
+
+#include "peer/link_queue.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// A copy displaces cached objects, so none is made to save a reader less than this.
+constexpr Duration kTolerableWait = 100ms;
+// How long past demand goes on counting.
+constexpr Duration kMemory = 1s;
+// While no node of the pool has measured its link: 10 Mbit/s. A guess that is too low costs some needless
+// copies for a heartbeat. One that is too high sends a whole crowd to the replicas.
+constexpr uint64_t kSlowestBytesPerSecond = 1'250'000;
+// Loopback is no slower than this. If it seems so, the machine is busy, and copies would only add to that.
+constexpr uint64_t kLoopbackBytesPerSecond = 1'250'000'000;
+
+// A link has other work, so one prompt may take half of it.
+Duration TimeToSend(const Fleet& fleet, const Node& node, const Object& object) {
+  uint64_t speed = node.link_bytes_per_s > 0 ? node.link_bytes_per_s : fleet.usual_link_bytes_per_s();
+  if (speed == 0) speed = kSlowestBytesPerSecond;
+  if (node.address.starts_with("127.") && node.stats.link_bytes_per_s() == 0)
+    speed = std::max(speed, kLoopbackBytesPerSecond);
+  return Duration(static_cast<int64_t>(2e9 * object.piece_bytes() / static_cast<double>(speed)));
+}
+
+}  // namespace
+
+bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                   std::optional<NodeId> readers_node) {
+  // Several readers on one server swamp their own link, whatever the replicas could do.
+  const bool same_server = readers_node && readers_node == last_readers_node &&
+                           shared_state.now - last_read_at < kTolerableWait &&
+                           record.object.size_bytes >= kUnscheduledBytes;
+  last_readers_node = readers_node;
+  last_read_at = shared_state.now;
+  const bool group_swamped = SwampsGroup(shared_state, sessions, record);
+  const bool swamped = SwampsReplicas(shared_state, sessions, record) || group_swamped;
+
+  // Whole copies share their readers, and each data piece has them all.
+  const Object& read = record.object;
+  const uint64_t bytes = read.piece_bytes() / (read.has_parity() ? 1 : record.replicas.size());
+  bool uneven = false;
+  for (const Replica& replica : record.replicas) {
+    if (read.has_parity() && read.IsParity(replica.id)) continue;
+    uneven |= shared_state.holder_loads.Add(shared_state.now, sessions.NodeIdOf(replica.slot), bytes,
+                                            shared_state.fleet.heard());
+  }
+  return same_server || (swamped && uneven);
+}
+
+bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record) {
+  const Instant now = shared_state.now;
+  const auto visible = [&](const Replica& replica) { return sessions.IsVisible(replica.slot); };
+  // A holder that is slow has its own remedy, so the fastest counts.
+  Duration transfer = Duration::max();
+  for (const Replica& replica : record.replicas) {
+    if (visible(replica))
+      transfer =
+          std::min(transfer, TimeToSend(shared_state.fleet, sessions.NodeOf(replica.slot), record.object));
+  }
+  const Duration share = record.object.has_parity() ? transfer : transfer / CountPieces(record, visible);
+  // One reader for each whole copy is never too many, however slow the links, and nor are two for pieces.
+  const Duration tolerable =
+      std::max(kTolerableWait, record.object.has_parity() ? transfer * 3 / 2 : transfer - share / 2);
+  const Duration wait = std::max(busy_until, now) - now;
+  busy_until = now + std::min(wait + share, tolerable + std::max(share, kMemory));
+  return wait > tolerable;
+}
+
+bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, const Record& record) {
+  const Object& read = record.object;
+  const size_t width = Placement::WidthFor(read.wanted_replicas, shared_state.fleet.heard());
+  if (shared_state.fleet.heard() <= width) return false;  // There is nowhere to spread to.
+
+  const Instant now = shared_state.now;
+  auto& [group, until] = shared_state.group_demands[Raw(read.group) / 2 % shared_state.group_demands.size()];
+  if (std::exchange(group, read.group) != read.group) until = now;
+  const Node& node = sessions.NodeOf(record.replicas.front().slot);
+  // This server sees only its own shards' share of the prompt's chunks.
+  const Duration share = TimeToSend(shared_state.fleet, node, read) * read.data_pieces *
+                         shared_state.shard_count / shared_state.shards_led / width;
+  const Duration wait = std::max(until, now) - now;
+  until = now + std::min(wait + share, kTolerableWait + kMemory);
+
+  overlapping = now < std::exchange(group_busy_until, until) ? overlapping + 1 : 1;
+  // A few readers are held back by their own links and not by the group's, however long the prompt.
+  return wait > kTolerableWait && overlapping > width / 2;
+}
+
+}  // namespace kvtarn::meta

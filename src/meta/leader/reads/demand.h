@@ -1,0 +1,35 @@
+// Whether an object is wanted faster than its replicas can send it, as far as its leader can tell from
+// lookups.
+//
+// A prompt lies on few nodes, so a long one can swamp them with readers too few for any one of its chunks to
+// notice. Demand is therefore counted for each placement group as well.
+#pragma once
+
+#include "meta/leader/nodes/sessions.h"
+
+namespace kvtarn::meta {
+
+// Of one object.
+struct Demand {
+  // Counts a reader that is about to read. Returns whether it should be sent through relays.
+  bool Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+             std::optional<NodeId> readers_node);
+  // Whether there is anything left to remember.
+  bool IsLive(Instant now) const { return busy_until > now || (overlapping > 1 && group_busy_until > now); }
+
+  ObjectId object;
+  Instant busy_until =
+      {};  // Until when its replicas would be busy if they served all its readers by themselves.
+  ReplicaId last_choice = {};
+  // How many readers have come, each while its group was still busy with the one before.
+  uint32_t overlapping = 0;
+  Instant group_busy_until = {};
+  std::optional<NodeId> last_readers_node = {};
+  Instant last_read_at = {};
+
+ private:
+  bool SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record);
+  bool SwampsGroup(SharedState& shared_state, const Sessions& sessions, const Record& record);
+};
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,142 @@
+#include "node/copies/relay_fetch.h"
+
+#include "base/probe.h"
+#include "peer/link_queue.h"
+
+namespace kvtarn::node {
+
+RelayFetch::RelayFetch(Context& context, wire::CopyOrder order, std::unique_ptr<Reservation> reservation,
+                       wire::Read cause, Instant caused_at)
+    : context_(context),
+      order_(std::move(order)),
+      reservation_(std::move(reservation)),
+      cause_(std::move(cause)),
+      caused_at_(caused_at) {}
+
+wire::TransferStatus RelayFetch::Poll(Instant now) {
+  if (status_ != wire::WAIT) return status_;
+  if (reservation_->state() == Reservation::State::kEnded) {
+    if (!transfer_) return wire::BUSY;
+    transfer_->Cancel(context_.mover);  // The space stays pinned until the mover has let go of it.
+  } else if (reservation_->state() == Reservation::State::kOpen && !transfer_) {
+    while (next_source_ <= order_.further_sources_size() && context_.shunned.contains(source().node()))
+      ++next_source_;
+    if (next_source_ > order_.further_sources_size()) return wire::NO_REPLICA;
+    Ask(now);
+  }
+  return wire::WAIT;
+}
+
+void RelayFetch::Ask(Instant now) {
+  const uint64_t bytes = PieceBytesOf(order_.object()) - fetched_bytes_;
+  ReadPart part{.into = Slice(reservation_->bytes(), fetched_bytes_, bytes)};
+  wire::Read& request = part.request;
+  *request.mutable_key() = order_.object().key();
+  request.set_replica(source().replica());
+  request.set_offset(fetched_bytes_);
+  request.set_length(bytes);
+  request.set_depth(cause_.depth());
+  request.set_time_left_us(cause_.time_left_us());
+  request.set_relay(source().relay());
+
+  // A copy that others wait for goes first on this node's link, where it is a small part of the whole, and at
+  // a replica, whose own readers it will relieve. At a relay it is one of a few alike.
+  const Duration head_start = order_.passes_on() ? context_.timing.max_lease : 0s;
+  const Duration bound = context_.timing.longest_restart;
+  const auto bound_us = static_cast<int64_t>(ToMicros(bound));
+  const Instant due =
+      caused_at_ + std::chrono::microseconds(std::clamp(cause_.due_us(), -bound_us, bound_us));
+  const Duration due_in = due - now - (source().relay() ? 0s : head_start);
+  request.set_due_us(std::chrono::duration_cast<std::chrono::microseconds>(due_in).count());
+  request.set_waited_us(cause_.waited_us() + ToMicros(now - caused_at_));
+  if (source().relay() || !order_.passes_on()) request.set_lacking_bytes(cause_.lacking_bytes());
+
+  // Whole blocks only, since another source may send the rest of one again. The last waits for the seal.
+  // Relayed bytes may be unverified, which is safe since every reader verifies them for itself.
+  part.on_bytes = [this, before = fetched_bytes_](uint64_t arrived, const Checksum& stored_sum) {
+    Replica& replica = reservation_->replica();
+    const uint64_t readable = std::min<uint64_t>(before + arrived, replica.object.piece_bytes() - 1);
+    if (readable / BlockBytes() * BlockBytes() <= replica.readable_bytes) return;
+    replica.payload_sum = stored_sum;
+    replica.readable_bytes = static_cast<uint32_t>(readable / BlockBytes() * BlockBytes());
+    context_.more_is_readable(replica.id);
+  };
+
+  Transfer transfer{.node = source().node(), .due = due - head_start};
+  transfer.reads.push_back(std::move(part));
+  reservation_->Advanced(now);
+  transfer_ = {.history = {.bytes = bytes, .asked_at = now}};
+  transfer_->id = context_.mover.Start(
+      std::move(transfer),
+      [this](Instant then, std::vector<PartResult> results) { Answered(then, results.front()); });
+}
+
+void RelayFetch::Watch(Instant now) {
+  if (!transfer_) return;
+  reservation_->Advanced(now);  // Whether it has stalled is judged here.
+  transfer_->Observe(now, context_.mover, context_.timing);
+  const Timing& timing = context_.timing;
+  // If the rest of its restore came at this piece's pace, several at a time, the piece would have this much
+  // of the time. The copy is for other readers too, so one that is in a hurry counts as usual.
+  const Duration time_left = std::max(
+      FromMicros(std::min(cause_.time_left_us(), ToMicros(timing.LongestPlan()))), timing.max_lease / 2);
+  const uint64_t bytes = PieceBytesOf(order_.object());
+  const double share =
+      static_cast<double>(bytes) /
+      static_cast<double>(std::max(bytes, cause_.lacking_bytes() / LinkQueue::kRestoreTurns));
+  const Expectation expected{timing.claim_term, context_.link_bytes_per_s,
+                             now + std::chrono::duration_cast<Duration>(time_left * share),
+                             PatienceAfter(context_.shunned.size())};
+  const Lateness lateness = Judge(now, transfer_->history, expected, timing);
+
+  // Its readers can do without a holder if there is parity.
+  const bool has_choice = next_source_ < order_.further_sources_size() || order_.object().data_pieces() > 1;
+  const bool slow = lateness == Lateness::kSlowLink || lateness == Lateness::kHopeless;
+  if (transfer_->cancelled || !(lateness == Lateness::kDead || (slow && has_choice))) return;
+  transfer_->Cancel(context_.mover);
+  const Key key = FromWire(order_.object().key());
+  if (slow && context_.sessions.IsOpen(key))
+    context_.outbox.To(context_.sessions.LeaderOf(key)).add_slow_nodes(source().node());
+}
+
+void RelayFetch::Answered(Instant now, const PartResult& result) {
+  transfer_.reset();
+  context_.bytes_received += result.bytes;
+  if (reservation_->state() != Reservation::State::kOpen) return;
+  fetched_bytes_ += result.bytes;
+  fetched_sum_ += result.sum;
+  if (fetched_bytes_ == PieceBytesOf(order_.object())) return Verify(result.stored_sum);
+
+  KVTARN_REACHED("relay_lost_its_source");
+  ++context_.sources_failed;
+  const bool lost = result.status == wire::NO_REPLICA || result.status == wire::DAMAGED;
+  if (lost && source().relay()) return void(status_ = wire::NO_REPLICA);
+  if (lost) Complain();
+  // Long enough for the leaders to have found out, if it is dead.
+  if (result.status == wire::BROKEN)
+    context_.shunned[source().node()] = now + 2 * context_.timing.node_absent;
+  one_source_ = fetched_bytes_ == 0;
+  ++next_source_;
+}
+
+void RelayFetch::Verify(const Checksum& stored_sum) {
+  if (fetched_sum_ == stored_sum) {
+    context_.table.Seal(reservation_->replica(), fetched_sum_);
+    status_ = wire::OK;
+  } else if (one_source_ && !source().relay()) {
+    Complain();
+    status_ = wire::NO_REPLICA;
+  } else {
+    status_ = wire::BUSY;
+  }
+}
+
+void RelayFetch::Complain() {
+  const Key key = FromWire(order_.object().key());
+  if (!context_.sessions.IsOpen(key)) return;
+  wire::Complaint& complaint = *context_.outbox.To(context_.sessions.LeaderOf(key)).add_complaints();
+  *complaint.mutable_key() = order_.object().key();
+  complaint.set_replica(source().replica());
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,67 @@
+// Fetching one fan-out copy from the first of its sources that works.
+//
+// The sources are the copies above it in its tree, and then the replicas. One that breaks, is silent for long
+// or has a slow link is left for the next, which carries on from the last whole block. So a relay that fails
+// gives its children to its parent, and nobody further down, nor any leader, has to know.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "node/replicas/reservation_queue.h"
+#include "node/sessions/sessions.h"
+#include "peer/watched_transfer.h"
+
+namespace kvtarn::node {
+
+// Its transfer points into it, so it must be kept until Poll has returned something other than WAIT.
+class RelayFetch {
+ public:
+  // What all of a node's fetches share.
+  struct Context {
+    ReplicaTable& table;
+    Sessions& sessions;
+    Outbox& outbox;
+    Mover& mover;
+    Timing timing;
+    std::function<void(ReplicaId)> more_is_readable;
+    // Sources that have failed one fetch, and until when the others pass them over.
+    absl::flat_hash_map<Address, Instant> shunned = {};
+    uint64_t link_bytes_per_s = 0;
+    uint64_t bytes_received = 0;
+    uint64_t sources_failed = 0;
+  };
+
+  // `cause` is the read that first wanted the copy. The fetch takes the place of its restore in every line.
+  RelayFetch(Context& context, wire::CopyOrder order, std::unique_ptr<Reservation> reservation,
+             wire::Read cause, Instant caused_at);
+  RelayFetch(const RelayFetch&) = delete;
+
+  // WAIT while it goes on, and OK once the copy is sealed. NO_REPLICA means that the replicas have failed, so
+  // that no other relay could do better. BUSY means that another might.
+  wire::TransferStatus Poll(Instant now);
+  // Several times in each heartbeat.
+  void Watch(Instant now);
+
+ private:
+  const wire::Location& source() const {
+    return next_source_ == 0 ? order_.source() : order_.further_sources(next_source_ - 1);
+  }
+  void Ask(Instant now);
+  void Answered(Instant now, const PartResult& result);
+  void Verify(const Checksum& stored_sum);
+  void Complain();
+
+  Context& context_;
+  const wire::CopyOrder order_;
+  const std::unique_ptr<Reservation> reservation_;
+  const wire::Read cause_;
+  const Instant caused_at_;
+  int next_source_ = 0;
+  std::optional<WatchedTransfer> transfer_;
+  uint64_t fetched_bytes_ = 0;
+  Checksum fetched_sum_;
+  bool one_source_ = true;  // All its bytes have come from the present one.
+  wire::TransferStatus status_ = wire::WAIT;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,59 @@
+// Whether a transfer is late, and in what way. This is the only place that decides so: readers, writers and
+// relays differ only in what they do about it (docs/transfers.md).
+//
+// Waiting is not lateness. A node says when it keeps a request waiting, and repeats that, so a line can be
+// told from a pause however long it is. Every limit is a multiple of the asker's own link's times or of the
+// pool's heartbeat, and so means the same on any link and in a pool of any size.
+#pragma once
+
+#include <cstdint>
+
+#include "base/timing.h"
+
+namespace kvtarn {
+
+// What an asker has seen of one transfer.
+struct TransferHistory {
+  uint64_t bytes = 0;  // In all.
+  uint64_t moved_bytes = 0;
+  Instant asked_at;
+  Instant heard_at = asked_at;  // When bytes or a reminder last came.
+  // The last thing that came was a reminder, in which the node may have said how fast its link is.
+  bool waiting = false;
+  uint64_t node_bytes_per_s = 0;
+  // When bytes began to come, after the last reminder if there was one; and how many had come before.
+  Instant flowing_since = kNever;
+  uint64_t earlier_bytes = 0;
+};
+
+struct Expectation {
+  Duration lapse = Duration::max();  // How long a step may take on the asker's link, when that is full.
+  uint64_t bytes_per_s = 0;          // Of the asker's link. Zero if unknown.
+  Instant deadline = kNever;
+  double patience = 1;  // For silence, before the node is taken for dead: times Timing::node_absent.
+};
+
+// There is already a reason to think that the node is dead.
+inline constexpr double kWary = 0.5;
+// For an asker that has given up on so many relays lately. If it goes on, they are more likely overloaded
+// than dead, and each move adds to that.
+inline double PatienceAfter(size_t given_up) { return 1 << std::min<size_t>(given_up, 3); }
+
+// From the best to the worst.
+enum class Lateness {
+  kOnTime,
+  kWaiting,    // In the line of a node whose link is about as fast as the asker's, or for a relay's source.
+  kSlowLink,   // In the line of a node that says that its link is far slower.
+  kTrickling,  // Bytes come, but far more slowly than a share of a full link would bring them.
+  kHopeless,   // So slowly that the rest would take over half of the time that is left.
+  kSilent,     // Nothing has come for a while. Another source would be quicker.
+  kDead,       // Nothing has come for so long that nothing is expected.
+};
+
+Lateness Judge(Instant now, const TransferHistory& history, const Expectation& expected,
+               const Timing& timing);
+
+// A link is slow beside another if it carries less than this share of the other's bytes.
+inline constexpr uint64_t kSlowLinkDivisor = 3;
+
+}  // namespace kvtarn

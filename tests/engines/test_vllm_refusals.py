@@ -1,0 +1,258 @@
+"""The rest of what docs/vllm.md says is refused or kept apart, on vLLM's own configurations, requests and
+layers. Most cannot be served on a CPU."""
+
+import dataclasses
+import os
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+import tiny_models
+import torch
+import transformers
+import vllm
+from kvtarn.engines.vllm import KvtarnConnector
+from kvtarn.engines.vllm._settings import VllmSettings, namespace
+from stepped_engine import SteppedEngine
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.model_executor.layers import attention
+from vllm.v1 import kv_cache_interface
+from vllm.v1.core import single_type_kv_cache_manager
+from vllm.v1.engine import EngineCoreRequest
+from vllm.v1.request import Request
+from vllm_server import CHUNK, connector, new_prompt
+
+POOLING = {"runner": "pooling", "convert": "embed"}
+
+
+@pytest.fixture(scope="module")
+def llama(tmp_path_factory):
+    return tiny_models.save(tiny_models.build("llama"), tmp_path_factory.mktemp("model"))
+
+
+@pytest.fixture(scope="module")
+def running_engine(llama, shared_pool):
+    with SteppedEngine(llama, connector(shared_pool.address)) as made:
+        yield made
+
+
+def configured(model, settings: dict | None = None, **options) -> vllm.config.VllmConfig:
+    transfer = vllm.config.KVTransferConfig(**connector("127.0.0.1:1", **settings or {}))
+    options = {"max_model_len": 2048, "enforce_eager": True} | options
+    with mock.patch.dict(os.environ):  # vLLM sets variables as it goes.
+        return vllm.EngineArgs(
+            model=str(model), kv_transfer_config=transfer, **options
+        ).create_engine_config()
+
+
+def start(engine, config, groups=None, role=KVConnectorRole.SCHEDULER) -> KvtarnConnector:
+    cache = engine.scheduler.kv_cache_config
+    return KvtarnConnector(
+        config, role, cache if groups is None else dataclasses.replace(cache, kv_cache_groups=groups)
+    )
+
+
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        ({"prefix_caching_hash_algo": "xxhash"}, "use --prefix-caching-hash-algo sha256"),
+        ({"hf_overrides": {"is_causal": False}}, "not causal"),
+        ({"attention_config": {"use_non_causal": True}}, "not causal"),
+        ({"weight_transfer_config": {"backend": "nccl"}}, "weight transfer"),
+        ({"worker_extension_cls": "trainer.Extension"}, "a worker extension"),
+        (POOLING | {"pooler_config": {"seq_pooling_type": "CLS"}}, "pools the outputs"),
+        (POOLING | {"pooler_config": {"tok_pooling_type": "STEP"}}, "pools the outputs"),
+        (
+            POOLING | {"pooler_config": {"seq_pooling_type": "MEAN"}, "enable_prefix_caching": True},
+            "pools the outputs",
+        ),
+        (POOLING | {"enable_prefix_caching": False}, "add --enable-prefix-caching"),
+    ],
+    ids=str,
+)
+def test_an_unsafe_option_is_refused(running_engine, llama, options, reason):
+    if "pooler_config" in options:
+        options = options | {"pooler_config": vllm.config.PoolerConfig(**options["pooler_config"])}
+    config = configured(llama, **options)
+    with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
+        start(running_engine, config)
+
+
+@pytest.mark.parametrize(
+    ("section", "name", "value", "reason"),
+    [
+        ("parallel_config", "decode_context_parallel_size", 2, "context parallelism"),
+        ("parallel_config", "prefill_context_parallel_size", 2, "context parallelism"),
+        ("aux_output_config", "enable_return_routed_experts", True, "each token's experts"),
+        (None, "diffusion_config", SimpleNamespace(), "not causal"),
+    ],
+)
+def test_a_setting_that_this_model_could_not_have_on_a_cpu_is_refused(
+    running_engine, llama, section, name, value, reason
+):
+    start(running_engine, config := configured(llama))
+    setattr(getattr(config, section) if section else config, name, value)
+    with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
+        start(running_engine, config)
+
+
+def test_a_server_that_prunes_videos_is_refused(running_engine, llama):
+    config = configured(llama)
+    config.model_config.multimodal_config = vllm.config.MultiModalConfig(video_pruning_rate=0.5)
+    with pytest.raises(ValueError, match="kvtarn.*prunes videos"):
+        start(running_engine, config)
+
+
+def test_a_worker_extension_can_be_vouched_for(running_engine, llama):
+    vouched = {"harmless": ["parallel_config.worker_extension_cls"]}
+    start(running_engine, configured(llama, vouched, worker_extension_cls="profiler.Extension"))
+
+
+def test_a_model_with_an_encoder_is_refused(running_engine, tmp_path):
+    transformers.WhisperConfig(architectures=["WhisperForConditionalGeneration"]).save_pretrained(tmp_path)
+    config = configured(tmp_path, max_model_len=448, skip_tokenizer_init=True)
+    with pytest.raises(ValueError, match="kvtarn.*has an encoder"):
+        start(running_engine, config)
+
+
+@pytest.mark.parametrize("architecture", ["GptOssForCausalLM", "FromAPlugIn"])
+def test_without_prefix_caching_a_model_that_may_have_turned_it_off_is_refused(
+    running_engine, llama, architecture
+):
+    start(running_engine, config := configured(llama, enable_prefix_caching=False))
+    config.model_config._architecture = architecture
+    with pytest.raises(ValueError, match="kvtarn: add --enable-prefix-caching"):
+        start(running_engine, config)
+
+
+def test_a_check_whose_attribute_is_gone_stops_the_server(running_engine, llama):
+    config = configured(llama)
+    config.attention_config = SimpleNamespace()
+    with pytest.raises(AttributeError, match="use_non_causal"):
+        start(running_engine, config)
+
+
+@pytest.mark.parametrize("kind", ["CrossAttention", "SinkFullAttention", "CircularBuffer", "RSWA"])
+def test_layers_that_keep_their_state_in_another_way_are_refused(running_engine, llama, kind):
+    (group,) = running_engine.scheduler.kv_cache_config.kv_cache_groups
+    if hasattr(group, "manager_config"):
+        manager = getattr(single_type_kv_cache_manager, f"{kind}Manager")
+        group = SimpleNamespace(
+            manager_config=None, manager_cls=manager, kv_cache_specs=group.kv_cache_specs, block_size=128
+        )
+    else:
+        spec = object.__new__(getattr(kv_cache_interface, f"{kind}Spec"))
+        vars(spec).update(vars(group.kv_cache_spec))
+        group = dataclasses.replace(group, kv_cache_spec=spec)
+    with pytest.raises(ValueError, match=f"cannot store this model's state in full: .*{kind}"):
+        start(running_engine, configured(llama), [group])
+
+
+def register(engine, device: str = "cpu") -> None:
+    config = engine.scheduler.vllm_config
+    layers = config.compilation_config.static_forward_context
+    caches = {name: layer.kv_cache.to(device) for name, layer in layers.items()}
+    with vllm.config.set_current_vllm_config(config):
+        start(engine, config, role=KVConnectorRole.WORKER).register_kv_caches(caches)
+
+
+def test_a_cache_on_another_kind_of_device_is_refused(running_engine):
+    with pytest.raises(ValueError, match="its cache on a device of type meta"):
+        register(running_engine, "meta")
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("__class__", attention.PrefillPrefixLMAttention),
+        ("__class__", type("Novel", (attention.Attention,), {})),
+        ("__class__", type("NoAttention", (torch.nn.Module,), {})),
+        ("attn_type", "encoder_only"),
+    ],
+)
+def test_a_layer_that_is_not_known_to_be_causal_is_refused_whatever_its_spec_says(
+    running_engine, name, value
+):
+    register(running_engine)
+    *_, layer = running_engine.scheduler.vllm_config.compilation_config.static_forward_context.values()
+    usual = getattr(layer, name)
+    setattr(layer, name, value)
+    try:
+        with pytest.raises(ValueError, match="kvtarn.*not causal"):
+            register(running_engine)
+    finally:
+        setattr(layer, name, usual)
+
+
+def transferring(**parameters) -> dict:
+    return {"sampling_params": vllm.SamplingParams(extra_args={"kv_transfer_params": parameters})}
+
+
+@pytest.mark.parametrize(
+    ("brought", "chunks"),
+    [
+        ({}, 2),
+        ({"sampling_params": vllm.SamplingParams(extra_args={"kv_transfer_params": {}})}, 2),
+        (transferring(do_remote_decode=True, remote_host=None), 2),
+        (transferring(mrope_position_delta=-1000), 0),
+        ({"resumable": True}, 0),
+        ({"prompt_embeds": torch.zeros(2 * CHUNK, 256)}, 0),
+        ({"prompt_embeds": torch.zeros(2 * CHUNK, 256), "prompt_is_token_ids": [True, False] * CHUNK}, 0),
+        (
+            {
+                "sampling_params": None,
+                "pooling_params": vllm.PoolingParams(extra_kwargs={"compressed_token_type_ids": 100}),
+            },
+            0,
+        ),
+    ],
+    ids=[
+        "text",
+        "transfer parameters",
+        "a prefill for another server",
+        "shifted positions",
+        "streamed",
+        "embeddings",
+        "tokens among embeddings",
+        "token types",
+    ],
+)
+def test_only_a_request_whose_hashes_name_its_state_is_looked_up(running_engine, brought, chunks):
+    hasher = running_engine._engine.engine_core.engine_core.request_block_hasher
+    usual = {"sampling_params": vllm.SamplingParams(), "pooling_params": None, "block_hasher": hasher}
+    request = Request("request", new_prompt(2 * CHUNK, "brought"), **usual | brought)
+    planner = running_engine.scheduler.connector._planner
+    assert len(planner.visit(request).asked) == chunks
+    planner.forget(request)
+
+
+def test_every_field_of_a_request_has_been_judged():
+    """A new version's new field fails this, until someone has read whether it can decide the state."""
+    hashed = "prompt_token_ids mm_features cache_salt block_hashes"
+    checked = "lora_request prompt_embeds prompt_is_token_ids resumable sampling_params pooling_params"
+    harmless = """request_id external_req_id session_id arrival_time priority trace_headers data_parallel_rank
+        client_index current_wave reasoning_ended reasoning_parser_kwargs abort_immediately kv_hints"""
+    assert set(EngineCoreRequest.__struct_fields__) <= set(f"{hashed} {checked} {harmless}".split())
+
+
+def test_the_namespace_covers_all_but_what_is_harmless(running_engine, llama, monkeypatch):
+    layout = running_engine.scheduler.connector._planner._layout
+
+    def name(settings: dict | None = None, **options) -> str:
+        config = configured(llama, settings, **options)
+        return namespace(
+            VllmSettings.parse(config.kv_transfer_config.kv_connector_extra_config), config, layout, []
+        )
+
+    usual = name()
+    assert usual == name(max_num_seqs=3, seed=5, served_model_name="other", kv_cache_memory_bytes=1 << 26)
+    vouched = {"harmless": ["model_config.max_model_len"]}
+    assert name(vouched) == name(vouched, max_model_len=1024)
+    names = [usual, name({"revision": "other"}), name({"tenant": "other"}), name(dtype="float16")]
+    names += [name(max_model_len=1024), name(hf_overrides={"rms_norm_eps": 1e-3}), name(enable_lora=True)]
+    names += [name(load_format="dummy", seed=seed) for seed in (1, 2)]
+    monkeypatch.setenv("VLLM_SOMETHING_NEW", "1")
+    names.append(name())
+    monkeypatch.setattr(vllm, "__version__", vllm.__version__ + ".post1")
+    names.append(name())
+    assert len(set(names)) == len(names)

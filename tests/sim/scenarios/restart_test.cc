@@ -1,0 +1,359 @@
+// Nodes that an operator stops and brings back: what the pool waits for, what it repairs, and what it then
+// frees.
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+constexpr Duration kUntilGone = Timing{}.node_absent + Timing{}.grace + 1s;
+
+class Restarts : public Scenario {
+ protected:
+  NodeHost& Holder(const Item& item, size_t index = 0) {
+    return static_cast<NodeHost&>(*HoldersOf(item).at(index));
+  }
+
+  std::vector<NodeHost*> RackOf(const NodeHost& member) {
+    std::vector<NodeHost*> rack;
+    for (NodeHost& node : world().nodes) {
+      if (world().ledger.RackOf(node) == world().ledger.RackOf(member)) rack.push_back(&node);
+    }
+    return rack;
+  }
+
+  NodeHost& Bystander(const Item& item) {
+    const Processes holders = HoldersOf(item);
+    return *std::ranges::find_if(world().nodes,
+                                 [&](NodeHost& node) { return std::ranges::count(holders, &node) == 0; });
+  }
+
+  size_t ReplicasEverOf(const Item& item) {
+    return world().ledger.ObjectsOf(item.key.key).back()->replicas.size();
+  }
+};
+
+TEST_F(Restarts, ANodeThatSaysItWillBeBackIsWaitedForAndMeanwhileNoOtherRackMayGo) {
+  Boot({.nodes = 12, .racks = 6, .replicas = 0});
+  const Item item = Saved();
+  NodeHost& away = Holder(item);
+  const std::string other = Holder(item, 1).name();
+  for (NodeHost* node : RackOf(away)) node->Terminate(2min);
+  RunFor(100s);
+  EXPECT_EQ(ReplicasEverOf(item), 5);
+  EXPECT_EQ(world().UnderReplicated(), 1);
+  EXPECT_FALSE(world().MayRestart({other}));
+  EXPECT_EQ(Get(item), StopReason::kNone);
+
+  for (NodeHost* node : RackOf(away)) node->Start();
+  EXPECT_TRUE(world().Await(5s, [&] { return world().MayRestart({other}); }));
+  EXPECT_EQ(ReplicasEverOf(item), 5);
+}
+
+TEST_F(Restarts, TheWaitEndsAtTheTimeGivenOrAtTheLimitOrWhenTheNodeIsCalledDead) {
+  Boot({.nodes = 9, .racks = 0, .replicas = 0});
+  const struct {
+    Duration asked, lasts;
+    bool retired;
+  } rows[] = {{40s, 40s, false}, {24h, kTiming.longest_restart, false}, {2min, 30s, true}};
+  for (const auto& [asked, lasts, retired] : rows) {
+    const Item item = Saved();
+    NodeHost& away = Holder(item);
+    away.Terminate(asked);
+    RunFor(lasts * 97 / 100);
+    EXPECT_EQ(ReplicasEverOf(item), 5);
+    if (retired) world().RetireDead(away);
+    RunFor(lasts * 6 / 100 + 2s);
+    EXPECT_EQ(world().UnderReplicated(), 0);
+  }
+}
+
+TEST_F(Restarts, AMetadataServerThatStartsMeanwhileWaitsToo) {
+  Boot({.nodes = 7, .racks = 0, .shards = 3, .replicas = 0});
+  const Item item = Saved();
+  Holder(item).Terminate(2min);
+  RunFor(2s);
+  MetaHost& newcomer = *world().LeaderOf(ShardOf(item.key.key, 3));
+  Restart({&newcomer});
+  RunFor(20s);
+  // Whichever server leads the shard now, the newcomer must come to.
+  for (MetaHost& server : world().metas) {
+    if (&server != &newcomer) world().Retire(server, newcomer, /*dead=*/false);
+    RunFor(3s);
+  }
+  RunFor(2 * kUntilGone);
+  EXPECT_EQ(world().LeaderOf(ShardOf(item.key.key, 3)), &newcomer);
+  EXPECT_EQ(ReplicasEverOf(item), 5);
+}
+
+TEST_F(Restarts, ASecondAbsenceStartsRepairAtOnceAndWhatItMadeIsFreedAfterwards) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost &away = Holder(item), &second = Bystander(item);
+  away.Terminate(2min);
+  RunFor(3s);
+  second.Pause();
+  RunFor(kTiming.node_absent + 1s);
+  EXPECT_EQ(HoldersOf(item).size(), 5);
+
+  second.Resume();
+  away.Start();
+  RunFor(3s);
+  EXPECT_TRUE(Reached("surplus_freed"));
+  EXPECT_EQ(HoldersOf(item).size(), 5);
+}
+
+TEST_F(Restarts, ASurplusPieceStaysWhileTheOtherHasNotBeenVerified) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0});
+  for (const bool damage_the_returned : {true, false}) {
+    const Item item = Saved();
+    ReplicaFacts& original = *ReplicasOf(item).front();
+    NodeHost &away = Holder(item), &heir = Bystander(item);
+    away.Pause();
+    RunFor(kUntilGone + 2s);
+    ReplicaFacts& repaired = *world().ledger.ObjectsOf(item.key.key).back()->replicas.back();
+    ASSERT_EQ(repaired.node, &heir);
+    damage_the_returned ? away.Damage(original) : heir.Damage(repaired);
+    away.Resume();
+    RunFor(5s);
+    // Whichever of the two was to go, the sound one is left.
+    EXPECT_TRUE((damage_the_returned ? repaired : original).held);
+  }
+}
+
+TEST_F(Restarts, ASurplusPieceIsNotFreedUnderALease) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost& away = Holder(item);
+  away.Pause();
+  RunFor(kUntilGone + 2s);
+  away.Resume();
+  ASSERT_TRUE(AwaitReady());
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  RunFor(kTiming.lookup_lease - 100ms);
+  EXPECT_TRUE(Reached("surplus_freed"));
+  EXPECT_EQ(HoldersOf(item).size(), 6);
+  RunFor(1s);
+  EXPECT_EQ(HoldersOf(item).size(), 5);
+}
+
+TEST_F(Restarts, WhatIsLeftOfAnObjectGoesToTheSsdUntilItsOtherNodesReturn) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0, .memory_bytes = 1500, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  const Processes holders = HoldersOf(item);
+  holders[0]->Pause();
+  holders[1]->Pause();
+  RunFor(kUntilGone);
+  ASSERT_EQ(Get(item), StopReason::kMiss);
+  for (int puts = 0; puts < 30; ++puts) Put(world().NewItem());
+  EXPECT_EQ(ReplicasOf(item, wire::SSD).size(), 3);
+
+  holders[0]->Resume();
+  holders[1]->Resume();
+  RunFor(2s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Restarts, ANodeThatHoldsWhatIsLeftOfAnObjectCanBeDrainedAndMayNotBeRebooted) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost &first = Holder(item, 0), &second = Holder(item, 1), &third = Holder(item, 2);
+  first.Pause();
+  second.Pause();
+  RunFor(kUntilGone);
+  EXPECT_FALSE(world().MayRestart({third.name()}));
+  third.SetDraining(true);
+  EXPECT_TRUE(world().Await(5s, [&] { return third.held().empty(); }));
+  first.Resume();
+  RunFor(2s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Restarts, TheGateWaitsForAReturningNodeThatTheLeaderHasYetToHear) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost &dead = Holder(item, 0), &paused = Holder(item, 1), &third = Holder(item, 2);
+  dead.Kill();
+  paused.Pause();
+  RunFor(kUntilGone);
+  world().RetireDead(dead);
+  Hold([&](const Packet& packet) { return &packet.from == &paused && &packet.to == &leader(); });
+  paused.Resume();
+  RunFor(kTiming.node_heartbeat);
+  EXPECT_FALSE(world().MayRestart({third.name()}));
+  StopHolding();
+}
+
+TEST_F(Restarts, AFullNodeDoesNotTakeItsReplicaForSurplusWhileTheOthersAreAway) {
+  Boot({.nodes = 4, .racks = 0, .memory_bytes = 1500, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  NodeHost &first = Holder(item, 0), &staying = Holder(item, 1);
+  Hold([](const Packet& packet) {
+    return std::ranges::count(packet.message->verdicts(), wire::Verdict::RECHECK, &wire::Verdict::outcome) >
+           0;
+  });
+  first.Pause();
+  RunFor(kUntilGone + 1s);
+  first.Resume();
+  RunFor(1s);
+  ASSERT_EQ(HoldersOf(item).size(), 3);
+
+  for (Process* holder : HoldersOf(item)) {
+    if (holder != &staying) holder->Kill();
+  }
+  RunFor(100ms);
+  ASSERT_EQ(Put(world().NewItem()), PutResult::kStored);
+  RunFor(1s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  StopHolding();
+}
+
+TEST_F(Restarts, ADrainDoesNotCountOnARackThatHasJustLostPower) {
+  Boot({.nodes = 4, .racks = 2});
+  const Item item = Saved();
+  NodeHost &leaving = Holder(item), &staying = Holder(item, 1);
+  // A drain that is cancelled leaves a second copy in the other rack.
+  Hold([](const Packet& packet) {
+    return std::ranges::count(packet.message->verdicts(), wire::Verdict::RECHECK, &wire::Verdict::outcome) >
+           0;
+  });
+  for (NodeHost* node : RackOf(leaving)) node->SetDraining(true);
+  ASSERT_TRUE(RunUntil([&] { return HoldersOf(item).size() == 3; }));
+  for (NodeHost* node : RackOf(leaving)) node->SetDraining(false);
+  RunFor(kUntilGone);
+  ASSERT_TRUE(world().MayRestart({world().ledger.RackOf(staying)}));
+
+  for (NodeHost* node : RackOf(staying)) node->CutPower();
+  StopHolding();
+  for (NodeHost* node : RackOf(leaving)) node->SetDraining(true);
+  RunFor(5s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Restarts, TheGateDoesNotCountOnAnSsdThatHangs) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0, .memory_bytes = 1500, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  Demote(item);
+  ASSERT_EQ(ReplicasOf(item, wire::SSD).size(), 5);
+  ASSERT_TRUE(ReplicasOf(item).empty());
+  auto& sick = static_cast<NodeHost&>(*ReplicasOf(item, wire::SSD)[0]->node);
+  auto& other = static_cast<NodeHost&>(*ReplicasOf(item, wire::SSD)[1]->node);
+  sick.disks().front().Sicken(1, /*hangs=*/true);
+  for (int puts = 0; puts < 10; ++puts) Put(world().NewItem());
+  ASSERT_TRUE(world().Await(10s, [&] { return sick.Stats().ssd_drives_ailing() > 0; }));
+  RunFor(5s);
+  ASSERT_EQ(Get(item), StopReason::kNone);
+  ASSERT_GT(sick.Stats().ssd_drives_ailing(), 0);
+  EXPECT_FALSE(world().MayRestart({other.name()}));
+  ASSERT_TRUE(world().Await(90s, [&] { return world().MayRestart({other.name()}); }));
+
+  other.disks().front().Wipe();
+  other.CutPower();
+  RunFor(60s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Restarts, TheWaitOutlastsARollOfTheMetadataServers) {
+  Boot({.nodes = 6, .racks = 0, .shards = 3, .replicas = 0});
+  std::vector<Item> items;
+  while (items.size() < 12) items.push_back(Saved());
+  world().nodes.front().Terminate(2min);
+  RunFor(2s);
+  for (MetaHost& server : world().metas) {
+    ASSERT_TRUE(world().Await(20s, [&] { return world().MayRestart({server.name()}); }));
+    Restart({&server});
+    RunFor(3s);
+  }
+  RunFor(2 * kUntilGone);
+  for (const Item& item : items) EXPECT_EQ(ReplicasEverOf(item), 5);
+}
+
+TEST_F(Restarts, TheGateProtectsAFragmentAfterARollOfTheMetadataServers) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  NodeHost &first = Holder(item, 0), &second = Holder(item, 1), &third = Holder(item, 2);
+  first.Pause();
+  second.Pause();
+  RunFor(kUntilGone);
+  ASSERT_FALSE(world().MayRestart({third.name()}));
+  for (MetaHost& server : world().metas) {
+    ASSERT_TRUE(world().Await(20s, [&] { return world().MayRestart({server.name()}); }));
+    Restart({&server});
+    RunFor(3s);
+  }
+  RunFor(kUntilGone);
+  EXPECT_FALSE(world().MayRestart({third.name()}));
+}
+
+TEST_F(Restarts, AFragmentWhoseNodesWereRetiredDoesNotShutTheGate) {
+  Boot({.nodes = 12, .racks = 6, .replicas = 0});
+  const Item item = Saved();
+  NodeHost &first = Holder(item, 0), &second = Holder(item, 1), &third = Holder(item, 2);
+  first.Kill();
+  second.Kill();
+  RunFor(kUntilGone);
+  world().RetireDead(first);
+  world().RetireDead(second);
+  const std::vector<NodeHost*> rack = RackOf(third);
+  ASSERT_TRUE(world().Await(5s, [&] { return world().MayRestart({rack[0]->name(), rack[1]->name()}); }));
+  NodeHost& mate = rack[0] == &third ? *rack[1] : *rack[0];
+  mate.Terminate(2min);
+  RunFor(3s);
+  EXPECT_TRUE(world().MayRestart({third.name()}));
+}
+
+TEST_F(Restarts, APieceThatIsMadeForASecondAbsenceGoesToTheSsdAndIsNotDroppedAsSurplus) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 0, .memory_bytes = 1500, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  Demote(item);
+  std::set<Process*> holders;
+  for (const ReplicaFacts* replica : ReplicasOf(item, wire::SSD)) holders.insert(replica->node);
+  ASSERT_EQ(holders.size(), 5);
+  auto& away = static_cast<NodeHost&>(*ReplicasOf(item, wire::SSD).front()->node);
+  NodeHost& second =
+      *std::ranges::find_if(world().nodes, [&](NodeHost& node) { return !holders.contains(&node); });
+  const size_t before = ReplicasEverOf(item);
+  away.Terminate(2min);
+  second.Terminate(2min);
+  int unprotected = 0;
+  RunFor(3s);
+  for (int puts = 0; puts < 100; ++puts) {
+    Put(world().NewItem());
+    RunFor(300ms);
+    std::set<uint32_t> pieces;
+    for (const ReplicaFacts* replica : world().ledger.ObjectsOf(item.key.key).back()->replicas) {
+      if (replica->held && replica->node->running()) pieces.insert(replica->piece());
+    }
+    unprotected += pieces.size() < 5;
+  }
+  // One repair, and its demotion.
+  EXPECT_LE(ReplicasEverOf(item) - before, 2);
+  EXPECT_EQ(unprotected, 0);
+}
+
+TEST_F(Restarts, EvictionDoesNotDropARepairedPieceForOneThatIsUnverified) {
+  Boot({.nodes = 6, .racks = 0, .replicas = 0, .memory_bytes = 1500, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  ReplicaFacts& original = *ReplicasOf(item).front();
+  NodeHost& away = Holder(item);
+  away.Pause();
+  RunFor(kUntilGone + 2s);
+  ReplicaFacts& repaired = *world().ledger.ObjectsOf(item.key.key).back()->replicas.back();
+  ASSERT_NE(repaired.node, &away);
+  ASSERT_EQ(repaired.piece(), original.piece());
+  Hold([](const Packet& packet) {
+    return std::ranges::count(packet.message->verdicts(), wire::Verdict::RECHECK, &wire::Verdict::outcome) >
+           0;
+  });
+  away.Resume();
+  ASSERT_TRUE(AwaitReady());
+  for (int puts = 0; puts < 30; ++puts) Put(world().NewItem());
+  std::set<Process*> holders;
+  for (const ReplicaFacts* replica : world().ledger.ObjectsOf(item.key.key).back()->replicas) {
+    if (replica->held) holders.insert(replica->node);
+  }
+  EXPECT_EQ(holders.size(), 6);
+  StopHolding();
+}
+
+}  // namespace
+}  // namespace kvtarn::sim

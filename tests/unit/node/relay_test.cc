@@ -1,0 +1,251 @@
+// Fan-out copies: when a node fetches them, from whom, and what it tells their readers meanwhile.
+#include "unit/node/node_fixture.h"
+
+namespace kvtarn::node {
+namespace {
+
+class RelayTest : public NodeTest {
+ protected:
+  static constexpr uint64_t kBlock = kQuarter / 4;
+
+  RelayTest() { simulated_block_bytes = kBlock; }
+  ~RelayTest() override { simulated_block_bytes = kBlockBytes; }
+
+  void Plan(
+      uint64_t n, const std::function<void(wire::CopyOrder&)>& change = [](wire::CopyOrder&) {}) {
+    wire::Message message;
+    auto& order = *message.add_copy_orders();
+    *order.mutable_scope() = ScopeOf(n);
+    *order.mutable_object() = ObjectOf(n, kQuarter);
+    order.set_replica(n);
+    order.set_purpose(wire::CopyOrder::FAN_OUT);
+    for (const std::string name : {"parent", "grandparent", "holder"}) {
+      wire::Location& source = order.has_source() ? *order.add_further_sources() : *order.mutable_source();
+      source.set_node(name);
+      source.set_relay(name != "holder");
+    }
+    change(order);
+    Deliver(n, message);
+  }
+
+  std::unique_ptr<Reading> Ask(uint64_t n, uint64_t bytes = kQuarter, bool local = false) {
+    wire::Read read = ReadOf(n);
+    read.set_relay(true);
+    read.set_length(bytes);
+    read.set_local(local);
+    std::unique_ptr<Reading> reading = Open(read);
+    Poll();
+    return reading;
+  }
+
+  HandMover::Started& Latest() { return mover_.started.back(); }
+  ReadPart& Part() { return Latest().transfer.reads.at(0); }
+
+  static Checksum SumOf(uint64_t n, uint64_t offset, uint64_t bytes) {
+    const std::vector<std::byte> all(bytes, static_cast<std::byte>(n));
+    return PayloadSum({std::span(all)}, offset);
+  }
+
+  // Ends the latest transfer, after so many bytes of object n.
+  void End(wire::TransferStatus status, uint64_t n = 0, uint64_t bytes = 0) {
+    Fill(Slice(Part().into, 0, bytes), n);
+    Latest().done(now_, {{.status = status,
+                          .bytes = bytes,
+                          .sum = SumOf(n, Part().request.offset(), bytes),
+                          .stored_sum = SumOf(n, 0, kQuarter)}});
+    Poll();
+  }
+};
+
+TEST_F(RelayTest, FetchesOnlyWhatIsReadAndOnceForAllItsReaders) {
+  const auto early = Ask(1);
+  Plan(1);
+  Plan(2);
+  const auto late = Ask(1);
+  ASSERT_EQ(mover_.started.size(), 1);
+  EXPECT_EQ(Latest().transfer.node, "parent");
+  EXPECT_TRUE(Latest().transfer.due) << "it takes its turns among the restores";
+  End(wire::OK, 1, kQuarter);
+  EXPECT_EQ(SizeOf(early->Next(now_).bytes), kQuarter);
+  EXPECT_EQ(SizeOf(late->Next(now_).bytes), kQuarter);
+}
+
+TEST_F(RelayTest, PassesOnWholeBlocksAsTheyArriveAndTheLastOnlyOnceItIsVerified) {
+  Plan(1);
+  const auto first_block = Ask(1, kBlock);
+  const auto all = Ask(1);
+  Part().on_bytes(kBlock - 1, {});
+  EXPECT_TRUE(first_block->Next(now_).awaits_source);
+  wakes_ = 0;
+  Part().on_bytes(kQuarter, {});
+  EXPECT_GT(wakes_, 0);
+  EXPECT_EQ(SizeOf(first_block->Next(now_).bytes), kBlock);
+  EXPECT_TRUE(all->Next(now_).awaits_source);
+
+  Latest().done(now_, {{.status = wire::OK, .bytes = kQuarter, .sum = {1, 1}, .stored_sum = {2, 2}}});
+  Poll();
+  EXPECT_EQ(all->Next(now_).status, wire::BUSY);
+}
+
+TEST_F(RelayTest, WaitsForAParentForAsLongAsThatSaysThatItWaits) {
+  Plan(1);
+  const auto reading = Ask(1);
+  for (uint32_t i = 1; i < 80; ++i) {
+    Latest().reminders = {.count = i, .waiting = true};
+    Pass(timing_.node_heartbeat);
+    ASSERT_TRUE(reading->Next(now_).awaits_source);
+  }
+  EXPECT_FALSE(Latest().cancelled);
+}
+
+TEST_F(RelayTest, ASilentParentIsReplacedByItsOwnAndNotWaitedForAgain) {
+  Plan(1);
+  Plan(2);
+  const auto reading = Ask(1);
+  Pass(timing_.node_absent + timing_.resend);
+  ASSERT_TRUE(Latest().cancelled);
+  End(wire::BROKEN, 1, kBlock);
+  EXPECT_EQ(Latest().transfer.node, "grandparent");
+  EXPECT_EQ(Part().request.offset(), kBlock);
+  EXPECT_TRUE(reading->Next(now_).awaits_source);
+  End(wire::OK, 1, kQuarter - kBlock);
+  EXPECT_EQ(SizeOf(reading->Next(now_).bytes), kQuarter);
+
+  const auto next = Ask(2);
+  EXPECT_EQ(Latest().transfer.node, "grandparent");
+}
+
+TEST_F(RelayTest, DoesNotTryAHolderThatHasFailedItsParent) {
+  Plan(1);
+  const auto reading = Ask(1);
+  wakes_ = 0;
+  End(wire::NO_REPLICA);
+  EXPECT_GT(wakes_, 0);
+  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Ask(1)->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(mover_.started.size(), 1);
+  EXPECT_EQ(Stats().stale_reads(), 0);
+}
+
+TEST_F(RelayTest, ComplainsOfADamagedHolder) {
+  Plan(1);
+  const auto reading = Ask(1);
+  End(wire::BUSY);
+  End(wire::BUSY);
+  ASSERT_EQ(Latest().transfer.node, "holder");
+  End(wire::DAMAGED);
+  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(TakeSent().complaints_size(), 1);
+}
+
+TEST_F(RelayTest, ACopyStaysWhileItIsReadAndThenGoesUnasked) {
+  Plan(1);
+  Ask(1).reset();
+  End(wire::OK, 1, kQuarter);
+  for (int i = 0; i < 3; ++i) {
+    Pass(timing_.fan_out_idle);
+    EXPECT_TRUE(Holds(1));
+  }
+  Pass(2 * timing_.fan_out_idle);
+  EXPECT_EQ(Stats().memory_used_bytes(), 0);
+  EXPECT_EQ(sent_.copy_progress_size() + sent_.verdict_requests_size(), 0);
+}
+
+TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
+  std::vector<std::unique_ptr<Reading>> readings;
+  for (uint64_t n = 1; n <= 8; ++n) {
+    Plan(n);
+    readings.push_back(Ask(n, kQuarter, /*local=*/true));
+  }
+  for (uint64_t n = 1; n <= 8; ++n) {
+    ASSERT_EQ(mover_.started.size(), n);
+    ASSERT_EQ(Part().request.key().high(), n);
+    EXPECT_LE(Stats().memory_used_bytes(), kMemoryBytes / 2);
+    Pass(timing_.claim_term * 5 / 4);
+    End(wire::OK, n, kQuarter);
+    EXPECT_EQ(SizeOf(readings[n - 1]->Next(now_).bytes), kQuarter);
+    readings[n - 1].reset();
+    Poll();
+  }
+  const auto straggler = Ask(1);
+  EXPECT_EQ(Part().request.key().high(), 1);
+}
+
+TEST_F(RelayTest, NeitherRoomNorAPlanIsAwaitedForEver) {
+  std::vector<std::unique_ptr<Reading>> readings;
+  for (uint64_t n = 1; n <= 3; ++n) Plan(n);
+  for (uint64_t n = 1; n <= 4; ++n) readings.push_back(Ask(n));
+  EXPECT_EQ(Stats().memory_used_bytes(), kMemoryBytes / 2);
+  Pass(timing_.claim_term + timing_.resend);
+  EXPECT_EQ(readings[2]->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(readings[3]->Next(now_).status, wire::BUSY);
+}
+
+TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
+  Plan(1);
+  Ask(1).reset();
+  Pass(timing_.claim_term + 2 * timing_.resend);
+  ASSERT_TRUE(Latest().cancelled);
+  End(wire::BROKEN);
+  EXPECT_EQ(Stats().memory_used_bytes(), 0);
+  const auto later = Ask(1);
+  EXPECT_EQ(Latest().transfer.node, "parent");
+  EXPECT_TRUE(later->Next(now_).awaits_source);
+}
+
+TEST_F(RelayTest, FetchesThatWaitForOtherRelaysLeaveConnectionsForThoseThatOthersWaitFor) {
+  constexpr uint64_t kMany = Relays::kFetchesPerLevel + 10;
+  std::vector<std::unique_ptr<Reading>> readings;
+  for (uint64_t n = 1; n <= kMany + 1; ++n) {
+    Plan(n, [&](wire::CopyOrder& order) {
+      order.mutable_object()->set_size_bytes(10);
+      if (n > kMany) *order.mutable_source() = order.further_sources(1), order.clear_further_sources();
+    });
+    readings.push_back(Ask(n, 10));
+  }
+  EXPECT_EQ(mover_.started.size(), Relays::kFetchesPerLevel + 1);
+  EXPECT_EQ(Latest().transfer.node, "holder");
+}
+
+TEST_F(RelayTest, APlanLastsForItsTermFromItsLatestOrder) {
+  const auto brief = [](wire::CopyOrder& order) { order.set_term_us(ToMicros(3s)); };
+  for (const uint64_t n : {1, 2, 1}) {
+    Plan(n, brief);
+    Pass(n == 1 ? 1500ms : 2s);
+  }
+  const auto lapsed = Ask(2);
+  EXPECT_TRUE(mover_.started.empty());
+  const auto renewed = Ask(1);
+  EXPECT_EQ(mover_.started.size(), 1);
+}
+
+TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
+  std::vector<std::unique_ptr<Reading>> readings;
+  for (const uint32_t pieces : {1, 2}) {
+    Plan(pieces, [&](wire::CopyOrder& order) {
+      order.mutable_object()->set_data_pieces(pieces);
+      *order.mutable_source() = order.further_sources(1);
+      order.clear_further_sources();
+    });
+    readings.push_back(Ask(pieces, kBlock));
+    for (int i = 0; i < 10; ++i, ++Latest().moved_bytes) Pass(timing_.resend);
+    EXPECT_EQ(Latest().cancelled, pieces > 1);
+  }
+  End(wire::BROKEN);
+  EXPECT_EQ(readings.back()->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(TakeSent().slow_nodes_size(), 1);
+}
+
+TEST_F(RelayTest, AReaderAtHomeDoesNotWaitForAnotherTenantsFetches) {
+  Plan(1);
+  const auto other = Ask(1);
+  Plan(2, [](wire::CopyOrder& order) {
+    order.set_tenant(7);
+    order.mutable_object()->set_size_bytes(100);
+  });
+  const auto own = Ask(2, 100, /*local=*/true);
+  EXPECT_EQ(mover_.started.size(), 2);
+}
+
+}  // namespace
+}  // namespace kvtarn::node
