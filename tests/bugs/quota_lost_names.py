@@ -1,0 +1,48 @@
+"""A tenant takes its objects out of its quota for good, by pushing their namespace's name out of etcd.
+
+A server that inherits objects learns whose they are from etcd, where a tenant's later names displace its
+earlier ones. After the next restart of a leader they are nobody's: no quota counts or evicts them, and the
+tenant can fill its quota again.
+Passes if the nodes then hold no more of the tenant's bytes than twice its quota, after three such restarts.
+"""
+
+import contextlib
+import itertools
+import tempfile
+import time
+from pathlib import Path
+
+from harness import MIB, Pool
+from harness.wire import namespace_id
+from lib import TOKEN, Key, Message, Raw, quota
+from raw_writer import put
+from verdict import verdict
+
+pool = Pool(Path(tempfile.mkdtemp()), meta=3, nodes=3, memory="256MiB", token=TOKEN)
+pool.up()
+pool.run("quota", "evil/*", "64MiB")
+token = pool.token("--write=evil/*")
+names = (name for name in (f"evil/{i:0500}" for i in itertools.count()) if namespace_id(name) % 64 == 0)
+
+
+def store(leader, count, size):
+    name = next(names)
+    with contextlib.suppress(ConnectionError), Raw(leader, token, name) as meta:
+        for i in range(count):
+            put(meta, token, name, Key(name_space=namespace_id(name), low=i), bytes(size))
+
+
+for _ in range(3):
+    with Raw(pool.servers("meta")[0].listen, token, "evil/any") as line:
+        line.put(Message(map_request={}))
+        leader = line.get().map.shards[0].leader
+    store(leader, 15, 4 * MIB)
+    time.sleep(1)
+    for _ in range(80):  # One key of etcd holds 65 such names.
+        store(leader, 1, 1)
+    time.sleep(4)
+    pool.restart(next(meta.name for meta in pool.servers("meta") if meta.listen == leader))
+    pool.wait_healthy()
+    time.sleep(4)
+held = pool.total("memory_used_bytes")
+verdict(held > 128 * MIB, f"the nodes hold {held // MIB} MiB, and the quota shows: {quota(pool)}")

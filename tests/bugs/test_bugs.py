@@ -1,0 +1,53 @@
+"""Runs each case of cases.txt, and expects of it what that file says."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+TOP = HERE.parents[1]
+CASES = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and line[0] != "#"]
+BY_HAND = {"metadata_overload"}
+
+
+class BugShows(Exception):
+    """The script's verdict. One that breaks has shown nothing, and fails even where its bug is open."""
+
+
+def as_parameter(state, *command):
+    marks = {
+        "fixed": (),
+        "open": pytest.mark.xfail(raises=BugShows, strict=True, reason="an open bug"),
+        "open-at-times": pytest.mark.xfail(raises=BugShows, reason="an open bug that needs luck to show"),
+    }
+    return pytest.param(command, marks=marks[state], id="-".join(command))
+
+
+@pytest.mark.parametrize("command", [as_parameter(*case) for case in CASES])
+def test_the_bug_does_not_show(command):
+    ran = subprocess.run(
+        [HERE / "one", *command],
+        cwd=TOP,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
+    )
+    print(ran.stdout[-4000:])
+    if ran.returncode == 1 and (figure := re.search("^DEFECT: (.*)", ran.stdout, re.MULTILINE)):
+        raise BugShows(figure[1])
+    assert ran.returncode == 0, "the script reached no verdict"
+
+
+def test_every_script_is_run():
+    scripts = {path.stem for path in HERE.glob("*.py") if "\nfrom verdict import" in path.read_text()}
+    assert scripts == {name for _, name, *_ in CASES} | BY_HAND
+
+
+def test_the_readme_lists_the_open_bugs_and_no_others():
+    section = (TOP / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    listed = set(re.findall(r"\(tests/bugs/(\w+)\.py\)", section))
+    assert listed - BY_HAND == {name for state, name, *_ in CASES if state != "fixed"}
