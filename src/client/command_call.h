@@ -20,7 +20,11 @@ class CommandCall final : public Call {
               std::function<void(bool)> done)
       : Call(context, deadline), request_(std::move(request)), done_(std::move(done)) {
     tag_ = context_.pending_requests.Ask(
-        now, key, [this](uint64_t tag, wire::Message& batch) { request_(tag, cutoff_, batch); },
+        now, key,
+        [this](uint64_t tag, wire::Message& batch) {
+          if (cutoff_from_ != context_.pending_requests.pool()) cutoff_.reset();  // It would mean anything there.
+          request_(tag, cutoff_, batch);
+        },
         [this](Instant then, Answer answer) { Hear(then, answer); });
   }
 
@@ -29,6 +33,7 @@ class CommandCall final : public Call {
     if (const auto* cutoff = std::get_if<const wire::Cutoff*>(&answer)) {
       if (cutoff_) return;
       cutoff_ = **cutoff;
+      cutoff_from_ = context_.pending_requests.pool();
       context_.pending_requests.RepeatAt(tag_, now);
     } else if (const auto* done = std::get_if<const wire::Done*>(&answer)) {
       const std::string& refusal = (*done)->refusal();
@@ -57,6 +62,7 @@ class CommandCall final : public Call {
 
   Writer request_;
   std::optional<wire::Cutoff> cutoff_;
+  PoolId cutoff_from_{};
   Tag tag_;
   bool confirmed_ = false;
   std::function<void(bool)> done_;

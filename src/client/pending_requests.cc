@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "wire/version.h"
 
@@ -55,6 +56,7 @@ void PendingRequests::ReportUnreachable(const std::vector<Address>& nodes) {
 }
 
 void PendingRequests::Receive(Instant now, const Address& connection, const wire::Message& message) {
+  if (IsFromAnotherPool(now, connection, message)) return;
   const Address from = routes_.Receive(connection, message);
   refusing_.erase(from);
   if (message.has_map() && leaders_.Learn(message.map())) {
@@ -96,7 +98,46 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
   }
 }
 
+// To the requests, a server of another pool is one that refuses connections.
+bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection, const wire::Message& message) {
+  const wire::ShardMap& map = message.map();
+  if (leaders_.shard_count() == 0 || map.shards().empty() || PoolId{map.pool()} == pool())
+    return strangers_.contains(connection);
+  if (strangers_.insert_or_assign(connection, PoolId{map.pool()}).second) {
+    KVTARN_LOG(kError, "ignoring a metadata server of another pool", {"server", connection});
+    NoteRefusal(now, connection);
+  }
+  if (!HasBeenReplacedBy(PoolId{map.pool()})) return true;
+  KVTARN_LOG(kWarn, "the pool has been made anew; carrying on with the new one");
+  strangers_.clear();
+  refusing_.clear();
+  leaders_.Learn(map);
+  for (auto& [tag, pending_request] : open_) {
+    pending_request->sent_to.clear();
+    pending_request->asked_while_cut_off = false;
+    CheckAt(tag, *pending_request, now);
+  }
+  return false;
+}
+
+// A server that is silent may be restarting or cut off, so only another pool's answer in its place counts against it.
+// A seed that the map does not name may have been out of use for long.
+bool PendingRequests::HasBeenReplacedBy(PoolId other) const {
+  const auto taken = [&](const Address& server) {
+    const auto found = strangers_.find(server);
+    return found != strangers_.end() && found->second == other;
+  };
+  const auto lost = [&](const Address& server) { return refusing_.contains(server); };
+  return std::ranges::all_of(leaders_.servers(), taken) && std::ranges::all_of(leaders_.seeds(), lost) &&
+         std::ranges::any_of(leaders_.seeds(), taken);
+}
+
 void PendingRequests::Disconnected(Instant now, const Address& connection) {
+  strangers_.erase(connection);
+  NoteRefusal(now, connection);
+}
+
+void PendingRequests::NoteRefusal(Instant now, const Address& connection) {
   const std::optional<Address> server = routes_.Disconnected(connection);
   if (!server) return;
   const Address& peer = *server;
@@ -134,7 +175,9 @@ Instant PendingRequests::Poll(Instant now) {
   }
   Instant wake = gave_up ? now : leaders_.Poll(now, outbox_);  // A call that was given up on needs a turn.
   if (!schedule_.empty()) wake = std::min(wake, schedule_.begin()->first);
-  return std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));
+  wake = std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));
+  for (const auto& [server, batch] : outbox_.batches()) batch->set_pool(Raw(pool()));
+  return wake;
 }
 
 void PendingRequests::Deliver(Instant now, uint64_t tag, Answer answer) {
@@ -162,7 +205,7 @@ void PendingRequests::Check(Instant now, Tag tag, PendingRequest& pending_reques
     pending_request.resend_at = now;
   }
   if (leader.empty() || pending_request.sends > 0 || refusing_.contains(leader)) leaders_.Doubt(leader);
-  if (!leader.empty() && now >= pending_request.resend_at) {
+  if (!leader.empty() && !strangers_.contains(leader) && now >= pending_request.resend_at) {
     pending_request.writer(Raw(tag), outbox_.To(leader));
     ++pending_request.sends_in_doubt;
     pending_request.resend_at = now + timing_.ResendAfter(++pending_request.sends);

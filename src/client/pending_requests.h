@@ -46,6 +46,9 @@ class PendingRequests {
   void ReportSlow(const Address& node);
   void ReportUnreachable(const std::vector<Address>& nodes);
 
+  // The first that it hears of, until that has been made anew (docs/client.md). Zero before.
+  PoolId pool() const { return PoolId{leaders_.map().pool()}; }
+
   void Receive(Instant now, const Address& connection, const wire::Message& message);
   void Disconnected(Instant now, const Address& connection);
   Instant Poll(Instant now);
@@ -66,6 +69,9 @@ class PendingRequests {
     int sends_in_doubt = 0;  // To anybody, less those that are known to have had no effect.
   };
 
+  bool IsFromAnotherPool(Instant now, const Address& connection, const wire::Message& message);
+  bool HasBeenReplacedBy(PoolId other) const;
+  void NoteRefusal(Instant now, const Address& connection);
   void Deliver(Instant now, uint64_t tag, Answer answer);
   void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
   void Check(Instant now, Tag tag, PendingRequest& pending_request);
@@ -84,6 +90,8 @@ class PendingRequests {
   absl::btree_set<std::pair<Instant, Tag>> schedule_;
   // When a server's connection first failed, if it has not spoken since.
   absl::btree_map<Address, Instant> refusing_;
+  // The open connections on which another pool has answered.
+  absl::btree_map<Address, PoolId> strangers_;
 };
 
 }  // namespace kvtarn::client

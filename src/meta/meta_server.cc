@@ -38,6 +38,10 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
   if (!shards_) return;
+  if (message.pool() != 0 && PoolId{message.pool()} != record().id) {
+    *outbox().To(from).mutable_map() = map();
+    return;
+  }
 
   if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
   if (message.detoured()) detoured_at_[from] = now;

@@ -28,6 +28,7 @@ class Leaders {
   // The metadata servers that the map names; until there is one, the seeds.
   const std::vector<Address>& servers() const { return servers_; }
 
+  const std::vector<Address>& seeds() const { return seeds_; }
   // Those and the seeds, which stay in case every server that the map names has moved.
   const std::vector<Address>& known() const { return known_; }
 

@@ -88,6 +88,7 @@ bool Rights::Screen(wire::Message& batch) const {
       case wire::Message::kMapRequestFieldNumber:
       case wire::Message::kPingFieldNumber:
       case wire::Message::kDetouredFieldNumber:
+      case wire::Message::kPoolFieldNumber:
       case wire::Message::kNamespacesRequestFieldNumber:
         return true;
       case wire::Message::kStatusRequestFieldNumber:
