@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/names.h"
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
@@ -71,6 +72,7 @@ absl::Status RunNode(NodeFlags& flags) {
   if (flags.options.ssd_bytes > 0 && flags.options.ssd_folders.empty()) {
     return absl::InvalidArgumentError("--ssd needs --dir, a folder on that disk");
   }
+  if (!IsPrintable(flags.options.rack)) return absl::InvalidArgumentError("--rack has a control character");
   if (flags.options.ssd_bytes == 0) flags.options.ssd_folders.clear();
   if (flags.admission == "first-come") flags.options.ssd_policy.admission = node::Admission::kFirstCome;
   // Only a bad setting stops the node. Another user's doing must not.

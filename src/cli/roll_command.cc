@@ -8,6 +8,7 @@
 #include <map>
 #include <thread>
 
+#include "base/names.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "cli/commands.h"
@@ -79,6 +80,9 @@ absl::StatusOr<Survey> Await(const RollFlags& flags, const std::function<std::st
 
 // Runs the command for all of them at once, and waits for every one to end.
 absl::Status RunCommand(const RollFlags& flags, const Group& batch) {
+  // A metadata server of release 0.2.0 lists any name that a node claims.
+  if (const auto odd = std::ranges::find_if_not(batch.names, IsServerName); odd != batch.names.end())
+    return absl::AbortedError("no command is run for '" + *odd + "', which is not a name that a server may have");
   std::map<std::string, pid_t> children;
   for (const std::string& name : batch.names) {
     const char* argv[] = {"sh",   "-c", flags.command.c_str(), "roll", name.c_str(), batch.role.c_str(),

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/names.h"
 #include "base/status.h"
 #include "base/token.h"
 #include "cli/pool_flags.h"
@@ -14,7 +15,6 @@ namespace kvtarn::cli {
 namespace {
 
 const std::vector<std::string> kLogLevels = {"debug", "info", "warn", "error", "off"};  // As LogLevel.
-constexpr size_t kMaxNameBytes = 128;
 constexpr size_t kShortTokenBytes = 20;
 
 sigset_t StopSignals() {
@@ -53,12 +53,8 @@ absl::Status CheckCredentials(const net::Identity& identity) {
 }
 
 absl::Status Check(const ServerFlags& flags) {
-  const auto plain = [](char c) {
-    return std::isalnum(static_cast<unsigned char>(c)) || std::strchr("-_.", c);
-  };
-  if (flags.name.empty() || flags.name.size() > kMaxNameBytes || !std::ranges::all_of(flags.name, plain)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("--name: expected up to 128 letters, digits, '-', '_' and '.', not '", flags.name, "'"));
+  if (!IsServerName(flags.name)) {
+    return absl::InvalidArgumentError(absl::StrCat("--name: expected ", kServerNameRule, "; not '", flags.name, "'"));
   }
   for (const auto& [flag, address] : {std::pair{"--listen", flags.listen}, {"--http", flags.http}}) {
     if (address.empty() || IsLoopback(HostOf(address)) || !flags.identity.token.empty() || flags.insecure)
@@ -106,10 +102,15 @@ absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
   net::RaiseFileLimit();
 
   absl::StatusOr<net::Fd> listener = net::Listen(flags.listen);
-  if (listener.ok() && flags.advertise.empty()) {
+  KVTARN_TRY(listener.status());
+  absl::StatusOr<net::Fd> on_ipv6 = net::HoldPortOnIpv6(*listener);
+  KVTARN_TRY(on_ipv6.status());
+  on_ipv6->Release();  // It is held until the process ends.
+  if (flags.advertise.empty()) {
     flags.advertise =
         absl::StrCat(flags.listen.substr(0, flags.listen.rfind(':')), ":", net::LocalPort(*listener));
   }
+  flags.identity.advertised = flags.advertise;
   return listener;
 }
 

@@ -1,5 +1,7 @@
 #include "launch/survey.h"
 
+#include <absl/strings/ascii.h>
+
 #include <map>
 #include <mutex>
 #include <set>
@@ -22,6 +24,29 @@ constexpr int kSecondChance = 3;
 constexpr Duration kLongestHandover = 1s;
 constexpr Duration kRetakePause = 10ms;
 
+// Much of a status is some node's word, and all of it may be printed.
+void MakePrintable(google::protobuf::Message& message) {
+  using Field = google::protobuf::FieldDescriptor;
+  const google::protobuf::Reflection& access = *message.GetReflection();
+  std::vector<const Field*> fields;
+  access.ListFields(message, &fields);
+  for (const Field* field : fields) {
+    if (field->is_map()) continue;
+    const bool nested = field->type() == Field::TYPE_MESSAGE;
+    if (!nested && field->type() != Field::TYPE_STRING) continue;
+    const bool many = field->is_repeated();
+    for (int i = 0; i < (many ? access.FieldSize(message, field) : 1); ++i) {
+      if (nested) {
+        MakePrintable(many ? *access.MutableRepeatedMessage(&message, field, i) : *access.MutableMessage(&message, field));
+        continue;
+      }
+      std::string text = many ? access.GetRepeatedString(message, field, i) : access.GetString(message, field);
+      std::ranges::replace_if(text, absl::ascii_iscntrl, '?');
+      many ? access.SetRepeatedString(&message, field, i, text) : access.SetString(&message, field, text);
+    }
+  }
+}
+
 absl::Status AskServer(const Address& way, const net::Identity& identity, Duration patience,
                        Survey::Meta& server) {
   wire::Message question;
@@ -30,6 +55,7 @@ absl::Status AskServer(const Address& way, const net::Identity& identity, Durati
   server.up = answer.ok() && answer->has_meta_status();
   if (!server.up) return answer.status();
   server.status = std::move(*answer->mutable_meta_status());
+  MakePrintable(server.status);
   server.name = server.status.name();
   return absl::OkStatus();
 }
@@ -121,6 +147,7 @@ void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) 
     question.mutable_status_request();
     absl::StatusOr<wire::NodeMessage> answer = net::AskNode(node.address(), identity, question, patience);
     if (!answer.ok()) answer = net::AskNode(node.address(), identity, question, kSecondChance * patience);
+    if (answer.ok()) MakePrintable(*answer);
     const std::lock_guard lock(mutex);
     TallyNode(answer.ok() ? answer->node_status() : wire::NodeStatus(), node, survey);
   });

@@ -13,6 +13,7 @@ namespace kvtarn::net {
 namespace {
 
 constexpr uint32_t kMaxHandshakeBytes = 16384;
+constexpr size_t kRandomNonceBytes = 32;
 
 constexpr char kTlsWanted[] = "this pool uses TLS; give --tls-dir or KVTARN_TLS_DIR (in code, tls_dir)";
 constexpr char kNoTls[] = "this server does not use TLS; give no TLS folder";
@@ -22,6 +23,29 @@ std::string Prove(const Stream& stream, std::string side, const std::string& sec
                   const wire::Welcome& welcome) {
   if (stream.tls() != nullptr) side += stream.tls()->Binding();
   return Mac(secret, {side, hello.name_space(), hello.scope(), hello.nonce(), welcome.nonce()});
+}
+
+std::string NonceFor(const Stream& stream, const std::string& address) {
+  wire::Addressee addressee;
+  addressee.set_address(address);
+  addressee.set_server_end(PeerEnd(stream.socket()));
+  addressee.set_caller_end(OwnEnd(stream.socket()));
+  return RandomSecret().substr(0, kRandomNonceBytes) + addressee.SerializeAsString();
+}
+
+// Whether the login was made for another connection. Whoever binds a server's port gets its callers' proofs, and
+// could otherwise pass them on: to another server, or to that one when it is back.
+bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hello& hello) {
+  // A proof is tied to its TLS session already. A caller of protocol 4 names nobody.
+  if (stream.tls() != nullptr || hello.nonce().size() <= kRandomNonceBytes) return false;
+  wire::Addressee meant;
+  if (!meant.ParseFromString(hello.nonce().substr(kRandomNonceBytes))) return true;
+  const Fd& socket = stream.socket();
+  // The first holds under any name for this machine, and the second behind any translation of addresses.
+  if (meant.server_end() != OwnEnd(socket) && meant.address() != identity.advertised) return true;
+  // Nothing comes between two processes of one machine, unless the server advertises a proxy's port.
+  const bool same_port = ParseAddress(meant.address()).value_or(HostPort{}).port == LocalPort(socket);
+  return same_port && PeerIsThisHost(socket) && meant.caller_end() != PeerEnd(socket);
 }
 
 // Any error but Unavailable is a reason to stop trying.
@@ -120,7 +144,7 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   if (!way.relay.empty()) hello.set_forward_to(way.server);
   hello.set_name_space(identity.name_space);
   hello.set_scope(credential.scope);
-  if (!tokens.empty()) hello.set_nonce(RandomSecret());
+  if (!tokens.empty()) hello.set_nonce(NonceFor(stream, address));
   wire::Welcome welcome;
   const bool welcomed = co_await Exchange(stream, hello, welcome);
   if (!welcomed) co_return silence();
@@ -178,7 +202,13 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire
   const bool proved = co_await stream.ReadFrame(proof, kMaxHandshakeBytes);
   if (!proved) co_return std::nullopt;
   wire::Proof reply;
-  const std::optional<Rights> rights = Judge(stream, tokens, hello, welcome, proof, reply);
+  std::optional<Rights> rights = Judge(stream, tokens, hello, welcome, proof, reply);
+  if (rights && WasPassedOn(stream, identity, hello)) {
+    rights.reset();
+    reply.clear_mac();  // With it, whoever stands in between could pose as a server.
+    reply.set_rejection(absl::StrCat("this login was passed on by another program; dial this server as ",
+                                     identity.advertised, ", or use TLS to go through a proxy"));
+  }
   if (!rights) ++rejections.connections;
   const bool admitted = co_await SendVerdict(stream, reply, reply.rejection());
   if (!admitted) co_return std::nullopt;

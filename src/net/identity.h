@@ -18,6 +18,7 @@ struct Identity {
   std::string name_space;  // Clients only.
   std::string token_file;  // Overrides `token`.
   std::string tls_dir;     // If set, every connection uses TLS.
+  std::string advertised;  // Servers only: the address under which the pool knows this one.
 
   std::vector<std::string> Tokens() const;
   // Null without TLS.

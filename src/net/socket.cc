@@ -16,6 +16,27 @@
 #include <memory>
 
 namespace kvtarn::net {
+namespace {
+
+// `ask` is getsockname or getpeername.
+HostPort EndOf(const Fd& socket, int (*ask)(int, sockaddr*, socklen_t*)) {
+  sockaddr_in6 storage{};  // The port is at the same offset in both families.
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t length = sizeof storage;
+  char host[NI_MAXHOST] = {};
+  if (ask(socket.get(), address, &length) == 0)
+    getnameinfo(address, length, host, sizeof host, nullptr, 0, NI_NUMERICHOST);
+  return {host, ntohs(storage.sin6_port)};
+}
+
+// Without what only this machine would add: the mapping of IPv4 into IPv6, and an interface's name.
+std::string ToText(const HostPort& end) {
+  constexpr std::string_view kMapped = "::ffff:";
+  const std::string host = end.host.substr(end.host.starts_with(kMapped) ? kMapped.size() : 0);
+  return host.empty() ? "" : absl::StrCat(host.substr(0, host.find('%')), ":", end.port);
+}
+
+}  // namespace
 
 absl::StatusOr<HostPort> ParseAddress(std::string_view address) {
   const size_t colon = address.rfind(':');
@@ -72,22 +93,24 @@ absl::StatusOr<Fd> Listen(std::string_view address) {
   return listener;
 }
 
-uint16_t LocalPort(const Fd& socket) {
-  sockaddr_in6 address{};  // The port is at the same offset in both families.
-  socklen_t length = sizeof address;
-  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &length);
-  return ntohs(address.sin6_port);
+absl::StatusOr<Fd> HoldPortOnIpv6(const Fd& listener) {
+  const HostPort own = EndOf(listener, getsockname);
+  if (own.host != "0.0.0.0") return Fd();
+  Fd holder(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  setsockopt(holder.get(), IPPROTO_IPV6, IPV6_V6ONLY, &on, sizeof on);
+  const sockaddr_in6 any{.sin6_family = AF_INET6, .sin6_port = htons(own.port)};
+  if (::bind(holder.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any) == 0) return holder;
+  if (errno != EADDRINUSE) return Fd();  // This machine has no IPv6.
+  return absl::UnavailableError(
+      absl::StrCat("port ", own.port, " is already in use on IPv6, where callers may look for this server; ",
+                   "stop the program that has it, or choose another"));
 }
 
-std::string PeerHost(const Fd& socket) {
-  sockaddr_storage storage{};
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t length = sizeof storage;
-  char host[NI_MAXHOST] = {};
-  if (getpeername(socket.get(), address, &length) == 0)
-    getnameinfo(address, length, host, sizeof host, nullptr, 0, NI_NUMERICHOST);
-  return host;
-}
+uint16_t LocalPort(const Fd& socket) { return EndOf(socket, getsockname).port; }
+std::string PeerHost(const Fd& socket) { return EndOf(socket, getpeername).host; }
+std::string OwnEnd(const Fd& socket) { return ToText(EndOf(socket, getsockname)); }
+std::string PeerEnd(const Fd& socket) { return ToText(EndOf(socket, getpeername)); }
 
 uint64_t DigestOfPeerHost(const Fd& socket) {
   const std::string host = PeerHost(socket);

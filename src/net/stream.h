@@ -75,7 +75,7 @@ class Stream {
   // For an idle connection: whether the peer has hung up, or has sent what nobody asked for.
   bool Spoiled();
 
-  // Of an accepted connection, which never changes it.
+  // It does not change once the stream is connected.
   const Fd& socket() const { return socket_; }
 
   // From any thread: makes every operation, present and future, fail promptly.

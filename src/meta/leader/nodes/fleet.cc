@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "base/names.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -11,10 +12,11 @@ constexpr size_t kMaxNodes = 100'000;
 // How long the status goes on listing a node that is gone.
 constexpr Duration kRemembered = 1h;
 
+bool IsLabel(std::string_view text) { return text.size() <= Fleet::kMaxNameBytes && IsPrintable(text); }
+
 bool IsValid(const wire::Heartbeat& heartbeat) {
-  return !heartbeat.name().empty() && !heartbeat.address().empty() && heartbeat.incarnation() != 0 &&
-         std::max({heartbeat.name().size(), heartbeat.address().size(), heartbeat.rack().size()}) <=
-             Fleet::kMaxNameBytes;
+  return IsServerName(heartbeat.name()) && !heartbeat.address().empty() && IsLabel(heartbeat.address()) &&
+         IsLabel(heartbeat.rack()) && heartbeat.incarnation() != 0;
 }
 
 // An empty node that has been drained is meant to leave.
@@ -172,7 +174,7 @@ void Fleet::ListAwaited(wire::Message& message) const {
 }
 
 void Fleet::HearOf(const wire::AwaitedNode& report) {
-  if (report.name().empty() || std::max(report.name().size(), report.rack().size()) > kMaxNameBytes) return;
+  if (!IsServerName(report.name()) || !IsLabel(report.rack())) return;
   const std::optional<NodeId> id = Find(report.name());
   if (!id && report.remembered_for_us() > 0 && by_name_.size() < kMaxNodes) {
     KVTARN_REACHED("loss_heard_of_through_a_peer");
