@@ -165,6 +165,15 @@ bool IsInQuorum(const Process& member) {
   return IsRunning(member.id) && Call(member, "/v3/kv/range", {{"key", "AA=="}}).has_value();
 }
 
+bool IsLearner(Launcher& launcher, const Process& member) {
+  if (IsInQuorum(member)) return false;
+  for (const Process* other : launcher.All(Role::kEtcd)) {
+    std::optional<Membership> membership = other == &member ? std::nullopt : ReadMembership(*other);
+    if (membership) return (*membership)[PeerUrl(member)].is_learner;
+  }
+  return false;
+}
+
 absl::StatusOr<const Process*> AwaitQuorum(Launcher& launcher, const std::function<const Process*()>& find) {
   const std::vector<Process*> members = launcher.All(Role::kEtcd);
   const auto running = std::ranges::count_if(members, [](Process* member) { return IsRunning(member->id); });

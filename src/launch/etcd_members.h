@@ -31,6 +31,8 @@ std::optional<Json> Call(const Process& member, const std::string& path,
 // Makes a linearizable read, which succeeds only on a voter that is part of a quorum, and brings it up to
 // date.
 bool IsInQuorum(const Process& member);
+// Whether the others list it without a vote, as they do if its Rejoin was cut short.
+bool IsLearner(Launcher& launcher, const Process& member);
 // The first member that `find` returns, or null. It is patient only if enough members run to be a quorum.
 absl::StatusOr<const Process*> AwaitQuorum(Launcher& launcher, const std::function<const Process*()>& find);
 

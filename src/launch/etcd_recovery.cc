@@ -135,13 +135,7 @@ absl::Status RestoreQuorum(Launcher& launcher) {
   if (ranked->empty()) {
     launcher.Say("Every etcd disk is empty, so this is a new pool, with nothing in it.");
     KVTARN_TRY(launcher.Stop(launcher.All(Role::kNode), 0s));
-    // What is on their SSDs belongs to a pool that no longer exists, and they would refuse to start on it.
-    for (const Process* node : launcher.All(Role::kNode)) {
-      std::error_code ignored;  // The node will say what is left.
-      for (const fs::directory_entry& file : fs::directory_iterator(node->dir, ignored)) {
-        if (file.path().filename() != "log") fs::remove_all(file, ignored);
-      }
-    }
+    WipeNodes(launcher.pool());
     return Bootstrap(launcher);
   }
   launcher.Say("Recovering etcd from its newest disk. The pool takes Puts once its old leases have run out.");
@@ -149,6 +143,16 @@ absl::Status RestoreQuorum(Launcher& launcher) {
 }
 
 }  // namespace
+
+void WipeNodes(const PoolFile& pool) {
+  for (const Process& process : pool.processes) {
+    if (process.role != Role::kNode) continue;
+    std::error_code ignored;  // The node will say what is left.
+    for (const fs::directory_entry& file : fs::directory_iterator(process.dir, ignored)) {
+      if (file.path().filename() != "log") fs::remove_all(file, ignored);
+    }
+  }
+}
 
 absl::Status BringUp(Launcher& launcher) {
   const std::vector<Process*> members = launcher.All(Role::kEtcd);
@@ -165,7 +169,7 @@ absl::Status BringUp(Launcher& launcher) {
     KVTARN_TRY(meta::RecoverPool(Access(launcher.pool())).status());
   }
   for (Process* member : members) {
-    if (!IsRunning(member->id)) KVTARN_TRY(Rejoin(launcher, *member));
+    if (!IsRunning(member->id) || IsLearner(launcher, *member)) KVTARN_TRY(Rejoin(launcher, *member));
   }
   return absl::OkStatus();
 }

@@ -70,7 +70,7 @@ absl::Status Enrol(PoolFile& pool, Role role, int count) {
 }
 
 absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
-  PoolFile pool = {.dir = fs::canonical(dir), .spec = spec};
+  PoolFile pool = {.dir = fs::canonical(dir), .spec = spec, .has_token = !spec.token.empty()};
   KVTARN_TRY(Enrol(pool, Role::kEtcd, kEtcdMembers));
   KVTARN_TRY(Enrol(pool, Role::kMeta, spec.meta));
   KVTARN_TRY(Enrol(pool, Role::kNode, spec.nodes));
@@ -86,6 +86,7 @@ absl::StatusOr<PoolFile> OldOrNewPool(const std::string& dir, const PoolSpec& sp
     absl::StatusOr<PoolFile> old = LoadPoolFile(dir);
     if (!old.ok() || old->was_ever_ready) return old;
     for (const Process& leftover : old->processes) Stop({leftover.id}, 0s);
+    etcd::WipeNodes(*old);
   } else if (fs::exists(dir + "/etcd-a")) {
     return absl::InvalidArgumentError(dir +
                                       " holds a pool's disks but no pool.json; empty it or choose another");
@@ -219,6 +220,7 @@ absl::StatusOr<PoolFile> TryUp(const std::string& dir, const PoolSpec& spec, con
   KVTARN_TRY(lock.status());
   absl::StatusOr<PoolFile> pool = OldOrNewPool(dir, spec);
   KVTARN_TRY(pool.status());
+  KVTARN_TRY(CheckToken(*pool));
   if (!std::ranges::all_of(net::Identity{.token = spec.token}.Tokens(), [&](const std::string& token) {
         return std::ranges::count(pool->identity().Tokens(), token) > 0;
       })) {
@@ -236,9 +238,12 @@ absl::StatusOr<PoolFile> TryUp(const std::string& dir, const PoolSpec& spec, con
 absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options) {
   KVTARN_TRY(EtcdProgram().status());
   std::error_code error;
-  if (fs::create_directories(dir, error); error) {
+  if (fs::create_directories(dir, error))  // Whatever the umask, it must pass CheckOwner.
+    fs::permissions(dir, fs::perms::group_write | fs::perms::others_write, fs::perm_options::remove, error);
+  if (error) {
     return absl::InvalidArgumentError(absl::StrCat("cannot make the folder ", dir, ": ", error.message()));
   }
+  KVTARN_TRY(CheckOwner(dir));
   for (int choices = 1;; ++choices) {
     absl::StatusOr<PoolFile> pool = TryUp(dir, spec, options);
     if (!PortWasTaken(pool.status()) || choices == kPortChoices) return pool;
@@ -253,6 +258,7 @@ absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name
   KVTARN_TRY(launcher.status());
   Process* process = launcher->pool().Find(name);
   if (process == nullptr) return NoSuchProcess(launcher->pool(), name);
+  KVTARN_TRY(CheckToken(launcher->pool()));
   if (process->role == Role::kEtcd) return Conclude(*launcher, etcd::Rejoin(*launcher, *process));
   KVTARN_TRY(launcher->Stop({process}, process->role == Role::kNode ? kRestartPatience : kStopPatience));
   return Conclude(*launcher, StartListening(*launcher, *process));
@@ -261,6 +267,7 @@ absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name
 absl::StatusOr<PoolFile> AddServer(const std::string& dir, Role role, const LaunchOptions& options) {
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, options);
   KVTARN_TRY(launcher.status());
+  KVTARN_TRY(CheckToken(launcher->pool()));
   KVTARN_TRY(Enrol(launcher->pool(), role, 1));
   return Conclude(*launcher, StartAndJoin(*launcher, launcher->pool().processes.back()));
 }

@@ -1,11 +1,15 @@
 #include "launch/pool_file.h"
 
 #include <absl/strings/str_cat.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "base/names.h"
+#include "base/status.h"
 
 namespace kvtarn::launch {
 
@@ -42,6 +46,9 @@ void FromJson(const Json& json, PoolFile& pool) {
     pool.spec.meta += process.role == Role::kMeta;
     pool.spec.nodes += process.role == Role::kNode;
   }
+  // Release 0.2.0 did not say, but gave etcd certificates only for a token or for TLS.
+  const auto certified = [](const Process& process) { return !process.tls_dir.empty(); };
+  pool.has_token = spec.value("token", !pool.spec.tls && std::ranges::any_of(pool.processes, certified));
 }
 
 Json ToJson(const PoolFile& pool) {
@@ -57,8 +64,21 @@ Json ToJson(const PoolFile& pool) {
   json["was_ever_ready"] = pool.was_ever_ready;
   json["settings"] = {{"memory", pool.spec.memory_bytes},   {"ssd", pool.spec.ssd_bytes},
                       {"replicas", pool.spec.replicas},     {"tls", pool.spec.tls},
-                      {"meta_flags", pool.spec.meta_flags}, {"node_flags", pool.spec.node_flags}};
+                      {"meta_flags", pool.spec.meta_flags}, {"node_flags", pool.spec.node_flags},
+                      {"token", pool.has_token}};
   return json;
+}
+
+// Whether only this user, or root, can have made it or can change it. A link is judged, and so is its target.
+bool IsOurs(const std::string& path) {
+  for (const auto look : {lstat, stat}) {
+    struct stat found {};
+    if (look(path.c_str(), &found) != 0) continue;  // Whoever opens it will say so.
+    if (found.st_uid != geteuid() && found.st_uid != 0) return false;
+    const mode_t others = found.st_gid == getegid() ? S_IWOTH : S_IWOTH | S_IWGRP;
+    if (!S_ISLNK(found.st_mode) && (found.st_mode & others) != 0) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -76,7 +96,24 @@ Process* PoolFile::Find(const std::string& name) {
   return found == processes.end() ? nullptr : &*found;
 }
 
+absl::Status CheckOwner(const std::string& dir) {
+  const std::string folder = dir.substr(0, std::max<size_t>(dir.find_last_not_of('/') + 1, 1));
+  for (const std::string& path : {folder, folder + "/pool.json"}) {
+    if (IsOurs(path)) continue;
+    return absl::InvalidArgumentError(
+        path + " belongs to another user, or others may write to it; choose a folder that is yours alone");
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckToken(const PoolFile& pool) {
+  if (!pool.has_token || !pool.identity().Tokens().empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat("this pool was made with a token, and ", pool.token_file(),
+                                                 " has none; put it back, or write a new one there"));
+}
+
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {
+  KVTARN_TRY(CheckOwner(dir));
   const std::string path = dir + "/pool.json";
   const absl::StatusOr<std::string> text = ReadFile(path);
   if (!text.ok()) {
@@ -89,7 +126,10 @@ absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {
   } catch (const Json::exception& error) {
     return absl::InvalidArgumentError(absl::StrCat(path, " is not what `kvtarn up` wrote: ", error.what()));
   }
+  if (!std::ranges::all_of(pool.processes, IsServerName, &Process::name))
+    return absl::InvalidArgumentError(path + " is not what `kvtarn up` wrote: a process has an odd name");
   pool.spec.token = ReadFile(pool.token_file()).value_or("");
+  pool.has_token |= !pool.spec.token.empty();
   return pool;
 }
 

@@ -48,6 +48,7 @@ struct PoolFile {
   std::vector<Process> processes;
   // Until then it holds nothing, and the next `up` makes it anew: perhaps a setting was wrong.
   bool was_ever_ready = false;
+  bool has_token = false;  // Even if DIR/token has gone.
 
   // The metadata servers' addresses, as a client takes them.
   std::string address() const;
@@ -57,6 +58,12 @@ struct PoolFile {
   // What lets a tool in.
   net::Identity identity() const { return {.token = spec.token, .tls_dir = spec.tls ? tls_dir() : ""}; }
 };
+
+// Whoever can write to the folder decides what is run, killed and deleted, and where the token is sent. So it must be
+// this user's or root's. Loading checks that too.
+absl::Status CheckOwner(const std::string& dir);
+// Fails if a server that was started now would let anybody in, though the pool was made with a token.
+absl::Status CheckToken(const PoolFile& pool);
 
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir);
 absl::Status SavePoolFile(const PoolFile& pool);
