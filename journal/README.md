@@ -66,7 +66,6 @@ If you read only three, read the first of each of the first three tables.
 |---|---|
 | [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
 | [engines-first-token](engines-first-token.md) | How does state get from the pool into a GPU's blocks without holding the engine up, and when is it better recomputed? |
-| [reading-once](reading-once.md) | How does state that eight ranks hold cross their server's link once? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
 | [packaging](packaging.md) | How does one wheel fit every engine's Python, and keep out of the way of its libraries? |
 | [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |

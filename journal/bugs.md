@@ -428,17 +428,10 @@ no cluster test used a token.
 
 ## Engine adapters
 
-- **`save_generated` could save blocks that had not been computed,** and so give wrong tokens. It was never released. Two requests with the same tokens resumed in one step after a preemption. vLLM
-  caches a block when it allocates it, so the second hit the first's blocks, and its save began before the step ran. A request now saves nothing of its own in its first step. *Found by* a reviewer.
-  *Missed by* the test of drafts and preemption, whose texts all differ.
-- **A lookup's hit could bring back a removed object for as long as its bytes lasted,** and a slot of shared memory for 12 s. Both now expire after a second. *Found by* the same reviewer.
 - **Wrong tokens after a restore, with every byte intact.** vLLM picks LongRoPE's factors by `--max-model-len`, which was not in the
   namespace. A tiny Phi-3 served at lengths 1,024 and 2,048 shared state, and gave other tokens than it computes. The namespace was a
   list of what we knew to matter; it is now everything but what we know not to ([engine-adapters.md](engine-adapters.md)). *Found by*
   reading vLLM. *Missed by* the tests, whose two servers always had the same flags.
-- **Each rank fetched for itself what all ranks hold.** With latent attention on four ranks, a restore took 4.0 times the prefix's bytes, and 25 lookups
-  for 5 chunks. Ranks now share a fetch ([reading-once.md](reading-once.md)). *Found by* reading the code. *Missed by* the tests, which counted
-  the objects that were saved and not the bytes that were read.
 - **Under `MultiConnector` the first request killed the server,** since vLLM looks a connector up by its name to pass on its metrics, and ours was in
   no registry. And the check of the failure policy read the connector's own copy of the configuration, so it passed when the scheduler would fail requests. The
   connector now registers its name, and checks the server's own configuration. *Found by* trying it. *Missed by* the tests, which had one connector.

@@ -26,8 +26,7 @@ the room of the rest. We save windows and states only at *checkpoints*: at the e
 pool has seen. The price is that a shared system prompt hits from the third request on, and not from the second.
 
 A chunk is cut into one object for each KV head, up to eight. An object then says nothing of how many ranks a server has, so servers of
-different sizes share it. The price is eight times the keys, and objects of 4 MiB in place of 32 for Llama-3-8B. That was the default at first, and is
-[now a setting](reading-once.md#one-object-for-a-rank).
+different sizes share it. The price is eight times the keys, and objects of 4 MiB in place of 32 for Llama-3-8B.
 
 ## A ring, and not the engine's blocks
 
@@ -60,29 +59,9 @@ Our first guess was that the dozen calls to PyTorch for each chunk were to blame
 them to four, and the mover added 16 ms to a step both before and after. We kept that change, as the one with which real vLLM was run.
 What remains to try is the loop over chunks in C++.
 
-## Generated tokens
-
-An agent's next turn begins with the last answer, so on another server that answer was recomputed. Saving it is a setting and not the default, because many chat
-templates drop the model's reasoning, and then every byte of it is wasted.
-
-A prompt's chunk is saved by the step that computes it. That would be wrong for generated tokens, whose step may hold drafts. So a chunk is saved a step later, or as the request
-ends, by the rule that vLLM's own cache uses: its tokens are accepted, and no step that computes them is in flight. A request's last chunk may then have no step to
-follow, so these saves begin before a step and not after it.
-
-We expected that dropping either half of that rule would save a rejected draft. Under vLLM's two schedulers neither did, nor both, because a chunk also needs its hash, which
-only accepted tokens have. Counting one token more than that did, and the test catches it.
-
-Hybrid models are refused. Their checkpoint belongs at the answer's last whole chunk, which is known only at its end, when vLLM has dropped that window or state. Saving one
-at every chunk would take several times the room of the rest. Holding the latest one's blocks would work, at some cost in the engine's memory, and was not built.
-
 ## Load, or recompute
 
 An H200 computes 4,096 tokens of Llama-3-8B in 110 ms. Their state is 512 MiB, which takes 172 ms to cross a link of 25 Gbit/s. So a
 hit can be slower than a miss. A fixed threshold would be wrong whenever the link or the engine is busy. The workers time their loads and
 their steps instead, and the scheduler takes the faster way. An estimate can be stale, so a load that falls behind is given up, and a
 server that has stopped loading reads a few chunks now and then.
-
-At first the scheduler compared only the request's own two waits. But a second of prefill is also a second in which no other request advances, and a load costs them
-nearly nothing. So it now compares the waiting of all requests together: recomputing counts once more for each request that is decoding or queued, and a load counts once
-more for each longer load that it would pass. With a hundred requests decoding, that alone would have one of them wait a hundred times as long for its first token, so what it gives up is limited to the
-`timeout`. The rule is tested on given speeds. Its effect on a busy GPU has not been measured.

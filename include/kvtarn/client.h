@@ -58,9 +58,6 @@ struct ReadResult {
   StopReason stopped_by = StopReason::kNone;
   // The same for each key. A buffer that is not marked here may hold anything.
   std::vector<bool> found;
-  // Lookup only. For each key, opaque bytes that say where its object lies and what its checksum is, or none
-  // if it was not found. They are for CallOptions::hits and CopyVerified, in any process of this release.
-  std::vector<std::string> hits;
 };
 
 // The pool refused this client's credential or protocol version, or could not prove itself. Trying again will
@@ -107,14 +104,6 @@ struct CallOptions {
   // they can be used while the rest arrive. The client does not touch those buffers again. It is called on
   // the client's own thread, which it must not block.
   std::function<void(size_t count)> on_ready;
-  // Lookup only: this machine is about to restore these keys with the hits. The pool then counts it among
-  // their readers, and directs it as it would a restore.
-  bool will_restore = false;
-  // Restore only: for each key, its hit from a lookup with `will_restore` in the last second, or an empty
-  // string. The restore goes on from that lookup, and asks again only if it is slow or the object has moved.
-  // So it may return an object that was removed since. An older hit is ignored. They are read before the call
-  // returns.
-  std::span<const std::string> hits = {};
 };
 
 // Names an asynchronous call, to cancel it.
@@ -140,11 +129,6 @@ class Client {
   // Fills the buffers of the longest cached prefix of `keys`. No two may overlap.
   ReadResult Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,
                      const CallOptions& options = {});
-
-  // Copies bytes that came some other way, as through memory that another process writes, and returns whether
-  // `to` now holds the object of a lookup's hit, by its writer's checksum. It does not reach the pool.
-  bool CopyVerified(std::string_view key, std::string_view hit, std::span<const std::byte> from,
-                    const Buffer& to) const;
 
   // Puts each buffer under its key. Give the keys in prompt order, so that the tail is evicted first.
   std::vector<PutResult> Publish(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,

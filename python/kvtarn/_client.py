@@ -106,12 +106,6 @@ class Client:
         """
         return self.start_publish(keys, buffers, prefix, timeout=timeout).result()
 
-    def copy_verified(self, key: Key, hit: bytes, source: Buffer, buffer: Buffer) -> bool:
-        """Copies `source`, which need not hold still, and says whether `buffer` now holds the object of a
-        lookup's hit, by its writer's checksum. That catches accidents, and not forgery. It does not reach
-        the pool."""
-        return self._connection.copy_verified(key, hit, source, buffer)
-
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
         return self.start_remove(key, timeout=timeout).result()
@@ -129,21 +123,10 @@ class Client:
         )
 
     def start_lookup(
-        self,
-        keys: Iterable[Key],
-        *,
-        will_restore: bool = False,
-        timeout: float | None = None,
-        completions: Completions | None = None,
+        self, keys: Iterable[Key], *, timeout: float | None = None, completions: Completions | None = None
     ) -> Call[ReadResult]:
-        """lookup(), without waiting, and with an answer for each key.
-
-        With `will_restore` the pool counts this machine among the keys' readers, and the result's `hits` can
-        be given to start_restore().
-        """
-        return start(
-            lambda call: self._connection.lookup(call, keys, will_restore, timeout), _read_result, completions
-        )
+        """lookup(), without waiting, and with an answer for each key."""
+        return start(lambda call: self._connection.lookup(call, keys, timeout), _read_result, completions)
 
     def start_restore(
         self,
@@ -151,17 +134,12 @@ class Client:
         buffers: Iterable[Buffer],
         *,
         past_gaps: bool = False,
-        hits: Iterable[bytes] = (),
         timeout: float | None = None,
         completions: Completions | None = None,
     ) -> Call[ReadResult]:
-        """restore(), without waiting.
-
-        `hits` has, for each key, what a lookup with `will_restore` found in the last second, in any process
-        on this machine, or b"". Those keys are not looked up again, unless they are slow or have moved.
-        """
+        """restore(), without waiting."""
         return start(
-            lambda call: self._connection.restore(call, keys, buffers, past_gaps, hits, timeout),
+            lambda call: self._connection.restore(call, keys, buffers, past_gaps, timeout),
             _read_result,
             completions,
         )

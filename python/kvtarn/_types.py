@@ -42,5 +42,3 @@ class ReadResult:
     """Why it went no further, or None if every key was found."""
     found: list[bool] = field(repr=False)
     """The answer for each key. A buffer that is not marked here may hold anything."""
-    hits: list[bytes] = field(default_factory=list, repr=False, compare=False)
-    """After a lookup, what it found for each key, or b"". For start_restore() and copy_verified()."""

@@ -68,11 +68,6 @@ std::vector<std::string> ToKeys(PyObject* keys) {
   return converted;
 }
 
-std::string ToHit(PyObject* hit) {
-  if (!PyBytes_Check(hit)) WrongType("a hit must be the bytes that a lookup gave", hit);
-  return ToKey(hit);
-}
-
 std::vector<Buffer> Borrowed::ForWriting(PyObject* buffers) { return BorrowAll<Buffer>(buffers, true); }
 
 std::vector<ConstBuffer> Borrowed::ForReading(PyObject* buffers) {

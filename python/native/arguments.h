@@ -13,7 +13,6 @@ namespace kvtarn::python {
 // A str stands for its UTF-8 bytes.
 std::string ToKey(PyObject* key);
 std::vector<std::string> ToKeys(PyObject* keys);
-std::string ToHit(PyObject* hit);
 
 // Borrows the memory of Python objects, and keeps it alive and in place until this is cleared or destroyed.
 class Borrowed {

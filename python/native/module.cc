@@ -30,36 +30,20 @@ auto OnRead(const Call& call) {
   };
 }
 
-void StartLookup(Connection& connection, Call& call, PyObject* keys, bool will_restore, Seconds timeout) {
+void StartLookup(Connection& connection, Call& call, PyObject* keys, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto client = connection.client();
-  CallOptions options = ToOptions(timeout);
-  options.will_restore = will_restore;
-  call.Started(client, client->LookupAsync(names, OnRead(call), options));
+  call.Started(client, client->LookupAsync(names, OnRead(call), ToOptions(timeout)));
 }
 
 void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, bool past_gaps,
-                  PyObject* hits, Seconds timeout) {
+                  Seconds timeout) {
   const auto names = ToKeys(keys);
-  std::vector<std::string> found;
-  ForEach(hits, [&](PyObject* hit) { found.push_back(ToHit(hit)); });
   const auto pieces = call.memory().ForWriting(buffers);
   const auto client = connection.client();
   CallOptions options = ToOptions(timeout, past_gaps);
-  options.hits = found;
   options.on_ready = [outcome = call.outcome()](size_t count) { outcome->SetReady(count); };
   call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), options));
-}
-
-bool CopyVerified(Connection& connection, PyObject* key, PyObject* hit, PyObject* from, PyObject* to) {
-  const std::string name = ToKey(key), answer = ToHit(hit);
-  Borrowed memory;
-  const ConstBuffer source = memory.ForReading(MakeTuple(Own(Py_NewRef(from))).get()).front();
-  const Buffer target = memory.ForWriting(MakeTuple(Own(Py_NewRef(to))).get()).front();
-  if (source.size() != 1) throw std::invalid_argument("the source of a copy must be in one piece");
-  const auto client = connection.client();
-  const WithoutGil unlocked;
-  return client->CopyVerified(name, answer, source.front(), target);
 }
 
 void StartPublish(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, PyObject* prefix,
@@ -107,12 +91,7 @@ void StartClear(Connection& connection, Call& call, Seconds timeout) {
 Object WaitForRead(Call& call) {
   const ReadResult& read = call.Wait().read;
   const bool stopped = read.stopped_by != StopReason::kNone;
-  Object hits = Own(PyList_New(0));
-  for (const std::string& hit : read.hits)
-    Check(
-        PyList_Append(hits.get(), Own(PyBytes_FromStringAndSize(hit.data(), Py_ssize_t(hit.size()))).get()));
-  return MakeTuple(read.count, stopped ? ToPython(ToString(read.stopped_by)) : None(), read.found,
-                   std::move(hits));
+  return MakeTuple(read.count, stopped ? ToPython(ToString(read.stopped_by)) : None(), read.found);
 }
 
 std::vector<std::string_view> WaitForPuts(Call& call) {
@@ -184,11 +163,9 @@ Object MakeModule() {
       {},
   };
   static PyMethodDef connection[] = {
-      Method<StartLookup>("lookup"),         Method<StartRestore>("restore"),
-      Method<StartPublish>("publish"),       Method<StartGet>("get"),
-      Method<StartRemove>("remove"),         Method<StartClear>("clear"),
-      Method<Counters>("counters"),          Method<Close>("close"),
-      Method<CopyVerified>("copy_verified"), {},
+      Method<StartLookup>("lookup"), Method<StartRestore>("restore"), Method<StartPublish>("publish"),
+      Method<StartGet>("get"),       Method<StartRemove>("remove"),   Method<StartClear>("clear"),
+      Method<Counters>("counters"),  Method<Close>("close"),          {},
   };
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvtarn._native", nullptr, /*m_size=*/-1};
 

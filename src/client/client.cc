@@ -10,7 +10,6 @@
 #include "base/object.h"
 #include "base/token.h"
 #include "client/client_thread.h"
-#include "client/hit.h"
 
 namespace kvtarn {
 namespace {
@@ -63,12 +62,6 @@ bool Overlap(std::span<const Buffer> buffers) {
     return one.first + one.second > next.first;
   };
   return std::ranges::adjacent_find(ranges, runs_into) != ranges.end();
-}
-
-wire::LookupAnswer CheckedHit(const HashedKey& key, std::string_view hit) {
-  std::optional<wire::LookupAnswer> answer = client::ParseHit(key.key, hit);
-  Require(answer.has_value(), "a hit must come from a lookup of the same key in the same namespace");
-  return std::move(answer).value_or(wire::LookupAnswer{});
 }
 
 bool IsReadOnly(const net::Identity& identity) {
@@ -167,11 +160,10 @@ Client::~Client() = default;
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                            const CallOptions& options) {
-  return impl_->Start(options,
-                      [hashed = impl_->Hash(keys, keys.size()), done = std::move(done),
-                       will_restore = options.will_restore](ClientActor& logic, CallStart start) mutable {
-                        logic.Lookup(start, hashed, std::move(done), will_restore);
-                      });
+  return impl_->Start(options, [hashed = impl_->Hash(keys, keys.size()), done = std::move(done)](
+                                   ClientActor& logic, CallStart start) mutable {
+    logic.Lookup(start, hashed, std::move(done));
+  });
 }
 
 CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
@@ -185,18 +177,7 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
     request.buffers.emplace_back([buffer](size_t) { return buffer; });
     request.buffer_bytes += SizeOf(buffer);
   }
-  Require(options.hits.empty() || options.hits.size() == keys.size(), "give one hit for each key, or none");
-  for (size_t i = 0; i < options.hits.size(); ++i) {
-    if (!options.hits[i].empty()) request.hits.emplace_back(i, CheckedHit(request.keys[i], options.hits[i]));
-  }
   return impl_->Restore(std::move(request), std::move(done), options);
-}
-
-bool Client::CopyVerified(std::string_view key, std::string_view hit, std::span<const std::byte> from,
-                          const Buffer& to) const {
-  Require(!Overlap({&to, 1}), "the parts of a buffer must not overlap");
-  const HashedKey hashed = impl_->Hash(key);
-  return client::CopyVerified(hashed, CheckedHit(hashed, hit), from, to);
 }
 
 CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,

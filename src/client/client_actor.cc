@@ -22,8 +22,8 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
                KnownNodes(settings.timing)} {}
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
-                         std::function<void(ReadResult)> done, bool will_restore) {
-  Add(start.id, std::make_unique<LookupCall>(context_, start.now, start.deadline, keys, will_restore,
+                         std::function<void(ReadResult)> done) {
+  Add(start.id, std::make_unique<LookupCall>(context_, start.now, start.deadline, keys,
                                              Remembering(keys, std::move(done))));
 }
 

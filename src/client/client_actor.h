@@ -20,8 +20,7 @@ class ClientActor final : public Actor {
  public:
   ClientActor(const Settings& settings, Random& random, Mover& mover, LinkQueues& links, Counters& counters);
 
-  void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done,
-              bool will_restore = false);
+  void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
   void Publish(CallStart start, PublishRequest request, std::function<void(std::vector<PutResult>)> done);
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);

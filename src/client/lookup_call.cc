@@ -25,32 +25,18 @@ StopReason OutcomeOf(const Key& key, const Answer& answer) {
 }
 
 LookupCall::LookupCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
-                       bool will_restore, std::function<void(ReadResult)> done)
-    : Call(context, deadline),
-      outcomes_(keys.size()),
-      hits_(keys.size()),
-      open_(keys.size()),
-      done_(std::move(done)) {
+                       std::function<void(ReadResult)> done)
+    : Call(context, deadline), outcomes_(keys.size()), open_(keys.size()), done_(std::move(done)) {
   for (size_t i = 0; i < keys.size(); ++i) {
     const Key key = keys[i].key;
-    const auto write = [this, key, will_restore](uint64_t tag, wire::Message& batch) {
+    const auto write = [this, key](uint64_t tag, wire::Message& batch) {
       wire::Lookup& lookup = *batch.add_lookups();
       lookup.set_tag(tag);
       ToWire(key, lookup.mutable_key());
       lookup.set_term_us(ToMicros(timing().lookup_lease));
-      lookup.set_will_read(will_restore);
-      if (will_restore) lookup.set_local_node(context_.settings.local_node);
     };
-    const auto listen = [this, i, key, now](Instant, Answer answer) {
-      const StopReason outcome = OutcomeOf(key, answer);
-      if (outcome == StopReason::kNone) {
-        wire::LookupAnswer hit = *std::get<const wire::LookupAnswer*>(answer);
-        hit.set_asked_at_us(ToMicros(now.time_since_epoch()));
-        hits_[i] = hit.SerializeAsString();
-      }
-      Settle(i, outcome);
-    };
-    tags_.push_back(context_.pending_requests.Ask(now, key, write, listen));
+    tags_.push_back(context_.pending_requests.Ask(
+        now, key, write, [this, i, key](Instant, Answer answer) { Settle(i, OutcomeOf(key, answer)); }));
   }
 }
 
@@ -70,9 +56,7 @@ Instant LookupCall::Advance(Instant /*now*/) {
   if (open_ > 0) return kNever;
   End();
   ++context_.counters.lookups;
-  ReadResult result = Summarise(outcomes_);
-  result.hits = std::move(hits_);
-  done_(std::move(result));
+  done_(Summarise(outcomes_));
   return kNever;
 }
 

@@ -14,7 +14,7 @@ StopReason OutcomeOf(const Key& key, const Answer& answer);
 class LookupCall final : public Call {
  public:
   LookupCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
-             bool will_restore, std::function<void(ReadResult)> done);
+             std::function<void(ReadResult)> done);
 
  private:
   void Expire(StopReason why) override;
@@ -23,7 +23,6 @@ class LookupCall final : public Call {
 
   std::vector<Tag> tags_;
   std::vector<StopReason> outcomes_;
-  std::vector<std::string> hits_;
   size_t open_;
   std::function<void(ReadResult)> done_;
 };

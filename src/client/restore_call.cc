@@ -50,13 +50,6 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
     chunks_.push_back({ChunkRead(context, request.keys[i], i, std::move(request.buffers[i]))});
   }
-  // About half of that lookup's lease is left. No more is known, so none is counted on (R5).
-  // An older hit could bring back what was removed long ago.
-  for (const auto& [index, hit] : request.hits) {
-    const uint64_t age_us = ToMicros(now.time_since_epoch()) - hit.asked_at_us();
-    if (age_us <= ToMicros(timing().lookup_lease / 2)) chunks_[index].read.Found(hit, now);
-  }
-  if (!request.hits.empty()) renew_at_ = now + timing().lookup_lease / 3;
 }
 
 void RestoreCall::Expire(StopReason why) {
@@ -126,7 +119,7 @@ Instant RestoreCall::KeepLeased(Instant now) {
   for (Chunk& chunk : std::span(chunks_).subspan(settled_)) {
     if (chunk.read.outcome()) continue;
     wake = std::min(wake, chunk.read.RestedAt(now));
-    if (chunk.lookup != Tag{} || !(all_due || !chunk.read.found() || chunk.read.WantsLookup())) continue;
+    if (chunk.lookup != Tag{} || !(all_due || chunk.read.WantsLookup())) continue;
     if (!term) {
       const uint64_t bytes = chunks_[settled_].read.found() ? Measure().bytes : buffer_bytes_;
       const Duration expected = std::max(2 * lines_[0].place.queue().TimeToCarry(bytes), now - started_at_);

@@ -15,8 +15,6 @@ struct RestoreRequest {
   bool past_gaps = false;
   bool optional = false;  // The caller can compute the chunks, so it would rather stop short than wait long.
   std::function<void(size_t count)> on_ready;  // May be null.
-  // What a recent lookup found, by the key's index. These are not looked up before they are read.
-  std::vector<std::pair<size_t, wire::LookupAnswer>> hits;
 };
 
 class RestoreCall final : public Call {

@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import functools
 import json
-import os
 import subprocess
 import sys
 import tempfile
@@ -16,11 +15,9 @@ import pytest
 import tiny_models
 import torch
 import transformers
-from harness import PATIENCE_S, all_paused, all_stopped, free_address, wait_until
-from harness.ranks import Ranks
+from harness import PATIENCE_S, all_paused, all_stopped, wait_until
 from kvtarn.engines import _weights
 from prometheus_client import REGISTRY
-from sglang.srt.distributed import parallel_state
 from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
 from sglang.srt.lora.lora_registry import LoRARef
 from sglang.srt.managers.cache_controller import HiCacheController
@@ -493,8 +490,8 @@ def test_a_hit_ends_only_where_a_whole_window_does(extra):
 class Scheduler:
     """Drives a HiCacheController and its threads, as SGLang's scheduler does."""
 
-    def __init__(self, extra: dict, kind: str = "mha") -> None:
-        device = device_pool(kind)
+    def __init__(self, extra: dict) -> None:
+        device = device_pool()
         self.host = host_pool(device)
         allocator = PagedTokenToKVPoolAllocator(TOKENS, PAGE, torch.bfloat16, "cpu", device, False)
         options = {"storage_backend": "dynamic", "model_name": "model", "storage_backend_extra_config": extra}
@@ -626,48 +623,3 @@ def test_the_controller_sees_an_outage_as_misses_and_recovers(new_scheduler, sha
         lambda: scheduler.back_up(prompt) == scheduler.prefetch(prompt) == len(prompt), "it reconnects"
     )
     assert not [record for record in caplog.records if record.exc_info]
-
-
-class LatentRank:
-    """A process of a server with latent attention, in SGLang's own groups, with its controller's threads."""
-
-    def __init__(self, rank: int, gather, ranks: int, extra: dict) -> None:
-        os.environ["GLOO_SOCKET_IFNAME"] = "lo"
-        arguments = {
-            "model_path": gather(model_folder().name)[0],
-            "device": "cpu",
-            "hicache_storage_backend": "dynamic",
-        }
-        publish(ServerArgs(**arguments, tp_size=ranks), role="scheduler", ranks=SpawnRanks(world_rank=rank))
-        meeting = f"tcp://{gather(free_address())[0]}"
-        parallel_state.init_distributed_environment(ranks, rank, meeting, rank, "gloo")
-        make = parallel_state.init_model_parallel_group  # Which would want a GPU for NCCL.
-        parallel_state.init_model_parallel_group = lambda *given, **named: make(
-            *given, **named | {"use_pynccl": False, "use_custom_allreduce": False}
-        )
-        parallel_state.initialize_model_parallel()
-        self.scheduler = Scheduler(extra, "mla")
-
-    def back_up(self, tokens: array) -> list[bytes]:
-        assert self.scheduler.back_up(tokens) == len(tokens)
-        return contents(self.scheduler.host, range(len(tokens) // PAGE))
-
-    def prefetch(self, tokens: array) -> list[bytes]:
-        return contents(scrambled(self.scheduler.host), range(self.scheduler.prefetch(tokens) // PAGE))
-
-
-def test_latent_state_crosses_the_link_once_for_all_ranks(extra, shared_pool):
-    prompt, everybody = array("q", range(200 * PAGE)), range(4)
-    with Ranks(len(everybody), LatentRank, len(everybody), extra) as ranks:
-        (pages,) = ranks.call([0], "back_up", prompt)
-        before = shared_pool.total("payload_bytes_sent")
-        assert ranks.call(everybody, "prefetch", prompt) == [pages] * len(everybody)
-        assert shared_pool.total("payload_bytes_sent") - before <= 1.1 * sum(map(len, pages))
-
-
-def test_a_prefetch_does_not_look_up_again_what_its_query_has(extra, shared_pool):
-    storage, keys = backend(host_pool(device_pool()), extra), [f"page {n}" for n in range(8)]
-    storage.batch_set_v1(keys, slots(range(8)))
-    before = shared_pool.lookups()
-    assert storage.batch_exists(keys) == 8 and all(storage.batch_get_v1(keys, slots(range(8))))
-    assert shared_pool.lookups() - before == 8

@@ -18,6 +18,8 @@ from harness import all_paused, all_stopped, wait_until
 from stress import check
 from vllm_server import BLOCK, CHUNK, Answer, Server, connector, new_prompt, running
 
+HEADS = 4
+
 
 @pytest.fixture(scope="module")
 def model():
@@ -33,7 +35,9 @@ def model_folder(model, tmp_path_factory):
 def ask_and_wait_for_saves(server: Server, shared_pool, prompt: list[int], chunks: int, **options) -> Answer:
     before = shared_pool.status()["objects"]
     answer = server.ask(prompt, **options)
-    wait_until(lambda: shared_pool.status()["objects"] == before + chunks, f"{chunks} chunks are saved")
+    wait_until(
+        lambda: shared_pool.status()["objects"] == before + chunks * HEADS, f"{chunks} chunks are saved"
+    )
     return answer
 
 

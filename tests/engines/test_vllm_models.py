@@ -26,19 +26,18 @@ class Case:
     hit: int
     first_flags: tuple[str, ...] = ()
     second_flags: tuple[str, ...] = ()
-    head_shards: int = 1
 
 
 CASES = {
     # Five chunks, of four heads.
-    "llama_from_one_rank_to_two": Case("llama", "float32", 1, 5 * 4, 1280, (), (TP2,), head_shards=8),
-    "llama_from_two_ranks_to_one": Case("llama", "bfloat16", 1, 5 * 4, 1280, (TP2,), (), head_shards=8),
-    # One object for each chunk. Each of five groups has only its last window, of one chunk and a half.
-    "gemma3": Case("gemma3_text", "float32", 6, 5 + 5 * 2, 1280),
+    "llama_from_one_rank_to_two": Case("llama", "float32", 1, 5 * 4, 1280, (), (TP2,)),
+    "llama_from_two_ranks_to_one": Case("llama", "bfloat16", 1, 5 * 4, 1280, (TP2,), ()),
+    # Of two heads. Each of five groups has only its last window, of one chunk and a half.
+    "gemma3": Case("gemma3_text", "float32", 6, (5 + 5 * 2) * 2, 1280),
     # Four ranks, of which each two hold the same head.
-    "mistral": Case("mistral", "float32", 1, 5 * 2, 1280, ("--tensor-parallel-size=4",), (), head_shards=8),
+    "mistral": Case("mistral", "float32", 1, 5 * 2, 1280, ("--tensor-parallel-size=4",), ()),
     # Three chunks of 384 tokens, and one state for each of three groups.
-    "qwen3_next": Case("qwen3_next", "bfloat16", 4, 3 + 3, 1152, BLOCKS, BLOCKS),
+    "qwen3_next": Case("qwen3_next", "bfloat16", 4, 3 * 2 + 3, 1152, BLOCKS, BLOCKS),
     # Both ranks hold all the state, and it is stored once.
     "deepseek_on_two_ranks": Case("deepseek_v2", "float32", 1, 5, 1280, (*MLA, TP2), (*MLA, TP2)),
     "deepseek_from_one_rank_to_two": Case("deepseek_v2", "float32", 1, 5, 1280, MLA, (*MLA, TP2)),
@@ -71,9 +70,8 @@ def fleet(request, tmp_path_factory, shared_pool):
     model = example.small_llama() if case.model == "llama" else tiny_models.build(case.model)
     tiny_models.save(model, folder / "model")
     (damage := folder / "damage").write_text("")
-    settings = {"wait_for_saves": True, "head_shards": case.head_shards}
-    saving = connector(shared_pool.address, "damaging_connector", **settings)
-    loading = connector(shared_pool.address, **settings)
+    saving = connector(shared_pool.address, "damaging_connector", wait_for_saves=True)
+    loading = connector(shared_pool.address, wait_for_saves=True)
     dtype = f"--dtype={case.dtype}"
     with running(
         Server(
@@ -173,7 +171,7 @@ def test_longrope_servers_of_different_lengths_share_nothing(tmp_path, shared_po
     ) as (short, long):
         prompt, before = new_prompt(800, seed="longrope"), shared_pool.status()["objects"]
         short.ask(prompt)
-        wait_until(lambda: shared_pool.status()["objects"] == before + 3, "the prompt is saved")
+        wait_until(lambda: shared_pool.status()["objects"] == before + 3 * 2, "the prompt is saved")
         answer = long.ask(prompt)
         assert answer.tokens == long.ask(prompt, cache_salt="computed afresh").tokens
         assert answer.cached_tokens == 0

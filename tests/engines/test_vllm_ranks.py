@@ -1,10 +1,9 @@
-"""Ranks that hold the same state: what crosses their server's link, and what a fault in one of them costs."""
+"""Ranks that hold the same state, of which each saves a part and loads the whole."""
 
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-import requests
 import stress
 import tiny_models
 import torch
@@ -60,23 +59,10 @@ def fleet(request, tmp_path_factory, shared_pool):
 
 
 class TestSharedState:
-    def test_it_crosses_the_link_once_and_is_looked_up_once(self, fleet, shared_pool):
-        fleet.server.ask(fleet.saved("makes the connections")[0])
+    def test_a_restored_prompt_is_answered_as_it_was_when_computed(self, fleet):
         prompt, computed = fleet.saved("once")
-        sent, lookups = shared_pool.total("payload_bytes_sent"), shared_pool.lookups()
         restored = fleet.server.ask(prompt)
         assert restored.cached_tokens == CHUNKS * CHUNK and agree(restored, computed)
-        assert shared_pool.total("payload_bytes_sent") - sent <= 1.1 * CHUNKS * CHUNK * fleet.case.token_bytes
-        assert shared_pool.lookups() - lookups == CHUNKS * fleet.case.shares
-
-    @pytest.mark.parametrize("fault", ["the fetch fails", "the fetch pauses", "the rank pauses"])
-    def test_a_fault_in_the_rank_that_fetches_changes_no_token(self, fleet, fault):
-        prompt, computed = fleet.saved(fault)
-        fleet.fault.write_text(fault)
-        restored = fleet.server.ask(prompt)
-        assert fleet.fault.read_text() == "struck"
-        assert agree(restored, computed)
-        assert fault == "the fetch fails" or restored.cached_tokens == CHUNKS * CHUNK
 
     def test_answers_stay_right_in_a_crowd_that_hangs_up_while_loads_fail(self, fleet):
         server, failed = fleet.server, fleet.server.metric("kvtarn_loads_total", "miss")
@@ -86,13 +72,3 @@ class TestSharedState:
         assert server.metric("num_preemptions_total") > 0
         assert server.metric("kvtarn_loads_total", "miss") > failed
         assert server.metric("kvtarn_loads_total", "whole") > whole
-
-    def test_the_death_of_the_rank_that_fetches_fails_the_request(self, fleet):
-        """vLLM does not outlive any of its ranks, so this comes last."""
-        prompt, _ = fleet.saved("death")
-        fleet.fault.write_text("the rank dies")
-        request = {"prompt": prompt, "max_tokens": 1}
-        assert (
-            requests.post(f"{fleet.server.url}/v1/completions", json=request, timeout=300).status_code == 500
-        )
-        assert fleet.fault.read_text() == "struck"

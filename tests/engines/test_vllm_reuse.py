@@ -165,7 +165,7 @@ def test_release_0_2_0_shares_text_with_this_one_but_not_an_adapters_state(llama
         old.ask(forth)
         tiny_models.save_adapter(adapter, seed=2)
         with running(
-            Server(llama, tmp_path / "new.log", settings(shared_pool, head_shards=8), *flags),
+            Server(llama, tmp_path / "new.log", settings(shared_pool), *flags),
             Server(llama, tmp_path / "plain.log", None, *flags),
         ) as (new, plain):
             retrained = plain.ask(forth, model="latest")
@@ -191,7 +191,7 @@ def test_a_server_whose_weights_are_replaced_or_discarded_leaves_the_pool(llama,
         assert agree(first.ask(later), right)
         assert second.metric("kvtarn_lookups_total", "bypassed") > 0
 
-        for level, prompt, objects in [(1, last[:300], 1), (2, last, 0)]:
+        for level, prompt, objects in [(1, last[:300], 2), (2, last, 0)]:
             first.post(f"/sleep?level={level}")
             first.post("/wake_up")
             before = shared_pool.status()["objects"]

@@ -11,9 +11,8 @@ import pytest
 import restore_prefix as example
 import tiny_models
 import torch
-from harness import PATIENCE_S, all_paused, wait_until
+from harness import all_paused, wait_until
 from kvtarn.engines._paged import BlockGroup, Chunk, Ring
-from kvtarn.engines.vllm import _warmth
 from kvtarn.engines.vllm._costs import Costs
 from kvtarn.engines.vllm._layout import groups_of
 from kvtarn.engines.vllm._worker import shards_of
@@ -75,53 +74,6 @@ class TestSteps:
         for context in (1, 256, 512, 1024) * 5:
             planner._costs.record_step(CHUNK, context, seconds=10)
         assert engine.ask(prompt).cached_tokens == 4 * CHUNK
-
-    @pytest.mark.parametrize(
-        ("decoding", "recompute_s", "load_s", "loads"),
-        [(0, 1, 1.5, False), (1, 1, 1.5, True), (1, 1, 2.5, False), (3, 1, 3.5, True), (3, 10, 15, False)],
-    )
-    def test_a_slower_load_is_chosen_if_recomputing_would_cost_other_requests_more(
-        self, engine, planner, decoding, recompute_s, load_s, loads
-    ):
-        """In the last case the request would give up more than the timeout, of 4 s, for the others."""
-        prompt = saved(engine, f"beside {decoding} {load_s}")
-        others = [engine.add(new_prompt(10, n), max_tokens=2000) for n in range(decoding)]
-        for name in others:
-            engine.finish(name)  # Its first token.
-        planner._costs.record_step(4 * CHUNK, CHUNK, recompute_s)
-        planner._costs.record_load(load_s / (4 * (4 << 20)), too_slow=True)
-        restored = engine.ask(prompt).cached_tokens
-        for name in others:
-            engine.abort(name)
-        assert restored == 4 * CHUNK * loads
-
-    def test_a_restore_looks_each_chunk_up_once(self, engine, planner, shared_pool):
-        prompt, before = saved(engine, "looked up"), shared_pool.lookups()
-        assert engine.ask(prompt).cached_tokens == 4 * CHUNK
-        assert shared_pool.lookups() - before == 4
-
-    def test_the_engines_own_hit_is_looked_up_only_to_keep_it_warm(
-        self, engine, planner, shared_pool, monkeypatch
-    ):
-        monkeypatch.setattr(_warmth, "WARM_S", PATIENCE_S)
-        engine.ask(prompt := new_prompt(4 * CHUNK + 1, "warm"))
-        before, objects = shared_pool.lookups(), shared_pool.status()["objects"]
-        assert engine.ask(prompt).cached_tokens == 4 * CHUNK
-        assert engine.ask(prompt + new_prompt(CHUNK, "goes on")).cached_tokens == 4 * CHUNK
-        assert (shared_pool.lookups() - before, shared_pool.status()["objects"] - objects) == (1, 1)
-        monkeypatch.setattr(_warmth, "WARM_S", 0)
-        engine.ask(prompt)
-        assert shared_pool.lookups() - before == 1 + 4
-
-    def test_what_the_engine_evicts_while_a_request_waits_is_looked_up_after_all(
-        self, engine, planner, shared_pool
-    ):
-        engine.ask(prompt := new_prompt(4 * CHUNK + 1, "evicted"))
-        engine.idle()
-        before, name = shared_pool.lookups(), engine.add(prompt)
-        assert engine.scheduler.kv_cache_manager.reset_prefix_cache()
-        assert engine.finish(name).cached_tokens == 4 * CHUNK
-        assert shared_pool.lookups() - before == 4
 
     def test_a_request_that_is_aborted_in_mid_load_leaves_no_block_behind(self, engine, planner, shared_pool):
         name = engine.add(saved(engine, "aborted"))

@@ -19,7 +19,7 @@ from kvtarn.engines._cache import Cache, Settings
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
-from llama import BLOCK_TOKENS, VOCABULARY, Llama
+from llama import BLOCK_TOKENS, KV_HEADS, VOCABULARY, Llama
 
 DEVICE = torch.device("cuda:0")
 CHUNK_BLOCKS = 16
@@ -238,7 +238,7 @@ def main() -> None:
     parser.add_argument("--address", help="a pool with room for 30 GB; by default one starts on this machine")
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--seconds", type=float, default=6, help="for each measurement of decoding")
-    parser.add_argument("--head-shards", type=int, default=1)
+    parser.add_argument("--head-shards", type=int, default=KV_HEADS)
     parser.add_argument("--staging-mib", type=int, default=1024)
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:

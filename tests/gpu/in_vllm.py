@@ -21,7 +21,7 @@ from benchmark import DECODE_CONTEXT, DECODERS, LONG, SHORT, show
 from vllm.utils.argparse_utils import FlexibleArgumentParser
 
 TOKEN_BYTES = 128 << 10
-OBJECT_TOKENS = 256
+OBJECT_TOKENS = 256 // llama.KV_HEADS
 # While others decode, a long prompt that is cached arrives this often. Its state is 4 GiB.
 ARRIVAL_S = 0.5
 MOST_DECODED = 2048

@@ -81,11 +81,6 @@ class Pool:
         nodes = wait_until(self._nodes_if_all_up, "every node to answer")
         return sum(node[counter] for node in nodes)
 
-    def lookups(self) -> int:
-        """How many keys the metadata servers have been asked for."""
-        counters = [item for server in self.status()["meta"] for item in server["counters"].items()]
-        return sum(n for name, n in counters if name == "lookup_hits" or name.startswith("lookup_misses"))
-
     def _nodes_if_all_up(self) -> list[dict]:
         nodes = self.status()["nodes"]
         return nodes if all(node["up"] for node in nodes) else []

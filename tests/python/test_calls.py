@@ -2,12 +2,11 @@
 
 import os
 import select
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import kvtarn
 import pytest
-from harness import PATIENCE_S, all_paused, payload, wait_until
+from harness import PATIENCE_S, all_paused
 from kvtarn import PutResult
 
 
@@ -154,68 +153,3 @@ def test_a_closed_client_says_so(client):
     client.close()
     with pytest.raises(ValueError, match="closed"):
         client.get("key")
-
-
-def test_a_restore_goes_on_from_a_lookup_in_another_client(shared_pool, client, namespace):
-    keys = ["a", "b", "c"]
-    client.publish(keys, [b"A", b"B", b"C"])
-    hits = client.start_lookup([*keys, "absent"], will_restore=True).result().hits
-    assert all(hits[:3]) and hits[3] == b""
-    with shared_pool.client(namespace=namespace) as other:
-        assert other.get("a") == b"A"  # It now has its connections.
-        while True:  # Until this machine is quick enough to use the hits while they are fresh.
-            buffers, before, began = [bytearray(1) for _ in keys], shared_pool.lookups(), time.monotonic()
-            hits = client.start_lookup(keys, will_restore=True).result().hits
-            assert other.start_restore(keys, buffers, hits=hits).result().count == 3
-            if time.monotonic() - began < 0.5:
-                break
-        before += len(keys)
-        assert buffers == [b"A", b"B", b"C"] and shared_pool.lookups() == before
-        assert other.start_restore(keys, buffers, hits=[hits[0], b"", hits[2]]).result().count == 3
-        assert shared_pool.lookups() > before
-
-
-def test_a_hit_of_over_a_second_ago_brings_back_nothing_that_was_removed(client):
-    client.put("a", b"old")
-    hits = client.start_lookup(["a"], will_restore=True).result().hits
-    assert client.remove("a")
-    time.sleep(1.05)  # The lookup's lease keeps the bytes on their nodes for two.
-    assert client.start_restore(["a"], [bytearray(3)], hits=hits).result().stopped_by == "miss"
-
-
-def test_a_hit_whose_object_has_gone_gives_the_keys_present_object_or_a_miss(shared_pool, client):
-    client.publish(["a", "b"], [b"old", b"old"])
-    hits = client.start_lookup(["a", "b"], will_restore=True).result().hits
-    used = shared_pool.total("memory_used_bytes")
-    assert client.remove("a") and client.remove("b")
-    wait_until(lambda: shared_pool.total("memory_used_bytes") < used, "the lease has ended")
-    client.put("a", b"new")
-
-    def has_moved_on() -> bool:
-        buffers = [bytearray(3), bytearray(3)]
-        read = client.start_restore(["a", "b"], buffers, hits=hits).result()
-        assert all(one in (b"old", b"new") for one in buffers[: read.count])
-        return (read.count, read.stopped_by, buffers[0]) == (1, "miss", b"new")
-
-    wait_until(has_moved_on, "the old objects are freed")
-
-
-@pytest.mark.parametrize("size", [1, (3 << 20) + 1])
-def test_a_copy_is_verified_by_a_hit(pool, size):
-    """In this pool a large object is in pieces, with padding."""
-    with pool.client() as client:
-        data = payload("a", size)
-        client.publish(["a", "b"], [data, data])
-        hit, other = client.start_lookup(["a", "b"]).result().hits
-        copy = memoryview(bytearray(size))
-        assert client.copy_verified("a", hit, data, [copy[: size // 3], copy[size // 3 :]]) and copy == data
-        for at in (0, size // 2, size - 1):
-            assert not client.copy_verified(
-                "a", hit, data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :], copy
-            )
-        assert not client.copy_verified("a", hit, data + b"\0", bytearray(size + 1))
-        for wrong in (other, b"nonsense"):
-            with pytest.raises(ValueError, match="a hit must come from a lookup of the same key"):
-                client.copy_verified("a", wrong, data, copy)
-            with pytest.raises(ValueError, match="a hit must come from a lookup of the same key"):
-                client.start_restore(["a"], [copy], hits=[wrong])

@@ -13,14 +13,10 @@ from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, Re
 from kvtarn._keys import check_tenant
 from kvtarn.engines import _weights
 from kvtarn.engines._metrics import Tally
-from kvtarn.engines._shared_reads import Hit, SharedRead, SharedReads
-from kvtarn.engines._shared_slots import SharedSlots
 
 log = logging.getLogger("kvtarn")
 
 _SUCCESSES = ("found", "stored", "exists")
-# For how long a restore goes on from a lookup. That leaves it half of the lookup's lease.
-_REUSE_S = 1.0
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -93,11 +89,10 @@ class Breaker:
 class Transfer:
     """A lookup, load or save in flight. It always ends, and never raises."""
 
-    call: Call[Any] | SharedRead
+    call: Call[Any]
     size: int
     _judge: Callable[["Transfer"], list[str]]
     cancelled: bool = False
-    reusable_until: float = 0  # Of a lookup's hits.
     _outcomes: list[str] | None = None
 
     def done(self) -> bool:
@@ -119,12 +114,6 @@ class Transfer:
     def result(self) -> list[bool]:
         """Waits, and says for each key whether it was found, loaded or saved."""
         return [outcome in _SUCCESSES for outcome in self.outcomes()]
-
-    def hits(self) -> list[Hit | None]:
-        """Waits, and gives what a lookup found for each key."""
-        found = self.result()
-        answers = self.call.result().hits if any(found) else []
-        return [Hit(answers[n], self.reusable_until) if hit else None for n, hit in enumerate(found)]
 
     def stopped_by(self) -> str | None:
         """Waits, and says why the first key that failed did."""
@@ -178,46 +167,15 @@ class Cache:
         )
         self._lookup_timeout = settings.lookup_timeout
         self._completions = completions
-        self._timeout = settings.timeout
-        self._shared: SharedReads | None = None
         self._breaker = Breaker()
         self._complaints: set[type] = set()
         self.namespace = namespace
 
-    def share_reads(self, slots: SharedSlots | None) -> None:
-        """Takes the slots that SharedSlots.join() gave, before any load that names its readers."""
-        if slots is not None:
-            self._shared = SharedReads(self._client, slots, self._timeout)
-
-    def lookup(self, keys: Sequence[Key], *, will_load: bool = False) -> Transfer:
-        """Say `will_load` only if that is likely, since the pool may begin to send the objects this way."""
-        reusable_until = time.monotonic() + _REUSE_S if will_load else 0
-        transfer = self._start(
-            self._client.start_lookup, [keys], will_restore=will_load, timeout=self._lookup_timeout
-        )
-        transfer.reusable_until = reusable_until
-        return transfer
+    def lookup(self, keys: Sequence[Key]) -> Transfer:
+        return self._start(self._client.start_lookup, [keys], timeout=self._lookup_timeout)
 
     def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], *, past_gaps: bool = False) -> Transfer:
         return self._start(self._client.start_restore, [keys, buffers], past_gaps=past_gaps)
-
-    def load_hits(
-        self,
-        keys: Sequence[bytes],
-        buffers: Sequence[Buffer],
-        hits: Sequence[Hit],
-        readers: Sequence[Sequence[int]],
-    ) -> Transfer:
-        """Loads a prefix that was looked up. `readers` has, for each key, the ranks that load it together,
-        as SharedSlots.join() gave them, or none."""
-
-        def start(keys, buffers, hits, readers, completions) -> Call[ReadResult] | SharedRead:
-            if any(readers):
-                return self._shared.start(keys, buffers, hits, readers)
-            reused = [hit.to_reuse(time.monotonic()) for hit in hits]
-            return self._client.start_restore(keys, buffers, hits=reused, completions=completions)
-
-        return self._start(start, [keys, buffers, hits, readers])
 
     def save(self, keys: Sequence[Key], buffers: Sequence[Buffer], prefix: Sequence[Key] = ()) -> Transfer:
         """`prefix` is the keys before these in the prompt. A key that someone else saved first counts as
@@ -240,13 +198,11 @@ class Cache:
         )
 
     def close(self) -> None:
-        if self._shared is not None:
-            self._shared.close()
         self._client.close()
 
     def _start(
         self,
-        start: Callable[..., Call[Any] | SharedRead],
+        start: Callable[..., Call[Any]],
         columns: list[Sequence[Any]],
         guarded: bool = True,
         **options: Any,
@@ -272,7 +228,7 @@ class Cache:
     def _judge(self, transfer: Transfer) -> list[str]:
         try:
             result = transfer.call.result()
-        except (Rejected, ValueError) as error:
+        except Rejected as error:
             self._complain(error)
             return []
         if not isinstance(result, ReadResult):

@@ -174,15 +174,13 @@ class Loader(_Thread[Load, LoadResult]):
                 chunks = load.chunks[load.asked : load.asked + batch]
                 if len(free) < len(chunks):
                     return
-                keys, buffers, hits, readers, waiting = [], [], [], [], collections.deque()
+                keys, buffers, waiting = [], [], collections.deque()
                 for chunk in chunks:
                     slot = free.pop()
                     keys += self._ring.keys(chunk)
                     buffers += self._ring.objects(chunk, slot)
-                    hits += self._ring.hits(chunk)
-                    readers += self._ring.readers(chunk)
                     waiting.append((slot, len(keys)))
-                self._reads.append(_Read(load, self._cache.load_hits(keys, buffers, hits, readers), waiting))
+                self._reads.append(_Read(load, self._cache.load(keys, buffers), waiting))
                 load.asked += len(chunks)
                 load.advanced = self._clock
             if load.asked < len(load.chunks) and self._clock - load.advanced < self.STALL_S:

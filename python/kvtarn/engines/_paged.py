@@ -4,12 +4,10 @@ import contextlib
 import itertools
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import torch
-
-from kvtarn.engines._shared_reads import Hit
 
 _WORDS = (torch.int64, torch.int32, torch.int16, torch.uint8)
 
@@ -24,7 +22,6 @@ class Chunk:
     # The engine's blocks. A load may want only some of those stored, beginning with number `offset`.
     blocks: list[int]
     offset: int = 0
-    hits: dict[bytes, Hit] = field(default_factory=dict)  # For a load, by tag.
 
 
 class BlockGroup:
@@ -38,7 +35,6 @@ class BlockGroup:
     def __init__(self, layers: Sequence[torch.Tensor], tags: Sequence[bytes]) -> None:
         """Each layer is [block, kernel's block, head, ...]. Its heads are cut into one shard for each tag."""
         self.tags = tags
-        self.readers: Sequence[int] = ()  # The ranks that load these objects together, if several do.
         pages = [layer.view(torch.uint8).unflatten(2, (len(tags), -1)).movedim(2, 1) for layer in layers]
         pages.sort(key=lambda page: page.shape)
         word = next(word for word in _WORDS if all(_is_aligned(page, word.itemsize) for page in pages))
@@ -132,13 +128,6 @@ class Ring:
 
     def keys(self, chunk: Chunk) -> list[bytes]:
         return [chunk.name + tag for tag in self._groups[chunk.group].tags]
-
-    def hits(self, chunk: Chunk) -> list[Hit]:
-        return [chunk.hits.get(tag, Hit()) for tag in self._groups[chunk.group].tags]
-
-    def readers(self, chunk: Chunk) -> list[Sequence[int]]:
-        group = self._groups[chunk.group]
-        return [group.readers] * len(group.tags)
 
     def objects(self, chunk: Chunk, slot: int) -> list[memoryview]:
         memory, total = memoryview(self._bytes[slot]), self.size_of(chunk)

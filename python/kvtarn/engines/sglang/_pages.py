@@ -62,10 +62,10 @@ class Pages:
         total = ranks * self._shards
         self.description = f"{total} x {kind} {pool.layout} {pool.dtype} {self._span} {sizes}"
         held = range(rank * self._shards, (rank + 1) * self._shards)
-        self.tags = [hashlib.sha256(f"{name} {self.description} {n}".encode()).digest()[:16] for n in held]
+        self._tags = [hashlib.sha256(f"{name} {self.description} {n}".encode()).digest()[:16] for n in held]
 
     def keys(self, hashes: list[str]) -> list[bytes]:
-        return [page.encode() + tag for page in hashes for tag in self.tags]
+        return [page.encode() + tag for page in hashes for tag in self._tags]
 
     def objects(self, host_indices: torch.Tensor) -> list[list[memoryview]]:
         """The pieces of each object, in the order of keys()."""

@@ -1,6 +1,5 @@
 """SGLang's calls. They come from its prefetch and backup threads, and may wait."""
 
-import collections
 import dataclasses
 import threading
 import time
@@ -9,7 +8,6 @@ from typing import Any, NoReturn
 
 import sglang
 import torch
-from sglang.srt.distributed.parallel_state import get_attn_tp_group, model_parallel_is_initialized
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
     HiCacheStorageConfig,
@@ -25,13 +23,8 @@ from kvtarn import MAX_KEYS_PER_CALL
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
-from kvtarn.engines._shared_reads import Hit
-from kvtarn.engines._shared_slots import SharedSlots
 from kvtarn.engines.sglang._pages import Pages, refuse
 from kvtarn.engines.sglang._reuse import check_server
-
-# A hit is kept from its lookup to its load, which may never come. This is a million tokens, and a few MB.
-_MOST_HITS = 16384
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -62,9 +55,6 @@ class KvtarnStorage(HiCacheStorage):
         self._settings = SGLangSettings.parse(extra.get("kvtarn", {}))
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
-        self._readers: dict[str, list[int]] = {}  # For each pool that several ranks load alike, those ranks.
-        self._hits_lock = threading.Lock()
-        self._hits: collections.OrderedDict[bytes, Hit] = collections.OrderedDict()
         self._weights = _current_weights()
         self._tally = Exported("sglang:kvtarn_")
         self._stats_lock = threading.Lock()
@@ -81,15 +71,6 @@ class KvtarnStorage(HiCacheStorage):
         name = str(host_pool_name)
         self._pages[name] = Pages(name, host_pool, self._config, self._settings.head_shards)
 
-    def on_host_pools_registered(self) -> None:
-        """Every rank comes here at start-up, so they can find out which of them load the same objects."""
-        if not model_parallel_is_initialized() or (group := get_attn_tp_group()).world_size == 1:
-            return
-        kinds = {(name, self._cache.namespace, *p.tags): p.object_bytes for name, p in self._pages.items()}
-        slots, readers = SharedSlots.join(group.rank_in_group, group.all_gather_object, kinds)
-        self._cache.share_reads(slots)
-        self._readers = {name: ranks for (name, *_), ranks in readers.items()}
-
     # Lookups.
 
     def exists(self, key: str) -> bool:
@@ -105,20 +86,14 @@ class KvtarnStorage(HiCacheStorage):
         transfers, began = pool_transfers or [], time.monotonic()
         self._check_weights()
         lookups = {}
-        # Of the windows and states, few are loaded. Those few are looked up again.
-        seldom_loaded = {t.name for t in transfers if t.hit_policy != PoolHitPolicy.ALL_PAGES}
         for name in dict.fromkeys([PoolName.KV, *(transfer.name for transfer in transfers)]):
             all_keys = self._pages[name].keys(keys)
             batches = range(0, len(all_keys), MAX_KEYS_PER_CALL)
-            will_load = name not in seldom_loaded
-            lookups[name] = [
-                self._cache.lookup(all_keys[n : n + MAX_KEYS_PER_CALL], will_load=will_load) for n in batches
-            ]
-        found = {}
-        for name, some in lookups.items():
-            answers = [hit for lookup in some for hit in lookup.hits()]
-            self._keep_hits(self._pages[name].keys(keys), answers)
-            found[name] = self._pages[name].by_page([hit is not None for hit in answers])
+            lookups[name] = [self._cache.lookup(all_keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
+        found = {
+            name: self._pages[name].by_page([key for lookup in some for key in lookup.result()])
+            for name, some in lookups.items()
+        }
 
         hits = {PoolName.KV: leading(found[PoolName.KV])}
         restorable = range(1, hits[PoolName.KV] + 1)
@@ -136,15 +111,6 @@ class KvtarnStorage(HiCacheStorage):
         self._tally.add("wait_seconds", "lookup", time.monotonic() - began)
         return PoolTransferResult(hit, hits, list(restorable))
 
-    def _keep_hits(self, keys: list[bytes], hits: list[Hit | None]) -> None:
-        with self._hits_lock:
-            for key, hit in zip(keys, hits, strict=True):
-                self._hits.pop(key, None)
-                if hit is not None:
-                    self._hits[key] = hit
-            while len(self._hits) > _MOST_HITS:
-                self._hits.popitem(last=False)
-
     # Loads and saves. The first version of the interface is for the main pool, and the second for the others.
 
     def batch_get_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
@@ -156,16 +122,11 @@ class KvtarnStorage(HiCacheStorage):
         ]
 
     def batch_get_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
-        def load(name: str, keys: list[bytes], objects: list) -> Transfer:
-            with self._hits_lock:
-                hits = [self._hits.get(key, Hit()) for key in keys]
-            return self._cache.load_hits(keys, objects, hits, [self._readers.get(name, ())] * len(keys))
-
-        return self._move(transfers, load, "load")
+        return self._move(transfers, self._cache.load, "load")
 
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
         prefix = self._pages[PoolName.KV].keys(getattr(extra_info, "prefix_keys", None) or [])
-        return self._move(transfers, lambda _, keys, objects: self._cache.save(keys, objects, prefix), "save")
+        return self._move(transfers, lambda keys, objects: self._cache.save(keys, objects, prefix), "save")
 
     def _move(
         self, transfers: list[PoolTransfer], start: Callable[..., Transfer], call: str
@@ -179,7 +140,7 @@ class KvtarnStorage(HiCacheStorage):
             if len(keys) != len(objects):
                 results[transfer.name] += [False] * len(transfer.keys)
             else:
-                started.append((transfer.name, pages, start(str(transfer.name), keys, objects)))
+                started.append((transfer.name, pages, start(keys, objects)))
 
         moved_pages = moved_bytes = 0
         for name, pages, moving in started:

@@ -42,7 +42,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             _combined.check_connectors(get_current_vllm_config().kv_transfer_config)
         check_model(vllm_config, self._settings.harmless)
         self._groups = groups_of(kv_cache_config)
-        check_supported(self._settings, vllm_config, self._groups)
+        check_supported(vllm_config, self._groups)
         self._tally = Tally()
         self._cache: Cache | None = None
         self._worker: Worker | None = None
@@ -69,7 +69,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         )
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
         roles = {"loads": config.is_kv_consumer, "saves": config.is_kv_producer}
-        self._planner = Planner(self._settings, self._cache, self._tally, layout, shares, manager, **roles)
+        self._planner = Planner(
+            self._settings, self._cache, self._tally, layout, shares, manager.block_pool, **roles
+        )
 
     def on_new_request(self, request: Request) -> None:
         self._planner.receive(request)

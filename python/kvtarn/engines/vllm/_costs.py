@@ -12,7 +12,6 @@ class Costs:
         # A token costs more the more tokens come before it, so these are kept for each doubling of that.
         self._seconds_per_token: dict[int, collections.deque[float]] = {}
         self._loaded_before = False
-        self.recomputed_last_hit = False  # As the faster way. The next is then unlikely to be loaded.
 
     def record_load(self, seconds_per_byte: float, too_slow: bool) -> None:
         if too_slow:

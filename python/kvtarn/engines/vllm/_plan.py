@@ -2,7 +2,6 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
-from pathlib import Path
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
@@ -13,10 +12,6 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from kvtarn.engines._paged import Chunk
 
 
-def this_host() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text()
-
-
 @dataclass
 class Share(KVConnectorHandshakeMetadata):
     """A worker's share of the state, which it reports at start-up. The lists have an entry for each group."""
@@ -25,7 +20,6 @@ class Share(KVConnectorHandshakeMetadata):
     tags: list[list[bytes]]
     block_bytes: list[int]
     facts: dict[str, str]
-    host: str
 
 
 @dataclass
@@ -58,8 +52,6 @@ class Plan(KVConnectorMetadata):
     namespace: str
     loads: list[PlannedLoad] = field(default_factory=list)
     saves: list[PlannedSave] = field(default_factory=list)
-    # Of state that earlier steps computed. These do not wait for this step, which may have no tokens at all.
-    earlier_saves: list[PlannedSave] = field(default_factory=list)
     # The requests whose saves must have ended before the step does.
     awaited: set[str] = field(default_factory=set)
     # The engine is short of blocks, so saves must not wait in theirs.

@@ -5,22 +5,20 @@ import time
 from collections import Counter
 from dataclasses import dataclass, field
 
-from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.core.sched.output import SchedulerOutput
-from vllm.v1.request import Request, RequestStatus
+from vllm.v1.request import Request
 
 from kvtarn import MAX_KEYS_PER_CALL
 from kvtarn.engines import _weights
 from kvtarn.engines._cache import Cache, Transfer, log
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._paged import Chunk
-from kvtarn.engines._shared_reads import Hit
 from kvtarn.engines.vllm._costs import Costs
 from kvtarn.engines.vllm._layout import Keeps, Layout, Part
-from kvtarn.engines.vllm._plan import Plan, PlannedLoad, PlannedSave, Prefill, Report, Share, this_host
+from kvtarn.engines.vllm._plan import Plan, PlannedLoad, PlannedSave, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import keep_apart, may_share
 from kvtarn.engines.vllm._settings import VllmSettings
-from kvtarn.engines.vllm._warmth import Warmth
 
 # vLLM schedules a request the moment that it arrives, and one that is not ready then waits for a whole step.
 # So the scheduler waits for a lookup, but only until this long after it began.
@@ -38,15 +36,9 @@ class _Visit:
     request: Request
     preemptions: int
     prompt_tokens: int  # NIXL's connector may shorten the prompt after it has arrived.
-    may_share: bool
-    chunks: int  # How many whole chunks it had when the stay began, or 0 if it must not use the pool.
-    # How many tokens the engine had itself when the pool was asked, and which of those parts the pool had
-    # lately been said to have. They were not asked for again.
-    expected_local_tokens: int = 0
-    recalled: set[Part] = field(default_factory=set)
-    asked: list[Part] = field(default_factory=list)
-    lookups: list[Transfer] = field(default_factory=list)  # Of each shard of each of those, in order.
-    hits: dict[Part, dict[bytes, Hit]] = field(default_factory=dict)
+    chunks: int  # How many whole chunks its prompt has, or 0 if it must not use the pool.
+    asked: list[Part]
+    lookups: list[Transfer]
     began: float = field(default_factory=time.monotonic)
     waited_from: float | None = None  # When the scheduler first wanted the lookup's answer.
     # The parts that the pool has, or has been offered, for every worker. None until the lookup has ended.
@@ -57,7 +49,6 @@ class _Visit:
     declined: bool = False  # The hit is faster to recompute.
     admitted: bool = False
     loaded: bool = False  # By this connector. Under MultiConnector, another's hit may have been taken.
-    has_run: bool = False  # Until then, the tokens that count as computed may only be on their way.
     # After how many chunks the prompt parts from others that the pool has seen, if windows or states are
     # missing there. Saving them lets the next prompt with that prefix hit.
     junction: int = 0
@@ -72,14 +63,13 @@ class Planner:
         tally: Tally,
         layout: Layout,
         shares: list[Share],
-        manager: KVCacheManager,
+        block_pool: BlockPool,
         *,
         loads: bool,
         saves: bool,
     ) -> None:
         self._settings, self._cache, self._tally = settings, cache, tally
-        self._layout, self._block_pool = layout, manager.block_pool
-        self._manager = manager
+        self._layout, self._block_pool = layout, block_pool
         self._may_load, self._may_save = loads, saves
         self._workers = len(shares)
         groups = range(len(layout.groups))
@@ -89,14 +79,10 @@ class Planner:
         self._prefix_group = (layout.keeping(Keeps.ALL) or [0])[0]
         self._prefix_tags = next(tags for share in shares if (tags := share.tags[self._prefix_group]))
 
-        # A lookup directs its own host's reads, so a worker elsewhere must make its own.
-        self._on_one_host = all(share.host == this_host() for share in shares)
-        self._warmth = Warmth()
         self._costs = Costs()
         self._next_probe = 0.0
         self._visits: dict[str, _Visit] = {}
         self._new_loads: list[PlannedLoad] = []
-        self._earlier_saves: list[PlannedSave] = []
         self._loading: dict[str, int] = {}  # Each load's bytes.
         self._save_numbers = itertools.count()
         self._held: dict[int, list[int]] = {}  # The blocks of each save that some worker has yet to copy.
@@ -113,71 +99,25 @@ class Planner:
         stay = request.num_preemptions, request.num_prompt_tokens
         if visit is not None and (visit.preemptions, visit.prompt_tokens) == stay:
             return visit
+        # Chunks that the engine has itself are asked for too, to keep a prompt's head warm in the pool.
         hashed_tokens = len(request.block_hashes) * self._layout.hash_tokens
-        # A request that was preempted may find what it had generated.
-        tokens = request.num_tokens if self._settings.save_generated else request.num_prompt_tokens
-        chunks = min(tokens, hashed_tokens) // self._layout.chunk_tokens
-        shares = not _weights.have_changed() and may_share(request, self._settings.harmless)
-        if chunks > 0 and not shares:
+        chunks = min(request.num_prompt_tokens, hashed_tokens) // self._layout.chunk_tokens
+        if chunks > 0 and (_weights.have_changed() or not may_share(request, self._settings.harmless)):
             chunks = 0
             self._tally.add("lookups", "bypassed")
-        visit = self._visits[request.request_id] = _Visit(request, *stay, shares, chunks)
-        if chunks > 0:
-            self._ask(
-                visit,
-                self._manager.coordinator.find_longest_cache_hit(
-                    request.block_hashes, request.num_tokens - 1
-                )[1],
-            )
+        parts = self._layout.possible(chunks)
+        names = [self._layout.name(request.block_hashes, part) for part in parts]
+        keys = [name + tag for name, part in zip(names, parts, strict=True) for tag in self._tags[part.group]]
+        if keys:
+            log.debug("kvtarn: the first key of request %s is %s", request.request_id, keys[0].hex())
+        batches = range(0, len(keys), MAX_KEYS_PER_CALL)
+        lookups = [self._cache.lookup(keys[first : first + MAX_KEYS_PER_CALL]) for first in batches]
+        visit = _Visit(request, *stay, chunks, parts, lookups)
+        self._visits[request.request_id] = visit
         return visit
 
-    def _ask(self, visit: _Visit, local_tokens: int) -> None:
-        """Looks up what the engine lacks, and now and then what it has, to keep that warm in the pool."""
-        layout, request, now = self._layout, visit.request, time.monotonic()
-        visit.expected_local_tokens, visit.recalled, visit.in_pool, visit.began = (
-            local_tokens,
-            set(),
-            None,
-            now,
-        )
-        loads = self._may_load and self._on_one_host and not self._costs.recomputed_last_hit
-        # Of the windows and states, only those at the end of the hit are loaded. If that is not the end of
-        # the prompt, those few are looked up again.
-        last = min(visit.chunks, (request.num_tokens - 1) // layout.chunk_tokens)
-        at_end = {p for g in layout.keeping(Keeps.WINDOW, Keeps.STATE) for p in layout.needed(g, last)}
-        to_load, to_know = [], []
-        for part in layout.possible(visit.chunks):
-            is_local = (part.chunk + 1) * layout.chunk_tokens <= local_tokens
-            in_pool = self._warmth.recall(layout.name(request.block_hashes, part), now) if is_local else None
-            if in_pool is None:
-                is_needed = layout.groups[part.group].keeps is Keeps.ALL or part in at_end
-                (to_load if loads and is_needed and not is_local else to_know).append(part)
-            elif in_pool:
-                visit.recalled.add(part)
-        visit.asked, visit.lookups = to_load + to_know, []
-        for parts, will_load in ((to_load, True), (to_know, False)):
-            keys = [key for part in parts for key in self._keys(request, part)]
-            for first in range(0, len(keys), MAX_KEYS_PER_CALL):
-                visit.lookups.append(
-                    self._cache.lookup(keys[first : first + MAX_KEYS_PER_CALL], will_load=will_load)
-                )
-        if visit.asked:
-            first_key = self._keys(request, min(visit.asked))[0]
-            log.debug("kvtarn: the first key of request %s is %s", request.request_id, first_key.hex())
-
-    def _keys(self, request: Request, part: Part) -> list[bytes]:
-        name = self._layout.name(request.block_hashes, part)
-        return [name + tag for tag in self._tags[part.group]]
-
     def forget(self, request: Request) -> None:
-        """The request has ended, and vLLM has yet to free its blocks."""
-        visit = self._visits.pop(request.request_id, None)
-        if (
-            visit
-            and visit.preemptions == request.num_preemptions
-            and request.status != RequestStatus.FINISHED_ERROR
-        ):
-            self._save_generated(visit)
+        self._visits.pop(request.request_id, None)
 
     # Loads.
 
@@ -186,9 +126,6 @@ class Planner:
         visit = self.visit(request)
         if visit.admitted:
             return 0  # Its load failed. Another "hit" could have the scheduler retry for ever.
-        size = self._layout.chunk_tokens
-        if local_tokens // size < visit.expected_local_tokens // size:
-            self._ask(visit, local_tokens)  # The engine has evicted some of it since.
         if not self._is_answered(visit):
             return None
         visit.local_tokens = local_tokens
@@ -209,9 +146,6 @@ class Planner:
         visit.admitted, visit.loaded, declined = True, tokens_to_load > 0, visit.declined
         if visit.chunks > 0 and visit.in_pool is not None:
             self._tally.add("lookups", "slower" if declined else visit.outcome)
-
-        if declined or tokens_to_load > 0:
-            self._costs.recomputed_last_hit = declined
 
         if tokens_to_load > 0:
             # The scheduler may take less than was offered, which only a model that keeps every token
@@ -238,14 +172,9 @@ class Planner:
             lookup.call.wait_ready(1, visit.began + _LOOKUP_GRACE_S - time.monotonic())
             if not lookup.done():
                 return False
-        found = itertools.chain.from_iterable(lookup.hits() for lookup in visit.lookups)
-        by_part = {part: {tag: next(found) for tag in self._tags[part.group]} for part in visit.asked}
-        visit.hits = {part: hits for part, hits in by_part.items() if None not in hits.values()}
-        visit.in_pool = visit.recalled.union(visit.hits)
+        found = itertools.chain.from_iterable(lookup.result() for lookup in visit.lookups)
+        visit.in_pool = {p for p in visit.asked if all([next(found) for _ in self._tags[p.group]])}
         trouble = {outcome for lookup in visit.lookups for outcome in lookup.outcomes()} - {"found", "miss"}
-        for part in () if trouble else visit.asked:
-            name = self._layout.name(visit.request.block_hashes, part)
-            self._warmth.note(name, part in visit.hits, visit.began)
         visit.outcome = min(trouble, default="miss")
         if visit.lookups:
             self._tally.add("wait_seconds", "lookup", time.monotonic() - visit.waited_from)
@@ -293,40 +222,27 @@ class Planner:
 
     def _chunk(self, visit: _Visit, part: Part, blocks: list[int], offset: int = 0) -> Chunk:
         name = self._layout.name(visit.request.block_hashes, part)
-        return Chunk(name, part.group, part.end - part.first, blocks, offset, visit.hits.get(part, {}))
+        return Chunk(name, part.group, part.end - part.first, blocks, offset)
 
     def _size_of(self, parts: list[Part]) -> int:
         return sum((part.end - part.first) * self._block_bytes[part.group] for part in parts)
 
     def _recompute_s(self, visit: _Visit) -> float | None:
-        """How long a load may take and still be the better way: the waiting that recomputing would cause.
-
-        The request waits for the prompts that the engine has already begun, and then for its own. Meanwhile
-        every other request that needs the GPU waits too. But one request is not made to pay for very many: it
-        gives up no more than `timeout` for their sake.
-        """
+        """With the wait for the prompts that the engine has already begun."""
         own_s = self._costs.compute_s(visit.local_tokens, visit.hit_tokens)
         if own_s is None or self._settings.always_load:
             return None
-        ahead_s, held_up = 0.0, 0
-        for name, other in self._visits.items():
-            request = other.request
-            if (
-                other is visit
-                or request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
-                or name in self._loading
-            ):
-                continue
-            if other.admitted and request.num_computed_tokens < request.num_prompt_tokens:
-                ahead_s += self._costs.compute_s(request.num_computed_tokens, request.num_prompt_tokens)
-            else:
-                held_up += 1
-        return ahead_s + own_s + min(held_up * own_s, self._settings.timeout)
+        ahead = (v.request for name, v in self._visits.items() if v.admitted and name not in self._loading)
+        return own_s + sum(
+            self._costs.compute_s(other.num_computed_tokens, other.num_prompt_tokens)
+            for other in ahead
+            if other.num_computed_tokens < other.num_prompt_tokens and other is not visit.request
+        )
 
     def _load_beats_recomputing(self, visit: _Visit) -> bool:
         size = self._size_of(self._parts_to_load(visit))
-        # It waits for each load in flight that is shorter, and each that is longer waits for it.
-        load_s = self._costs.load_s(size + sum(min(other, size) for other in self._loading.values()))
+        # The loads in flight that are shorter than this one go before it.
+        load_s = self._costs.load_s(size + sum(other for other in self._loading.values() if other <= size))
         recompute_s = self._recompute_s(visit)
         return load_s is None or recompute_s is None or load_s < recompute_s
 
@@ -337,20 +253,15 @@ class Planner:
         self._new_loads = []
         tokens = context = 0
         for name, scheduled in step.num_scheduled_tokens.items():
-            visit = self._visits[name]
-            request, had_run, visit.has_run = visit.request, visit.has_run, True
+            request = self._visits[name].request
             first = request.num_computed_tokens
             if first < request.num_prompt_tokens:
                 tokens += scheduled
                 context += scheduled * (first + scheduled / 2)
                 if self._may_save:
-                    plan.saves += self._save_prompt(visit, first + scheduled, step)
+                    plan.saves += self._save(self._visits[name], first + scheduled, step)
                 if self._settings.wait_for_saves and first + scheduled >= request.num_prompt_tokens:
                     plan.awaited.add(name)
-            elif had_run:
-                # In its first step after a preemption, it may share blocks that a twin has yet to compute.
-                self._save_generated(visit)
-        plan.earlier_saves, self._earlier_saves = self._earlier_saves, []
         # A shorter step is mostly overhead, which a hit does not save.
         if tokens >= min(self._layout.chunk_tokens, 256):
             plan.prefill = Prefill(tokens, context / tokens)
@@ -358,8 +269,11 @@ class Planner:
         plan.short_of_blocks = is_full and bool(self._held) and not self._settings.wait_for_saves
         return plan
 
-    def _save_prompt(self, visit: _Visit, computed_tokens: int, step: SchedulerOutput) -> list[PlannedSave]:
-        """The parts that this step completes."""
+    def _save(self, visit: _Visit, computed_tokens: int, step: SchedulerOutput) -> list[PlannedSave]:
+        """The parts that this step completes and the pool lacks. Their blocks are held until they are copied.
+
+        Generated tokens are left out, since speculation can revise them. A next turn has them in its prompt.
+        """
         layout, request, offered = self._layout, visit.request, step.kv_connector_block_state
         first, end = visit.next_save, min(computed_tokens // layout.chunk_tokens, visit.chunks)
         visit.next_save = max(first, end)
@@ -386,43 +300,13 @@ class Planner:
         if wanted:
             tables = offered.get_block_ids(request.request_id)
             parts |= {part: tables[part.group][part.first : part.end] for part in wanted}
-        return self._offer(visit, parts)
 
-    def _save_generated(self, visit: _Visit) -> None:
-        """Saves the chunks whose every token the model has accepted, and has computed in a step that is over.
-
-        Nothing less will do. vLLM counts a step's tokens as computed when it schedules them, drafts included.
-        And the last token that was accepted has no state yet: its place may hold that of a rejected draft.
-        """
-        if not (self._settings.save_generated and self._may_save and visit.may_share and visit.has_run):
-            return
-        layout, request = self._layout, visit.request
-        settled = min(
-            request.num_computed_tokens - request.num_in_flight_tokens,
-            request.num_tokens - 1,
-            len(request.block_hashes) * layout.hash_tokens,
-        )
-        if (end := settled // layout.chunk_tokens) <= visit.next_save:
-            return
-        ends, visit.next_save = range(visit.next_save + 1, end + 1), end
-        tables = self._manager.get_block_ids(request.request_id)
-        wanted = [layout.whole(g, chunks - 1) for g in layout.keeping(Keeps.ALL) for chunks in ends]
-        wanted += [
-            p for g in layout.keeping(Keeps.WINDOW) for chunks in ends for p in layout.needed(g, chunks)
-        ]
-        self._earlier_saves += self._offer(visit, {p: tables[p.group][p.first : p.end] for p in wanted})
-
-    def _offer(self, visit: _Visit, parts: dict[Part, list[int]]) -> list[PlannedSave]:
-        """Saves those that the pool lacks. Their blocks are held until they are copied."""
-        layout, request = self._layout, visit.request
         # A window that lies within the engine's own hit may have been freed already.
         null, in_pool = self._block_pool.null_block.block_id, visit.in_pool or set()
         new = sorted(part for part, blocks in parts.items() if part not in in_pool and null not in blocks)
         if not new:
             return []
         visit.in_pool = in_pool.union(new)
-        for part in new:
-            self._warmth.note(layout.name(request.block_hashes, part), True, time.monotonic())
         number = next(self._save_numbers)
         self._held[number] = [block for part in new for block in parts[part]]
         self._block_pool.touch([self._block_pool.blocks[block] for block in self._held[number]])

@@ -16,28 +16,22 @@ class VllmSettings(Settings):
     """docs/vllm.md describes each."""
 
     chunk_tokens: int = 256
-    head_shards: int = 1
+    head_shards: int = 8
     staging_mib: int = 1024
     always_load: bool = False
     wait_for_saves: bool = False
-    save_generated: bool = False
 
     def __post_init__(self) -> None:
         super().__post_init__()
         for name in ("chunk_tokens", "head_shards", "staging_mib"):
             if type(getattr(self, name)) is not int or getattr(self, name) < 1:
                 raise ValueError(f"kvtarn: {name} must be a whole number, at least 1")
-        for name in ("always_load", "wait_for_saves", "save_generated"):
+        for name in ("always_load", "wait_for_saves"):
             if type(getattr(self, name)) is not bool:
                 raise ValueError(f"kvtarn: {name} must be true or false")
 
 
-def check_supported(settings: VllmSettings, config: VllmConfig, groups: list[Group]) -> None:
-    if settings.save_generated and {group.keeps for group in groups} not in ({Keeps.ALL}, {Keeps.WINDOW}):
-        raise ValueError(
-            "kvtarn: save_generated does not work with recurrent layers, or with sliding windows beside full "
-            "attention. By the end of an answer vLLM has dropped the state from which a next turn would go on"
-        )
+def check_supported(config: VllmConfig, groups: list[Group]) -> None:
     cache, parallel = config.cache_config, config.parallel_config
     # In 0.32 a setting of its own can have vLLM keep the states in a way that is not known here.
     keeps_states = cache.enable_prefix_caching and (

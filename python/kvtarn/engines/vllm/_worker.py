@@ -17,9 +17,8 @@ from kvtarn.engines._cache import Cache
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
-from kvtarn.engines._shared_slots import SharedSlots
 from kvtarn.engines.vllm._layout import Group, Keeps, chunk_tokens, refuse
-from kvtarn.engines.vllm._plan import Plan, PlannedSave, Prefill, Report, Share, this_host
+from kvtarn.engines.vllm._plan import Plan, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
 from kvtarn.engines.vllm._settings import VllmSettings
 
@@ -101,7 +100,7 @@ class Worker:
         facts = {"hardware": _hardware(), "env": _identity.environment("VLLM_")}
         self._shards: list[Shards] = []
         self._groups: list[BlockGroup | None] = []
-        slot_bytes, object_bytes = 0, {}
+        slot_bytes = 0
         for index, group in enumerate(groups):
             shards = shards_of(list(group.specs.values()), heads, settings.head_shards, rank, ranks)
             self._shards.append(shards)
@@ -120,12 +119,8 @@ class Worker:
             chunk_blocks = chunk_tokens(groups, settings.chunk_tokens) // group.block_tokens
             size = self._groups[-1].block_bytes * (1 if group.keeps is Keeps.STATE else chunk_blocks)
             if size // len(tags) > MAX_OBJECT_BYTES:
-                raise ValueError(
-                    f"kvtarn: an object would be {size // len(tags)} bytes; "
-                    "lower chunk_tokens, or raise head_shards"
-                )
+                raise ValueError(f"kvtarn: an object would be {size // len(tags)} bytes; lower chunk_tokens")
             slot_bytes = max(slot_bytes, size)
-            object_bytes[index, *tags] = size // len(tags)
             pages = [
                 [
                     name,
@@ -144,18 +139,12 @@ class Worker:
             [list(group.tags) if group else [] for group in self._groups],
             [group.block_bytes if group else 0 for group in self._groups],
             _identity.facts_of(facts, _identity.harmless(__package__, settings)),
-            this_host(),
         )
         transfer, size = config.kv_transfer_config, settings.staging_mib << 20
         self._rings = [
             Ring(self._groups, self._device, max(1, slot_bytes), size if used else 0)
             for used in (transfer.is_kv_consumer, transfer.is_kv_producer)
         ]
-        self._slots = None
-        if transfer.is_kv_consumer and ranks > 1:
-            self._slots, readers = SharedSlots.join(rank, _gather, object_bytes)
-            for (index, *_), together in readers.items():
-                self._groups[index].readers = together
         self._cache: Cache | None = None
         self._report = Report()
         self._failed_blocks: set[int] = set()
@@ -167,7 +156,6 @@ class Worker:
     def begin_step(self, plan: Plan) -> None:
         if self._cache is None:  # The first plan brings the namespace, which depends on all the workers.
             self._cache = Cache(self._settings, plan.namespace)
-            self._cache.share_reads(self._slots)
             self._loader = Loader(self._cache, self._rings[0], self._tally, self._settings.timeout)
             self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
         for load in plan.loads:
@@ -175,8 +163,6 @@ class Worker:
                 self._loader.start(Load(load.request, chunks, Mark(self._device), load.recompute_s))
             elif load.request is not None:
                 self._nothing_to_load.add(load.request)
-        for planned in plan.earlier_saves:
-            self._start_save(planned, Mark(self._device))
         self._step_began = Mark(self._device) if plan.prefill else None
 
     def end_step(self, plan: Plan) -> None:
@@ -186,18 +172,15 @@ class Worker:
         if plan.prefill:
             self._timed_steps.append((plan.prefill, self._step_began, computed))
         for planned in plan.saves:
-            self._saving.append((planned.request, self._start_save(planned, computed)))
+            save = Save(planned.number, list(filter(self._is_ours, planned.chunks)), planned.prefix, computed)
+            self._saver.start(save)
+            self._saving.append((planned.request, save))
         if plan.short_of_blocks:
             self._saver.drop_what_finds_no_room()
         for request, save in self._saving:
             if request in plan.awaited:
                 self._saver.wait_for(save)
         self._saving = [(request, save) for request, save in self._saving if not save.ended.is_set()]
-
-    def _start_save(self, planned: PlannedSave, computed: Mark) -> Save:
-        save = Save(planned.number, list(filter(self._is_ours, planned.chunks)), planned.prefix, computed)
-        self._saver.start(save)
-        return save
 
     def _is_ours(self, chunk: Chunk) -> bool:
         shards = self._shards[chunk.group]
@@ -238,13 +221,6 @@ class Worker:
             self._loader.close()
             self._saver.close()
             self._cache.close()
-
-
-def _gather(own: Any) -> list:
-    group = get_tp_group()
-    gathered = [None] * group.world_size
-    torch.distributed.all_gather_object(gathered, own, group.cpu_group)
-    return gathered
 
 
 def _hardware() -> list[Any]:
