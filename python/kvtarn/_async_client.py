@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterable
 from typing import Any, Self, TypeVar
 
-from kvtarn._call import Call, Completions
+from kvtarn._call import Call, Completions, Request
 from kvtarn._client import Client
 from kvtarn._types import Buffer, Key, PutResult, ReadResult
 
@@ -28,14 +28,11 @@ class AsyncClient:
 
     async def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
         """See Client.get."""
-        watcher = self._watch()
-        return await watcher.result(self.blocking.start_get(key, timeout=timeout, completions=watcher.ended))
+        return await self._run(self.blocking._get(key, timeout))
 
     async def lookup(self, keys: Iterable[Key], *, timeout: float | None = None) -> int:
         """See Client.lookup."""
-        watcher = self._watch()
-        call = self.blocking.start_lookup(keys, timeout=timeout, completions=watcher.ended)
-        return (await watcher.result(call)).count
+        return (await self._run(self.blocking._lookup(keys, timeout))).count
 
     async def restore(
         self,
@@ -46,12 +43,7 @@ class AsyncClient:
         timeout: float | None = None,
     ) -> ReadResult:
         """See Client.restore."""
-        watcher = self._watch()
-        return await watcher.result(
-            self.blocking.start_restore(
-                keys, buffers, past_gaps=past_gaps, timeout=timeout, completions=watcher.ended
-            )
-        )
+        return await self._run(self.blocking._restore(keys, buffers, past_gaps, timeout))
 
     async def publish(
         self,
@@ -62,22 +54,15 @@ class AsyncClient:
         timeout: float | None = None,
     ) -> list[PutResult]:
         """See Client.publish."""
-        watcher = self._watch()
-        return await watcher.result(
-            self.blocking.start_publish(keys, buffers, prefix, timeout=timeout, completions=watcher.ended)
-        )
+        return await self._run(self.blocking._publish(keys, buffers, prefix, timeout))
 
     async def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """See Client.remove."""
-        watcher = self._watch()
-        return await watcher.result(
-            self.blocking.start_remove(key, timeout=timeout, completions=watcher.ended)
-        )
+        return await self._run(self.blocking._remove(key, timeout))
 
     async def clear(self, *, timeout: float | None = None) -> bool:
         """See Client.clear."""
-        watcher = self._watch()
-        return await watcher.result(self.blocking.start_clear(timeout=timeout, completions=watcher.ended))
+        return await self._run(self.blocking._clear(timeout))
 
     def counters(self) -> dict[str, int]:
         """See Client.counters."""
@@ -93,11 +78,11 @@ class AsyncClient:
     async def __aexit__(self, *exception: object) -> None:
         self.close()
 
-    def _watch(self) -> "_Watcher":
+    async def _run(self, request: Request[T]) -> T:
         loop = asyncio.get_running_loop()
         if self._watcher is None or self._watcher.loop is not loop:
             self._watcher = _Watcher(loop)
-        return self._watcher
+        return await self._watcher.run(request)
 
 
 class _Watcher:
@@ -108,16 +93,19 @@ class _Watcher:
         self.ended = Completions()
         self._waiting: dict[Call[Any], asyncio.Future[None]] = {}
 
-    async def result(self, call: Call[T]) -> T:
-        if not self._waiting:
-            self.loop.add_reader(self.ended.fileno(), self._wake)
-        self._waiting[call] = self.loop.create_future()
+    async def run(self, request: Request[T]) -> T:
+        call = self.ended._add(request)
         try:
+            request.begin(call._native)
+            if not self._waiting:
+                self.loop.add_reader(self.ended.fileno(), self._wake)
+            self._waiting[call] = self.loop.create_future()
             await self._waiting[call]
             return call.result()
         finally:
-            call.cancel()
-            del self._waiting[call]
+            call._native.cancel()  # First: see _call.py.
+            self.ended._forget(call)
+            self._waiting.pop(call, None)
             if not self._waiting:
                 self.loop.remove_reader(self.ended.fileno())
 

@@ -4,11 +4,18 @@ import itertools
 import math
 import time
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from kvtarn import _native
 
 T = TypeVar("T")
+
+
+class Request(NamedTuple, Generic[T]):
+    """What to ask of the pool, and how to wait for the answer."""
+
+    begin: Callable[[_native.Call], None]
+    finish: Callable[[_native.Call], T]
 
 
 class Call(Generic[T]):
@@ -17,6 +24,7 @@ class Call(Generic[T]):
     def __init__(self, finish: Callable[[_native.Call], T], inbox: _native.Inbox | None = None, tag: int = 0):
         self._native = _native.Call(inbox, tag)
         self._finish = finish
+        self._tag = tag
 
     def done(self) -> bool:
         """Whether result() would return without waiting."""
@@ -24,7 +32,10 @@ class Call(Generic[T]):
 
     def result(self) -> T:
         """Waits for the call to end, which it does by its deadline."""
-        return self._finish(self._native)
+        try:
+            return self._finish(self._native)
+        finally:
+            self._native.cancel()  # In case the wait was interrupted.
 
     def ready(self) -> int:
         """How many leading buffers of a restore are filled and verified so far. Never waits.
@@ -49,7 +60,7 @@ class Completions:
     """Collects calls as they end, for an event loop: fileno() is readable while drain() has any to return.
 
     Pass it as `completions` to a client's start_ methods. It keeps those calls alive. One thread may drain it
-    while others start calls.
+    while others start calls. A forked child must make its own.
     """
 
     def __init__(self) -> None:
@@ -66,24 +77,36 @@ class Completions:
         ended = (self._calls.pop(tag, None) for tag in self._inbox.drain())
         return [call for call in ended if call is not None]
 
-    def _start(self, begin: Callable[[_native.Call], None], finish: Callable[[_native.Call], T]) -> Call[T]:
+    def _add(self, request: Request[T]) -> Call[T]:
         tag = next(self._tags)
-        call = self._calls[tag] = Call(finish, self._inbox, tag)
-        try:
-            begin(call._native)
-        except BaseException:
-            self._calls.pop(tag, None)
-            raise
+        call = self._calls[tag] = Call(request.finish, self._inbox, tag)
         return call
 
+    def _forget(self, call: Call[Any]) -> None:
+        self._calls.pop(call._tag, None)
 
-def start(
-    begin: Callable[[_native.Call], None],
-    finish: Callable[[_native.Call], T],
-    completions: Completions | None,
-) -> Call[T]:
-    if completions is not None:
-        return completions._start(begin, finish)
-    call = Call(finish)
-    begin(call._native)
+
+# A signal's handler can raise as any Python function begins, or as any native one returns, and its traceback
+# then keeps the call from being dropped. So a call begins inside a `try`, and the first thing on the way out
+# is the native cancel.
+
+
+def start(request: Request[T], completions: Completions | None) -> Call[T]:
+    call = Call(request.finish) if completions is None else completions._add(request)
+    try:
+        request.begin(call._native)
+    except BaseException:
+        call._native.cancel()
+        if completions is not None:
+            completions._forget(call)
+        raise
     return call
+
+
+def run(request: Request[T]) -> T:
+    call = _native.Call(None, 0)
+    try:
+        request.begin(call)
+        return request.finish(call)
+    finally:
+        call.cancel()

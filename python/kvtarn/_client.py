@@ -1,11 +1,11 @@
-"""The blocking client. Every call is a start_ method followed by a wait."""
+"""The blocking client. Every call can also be started without waiting for it."""
 
 import os
 from collections.abc import Iterable
 from typing import Self
 
 from kvtarn import _native
-from kvtarn._call import Call, Completions, start
+from kvtarn._call import Call, Completions, Request, run, start
 from kvtarn._types import Buffer, Key, PutResult, ReadResult
 
 
@@ -69,11 +69,11 @@ class Client:
 
     def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
         """The object's bytes, or None. It costs a copy, which restore() does not."""
-        return self.start_get(key, timeout=timeout).result()
+        return run(self._get(key, timeout))
 
     def lookup(self, keys: Iterable[Key], *, timeout: float | None = None) -> int:
         """How many leading keys are cached. They are leased for 2 s, for any process to restore."""
-        return self.start_lookup(keys, timeout=timeout).result().count
+        return run(self._lookup(keys, timeout)).count
 
     def restore(
         self,
@@ -89,7 +89,7 @@ class Client:
         after the first failure are read too, for batches that are not a prefix; the result's `found` says
         which arrived.
         """
-        return self.start_restore(keys, buffers, past_gaps=past_gaps, timeout=timeout).result()
+        return run(self._restore(keys, buffers, past_gaps, timeout))
 
     def publish(
         self,
@@ -104,29 +104,27 @@ class Client:
         `prefix` is the keys that come before these in the prompt, whether or not they are cached. With them
         the pool knows how deep each chunk lies, and keeps a prompt on few nodes.
         """
-        return self.start_publish(keys, buffers, prefix, timeout=timeout).result()
+        return run(self._publish(keys, buffers, prefix, timeout))
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
-        return self.start_remove(key, timeout=timeout).result()
+        return run(self._remove(key, timeout))
 
     def clear(self, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that this client's whole namespace is gone, for good."""
-        return self.start_clear(timeout=timeout).result()
+        return run(self._clear(timeout))
 
     def start_get(
         self, key: Key, *, timeout: float | None = None, completions: Completions | None = None
     ) -> Call[bytes | None]:
         """get(), without waiting."""
-        return start(
-            lambda call: self._connection.get(call, key, timeout), _native.Call.wait_for_object, completions
-        )
+        return start(self._get(key, timeout), completions)
 
     def start_lookup(
         self, keys: Iterable[Key], *, timeout: float | None = None, completions: Completions | None = None
     ) -> Call[ReadResult]:
         """lookup(), without waiting, and with an answer for each key."""
-        return start(lambda call: self._connection.lookup(call, keys, timeout), _read_result, completions)
+        return start(self._lookup(keys, timeout), completions)
 
     def start_restore(
         self,
@@ -138,11 +136,7 @@ class Client:
         completions: Completions | None = None,
     ) -> Call[ReadResult]:
         """restore(), without waiting."""
-        return start(
-            lambda call: self._connection.restore(call, keys, buffers, past_gaps, timeout),
-            _read_result,
-            completions,
-        )
+        return start(self._restore(keys, buffers, past_gaps, timeout), completions)
 
     def start_publish(
         self,
@@ -154,23 +148,19 @@ class Client:
         completions: Completions | None = None,
     ) -> Call[list[PutResult]]:
         """publish(), without waiting."""
-        return start(
-            lambda call: self._connection.publish(call, keys, buffers, prefix, timeout),
-            _put_results,
-            completions,
-        )
+        return start(self._publish(keys, buffers, prefix, timeout), completions)
 
     def start_remove(
         self, key: Key, *, timeout: float | None = None, completions: Completions | None = None
     ) -> Call[bool]:
         """remove(), without waiting."""
-        return start(lambda call: self._connection.remove(call, key, timeout), _confirmed, completions)
+        return start(self._remove(key, timeout), completions)
 
     def start_clear(
         self, *, timeout: float | None = None, completions: Completions | None = None
     ) -> Call[bool]:
         """clear(), without waiting."""
-        return start(lambda call: self._connection.clear(call, timeout), _confirmed, completions)
+        return start(self._clear(timeout), completions)
 
     def counters(self) -> dict[str, int]:
         """Totals for this client in this process, by name. docs/client.md lists them."""
@@ -188,6 +178,32 @@ class Client:
 
     def __repr__(self) -> str:
         return f"kvtarn.Client({self.address!r}, namespace={self.namespace!r})"
+
+    def _get(self, key: Key, timeout: float | None) -> Request[bytes | None]:
+        return Request(lambda call: self._connection.get(call, key, timeout), _native.Call.wait_for_object)
+
+    def _lookup(self, keys: Iterable[Key], timeout: float | None) -> Request[ReadResult]:
+        return Request(lambda call: self._connection.lookup(call, keys, timeout), _read_result)
+
+    def _restore(
+        self, keys: Iterable[Key], buffers: Iterable[Buffer], past_gaps: bool, timeout: float | None
+    ) -> Request[ReadResult]:
+        return Request(
+            lambda call: self._connection.restore(call, keys, buffers, past_gaps, timeout), _read_result
+        )
+
+    def _publish(
+        self, keys: Iterable[Key], buffers: Iterable[Buffer], prefix: Iterable[Key], timeout: float | None
+    ) -> Request[list[PutResult]]:
+        return Request(
+            lambda call: self._connection.publish(call, keys, buffers, prefix, timeout), _put_results
+        )
+
+    def _remove(self, key: Key, timeout: float | None) -> Request[bool]:
+        return Request(lambda call: self._connection.remove(call, key, timeout), _confirmed)
+
+    def _clear(self, timeout: float | None) -> Request[bool]:
+        return Request(lambda call: self._connection.clear(call, timeout), _confirmed)
 
 
 def _read_result(call: _native.Call) -> ReadResult:

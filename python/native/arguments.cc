@@ -26,15 +26,42 @@ bool IsText(PyObject* value) { return PyUnicode_Check(value) || PyBytes_Check(va
 Object ExportTensor(PyObject* tensor) {
   const Object method = Own(PyObject_GetAttrString(tensor, "__dlpack__"));
   const Object version = Own(Py_BuildValue("{s:(ii)}", "max_version", 1, 0));
-  Object capsule(PyObject_Call(method.get(), MakeTuple().get(), version.get()));
+  Object capsule(
+      MayLoseGil([&, none = MakeTuple()] { return PyObject_Call(method.get(), none.get(), version.get()); }));
   if (capsule == nullptr && PyErr_ExceptionMatches(PyExc_TypeError)) {
     PyErr_Clear();
-    capsule.reset(PyObject_CallNoArgs(method.get()));
+    capsule.reset(MayLoseGil([&] { return PyObject_CallNoArgs(method.get()); }));
   }
   if (capsule != nullptr) return capsule;
   PythonError refusal;
   if (!refusal.Is(PyExc_Exception)) throw refusal;
   Raise(PyExc_ValueError, "a tensor must be in host memory and need no gradient: " + refusal.Text());
+}
+
+// With its format if it has one. Some types have none, such as bfloat16 in NumPy.
+bool GetView(PyObject* piece, Py_buffer& view) {
+  const auto get = [&](int flags) {
+    return MayLoseGil([&] { return PyObject_GetBuffer(piece, &view, flags); }) == 0;
+  };
+  if (get(PyBUF_STRIDES | PyBUF_FORMAT)) return true;
+  if (!PyErr_ExceptionMatches(PyExc_Exception)) return false;
+  PyErr_Clear();
+  return get(PyBUF_STRIDES);
+}
+
+bool HoldsPointers(PyObject* piece, const Py_buffer& view) {
+  if (view.format == nullptr) {
+    if (!PyObject_HasAttrString(piece, "dtype")) return false;
+    const Object type = Own(PyObject_GetAttrString(piece, "dtype"));
+    return PyObject_HasAttrString(type.get(), "hasobject") &&
+           FromPython<bool>(Own(PyObject_GetAttrString(type.get(), "hasobject")).get());
+  }
+  bool in_name = false;  // Those of a structure's fields stand between colons.
+  for (const char code : std::string_view(view.format)) {
+    in_name ^= code == ':';
+    if (code == 'O' && !in_name) return true;
+  }
+  return false;
 }
 
 // Nothing unless the tensor is in host memory and contiguous in C order.
@@ -79,7 +106,7 @@ void Borrowed::Clear() {
   std::deque<Py_buffer> views;
   views.swap(views_);
   const auto tensors = std::exchange(tensors_, {});
-  for (Py_buffer& view : views) PyBuffer_Release(&view);
+  for (Py_buffer& view : views) MayLoseGil([&] { PyBuffer_Release(&view); });
 }
 
 template <typename Pieces>
@@ -98,12 +125,13 @@ std::vector<Pieces> Borrowed::BorrowAll(PyObject* buffers, bool writable) {
 
 std::span<std::byte> Borrowed::Borrow(PyObject* piece, bool writable) {
   if (!PyObject_CheckBuffer(piece)) return BorrowTensor(piece, writable);
-  // Asking for no format admits types that have no format code, such as bfloat16 in NumPy.
   Py_buffer& view = views_.emplace_back();
-  if (PyObject_GetBuffer(piece, &view, PyBUF_STRIDES) != 0) {
+  if (!GetView(piece, view)) {
     views_.pop_back();
     throw PythonError();
   }
+  if (HoldsPointers(piece, view))
+    WrongType("a buffer must hold plain bytes or numbers, and no Python objects", piece);
   if (writable && view.readonly) WrongType("restore needs writable memory, such as a bytearray", piece);
   if (!PyBuffer_IsContiguous(&view, 'C')) {
     Raise(PyExc_ValueError, "a buffer must be contiguous in C order; give its contiguous parts as a list");

@@ -15,11 +15,21 @@ constexpr std::chrono::milliseconds kSignalCheckInterval{50};
 
 }  // namespace
 
-Inbox::Inbox() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+Inbox::Inbox() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), owner_(getpid()) {
   if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
 }
 
 Inbox::~Inbox() { close(descriptor_); }
+
+void Inbox::ThrowIfInherited() const {
+  if (owner_ != getpid())
+    throw std::invalid_argument("these Completions were made before fork, and belong to the parent");
+}
+
+int Inbox::descriptor() const {
+  ThrowIfInherited();
+  return descriptor_;
+}
 
 void Inbox::Post(uint64_t tag) {
   const std::lock_guard lock(mutex_);
@@ -28,6 +38,7 @@ void Inbox::Post(uint64_t tag) {
 }
 
 std::vector<uint64_t> Inbox::Drain() {
+  ThrowIfInherited();
   const std::lock_guard lock(mutex_);
   eventfd_t ignored = 0;
   eventfd_read(descriptor_, &ignored);
@@ -48,6 +59,7 @@ void Outcome::SetReady(size_t count) {
 
 Call::Call(std::shared_ptr<Inbox> inbox, uint64_t tag)
     : outcome_(std::make_shared<Outcome>()), owner_(getpid()) {
+  if (inbox != nullptr) inbox->ThrowIfInherited();
   outcome_->inbox = std::move(inbox);
   outcome_->tag = tag;
 }

@@ -16,6 +16,7 @@
 namespace kvtarn::python {
 
 // The tags of calls that have ended, with a descriptor that is readable while there are any. Thread-safe.
+// A forked child shares that descriptor, and could take its parent's wake-up, so there every use throws.
 class Inbox {
  public:
   Inbox();
@@ -23,12 +24,14 @@ class Inbox {
   Inbox(const Inbox&) = delete;
   Inbox& operator=(const Inbox&) = delete;
 
-  int descriptor() const { return descriptor_; }
+  void ThrowIfInherited() const;
+  int descriptor() const;
   void Post(uint64_t tag);
   std::vector<uint64_t> Drain();
 
  private:
   const int descriptor_;
+  const pid_t owner_;
   std::mutex mutex_;
   std::vector<uint64_t> tags_;
 };

@@ -8,6 +8,18 @@
 
 namespace kvtarn::python {
 
+// For a call of Python's that may give up the GIL, as any that runs Python code may. Before 3.14, Python ends
+// a daemon thread that wakes during shutdown with pthread_exit. That would unwind our frames without the GIL,
+// so sleep until the exit instead, as later versions do.
+template <typename Function>
+auto MayLoseGil(Function function) {
+  try {
+    return function();
+  } catch (const abi::__forced_unwind&) {
+    while (true) pause();
+  }
+}
+
 // Lets other Python threads run during this scope.
 class WithoutGil {
  public:
@@ -16,13 +28,7 @@ class WithoutGil {
   WithoutGil& operator=(const WithoutGil&) = delete;
 
   ~WithoutGil() {
-    try {
-      PyEval_RestoreThread(thread_);
-    } catch (const abi::__forced_unwind&) {
-      // Before 3.14, Python ends a daemon thread that wakes during shutdown with pthread_exit, and unwinding
-      // through here would abort the process. Sleep until the exit instead, as later versions do.
-      while (true) pause();
-    }
+    MayLoseGil([this] { PyEval_RestoreThread(thread_); });
   }
 
  private:

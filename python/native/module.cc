@@ -102,6 +102,7 @@ std::vector<std::string_view> WaitForPuts(Call& call) {
 
 Object WaitForObject(Call& call) {
   const Outcome& outcome = call.Wait();
+  if (outcome.read.stopped_by == StopReason::kSize) throw std::bad_alloc();  // See GetAsync.
   if (outcome.read.count == 0) return None();
   Object bytes = Own(PyBytes_FromStringAndSize(nullptr, Py_ssize_t(outcome.object_bytes)));
   char* into = PyBytes_AsString(bytes.get());

@@ -9,10 +9,16 @@
 #include <memory>
 #include <string>
 
+#include "gil.h"
+
 namespace kvtarn::python {
 
 struct DropReference {
-  void operator()(PyObject* object) const { Py_DECREF(object); }
+  void operator()(PyObject* object) const {
+    // Even an allocation can run Python code, through the collector, so a thread may be ended outside
+    // MayLoseGil.
+    if (Py_IsInitialized()) MayLoseGil([object] { Py_DECREF(object); });
+  }
 };
 
 // Owns one reference. A plain PyObject* is borrowed.
@@ -69,8 +75,8 @@ inline Object None() { return Object(Py_NewRef(Py_None)); }
 
 template <typename Visit>
 void ForEach(PyObject* iterable, Visit visit) {
-  const Object iterator = Own(PyObject_GetIter(iterable));
-  while (const Object item{PyIter_Next(iterator.get())}) visit(item.get());
+  const Object iterator = Own(MayLoseGil([&] { return PyObject_GetIter(iterable); }));
+  while (const Object item{MayLoseGil([&] { return PyIter_Next(iterator.get()); })}) visit(item.get());
   if (PyErr_Occurred() != nullptr) throw PythonError();
 }
 

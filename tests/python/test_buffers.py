@@ -72,6 +72,24 @@ def test_memory_that_would_need_a_copy_is_refused(client, wrap):
         client.restore(["key"], [wrap(square)])
 
 
+def test_memory_that_holds_python_objects_is_refused(client):
+    with_no_format = np.dtype([("when", "datetime64[s]"), ("what", object)])
+    for pointers in (
+        np.zeros(2, object),
+        np.zeros(2, [("a", object)]),
+        np.zeros(2, with_no_format),
+        (ctypes.py_object * 2)(),
+    ):
+        for call in (client.publish, client.restore):
+            with pytest.raises(TypeError, match="no Python objects"):
+                call(["key"], [pointers])
+    for key, plain in {
+        "named": np.zeros(2, [("O", "u1")]),
+        "no format": np.zeros(2, "datetime64[s]"),
+    }.items():
+        assert client.put(key, plain) is PutResult.STORED
+
+
 def peak_memory_growth(action) -> int:
     Path("/proc/self/clear_refs").write_text("5")
     before = peak_memory(os.getpid())

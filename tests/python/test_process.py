@@ -1,5 +1,7 @@
 """The GIL, fork, Ctrl-C and exit. Each story that could kill an interpreter gets its own."""
 
+import asyncio
+import itertools
 import json
 import os
 import subprocess
@@ -203,3 +205,54 @@ def test_the_package_carries_the_command(shared_pool, client, namespace):
         namespace,
     ]
     assert subprocess.run(command, capture_output=True, check=True).stdout == b"from Python"
+
+
+@pytest.mark.parametrize("way", ["restore", "publish", "start_restore", "await restore", "await publish"])
+def test_an_interrupt_at_any_point_of_a_call_returns_its_buffer(way):
+    """A signal's handler runs as a function begins or a native one returns. This raises at each in turn."""
+    package = os.path.dirname(kvtarn.__file__)
+    client, completions = kvtarn.AsyncClient("127.0.0.1:1", timeout=0.05), kvtarn.Completions()
+
+    async def is_interrupted_at(point: int) -> bool:
+        buffer, passed = bytearray(1), itertools.count()
+
+        def interrupt(frame, event, _):
+            if (
+                event in ("call", "c_return")
+                and frame.f_code.co_filename.startswith(package)
+                and next(passed) == point
+            ):
+                raise InterruptedError
+
+        sys.setprofile(interrupt)
+        try:
+            if way.startswith("await"):
+                await getattr(client, way.split()[1])(["key"], [buffer])
+            else:
+                options = {"completions": completions} if way.startswith("start") else {}
+                getattr(client.blocking, way)(["key"], [buffer], **options)
+        except InterruptedError:
+            buffer.append(0)  # This raises while a call still has it.
+            return True
+        finally:
+            sys.setprofile(None)
+        return False
+
+    points = next(point for point in itertools.count() if not asyncio.run(is_interrupted_at(point)))
+    assert points > 4
+
+
+def test_a_child_cannot_use_its_parents_completions():
+    script = """
+        client, completions = kvtarn.Client("127.0.0.1:1"), kvtarn.Completions()
+        if os.fork() == 0:
+            start = lambda: client.start_get("key", completions=completions)
+            for use in (completions.drain, completions.fileno, start):
+                try:
+                    use()
+                except ValueError:
+                    print("refused")
+            os._exit(0)
+        os.wait()
+    """
+    assert output_of(start(script)).split() == ["refused"] * 3
