@@ -6,8 +6,9 @@
 //   client.Publish(std::span(keys).subspan(cached), computed, {.prefix = std::span(keys).first(cached)});
 //
 // Every method may be called from any thread. Every call ends by its deadline, and never touches its
-// buffers after it has ended. Trouble in the pool is a result. Only two things throw: misuse
-// (std::invalid_argument) and a pool that turns this client away (Rejected).
+// buffers after it has ended. Trouble in the pool is a result. Only three things throw: misuse
+// (std::invalid_argument), a pool that turns this client away (Rejected), and a process that has no memory
+// for a Get's object, or no threads or descriptors for a new client.
 #pragma once
 
 #include <chrono>
@@ -151,7 +152,8 @@ class Client {
   CallId PublishAsync(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                       std::function<void(std::vector<PutResult>)> done, const CallOptions& options = {});
   // For an object of unknown size. `allocate` is called on the client's thread with that size, and again if
-  // the key turns out to hold another object; the bytes are in the last span that it returned.
+  // the key turns out to hold another object; the bytes are in the last span that it returned. If it throws,
+  // the call stops with kSize.
   CallId GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,
                   std::function<void(ReadResult)> done, const CallOptions& options = {});
   CallId RemoveAsync(std::string_view key, std::function<void(bool)> done, const CallOptions& options = {});

@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/openssl_use.h"
 
 namespace kvtarn {
 namespace {
@@ -15,6 +16,7 @@ static_assert(std::endian::native == std::endian::little, "digests are read as l
 
 // Of the namespace's length as eight little-endian bytes, the namespace, and the key.
 std::array<uint64_t, 4> Sha256(std::string_view name_space, std::string_view key) {
+  const OpenSslUse use;
   // Fetched once: OpenSSL would otherwise take a global lock for every digest.
   static const EVP_MD* const kSha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   const uint64_t length = name_space.size();

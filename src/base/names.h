@@ -1,4 +1,5 @@
-// What a server may be called. Names reach operators' commands, paths and terminals, and any node can make one up.
+// What a server may be called. Names reach operators' commands, paths and terminals, and any node can make
+// one up.
 #pragma once
 
 #include <absl/strings/ascii.h>
@@ -8,7 +9,8 @@
 
 namespace kvtarn {
 
-inline constexpr char kServerNameRule[] = "up to 128 letters, digits, '-', '_' and '.', not beginning with '-' or '.'";
+inline constexpr char kServerNameRule[] =
+    "up to 128 letters, digits, '-', '_' and '.', not beginning with '-' or '.'";
 
 // Such a name is neither an option nor a path to any program.
 inline bool IsServerName(std::string_view name) {

@@ -82,7 +82,8 @@ absl::StatusOr<Survey> Await(const RollFlags& flags, const std::function<std::st
 absl::Status RunCommand(const RollFlags& flags, const Group& batch) {
   // A metadata server of release 0.2.0 lists any name that a node claims.
   if (const auto odd = std::ranges::find_if_not(batch.names, IsServerName); odd != batch.names.end())
-    return absl::AbortedError("no command is run for '" + *odd + "', which is not a name that a server may have");
+    return absl::AbortedError("no command is run for '" + *odd +
+                              "', which is not a name that a server may have");
   std::map<std::string, pid_t> children;
   for (const std::string& name : batch.names) {
     const char* argv[] = {"sh",   "-c", flags.command.c_str(), "roll", name.c_str(), batch.role.c_str(),

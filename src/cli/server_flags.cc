@@ -54,7 +54,8 @@ absl::Status CheckCredentials(const net::Identity& identity) {
 
 absl::Status Check(const ServerFlags& flags) {
   if (!IsServerName(flags.name)) {
-    return absl::InvalidArgumentError(absl::StrCat("--name: expected ", kServerNameRule, "; not '", flags.name, "'"));
+    return absl::InvalidArgumentError(
+        absl::StrCat("--name: expected ", kServerNameRule, "; not '", flags.name, "'"));
   }
   for (const auto& [flag, address] : {std::pair{"--listen", flags.listen}, {"--http", flags.http}}) {
     if (address.empty() || IsLoopback(HostOf(address)) || !flags.identity.token.empty() || flags.insecure)

@@ -3,13 +3,13 @@
 
 #include <absl/strings/str_cat.h>
 
-#include <csignal>
 #include <future>
 
 #include "base/namespaces.h"
 #include "base/object.h"
 #include "base/token.h"
 #include "client/client_thread.h"
+#include "net/signals_blocked.h"
 
 namespace kvtarn {
 namespace {
@@ -41,7 +41,8 @@ net::Identity CheckedIdentity(const ClientOptions& options) {
   const net::Identity identity{.token = options.token,
                                .name_space = options.name_space,
                                .token_file = options.token_file,
-                               .tls_dir = options.tls_dir};
+                               .tls_dir = options.tls_dir,
+                               .files_may_hang = true};
   Require(options.token_file.empty() || !identity.Tokens().empty(), "cannot read a token from ",
           options.token_file);
   const absl::Status tls = identity.Tls(net::TlsSide::kCaller).status();
@@ -65,25 +66,10 @@ bool Overlap(std::span<const Buffer> buffers) {
 }
 
 bool IsReadOnly(const net::Identity& identity) {
-  const std::vector<std::string> tokens = identity.Tokens();
+  const std::vector<std::string> tokens = identity.RecentTokens();
   const std::string scope = tokens.empty() ? "" : Credential::Parse(tokens.front()).scope;
   return Scope::FromText(scope).value_or(Scope{}).level < Scope::Level::kWrite;
 }
-
-// Threads made while this lives inherit a mask that leaves the application's signals to its own threads.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    for (const int own : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGPROF}) sigdelset(&all, own);
-    pthread_sigmask(SIG_BLOCK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_;
-};
 
 }  // namespace
 
@@ -152,7 +138,7 @@ class Client::Impl {
 };
 
 Client::Client(ClientOptions options) {
-  const SignalsBlocked blocked;
+  const net::SignalsBlocked blocked;
   impl_ = std::make_unique<Impl>(options);
 }
 
@@ -183,8 +169,13 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
 CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,
                         std::function<void(ReadResult)> done, const CallOptions& options) {
   client::RestoreRequest request{.keys = {impl_->Hash(key)}};
-  request.buffers.emplace_back(
-      [allocate = std::move(allocate)](size_t size) { return Pieces{allocate(size)}; });
+  request.buffers.emplace_back([allocate = std::move(allocate)](size_t size) {
+    try {
+      return Pieces{allocate(size)};
+    } catch (const std::exception&) {
+      return Pieces{};
+    }
+  });
   return impl_->Restore(std::move(request), std::move(done), options);
 }
 
@@ -246,6 +237,7 @@ std::optional<std::vector<std::byte>> Client::Get(std::string_view key, const Ca
     return std::span(bytes);
   };
   const auto result = impl_->Await<ReadResult>([&](auto done) { GetAsync(key, allocate, done, options); });
+  if (result.stopped_by == StopReason::kSize) throw std::bad_alloc();
   if (result.count == 0) return std::nullopt;
   return bytes;
 }

@@ -8,6 +8,27 @@ namespace kvtarn::client {
 namespace {
 
 constexpr size_t kMaxCalls = 4096;
+// In all calls together. One turn may send or repeat a request for each, and no deadline is kept meanwhile.
+constexpr size_t kMaxKeys = 8 * kMaxKeysPerCall;
+
+// A call for which there was no room. It reports that, and does nothing else.
+class TurnedAway final : public Call {
+ public:
+  TurnedAway(Context& context, std::function<void()> report)
+      : Call(context, kNever), report_(std::move(report)) {}
+
+ private:
+  void Expire(StopReason /*why*/) override {}
+  Instant Advance(Instant /*now*/) override {
+    End();
+    report_();
+    return kNever;
+  }
+
+  std::function<void()> report_;
+};
+
+ReadResult Overloaded(size_t keys) { return Summarise(std::vector(keys, StopReason::kOverloaded)); }
 
 }  // namespace
 
@@ -23,21 +44,38 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                          std::function<void(ReadResult)> done) {
-  Add(start.id, std::make_unique<LookupCall>(context_, start.now, start.deadline, keys,
-                                             Remembering(keys, std::move(done))));
+  if (!HasRoomFor(keys.size())) {
+    ++context_.counters.lookups;
+    return TurnAway(start.id, std::bind_front(done, Overloaded(keys.size())));
+  }
+  Add(start.id, keys.size(),
+      std::make_unique<LookupCall>(context_, start.now, start.deadline, keys,
+                                   Remembering(keys, std::move(done))));
 }
 
 void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {
+  const size_t keys = request.keys.size();
+  if (!HasRoomFor(keys)) {
+    ++context_.counters.restores[static_cast<size_t>(StopReason::kOverloaded)];
+    return TurnAway(start.id, std::bind_front(done, Overloaded(keys)));
+  }
   done = Remembering(request.keys, std::move(done));
-  Add(start.id, std::make_unique<RestoreCall>(context_, start.now, start.deadline, std::move(request),
-                                              std::move(done)));
+  Add(start.id, keys,
+      std::make_unique<RestoreCall>(context_, start.now, start.deadline, std::move(request),
+                                    std::move(done)));
 }
 
 void ClientActor::Publish(CallStart start, PublishRequest request,
                           std::function<void(std::vector<PutResult>)> done) {
+  const size_t keys = request.keys.size();
+  if (!HasRoomFor(keys)) {
+    context_.counters.puts[static_cast<size_t>(PutResult::kRefused)] += keys;
+    return TurnAway(start.id, std::bind_front(done, std::vector(keys, PutResult::kRefused)));
+  }
   if (!request.position.parent) prompts_.Recall(request.keys, request.position);
-  Add(start.id, std::make_unique<PublishCall>(context_, prompts_, start.now, start.deadline,
-                                              std::move(request), std::move(done)));
+  Add(start.id, keys,
+      std::make_unique<PublishCall>(context_, prompts_, start.now, start.deadline, std::move(request),
+                                    std::move(done)));
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
@@ -47,7 +85,8 @@ void ClientActor::Remove(CallStart start, const Key& key, std::function<void(boo
     ToWire(key, remove.mutable_key());
     if (cutoff) *remove.mutable_cutoff() = cutoff->birth();
   };
-  Add(start.id,
+  if (!HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
+  Add(start.id, 1,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, key, request, std::move(done)));
 }
 
@@ -60,7 +99,8 @@ void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<v
     if (cutoff) clear.set_cutoff(cutoff->generation());
   };
   // Any server will do, and a shard's leader is one that is alive.
-  Add(start.id,
+  if (!HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
+  Add(start.id, 1,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, Key{}, request, std::move(done)));
 }
 
@@ -74,17 +114,25 @@ std::function<void(ReadResult)> ClientActor::Remembering(const std::vector<Hashe
   };
 }
 
-void ClientActor::Add(CallId id, std::unique_ptr<Call> call) {
-  if (calls_.size() >= kMaxCalls) call->GiveUp(StopReason::kOverloaded);
-  calls_.emplace(id, std::move(call));
+bool ClientActor::HasRoomFor(size_t keys) const {
+  return calls_.size() < kMaxCalls && keys_ + keys <= kMaxKeys;
+}
+
+void ClientActor::Add(CallId id, size_t keys, std::unique_ptr<Call> call) {
+  keys_ += keys;
+  calls_.emplace(id, OpenCall{std::move(call), keys});
+}
+
+void ClientActor::TurnAway(CallId id, std::function<void()> report) {
+  Add(id, 0, std::make_unique<TurnedAway>(context_, std::move(report)));
 }
 
 void ClientActor::Cancel(CallId id) {
-  if (const auto it = calls_.find(id); it != calls_.end()) it->second->GiveUp(StopReason::kTimeout);
+  if (const auto it = calls_.find(id); it != calls_.end()) it->second.call->GiveUp(StopReason::kTimeout);
 }
 
 void ClientActor::CancelAll(StopReason why) {
-  for (const auto& [id, call] : calls_) call->GiveUp(why);
+  for (const auto& [id, open] : calls_) open.call->GiveUp(why);
 }
 
 void ClientActor::Close() {
@@ -105,8 +153,9 @@ Instant ClientActor::Poll(Instant now) {
   Instant wake = kNever;
   context_.woken = false;
   for (auto it = calls_.begin(); it != calls_.end();) {
-    const Instant call_wake = it->second->Poll(now);
-    if (it->second->ended()) {
+    const Instant call_wake = it->second.call->Poll(now);
+    if (it->second.call->ended()) {
+      keys_ -= it->second.keys;
       it = calls_.erase(it);
     } else {
       wake = std::min(wake, call_wake);

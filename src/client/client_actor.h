@@ -37,14 +37,22 @@ class ClientActor final : public Actor {
   Instant Poll(Instant now) override;
 
  private:
+  struct OpenCall {
+    std::unique_ptr<Call> call;
+    size_t keys;
+  };
+
   std::function<void(ReadResult)> Remembering(const std::vector<HashedKey>& keys,
                                               std::function<void(ReadResult)> done);
-  void Add(CallId id, std::unique_ptr<Call> call);
+  bool HasRoomFor(size_t keys) const;
+  void Add(CallId id, size_t keys, std::unique_ptr<Call> call);
+  void TurnAway(CallId id, std::function<void()> report);
 
   Context context_;
   Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing};
   PromptMemory prompts_;
-  absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
+  absl::btree_map<CallId, OpenCall> calls_;
+  size_t keys_ = 0;  // Of all those.
 };
 
 }  // namespace kvtarn::client

@@ -22,7 +22,8 @@ class CommandCall final : public Call {
     tag_ = context_.pending_requests.Ask(
         now, key,
         [this](uint64_t tag, wire::Message& batch) {
-          if (cutoff_from_ != context_.pending_requests.pool()) cutoff_.reset();  // It would mean anything there.
+          if (cutoff_from_ != context_.pending_requests.pool())
+            cutoff_.reset();  // It would mean anything there.
           request_(tag, cutoff_, batch);
         },
         [this](Instant then, Answer answer) { Hear(then, answer); });

@@ -99,7 +99,8 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
 }
 
 // To the requests, a server of another pool is one that refuses connections.
-bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection, const wire::Message& message) {
+bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection,
+                                        const wire::Message& message) {
   const wire::ShardMap& map = message.map();
   if (leaders_.shard_count() == 0 || map.shards().empty() || PoolId{map.pool()} == pool())
     return strangers_.contains(connection);
@@ -120,8 +121,8 @@ bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection, 
   return false;
 }
 
-// A server that is silent may be restarting or cut off, so only another pool's answer in its place counts against it.
-// A seed that the map does not name may have been out of use for long.
+// A server that is silent may be restarting or cut off, so only another pool's answer in its place counts
+// against it. A seed that the map does not name may have been out of use for long.
 bool PendingRequests::HasBeenReplacedBy(PoolId other) const {
   const auto taken = [&](const Address& server) {
     const auto found = strangers_.find(server);

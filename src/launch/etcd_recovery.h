@@ -13,8 +13,8 @@ namespace kvtarn::launch::etcd {
 // etcd from its newest disk, and raises every epoch.
 absl::Status BringUp(Launcher& launcher);
 
-// For when etcd is made anew. What is on the nodes' SSDs then belongs to a pool that no longer exists, and they would
-// refuse to start on it. They must be stopped.
+// For when etcd is made anew. What is on the nodes' SSDs then belongs to a pool that no longer exists, and
+// they would refuse to start on it. They must be stopped.
 void WipeNodes(const PoolFile& pool);
 
 }  // namespace kvtarn::launch::etcd

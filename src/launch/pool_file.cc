@@ -62,9 +62,12 @@ Json ToJson(const PoolFile& pool) {
     json["processes"].push_back(entry);
   }
   json["was_ever_ready"] = pool.was_ever_ready;
-  json["settings"] = {{"memory", pool.spec.memory_bytes},   {"ssd", pool.spec.ssd_bytes},
-                      {"replicas", pool.spec.replicas},     {"tls", pool.spec.tls},
-                      {"meta_flags", pool.spec.meta_flags}, {"node_flags", pool.spec.node_flags},
+  json["settings"] = {{"memory", pool.spec.memory_bytes},
+                      {"ssd", pool.spec.ssd_bytes},
+                      {"replicas", pool.spec.replicas},
+                      {"tls", pool.spec.tls},
+                      {"meta_flags", pool.spec.meta_flags},
+                      {"node_flags", pool.spec.node_flags},
                       {"token", pool.has_token}};
   return json;
 }

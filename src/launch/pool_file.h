@@ -59,8 +59,8 @@ struct PoolFile {
   net::Identity identity() const { return {.token = spec.token, .tls_dir = spec.tls ? tls_dir() : ""}; }
 };
 
-// Whoever can write to the folder decides what is run, killed and deleted, and where the token is sent. So it must be
-// this user's or root's. Loading checks that too.
+// Whoever can write to the folder decides what is run, killed and deleted, and where the token is sent. So it
+// must be this user's or root's. Loading checks that too.
 absl::Status CheckOwner(const std::string& dir);
 // Fails if a server that was started now would let anybody in, though the pool was made with a token.
 absl::Status CheckToken(const PoolFile& pool);

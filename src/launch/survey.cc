@@ -37,10 +37,12 @@ void MakePrintable(google::protobuf::Message& message) {
     const bool many = field->is_repeated();
     for (int i = 0; i < (many ? access.FieldSize(message, field) : 1); ++i) {
       if (nested) {
-        MakePrintable(many ? *access.MutableRepeatedMessage(&message, field, i) : *access.MutableMessage(&message, field));
+        MakePrintable(many ? *access.MutableRepeatedMessage(&message, field, i)
+                           : *access.MutableMessage(&message, field));
         continue;
       }
-      std::string text = many ? access.GetRepeatedString(message, field, i) : access.GetString(message, field);
+      std::string text =
+          many ? access.GetRepeatedString(message, field, i) : access.GetString(message, field);
       std::ranges::replace_if(text, absl::ascii_iscntrl, '?');
       many ? access.SetRepeatedString(&message, field, i, text) : access.SetString(&message, field, text);
     }

@@ -33,8 +33,8 @@ std::string NonceFor(const Stream& stream, const std::string& address) {
   return RandomSecret().substr(0, kRandomNonceBytes) + addressee.SerializeAsString();
 }
 
-// Whether the login was made for another connection. Whoever binds a server's port gets its callers' proofs, and
-// could otherwise pass them on: to another server, or to that one when it is back.
+// Whether the login was made for another connection. Whoever binds a server's port gets its callers' proofs,
+// and could otherwise pass them on: to another server, or to that one when it is back.
 bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hello& hello) {
   // A proof is tied to its TLS session already. A caller of protocol 4 names nobody.
   if (stream.tls() != nullptr || hello.nonce().size() <= kRandomNonceBytes) return false;

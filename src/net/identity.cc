@@ -4,11 +4,15 @@
 #include <absl/strings/str_split.h>
 
 #include <array>
+#include <condition_variable>
 #include <filesystem>
 #include <mutex>
+#include <optional>
 
 #include "base/files.h"
 #include "base/log.h"
+#include "net/clock.h"
+#include "net/thread.h"
 
 namespace kvtarn::net {
 namespace {
@@ -29,47 +33,101 @@ TlsTimes TimesOf(const std::string& tls_dir) {
   return {time(kAuthorityFile), time(kCertificateFile), time(kKeyFile)};
 }
 
+// How long a reading on another thread is waited for, and how often RecentTokens begins one.
+constexpr Duration kMoment = 100ms;
+
+// What some files last held.
+template <typename Contents>
+struct Followed {
+  std::mutex reading_mutex;  // So that an older reading never replaces a newer. Taken first.
+  std::mutex mutex;
+  std::condition_variable read;
+  std::optional<Contents> contents;
+  bool reading = false;  // On another thread.
+  Instant began{};
+};
+
+enum class Manner { kInline, kBriefWait, kNoWait };
+
+// `read` is given what the files last held, and returns what to believe now.
+template <typename Contents, typename Read>
+std::optional<Contents> Follow(const std::shared_ptr<Followed<Contents>>& files, Manner manner, Read read) {
+  const auto refresh = [files, read] {
+    const std::lock_guard in_order(files->reading_mutex);
+    std::optional<Contents> contents = read(files->contents);
+    const std::lock_guard lock(files->mutex);
+    files->contents = std::move(contents);
+    files->reading = false;
+    files->read.notify_all();
+  };
+  std::unique_lock lock(files->mutex);
+  if (manner == Manner::kInline || !files->contents) {
+    lock.unlock();
+    refresh();
+    lock.lock();
+  } else if (!files->reading && (manner == Manner::kBriefWait || Now() >= files->began + kMoment)) {
+    files->began = Now();
+    files->reading = StartDetached(refresh);
+  }
+  if (manner == Manner::kBriefWait)
+    files->read.wait_until(lock, files->began + kMoment, [&] { return !files->reading; });
+  return files->contents;
+}
+
+using TokenList = std::vector<std::string>;
+
+TokenList FollowTokens(const std::shared_ptr<Followed<TokenList>>& last, const Identity& identity,
+                       Manner manner) {
+  if (identity.token_file.empty()) return Lines(identity.token);
+  const auto read = [path = identity.token_file](const std::optional<TokenList>& before) {
+    // A pipe can be read only once, and has been.
+    std::error_code ignored;
+    const TokenList now =
+        Lines(std::filesystem::is_regular_file(path, ignored) ? ReadFile(path).value_or("") : "");
+    return now.empty() ? before : now;
+  };
+  return Follow(last, identity.files_may_hang ? manner : Manner::kInline, read)
+      .value_or(Lines(identity.token));
+}
+
+struct LoadedTls {
+  TlsTimes times;
+  absl::StatusOr<TlsContext> context;
+};
+
 }  // namespace
 
 struct Identity::LastRead {
-  struct Tls {
-    TlsTimes times;
-    TlsContext context;
-  };
-
-  std::mutex mutex;
-  std::vector<std::string> tokens;
-  std::array<Tls, 2> tls;  // By side.
+  Followed<TokenList> tokens;
+  std::array<Followed<LoadedTls>, 2> tls;  // By side.
 };
 
 std::shared_ptr<Identity::LastRead> Identity::NothingRead() { return std::make_shared<LastRead>(); }
 
 std::vector<std::string> Identity::Tokens() const {
-  if (token_file.empty()) return Lines(token);
-  const std::lock_guard lock(last_read->mutex);
-  // A pipe can be read only once, and has been.
-  if (std::error_code ignored; std::filesystem::is_regular_file(token_file, ignored)) {
-    if (auto tokens = Lines(ReadFile(token_file).value_or("")); !tokens.empty()) last_read->tokens = tokens;
-  }
-  return last_read->tokens.empty() ? Lines(token) : last_read->tokens;
+  return FollowTokens({last_read, &last_read->tokens}, *this, Manner::kBriefWait);
+}
+
+std::vector<std::string> Identity::RecentTokens() const {
+  return FollowTokens({last_read, &last_read->tokens}, *this, Manner::kNoWait);
 }
 
 absl::StatusOr<TlsContext> Identity::Tls(TlsSide side) const {
   if (tls_dir.empty()) return TlsContext();
-  const std::lock_guard lock(last_read->mutex);
-  LastRead::Tls& last = last_read->tls[static_cast<size_t>(side)];
-  const TlsTimes times = TimesOf(tls_dir);
-  if (last.context && times == last.times) return last.context;
-
-  const absl::StatusOr<TlsContext> loaded = LoadTls(tls_dir, side);
-  if (loaded.ok()) {
-    last = {times, *loaded};
-  } else if (last.context) {
-    KVTARN_LOG(kWarn, "keeping the earlier certificates", {"error", std::string(loaded.status().message())});
-  } else {
-    return loaded;
-  }
-  return last.context;
+  const auto read = [dir = tls_dir, side](const std::optional<LoadedTls>& before) {
+    const TlsTimes times = TimesOf(dir);
+    const bool had_one = before && before->context.ok();
+    if (had_one && times == before->times) return *before;
+    LoadedTls loaded{times, LoadTls(dir, side)};
+    if (loaded.context.ok() || !had_one) return loaded;
+    KVTARN_LOG(kWarn, "keeping the earlier certificates",
+               {"error", std::string(loaded.context.status().message())});
+    return *before;
+  };
+  const std::shared_ptr<Followed<LoadedTls>> last(last_read, &last_read->tls[static_cast<size_t>(side)]);
+  return Follow(last, files_may_hang ? Manner::kBriefWait : Manner::kInline, read)
+      .value_or(LoadedTls{{}, TlsContext()})
+      .context;
 }
 
 }  // namespace kvtarn::net

@@ -19,8 +19,14 @@ struct Identity {
   std::string token_file;  // Overrides `token`.
   std::string tls_dir;     // If set, every connection uses TLS.
   std::string advertised;  // Servers only: the address under which the pool knows this one.
+  // A client's may be on a network file system, and its calls have deadlines. After the first time they are
+  // then read by other threads, for which nobody waits more than a moment.
+  bool files_may_hang = false;
 
   std::vector<std::string> Tokens() const;
+  // For frequent use: with `files_may_hang` it never waits, and its answer may be from an earlier call's
+  // reading.
+  std::vector<std::string> RecentTokens() const;
   // Null without TLS.
   absl::StatusOr<TlsContext> Tls(TlsSide side) const;
 

@@ -5,9 +5,9 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <thread>
 
 #include "net/clock.h"
+#include "net/thread.h"
 
 namespace kvtarn::net {
 namespace {
@@ -60,12 +60,8 @@ void LookUp(const std::shared_ptr<Name>& name, const HostPort& address) {
 void BeginLookUp(const std::shared_ptr<Name>& name, const HostPort& address) {
   const std::lock_guard lock(name->mutex);
   if (name->looking_up) return;
-  try {
-    std::thread(LookUp, name, address).detach();
-    name->looking_up = true;
-  } catch (const std::system_error&) {
-    // There is no thread to be had. The latest answer stands.
-  }
+  // Without a thread, the latest answer stands.
+  name->looking_up = StartDetached([name, address] { LookUp(name, address); });
 }
 
 std::optional<Endpoints> AnswerOf(Name& name, bool old_will_do) {

@@ -44,13 +44,15 @@ class Fd {
 
 // A listening TCP socket. Port 0 picks a free one.
 absl::StatusOr<Fd> Listen(std::string_view address);
-// For a listener on 0.0.0.0: keeps other programs from its port on IPv6, which callers try first if the machine's
-// name has such an address. The result takes no connections, and is empty if there is nothing to hold.
+// For a listener on 0.0.0.0: keeps other programs from its port on IPv6, which callers try first if the
+// machine's name has such an address. The result takes no connections, and is empty if there is nothing to
+// hold.
 absl::StatusOr<Fd> HoldPortOnIpv6(const Fd& listener);
 uint16_t LocalPort(const Fd& socket);
 // The IP address at the other end of a connection, or nothing if that has ended.
 std::string PeerHost(const Fd& socket);
-// A connection's two ends as IP:PORT, or nothing. An IPv4 address reads the same on a socket of either family.
+// A connection's two ends as IP:PORT, or nothing. An IPv4 address reads the same on a socket of either
+// family.
 std::string OwnEnd(const Fd& socket);
 std::string PeerEnd(const Fd& socket);
 // Equal for the peers that have one address, within this process. Zero for loopback.

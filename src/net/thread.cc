@@ -6,6 +6,10 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <system_error>
+#include <thread>
+
+#include "net/signals_blocked.h"
 
 namespace kvtarn::net {
 namespace {
@@ -42,6 +46,16 @@ void KeepApart(int index, int count) {
     if (CPU_ISSET(core, &usable) && dealt++ % shares == index % shares) CPU_SET(core, &share);
   }
   sched_setaffinity(0, sizeof share, &share);
+}
+
+bool StartDetached(std::function<void()> work) {
+  const SignalsBlocked blocked;
+  try {
+    std::thread(std::move(work)).detach();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 void PreferShortWaits() {

@@ -1,6 +1,8 @@
 // What kvtarn asks of the scheduler.
 #pragma once
 
+#include <functional>
+
 namespace kvtarn::net {
 
 int UsableCores();
@@ -13,5 +15,9 @@ void PreferShortWaits();
 // cores that is its own, or that of as few others as can be. Otherwise Linux tends to queue them all behind
 // the thread that woke them, while cores stand idle.
 void KeepApart(int index, int count);
+
+// Runs `work` on a thread that nobody joins, and that takes no signal. Returns false if there is none to be
+// had.
+bool StartDetached(std::function<void()> work);
 
 }  // namespace kvtarn::net

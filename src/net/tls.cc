@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/openssl_use.h"
 
 namespace kvtarn::net {
 namespace {
@@ -40,7 +41,11 @@ absl::Status Unusable(const std::string& path) {
 }  // namespace
 
 absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
-  const TlsContext owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const OpenSslUse use;
+  const TlsContext owner(SSL_CTX_new(TLS_method()), [](SSL_CTX* unused) {
+    const OpenSslUse last_use;
+    SSL_CTX_free(unused);
+  });
   SSL_CTX* context = owner.get();
   KVTARN_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -101,8 +106,9 @@ void TlsSession::LimitKeyUpdates(int sent, int, int type, const void* bytes, siz
   SSL_set_shutdown(ssl, SSL_RECEIVED_SHUTDOWN);  // Ends the read, whatever OpenSSL still has buffered.
 }
 
-TlsSession::TlsSession(const TlsContext& context, int socket, const std::string& host)
-    : ssl_(SSL_new(context.get())), socket_(socket) {
+TlsSession::TlsSession(const TlsContext& context, int socket, const std::string& host) : socket_(socket) {
+  const OpenSslUse use;
+  ssl_ = SSL_new(context.get());
   static const BIO_METHOD* const kMethod = SocketMethod();
   BIO* bio = BIO_new(kMethod);
   KVTARN_CHECK(ssl_ != nullptr && bio != nullptr);
@@ -120,9 +126,13 @@ TlsSession::TlsSession(const TlsContext& context, int socket, const std::string&
   failed_ = SSL_set1_host(ssl_, host.c_str()) != 1;  // It takes an IP address too.
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
+TlsSession::~TlsSession() {
+  const OpenSslUse use;
+  SSL_free(ssl_);
+}
 
 absl::StatusOr<TlsSession::Progress> TlsSession::Handshake() {
+  const OpenSslUse use;
   would_block_ = false;
   if (failed_ || (SSL_do_handshake(ssl_) != 1 && !would_block_)) return HandshakeFailure();
   const int flushed = Flush();
@@ -195,6 +205,7 @@ ssize_t TlsSession::Receive(std::span<std::byte> into) {
 std::string TlsSession::Binding() const {
   constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
   std::string binding(32, '\0');
+  const OpenSslUse use;
   KVTARN_CHECK(SSL_export_keying_material(ssl_, reinterpret_cast<unsigned char*>(binding.data()),
                                           binding.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1);
   return binding;

@@ -53,7 +53,7 @@ class TlsSession {
   absl::Status HandshakeFailure();
   int Flush();
 
-  SSL* const ssl_;
+  SSL* ssl_;
   const int socket_;
   bool would_block_ = false;
   bool failed_ = false;

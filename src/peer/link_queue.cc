@@ -220,7 +220,7 @@ LinkQueue::Others LinkQueue::ReadOthers(Instant due) {
 // Threads read the clock before they take the mutex, and destructors have no clock, so `now` may be old.
 void LinkQueue::Advance(Instant now) {
   if (now <= now_) return;
-  if (unended_turns_ > 0 || !lines_[0].empty() || !lines_[1].empty()) rate_.WasBusy(now - now_);
+  if (unended_turns_ > 0 || !lines_[0].empty() || !lines_[1].empty()) rate_.WasBusy(now, now - now_);
   now_ = now;
   if (lines_[Index(Priority::kRestore)].empty()) no_restore_waited_at_ = now;
   std::erase_if(turns_, [&](const OpenTurn& turn) { return turn.lapses_at <= now_; });

@@ -21,13 +21,18 @@ class LinkRate {
   // A rate that is given stands until the first measurement.
   explicit LinkRate(uint64_t bytes_per_s) : best_(bytes_per_s) {}
 
-  void WasBusy(Duration duration) {
+  void WasBusy(Instant until, Duration duration) {
+    if (duration > kLongestSilence) {
+      long_sample_ = short_sample_ = {};
+      resumed_at_ = until;
+      return;
+    }
     long_sample_.busy += duration;
     short_sample_.busy += duration;
   }
 
   void TurnEnded(Instant now, uint64_t bytes, Duration took, bool lapsed) {
-    if (bytes == 0) return;
+    if (bytes == 0 || now - took < resumed_at_) return;
     long_sample_.Add(bytes, took, lapsed);
     short_sample_.Add(bytes, took, lapsed);
     // Half, because a shaped link lets a burst through at any speed.
@@ -59,6 +64,10 @@ class LinkRate {
   static constexpr Duration kLeastTime = 40ms;
   // On a link that has slowed, so many turns take seconds. The ceiling does not wait for them.
   static constexpr Duration kShortSampleTime = 250ms;
+
+  // If nothing at all happens for this long, it is this process or all its peers that stand still, and not
+  // the link. Counted, that time would have work refused, which is then not there to correct the figure.
+  static constexpr Duration kLongestSilence = 2s;
 
   struct Sample {
     void Add(uint64_t more_bytes, Duration took, bool lapsed) {
@@ -99,6 +108,7 @@ class LinkRate {
   uint64_t proven_ceiling_ = UINT64_MAX;
   Instant period_began_{};
   Instant measured_at_{};
+  Instant resumed_at_ = Instant::min();
 };
 
 }  // namespace kvtarn

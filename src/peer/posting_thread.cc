@@ -1,7 +1,5 @@
 #include "peer/posting_thread.h"
 
-#include <thread>
-
 #include "net/thread.h"
 
 namespace kvtarn {
@@ -16,7 +14,7 @@ void PostingThread::Post(const LinkNotice& notice) {
   {
     const std::lock_guard lock(shared_->mutex);
     shared_->unwritten = notice;
-    if (!std::exchange(shared_->started, true)) std::thread(Run, shared_).detach();
+    shared_->started = shared_->started || net::StartDetached([shared = shared_] { Run(shared); });
   }
   shared_->changed.notify_one();
 }

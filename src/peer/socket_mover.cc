@@ -82,7 +82,7 @@ class SocketMover::Impl {
   // Leaves the old token's connections between transfers, so that its revocation later cuts none short.
   void FollowToken() {
     if (identity_.token_file.empty()) return;
-    std::vector<std::string> tokens = identity_.Tokens();
+    std::vector<std::string> tokens = identity_.RecentTokens();
     if (tokens == tokens_) return;
     tokens_ = std::move(tokens);
     idle_.clear();

@@ -61,5 +61,56 @@ TEST_F(PendingRequestsTest, OnlyThePresentLeaderCanShedIt) {
   EXPECT_EQ(heard_, Answer(NoAnswer::kOverloaded));
 }
 
+// The client was given the address "a", and has learned of "b" from the map of pool 1.
+class AnotherPool : public testing::Test {
+ protected:
+  AnotherPool() { Answer("a", 1); }
+
+  void Answer(const Address& server, uint64_t pool) {
+    wire::Message message;
+    wire::ShardMap& map = *message.mutable_map();
+    map.set_pool(pool);
+    map.add_shards()->set_leader("a");
+    for (const char* address : {"a", "b"}) map.add_servers()->set_address(address);
+    requests_.Receive(now_, server, message);
+  }
+
+  Instant now_ = Instant() + 1h;
+  Random random_{1};
+  Outbox outbox_;
+  PendingRequests requests_{{"a"}, Timing{}, random_, outbox_};
+};
+
+TEST_F(AnotherPool, IsNotFollowedWhileAServerOfOursMayBeRestarting) {
+  requests_.Disconnected(now_, "b");
+  Answer("a", 2);
+  now_ += 24h;
+  Answer("a", 2);
+  EXPECT_EQ(requests_.pool(), PoolId{1});
+  Answer("b", 3);
+  EXPECT_EQ(requests_.pool(), PoolId{1});
+}
+
+TEST_F(AnotherPool, IsFollowedOnceItAnswersAtEveryAddressAtOnce) {
+  Answer("a", 2);
+  requests_.Disconnected(now_, "a");
+  Answer("b", 2);
+  EXPECT_EQ(requests_.pool(), PoolId{1});
+  Answer("a", 2);
+  EXPECT_EQ(requests_.pool(), PoolId{2});
+}
+
+TEST_F(AnotherPool, IsSentNoRequestAndIsToldWhoseClientThisIs) {
+  Answer("a", 2);
+  requests_.Ask(
+      now_, Key{}, [](uint64_t, wire::Message& batch) { batch.add_lookups(); }, [](Instant, auto) {});
+  for (int i = 0; i < 50; ++i) requests_.Poll(now_ += 10ms);
+  ASSERT_FALSE(outbox_.batches().empty());
+  for (const auto& [server, batch] : outbox_.batches()) {
+    EXPECT_EQ(batch->lookups_size(), 0);
+    EXPECT_EQ(batch->pool(), 1u);
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::client

@@ -281,7 +281,7 @@ TEST(LinkRate, IsTheBestLatelyAndFollowsALinkThatHasSlowed) {
   Instant now = kStart;
   const auto carry = [&](uint64_t bytes_per_s, Duration duration) {
     for (const Instant end = now + duration; now < end;) {
-      rate.WasBusy(10ms);
+      rate.WasBusy(now + 10ms, 10ms);
       rate.TurnEnded(now += 10ms, bytes_per_s / 100, 10ms, /*lapsed=*/false);
     }
     return static_cast<double>(rate.bytes_per_s());
@@ -290,6 +290,22 @@ TEST(LinkRate, IsTheBestLatelyAndFollowsALinkThatHasSlowed) {
   EXPECT_NEAR(carry(1'000'000, 1s), 1'000'000, 10);
   EXPECT_NEAR(carry(100'000, 3s), 1'000'000, 10);
   EXPECT_NEAR(carry(100'000, LinkRate::kMemory), 100'000, 10);
+}
+
+TEST(LinkQueue, TakesAPauseOfItsProcessForNoMeasurement) {
+  LinkQueue queue;
+  LinkQueue::Place place(queue, Priority::kRestore, [] {});
+  Instant now = kStart;
+  place.Join(now, now);
+  for (int i = 0; i < 200; ++i) {
+    std::optional<LinkQueue::Turn> turn = place.Take(now);
+    ASSERT_TRUE(turn);
+    turn->End(now += i == 100 ? Duration(30s) : Duration(1ms), 1 << 20);
+    if (const uint64_t rate = queue.recent_bytes_per_s(); rate != 0) {
+      ASSERT_GT(rate, 1'000'000'000u) << "after turn " << i;
+    }
+  }
+  EXPECT_GT(queue.recent_bytes_per_s(), 0u);
 }
 
 // Two queues with a file between them, as two processes of one server have.

@@ -1,0 +1,25 @@
+#include "base/openssl_use.h"
+
+#include <openssl/crypto.h>
+#include <pthread.h>
+
+namespace kvtarn {
+namespace {
+
+// By default it lets a reader pass a writer that waits, which is what allows nesting.
+pthread_rwlock_t uses = PTHREAD_RWLOCK_INITIALIZER;
+
+[[gnu::constructor]] void Prepare() {
+  // It would otherwise free its state at exit, before a client that is kept in a global has stopped its
+  // threads.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  pthread_atfork([] { pthread_rwlock_wrlock(&uses); }, [] { pthread_rwlock_unlock(&uses); },
+                 [] { pthread_rwlock_init(&uses, nullptr); });
+}
+
+}  // namespace
+
+OpenSslUse::OpenSslUse() { pthread_rwlock_rdlock(&uses); }
+OpenSslUse::~OpenSslUse() { pthread_rwlock_unlock(&uses); }
+
+}  // namespace kvtarn

@@ -1,0 +1,17 @@
+// OpenSSL's global state, in a process that may fork or exit while the client's threads are at work.
+#pragma once
+
+namespace kvtarn {
+
+// Hold one around any use of OpenSSL that takes its global locks: fetching an algorithm, random bytes, or
+// making or ending a context or a session. fork() waits until none is held, since the child would inherit
+// those locks closed. They may nest.
+class OpenSslUse {
+ public:
+  OpenSslUse();
+  ~OpenSslUse();
+  OpenSslUse(const OpenSslUse&) = delete;
+  OpenSslUse& operator=(const OpenSslUse&) = delete;
+};
+
+}  // namespace kvtarn
