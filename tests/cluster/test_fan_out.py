@@ -24,11 +24,21 @@ def test_no_node_sends_a_fifth_of_a_hot_chunk_and_the_copies_go(make_pool):
     wait_until(lambda: pool.total("reserved_bytes") == 0, "the copies to go")
 
 
-def test_without_fan_out_the_replicas_send_it_all(make_pool):
-    pool = make_pool(nodes=16, memory="32MiB", meta_flag=["--no-fan-out"])
-    report = storm(pool, "--other-reads=0")
-    assert report["extra_copies"] == 0
-    assert report["busiest_node_share"] >= 0.25  # It is in four pieces.
+@pytest.mark.parametrize("fan_out", [False, True])
+def test_without_fan_out_the_replicas_send_it_all(make_pool, fan_out):
+    """The case with fan-out shows that this crowd would call for it."""
+    pool = make_pool(
+        nodes=16, memory="32MiB", node_flag=SLOW_LINKS, meta_flag=["--no-fan-out"] * (not fan_out)
+    )
+    data = payload("hot", 2 * MIB)
+    assert pool.client().put("hot", data).value == "stored"
+    holders = pool.holders_of("hot")
+    readers = [pool.client(local_node=name, timeout=120, threads=1) for name in pool.names("node")]
+    calls = [reader.start_get("hot") for reader in readers * 6]
+    assert all(call.result() == data for call in calls)
+    others = [node for node in pool.status()["nodes"] if node["name"] not in holders]
+    moved = sum(node["payload_bytes_received"] + node["payload_bytes_sent"] for node in others)
+    assert (len(others), moved > 0) == (11, fan_out)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

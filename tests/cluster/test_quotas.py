@@ -38,6 +38,7 @@ def test_a_tenant_that_writes_three_poolfuls_costs_another_nothing(
     while space_of(pool, "search/*") < 0.4 * capacity:
         kept |= save(neighbour, f"kept-{len(kept)}", 4 * MIB // object_bytes * 2, object_bytes)
 
+    failovers = pool.failovers()
     token, data = pool.token("--write=chat/*"), payload("chunk", object_bytes)
     prompts = 3 * capacity // (object_bytes * prompt_chunks * writers)
 
@@ -48,7 +49,10 @@ def test_a_tenant_that_writes_three_poolfuls_costs_another_nothing(
 
     with ThreadPoolExecutor(writers) as threads:
         results = [result for each in threads.map(flood, range(writers)) for result in each]
-    assert results == ["stored"] * (3 * capacity // object_bytes)
+    # A failover costs each Put under way its claim, and the old leader may have counted an eviction in vain.
+    disturbed = (pool.failovers() - failovers) * writers * prompt_chunks
+    assert len(results) == 3 * capacity // object_bytes and "exists" not in results
+    assert len(results) - results.count("stored") <= min(disturbed, len(results) // 10)
     assert not missing(neighbour, kept)
     await_limit(pool, limit)
 
@@ -61,7 +65,7 @@ def test_a_tenant_that_writes_three_poolfuls_costs_another_nothing(
     quota = quotas(pool)["chat/*"]
     print(f"{quota['used_bytes'] / limit:.1%} of the limit is used, which is off by {error():.2%}")
     held = sum(entry["objects"] for entry in json.loads(pool.run("namespaces", "--json", "chat/*").stdout))
-    assert quota["evictions"] == len(results) - held
+    assert abs(quota["evictions"] - (len(results) - held)) <= min(disturbed, len(results) // 10)
     metrics = [scrape(server.http, TOKEN) for server in pool.servers("meta")]
     for name, field in (("used_bytes", "used_bytes"), ("evictions_total", "evictions")):
         assert sum(each[f'kvtarn_meta_quota_{name}{{quota="chat/*"}}'] for each in metrics) == quota[field]

@@ -29,8 +29,18 @@ def kill(pid: int) -> None:
     os.kill(pid, signal.SIGKILL)
 
 
-def test_one_writer_wins_each_key_and_only_its_bytes_move(pool):
+@pytest.mark.parametrize("meta", [1, 3])
+def test_one_writer_wins_each_key_and_only_its_bytes_move(make_pool, meta):
+    pool = make_pool(meta=meta)
+    before = pool.failovers()
     report = storm(pool)
+    assert report["puts"]["stored"] <= CHUNKS and report["chunks_stored_once"] == report["puts"]["stored"]
+    assert report["next_get"]["wrong"] == 0
+    if pool.failovers() > before:
+        # Claims die with their leader, so a winner may send its bytes twice, or never learn that it won.
+        assert report["puts"]["stored"] + report["puts"]["unknown"] >= CHUNKS
+        assert report["next_get"]["hits"] == WRITERS
+        return
     assert report["puts"] == {"stored": CHUNKS, "exists": CHUNKS * (WRITERS - 1), "refused": 0, "unknown": 0}
     assert report["chunks_stored_once"] == CHUNKS
     assert report["bytes_received"] == CHUNKS * MIB * 1.5  # Two pieces and their parity.

@@ -81,6 +81,10 @@ class Pool:
         nodes = wait_until(self._nodes_if_all_up, "every node to answer")
         return sum(node[counter] for node in nodes)
 
+    def failovers(self) -> int:
+        """How many shards were taken from a silent leader. A busy machine can cause that by itself."""
+        return sum(server["counters"]["failovers"] for server in self.status()["meta"])
+
     def _nodes_if_all_up(self) -> list[dict]:
         nodes = self.status()["nodes"]
         return nodes if all(node["up"] for node in nodes) else []
