@@ -71,3 +71,45 @@ If you read only three, read the first of each of the first three tables.
 | [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |
 | [names](names.md) | Which words and folders did a newcomer stumble on, and what are they called now? |
 | [new-user](new-user.md) | What went wrong for someone who followed the guides on a bare machine? |
+
+## Bugs, one by one
+
+Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
+
+- [`kvtarn add` returned before the server had joined](bug-add-returns-early.md)
+- [One reader's overlapping buffers made the pool drop objects for everybody](bug-alias.md)
+- [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
+- [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
+- [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
+- [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
+- [A client that could start only some of its threads hung](bug-client-no-threads.md)
+- [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
+- [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
+- [A C++ program with a client in a global crashed at exit](bug-exit-with-global-client.md)
+- [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
+- [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
+- [An object was lost although every node returned intact](bug-fragments-evicted.md)
+- [The restart gate said yes too early](bug-gate-retire-dead.md)
+- [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
+- [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
+- [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
+- [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
+- [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
+- [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
+- [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
+- [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
+- [`kvtarn up` trusted a pool.json that another user had planted](bug-planted-pool-file.md)
+- [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
+- [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
+- [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
+- [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
+- [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
+- [Repair made no progress while Puts were refused](bug-repair-overload.md)
+- [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
+- [On a slow link, one read could get a twentieth of an even share, and time out](bug-slow-link-starves.md)
+- [A slow rolling restart cost a full pool nearly half of its objects](bug-slow-roll.md)
+- [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
+- [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
+- [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
+- [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
+- [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)

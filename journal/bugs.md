@@ -18,6 +18,8 @@ Each entry says what went wrong, what was changed, which layer of tests found it
 
 No test has ever seen a client return a wrong byte.
 
+Those that were fixed for release 0.3.0 mostly have [a file each](README.md#bugs-one-by-one).
+
 ## Leases
 
 - **Space was freed under a lease.** A key was removed while a copy of it was being written to SSD. The leader condemned that
@@ -31,20 +33,6 @@ No test has ever seen a client return a wrong byte.
 
 ## Saved objects
 
-The first six were all *found by* acting as an operator on real pools at 3cd7f4d, and *missed by* every layer, since none did that.
-[operators.md](operators.md) has the designs, and the further bugs that the simulator and a reader then found in the fixes.
-
-- **One rack's loss took up to 35% of all objects, while the pool was healthy.** The search for objects with two pieces in one rack stopped
-  when it found none, and new labels, a drain or the loss of a duplicate did not start it again. Each record now has a mark.
-- **The restart gate said yes too early.** It looked for absent holders only among the nodes that `status` lists, which leaves out those
-  retired as dead. It ignored clients' reports of nodes that they could not reach, and believed a heartbeat for 1.5 s.
-- **A slow rolling restart cost a full pool nearly half of its objects.** Each rack was repaired while it was away, which evicted others,
-  and the duplicates stayed when it returned. A node now says that it will be back, and a surplus is freed.
-- **Repair made no progress while Puts were refused.** It waited behind them for links and for space, and its node took that wait for a stall.
-- **One reader's overlapping buffers made the pool drop 27 of 40 objects.** A range that it rebuilt from parity came out wrong, each piece
-  was sound by its own sum, and the leader took the reader's word that the parity was bad. Only nodes' findings drop a replica now.
-- **An object was lost although every node returned intact.** With two holders given up, the other pieces were a fragment, which was evicted
-  from memory rather than demoted. A fragment could not be drained either, and a Put that was granted and then failed destroyed it.
 - **A tenant at its quota lost objects to make room for fan-out copies that were never made.** A leader that had been replaced, and
   did not know it, planned the copies and counted them at once. Their orders waited for a round that never ended. It evicted for them,
   or its report made its heir do so. A copy now counts from when its order leaves. *Found by* the simulator (`saved`, seeds 360999 and
@@ -245,17 +233,9 @@ The first six were all *found by* acting as an operator on real pools at 3cd7f4d
   It now [remembers, probes and reports](partial-partitions.md#a-rack-that-clients-cannot-reach). *Found by* an attack from outside.
   *Missed by* the simulator, which asked for progress only after healing, and by the fault suite, which had no such fault.
 - **`kvtarn status` reported a rebuild whenever a node restarted,** because one flag stood for that and for a pending inventory.
-- **A graceful handover could make a Put end as `unknown`.** The leader stopped with claims still live. A publish that came just too late went to
-  the heir, which could not tell whether it had ever been published, and any Remove on the shard then forbade a second attempt (R3). A second writer of
-  the key had the same effect. A leader now lets its claims end first, and a client sends no publish to a leader that it knows to have gone.
-  [upgrades.md](upgrades.md#a-handover-with-claims-still-live) says what is done about leaders of 0.2.0. *Found by* the upgrade test, once. That run's logs
-  were not examined, so that this was the cause **is an inference** from scenarios that give the same result. *Missed by* the simulator, which accepts
-  `unknown` from any Put, and had no scenario that forbade it.
 
 ## Overload and scale
 
-- **On a slow link, one read could get a twentieth of an even share, and time out.** [slow-links.md](slow-links.md) has the cause. *Found by* the fault suite, once. *Missed by* every benchmark,
-  whose connections are opened before the link is busy.
 - **Seven defects in the first version of planned fan-out,** none of them released. *Found by* a reviewer with hostile clients and real pools. *Missed by* the unit tests and the simulator, which has no limit on connections
   and whose runs are shorter than a plan. `relay_test.cc`, `leader_fan_out_test.cc` and `test_fan_out.py` now cover all but the third, for which only the term is tested.
   1. Fetches at every level shared one line for a node's connections. A read-only tenant could fill them all with fetches that waited for each other, for good, and repair stopped too. Each level
@@ -266,7 +246,6 @@ The first six were all *found by* acting as an operator on real pools at 3cd7f4d
   5. One tenant's slow fetch held up another's readers on that server.
   6. Lookups that named a failed relay could use up a server's rosters, and so deny a real crowd its trees.
   7. Pages that were lent to a reader pinned the room that its next piece needed, so a prompt larger than the room stalled a second at a time.
-- **`kvtarn add` returned before the server had joined,** so a status could be healthy without it. *Found by* a test of repair, once.
 - **With one of two holders paused, a brief pause of the other stalled a restore for 1.5 s.** The healthy node became suspect, and
   the client would not leave the hung one for a suspect. When all sources are late they are now tried in turn, and one that delivers
   gets the rest. With a pause of 60 ms, eight real restores took 71 to 91 ms; at 371d929, six of eight took 1.54 s. *Found by* a trial
@@ -323,16 +302,6 @@ The first six were all *found by* acting as an operator on real pools at 3cd7f4d
   lookups timed out behind them. Removes now share one batch for each shard, sent a few nodes at a time under the server's budget
   for background work ([remove.md](remove.md)). *Found by* trying it; `kvtarn bench meta --fault removes` now does, and
   `RemoveTest.ABurstSharesItsMessagesAndIsSentToAFewNodesAtATime` counts the messages. *Missed by* every test, whose pools are small.
-- **An idle client called every restore "overloaded" for ten seconds.** It had measured its link while its peers were stalled. A restore
-  gives up when the link's rate says that the rest cannot arrive in time, and so each one ended too soon to correct the measurement. A
-  restore now takes its own pace as the least that the link can do. *Found by* the simulator (`liveness`, one fresh seed in about 50,000).
-- **A node with 8,000 reads waiting delivered next to nothing.** Every waiter woke each 48 ms and walked the line to learn how long it was, which only
-  a client's restore wants to know. Posting a notice walked it too. A node's waiters now sleep until they are first, the line keeps its total, and a
-  client's walks are shared between its restores. *Found by* a review that opened that many connections. *Missed by* the unit tests, whose lines had three
-  places, and by the benchmarks, whose clients keep at most four requests at a node.
-- **A batch that was split into frames lost `ping` and `detoured`, or became malformed.** The splitter took every field for a length and so many
-  bytes. It now skips fields by their wire type, and repeats in every frame those that describe the whole batch. The test goes through the schema, so it
-  covers later fields. *Found by* reading the code. *Missed by* every layer: the simulator has no frames, and the splitter had no test.
 
 ## Nodes and disks
 
@@ -385,23 +354,6 @@ no cluster test used a token.
   never spoke TLS well enough to get that far. `tests/cluster/test_strangers.py` does.
 - **A stranger could take all of a node's file descriptors** with connections that said nothing, so that Puts were refused.
   Unfinished handshakes now get a quarter of them. *Found by* looking for others like the last.
-- **The chart's example engine could read and forge a node's memory image.** It ran as root with the machine's `/dev/shm`, which it needed only for the
-  link files, and the image had checksums that anybody can compute. The engine now gets a folder with the link files alone, and images are
-  [signed](warm-restart.md#who-wrote-the-image). *Found by* a review that used the engine's rights. *Missed by* the chart's tests, which never asked
-  what a pod can reach, and by the image's, which damaged it but never mended its checksums.
-- **Any user could keep a node from starting, by making its `--memory-dir` first.** The check for a bad setting took that for one. The node now uses a
-  spare folder. *Found by* the same review. *Missed by* the cluster tests, which ran everything as one user.
-- **One write to the link files stopped a machine's transfers for minutes.** Notices dated too far ahead were ignored, but only until their time came,
-  so 248 of them could take over from one another. A false rate or length of line could also have restores turned away. A notice is now judged as of when
-  it appeared, and [no transfer gives way for more than 2 s](one-order.md#notices-that-lie). *Found by* the same review. *Missed by* the unit test
-  of rubbish in the file, whose random times were never near the present.
-- **A tenant with a quota could evict another's objects,** by one large publish (50 of 60), by tiny objects (30 of 30), by write headers with
-  no payload, and by a ticket that had lapsed. A reader could make a quota evict the owner's objects, for fan-out copies that nodes had
-  declined. The quota counted the bytes of published objects, and not the space that nodes gave up. It is now charged from the claim until
-  the space is free, with a least size for each replica, and a ticket expires and works once
-  ([tenants.md](tenants.md#what-a-quota-is-charged-for)). *Found by* attacking a real pool; `test_quota_attacks.py` has those attacks, and three
-  more of the kind. *Missed by* the test of three poolfuls, whose writers published a few large chunks at a time, and by the simulator,
-  which asked only that a tenant end within its limit, and never how much it took on the way.
 
 ## The command line
 
@@ -456,8 +408,6 @@ no cluster test used a token.
   now holds the answer. *Missed by* the tests, which always waited for the pool's count of objects before they asked again.
 - **A tenant within its quota could fill a few nodes,** and so evict others' objects from them, even with the stock client. Its Puts now go where the room is.
   *Found by* attacking the fix above. *Missed by* tests whose pools were no larger than one placement group.
-- **Reading a full pool with SSDs evicted up to 15% of it** ([ssd-tier.md](ssd-tier.md#reading-a-full-pool-evicted-from-it)). *Found by* the fault suite's
-  rolling restart. *Missed by* every other layer, since a full pool may evict, and none of them stopped writing to see whether it still did.
 - **Three wrong answers and a crash through vLLM, from what a request or a model brings.** The namespace covered a server's settings, and we took
   vLLM's hashes to cover the rest. [engine-adapters.md](engine-adapters.md#what-a-request-or-a-model-brings) has the rule that replaced that.
   *Found by* reading vLLM, and then running each on real servers. *Missed by* the engines suite, which sent only text to causal models that generate,

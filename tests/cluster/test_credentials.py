@@ -11,10 +11,11 @@ import threading
 
 import kvtarn
 import pytest
-from harness import KIB, Pool, Valve, missing, run, save, wait_until
-from harness.wire import VERSION, Line, ask, connect, field, frame, key_field, namespace_id
+from harness import KIB, Pool, Valve, free_address, missing, run, save, start, wait_until
+from harness.wire import VERSION, Line, ask, connect, field, frame, key_field, namespace_id, protocol_versions
 
 TOKEN = "the-pool-token-of-these-tests"
+OLD_VERSION = bytes([0x08, protocol_versions()[0]])
 VICTIM = key_field("victim-0", "theirs")
 
 
@@ -242,6 +243,51 @@ def test_a_recorded_connection_cannot_be_replayed(pool):
             while more := link.recv(65536):
                 heard += more
         assert heard.endswith(b"the token is wrong, or has been replaced")
+
+
+@pytest.mark.parametrize("old_version", [False, True], ids=["as it is", "posing as an old server"])
+@pytest.mark.parametrize("same_port", [False, True], ids=["from another port", "from the server's port"])
+def test_a_login_that_is_passed_on_is_refused(make_pool, same_port, old_version):
+    """With `same_port` the caller has dialled just what the node advertises, as before the node was back."""
+    pool, listen = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN), free_address()
+    port = int((listen if same_port else free_address()).split(":")[1])
+    flags = [f"--address={pool.address}", "--memory=16MiB", f"--token={TOKEN}", f"--listen={listen}"]
+    node = start("node", "--name=target", *flags, *[f"--advertise=127.0.0.2:{port}"] * same_port)
+    try:
+        wait_until(lambda: "target" in pool.run("status", "--json").stdout, "the node to listen")
+        with (
+            socket.create_server(("127.0.0.2", port)) as squatter,
+            kvtarn.Client(f"127.0.0.2:{port}", token=TOKEN) as client,
+        ):
+            squatter.settimeout(30)
+            login = client.start_get("key", timeout=60)
+            with squatter.accept()[0] as caller, connect(listen) as server:
+                hello = caller.recv(65536)
+                server.sendall(hello.replace(VERSION, OLD_VERSION, 1) if old_version else hello)
+                caller.sendall(server.recv(65536))
+                server.sendall(caller.recv(65536))
+                verdict = server.recv(65536)
+            login.cancel()
+    finally:
+        node.kill()
+        node.communicate()
+    assert verdict[4] == 0x12 and b"passed on" in verdict  # A rejection, with no proof before it.
+
+
+def test_a_server_on_every_address_holds_its_port_on_ipv6_too(make_pool):
+    try:
+        socket.create_server(("::", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("this machine has no IPv6")
+    pool, address = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN), free_address()
+    port = int(address.split(":")[1])
+    everywhere = [f"--listen=0.0.0.0:{port}", f"--advertise={address}"]
+    with socket.create_server(("::", port), family=socket.AF_INET6):
+        flags = [f"--address={pool.address}", "--memory=16MiB", f"--token={TOKEN}"]
+        assert "already in use on IPv6" in run("node", *everywhere, *flags, code=3).stderr
+    pool.add_node("wide", everywhere[1], listen=f"0.0.0.0:{port}")
+    with pytest.raises(OSError, match="already in use"):
+        socket.create_server(("::", port), family=socket.AF_INET6)
 
 
 @pytest.mark.parametrize("trick", ["no challenge", "echo", "empty proof"])

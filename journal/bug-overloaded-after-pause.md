@@ -1,0 +1,14 @@
+# After a pause, a client said "overloaded" in an idle pool
+
+**How it showed.** 10 of 12 restores failed in the seconds after its process had been stopped for 30 s in mid-transfer.
+
+**Found by** the outside review of 3cd7f4d.
+
+**Cause.** The pause counted as time in which the link was busy, so the link seemed too slow for any chunk.
+
+**Fix.** Two seconds in which nothing at all happens on a link are left out of its measurement, with the transfers that span them.
+
+**Test.** `LinkQueue.TakesAPauseOfItsProcessForNoMeasurement`. `tests/bugs/overloaded_after_pause.py` shows it only if the pause falls
+within a transfer.
+
+**Cost.** Nothing that is known.
