@@ -33,6 +33,7 @@ class HeldAnswers {
   // An empty item, to be filled in, that goes to `peer` once `round` is done.
   template <typename Item>
   Item& Hold(Instant now, Round round, const Address& peer, Outbox& outbox) {
+    while (!held_.empty() && now - held_.front().since > kLongestHold) held_.pop_front();
     Item* item = Outbox::Arena::CreateMessage<Item>(outbox.arena().get());
     held_.push_back({now, round, peer, outbox.arena(), item});
     return *item;
@@ -47,6 +48,10 @@ class HeldAnswers {
   size_t size() const { return held_.size(); }
 
  private:
+  // Any message may be lost, and after this long it has been asked for again. Each keeps a whole turn's
+  // arena, so without a limit a shard that is stalled would grow for as long as its nodes repeat themselves.
+  static constexpr Duration kLongestHold = 5s;
+
   template <typename... Items>
   using OneOf = std::variant<Items*...>;
 
