@@ -1,4 +1,5 @@
 #include <absl/strings/str_split.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -32,9 +33,12 @@ struct ReleaseFlags {
 // The node cannot know whether another will follow it, so it leaves a small process behind to find out.
 void ReleaseMemoryLater(const node::NodeOptions& options) {
   const std::string after = absl::StrCat(options.keep_memory / 1ms, "ms");
+  // An upgrade may have replaced or removed the program's file, which then has no other name than this.
+  const std::string named = launch::MainProgram();
+  const std::string program = access(named.c_str(), X_OK) == 0 ? named : "/proc/self/exe";
   const auto spawned =
-      launch::Spawn({launch::MainProgram(), "release-memory", "--after", after, "--", options.memory_folder},
-                    "/dev/null", /*bound=*/false);
+      launch::Spawn({program, "release-memory", "--after", after, "--", options.memory_folder}, "/dev/null",
+                    /*bound=*/false);
   if (spawned.ok()) return;
   KVTARN_LOG(kWarn, "if this node does not start again, give its memory back with `kvtarn release-memory`",
              {"folder", options.memory_folder}, {"error", std::string(spawned.status().message())});

@@ -68,6 +68,7 @@ std::string ToJson(const Survey& survey) {
                {"unchecked_replicas", survey.unchecked_replicas()},
                {"shards", survey.shards},
                {"problems", Problems(survey)},
+               {"remarks", Remarks(survey)},
                {"meta", Json::array()},
                {"nodes", Json::array()}};
   for (const Survey::Meta& server : survey.meta) {
@@ -214,6 +215,7 @@ absl::Status ShowStatus(StatusFlags& flags) {
   }
   absl::PrintF("%s%s", Headline(*survey), Releases(*survey));
   for (const std::string& problem : Problems(*survey)) absl::PrintF("  ! %s\n", problem);
+  for (const std::string& remark : Remarks(*survey)) absl::PrintF("  - %s\n", remark);
   absl::PrintF("\n%s", MetaTable(*survey));
   if (!survey->nodes.empty()) absl::PrintF("\n%s", NodeTable(*survey, flags.all));
   return survey->ready() ? absl::OkStatus() : absl::UnavailableError("");

@@ -142,6 +142,8 @@ std::vector<std::string> Problems(const Survey& survey) {
            survey.nodes,
            [](const auto& n) { return n.up() && (n.stats().ssd_drives_ailing() || n.stats().ssd_failed()); }),
        "its SSD is slow or has failed; see its log.");
+  name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_full() > 0; }),
+       "its SSD's file system is full, so objects are evicted and Removes may fail. Free some space there.");
   const auto attaching = [&](const auto& n) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };
@@ -165,6 +167,20 @@ std::vector<std::string> Problems(const Survey& survey) {
                     " still unchecked after a crash or a bad read. Any that is damaged will be repaired.")
            .c_str());
   return problems;
+}
+
+std::vector<std::string> Remarks(const Survey& survey) {
+  std::vector<std::string> remarks;
+  const auto name = [&](const auto& test, const char* remark) {
+    const std::string names = Naming(survey.nodes, [&](const auto& n) { return n.up() && test(n.stats()); });
+    if (!names.empty()) remarks.push_back(absl::StrCat(names, ": ", remark));
+  };
+  name([](const auto& stats) { return stats.ssd_loan_bytes() > 0 && !stats.ssd_repairs_wait(); },
+       "repairs or a drain have borrowed from the SSD's write budget, half of which goes to pay that back.");
+  name(
+      [](const auto& stats) { return stats.ssd_repairs_wait() > 0; },
+      "repairs and drains wait for the SSD's write budget, from which they have borrowed all that they may.");
+  return remarks;
 }
 
 std::string StateOf(const wire::NodeStatus& node) {

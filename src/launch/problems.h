@@ -10,6 +10,8 @@ namespace kvtarn::launch {
 
 // What is wrong, the worst first, each with its consequence.
 std::vector<std::string> Problems(const Survey& survey);
+// What is worth knowing, and no threat to anything that has been saved.
+std::vector<std::string> Remarks(const Survey& survey);
 
 // Whether a drain may at any moment put two of an object's replicas in one rack, for want of another.
 bool DrainsIntoSharedRacks(const Survey& survey);

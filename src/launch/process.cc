@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -85,9 +86,11 @@ std::vector<char*> ChildEnvironment() {
 }  // namespace
 
 absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std::string& log, bool bound) {
-  const net::Fd output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  const net::Fd output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (output.get() < 0)
     return absl::UnavailableError(absl::StrCat("cannot write ", log, ": ", strerror(errno)));
+  // A log names keys and namespaces, and release 0.2.0 let anybody read it.
+  if (struct stat file; fstat(output.get(), &file) == 0 && S_ISREG(file.st_mode)) fchmod(output.get(), 0600);
   std::vector<char*> arguments;
   for (const std::string& argument : argv) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);

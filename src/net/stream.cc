@@ -144,6 +144,12 @@ Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
   co_return !error && !aborted_;
 }
 
+bool Stream::HasFrame(uint32_t max_bytes) const {
+  std::string_view unread = std::string_view(input_).substr(input_begin_);
+  std::string_view message;
+  return wire::TakeFrame(unread, max_bytes, message) != wire::FrameState::kIncomplete;
+}
+
 Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes) {
   WakeAt(1);
   while (!aborted_) {

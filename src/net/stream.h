@@ -72,6 +72,8 @@ class Stream {
 
   // Whether the next read has bytes to start on without waiting.
   bool HasInput() const { return input_begin_ < input_.size(); }
+  // Whether ReadFrame would not have to wait.
+  bool HasFrame(uint32_t max_bytes) const;
   // For an idle connection: whether the peer has hung up, or has sent what nobody asked for.
   bool Spoiled();
 

@@ -27,6 +27,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
                [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
       ssd_(table_, sessions_, evictor_, disks, config_.ssd, config_.timing,
            {.checked = std::bind_front(&StorageNode::Rechecked, this),
+            .lost = std::bind_front(&StorageNode::Free, this),
             .failed = std::bind_front(&StorageNode::DriveFailed, this)}),
       drainer_(table_, sessions_, config_.timing),
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
@@ -65,17 +66,22 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
 
 void StorageNode::Join(Instant now, PoolId pool) {
   pool_ = pool;
-  KeptMemory kept = std::exchange(kept_, {});
-  if (kept.pool == pool) {
-    TakeUp(kept.replicas, table_, evictor_, now);
-  } else if (!kept.replicas.empty()) {
+  if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
-  }
-  ssd_.Open(pool, std::move(kept.on_ssd));
+  TakeUpKept(now);
+}
+
+// The drives open only after the last step, so no inventory is given before then either.
+void StorageNode::TakeUpKept(Instant now) {
+  TakeUpSome(kept_.replicas, table_, evictor_, now);
+  if (kept_.replicas.empty()) ssd_.Open(pool_, std::exchange(kept_, {}).on_ssd);
 }
 
 KeptMemory StorageNode::KeepMemory(Instant now) const {
-  return pool_ == PoolId{} ? kept_ : KeptMemory{pool_, ListToKeep(table_, now), StandingsOnSsd(table_, now)};
+  if (pool_ == PoolId{}) return kept_;
+  KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now)};
+  std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
+  return kept;
 }
 
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
@@ -94,18 +100,24 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
 }
 
 void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
-  if (Incarnation{request.incarnation()} != incarnation_ || ssd_.opening()) return;
+  if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
   if (!sessions_.OnInventoryRequest(from, request)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
-  for (const ReplicaId id : table_.InShard(ShardId{request.scope().shard()})) {
-    Replica& replica = *table_.Find(id);
-    if (replica.state < ReplicaState::kSealed) {
+  const ShardId shard{request.scope().shard()};
+  const auto end_writes = [&](ReservationQueue& queue) {
+    for (const ReplicaId id : queue.Unsealed()) {
+      Replica* replica = table_.Find(id);
+      if (replica == nullptr || !sessions_.IsIn(shard, replica->object.key)) continue;
       KVTARN_REACHED("write_ended_by_session");
-      ReservationQueueOf(replica).Cancel(replica);
-    } else if (replica.state == ReplicaState::kSealed && KVTARN_MUTANT("sealed_dropped_at_session")) {
-      table_.Drop(replica);
+      queue.Cancel(*replica);
     }
+  };
+  end_writes(reservation_queue_);
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) end_writes(ssd_.reservation_queue(static_cast<DriveId>(i)));
+  if (!KVTARN_MUTANT("sealed_dropped_at_session")) return;
+  for (Replica* replica : table_.InShard(shard, {}, std::nullopt)) {
+    if (replica->state == ReplicaState::kSealed) table_.Drop(*replica);
   }
 }
 
@@ -172,11 +184,12 @@ void StorageNode::Free(Replica& replica) {
 
 // A new incarnation makes every leader take a new inventory, and so forget what is no longer in it.
 void StorageNode::DriveFailed(DriveId drive) {
-  for (Replica* replica = table_.FirstAfter(ReplicaId{}); replica != nullptr;) {
-    const ReplicaId id = replica->id;
-    if (replica->IsOn(drive) || (replica->tier == wire::SSD && KVTARN_MUTANT("one_drive_takes_all")))
-      Free(*replica);
-    replica = table_.FirstAfter(id);
+  if (KVTARN_MUTANT("one_drive_takes_all")) {
+    for (Replica* replica = table_.FirstAfter({}); replica != nullptr;) {
+      const ReplicaId id = replica->id;
+      if (replica->tier == wire::SSD && replica->drive != drive) Free(*replica);
+      replica = table_.FirstAfter(id);
+    }
   }
   incarnation_ = random_.NewId<Incarnation>();
   next_heartbeat_ = {};
@@ -219,6 +232,7 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 }
 
 Instant StorageNode::Poll(Instant now) {
+  if (taking_up()) TakeUpKept(now);
   reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
@@ -238,7 +252,7 @@ Instant StorageNode::Poll(Instant now) {
   unlisted_.ReportNew();
   drainer_.Poll(now);
   Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
-  if (rechecker_.Step(now)) next = now;
+  if (rechecker_.Step(now) || taking_up()) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
   next = std::min(next, routes_.Poll(now, leaders_.known(), outbox()));
@@ -255,6 +269,9 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
 
   Replica* replica = table_.Find(key, ReplicaId{request.replica()});
   if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});
+  // A failed drive's replicas are dropped a step at a time.
+  if (replica != nullptr && replica->tier == wire::SSD && ssd_.store(replica->drive).failed())
+    replica = nullptr;
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
   if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
   if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
@@ -293,6 +310,7 @@ std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Wr
                                               /*held_back=*/ticket == Tickets::Standing::kInDoubt);
   if (reservation) {
     reservation->replica().depth = request.depth();
+    ssd_.PutArrives();
     // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
     verdict_poller_.Add(now, id);
   }

@@ -97,6 +97,8 @@ class StorageNode final : public Actor {
  private:
   bool JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map);
   void Join(Instant now, PoolId pool);
+  bool taking_up() const { return pool_ != PoolId{} && !kept_.replicas.empty(); }
+  void TakeUpKept(Instant now);
   void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
@@ -120,7 +122,7 @@ class StorageNode final : public Actor {
   Incarnation incarnation_;
   PoolId pool_{};                       // The first that it hears of, for good.
   absl::btree_set<Address> strangers_;  // Servers whose last map was another pool's.
-  KeptMemory kept_;                     // Until the node knows its pool.
+  KeptMemory kept_;                     // Until the node knows its pool, and has taken it up.
   Leaders leaders_;
   Routes routes_{config_.timing, random_};
 

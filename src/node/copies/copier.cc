@@ -38,9 +38,11 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
     if (order.tier() != wire::MEMORY) return nullptr;
     const size_t sources = 1 + order.xor_with().size();
     if (sources > 1 && sources != order.object().data_pieces()) return nullptr;
-    if (!ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
+    if (!ssd_.TakesRepair(PieceBytesOf(order.object()), now)) return nullptr;
     auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()), Urgency::kRepair, {});
-    if (reservation) reservation->replica().cold = order.source().tier() == wire::SSD;
+    if (!reservation) return nullptr;
+    reservation->replica().cold = order.source().tier() == wire::SSD;
+    ssd_.RepairArrives(PieceBytesOf(order.object()), now);
     return reservation;
   }
 
@@ -61,7 +63,7 @@ Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
   Replica* source = table_.Find(FromWire(order.object().key()), ReplicaId{order.source().replica()});
   const bool fit = source != nullptr && source->state == ReplicaState::kPublished && !source->damaged &&
                    !source->withdrawn && (source->tier == wire::MEMORY) == (order.tier() == wire::SSD);
-  return fit ? source : nullptr;
+  return fit && !(source->tier == wire::SSD && ssd_.store(source->drive).failed()) ? source : nullptr;
 }
 
 void Copier::Decline(const wire::CopyOrder& order) {
@@ -76,7 +78,14 @@ uint32_t Copier::unconfirmed_repairs() const {
 
 void Copier::Poll(Instant now, bool routine_waits) {
   for (auto it = copies_.begin(); it != copies_.end();) {
-    it = Step(now, it->second, routine_waits) ? std::next(it) : copies_.erase(it);
+    if (Step(now, it->second, routine_waits)) {
+      ++it;
+      continue;
+    }
+    const wire::CopyOrder& order = it->second.order;
+    if (order.purpose() != wire::CopyOrder::CHANGE_TIER && table_.Find(it->first) == nullptr)
+      ssd_.RepairFailed(PieceBytesOf(order.object()));
+    it = copies_.erase(it);
   }
 }
 

@@ -29,6 +29,9 @@ class Reading {
 
   // Call until the slices add up to the range.
   virtual Slice Next(Instant now) = 0;
+  // The caller has not touched the last slice, and is going to wait for others. True if the slice has been
+  // taken back, because they may need what it holds; the next call of Next then hands those bytes out again.
+  virtual bool SetAside() { return false; }
   // Lendable bytes were lent to the kernel, and nobody can say any more when it will be done with them.
   virtual void Expose() {}
 };

@@ -43,6 +43,7 @@ struct Replica {
   bool cold = false;                // A repair of what was on SSD: it is only passing through memory.
   bool found_no_ssd_space = false;  // For its demotion, which is not tried again unless it is read.
   bool demotion_skipped = false;    // When it was last proposed, the disk had no time for it.
+  bool displaced = false;           // It is proposed to make room for a repair, and so is demoted on loan.
   bool exposed = false;  // The kernel may still refer to its pages, so they must be replaced before reuse.
   uint32_t pins = 0;
   // Leading bytes that will not change. All of them once sealed; before that, only a relay has any.

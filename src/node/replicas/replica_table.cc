@@ -152,16 +152,10 @@ void ReplicaTable::Uncatalogued(DriveId drive, ReplicaId id) {
   Erase(replica);
 }
 
-void ReplicaTable::AbandonCatalogue(DriveId drive) {
-  std::vector<Replica*> gone;
-  for (const auto& [id, replica] : replicas_) {
-    if (!replica->IsOn(drive)) continue;
-    replica->catalogued = false;
-    SetUnchecked(*replica, false);
-    if (replica->state == ReplicaState::kFreeing && replica->pins == 0) gone.push_back(replica.get());
-  }
-  for (Replica* replica : gone) Erase(*replica);
-  drives_[Raw(drive)].erasable.clear();
+void ReplicaTable::AbandonEntry(Replica& replica) {
+  replica.catalogued = false;
+  SetUnchecked(replica, false);
+  if (replica.state == ReplicaState::kFreeing && replica.pins == 0) Erase(replica);
 }
 
 bool ReplicaTable::Lingers(ReplicaId id) const {
@@ -206,12 +200,31 @@ Replica* ReplicaTable::FirstAfter(ReplicaId id) const {
   return nullptr;
 }
 
-std::vector<ReplicaId> ReplicaTable::InShard(ShardId shard) const {
-  std::vector<ReplicaId> ids;
-  for (const auto& [high, id] : by_shard_[Raw(shard)]) {
-    if (Find(id) != nullptr) ids.push_back(id);
+std::optional<ReplicaId> ReplicaTable::Walk(ReplicaId after, absl::FunctionRef<void(Replica&)> visit) {
+  for (size_t visited = 0; visited < kReplicasPerStep; ++visited) {
+    const auto it = replicas_.upper_bound(after);
+    if (it == replicas_.end()) return std::nullopt;
+    after = it->first;
+    visit(*it->second);
   }
-  return ids;
+  return after;
+}
+
+std::optional<ReplicaTable::Position> ReplicaTable::Advance(ShardId shard, Position from,
+                                                            size_t count) const {
+  const ShardIndex& index = by_shard_[Raw(shard)];
+  auto it = index.lower_bound(from);
+  for (; count > 0 && it != index.end(); --count) ++it;
+  return it == index.end() ? std::nullopt : std::optional(*it);
+}
+
+std::vector<Replica*> ReplicaTable::InShard(ShardId shard, Position from, std::optional<Position> to) const {
+  std::vector<Replica*> replicas;
+  const ShardIndex& index = by_shard_[Raw(shard)];
+  for (auto it = index.lower_bound(from); it != index.end() && (!to || *it < *to); ++it) {
+    if (Replica* replica = Find(it->second)) replicas.push_back(replica);
+  }
+  return replicas;
 }
 
 std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth cutoff) const {

@@ -16,9 +16,11 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -28,6 +30,10 @@
 namespace kvtarn::node {
 
 class ReplicaTable;
+
+// A node may have millions of replicas, and sends no heartbeat in the middle of a turn. So whatever it does
+// to all of them, it does to this many in each turn.
+inline constexpr size_t kReplicasPerStep = 4096;
 
 // Keeps a replica's record and space from being reused. Hold it until the kernel is done with the bytes.
 class [[nodiscard]] Pin {
@@ -68,6 +74,9 @@ class ReplicaTable {
     std::vector<ReplicaId> erasable;
   };
 
+  // A place among one shard's replicas, which are in the order of Key::high so that a key's lie together.
+  using Position = std::pair<uint64_t, ReplicaId>;
+
   ReplicaTable(std::span<std::byte> memory, TableLimits limits);
 
   // A new record, waiting for space. Null if the id is taken.
@@ -97,18 +106,25 @@ class ReplicaTable {
     return std::exchange(drives_[Raw(drive)].erasable, {});
   }
   void Uncatalogued(DriveId drive, ReplicaId id);
-  // The drive has failed: no entry will be erased, and none of its space used again.
-  void AbandonCatalogue(DriveId drive);
+  // The replica's drive has failed: its entry will not be erased, nor its space used again. If it had been
+  // dropped, the record may be gone after this.
+  void AbandonEntry(Replica& replica);
   // Whether the replica has been dropped, but a restart could still bring it back.
   bool Lingers(ReplicaId id) const;
 
   // Also one that has been dropped, while a pin keeps its space.
   const Replica* FindEvenIfPinned(ReplicaId id) const;
+  // One step of a walk over all records, even of dropped replicas. `visit` may change the table. Returns
+  // where to go on, unless that was the last.
+  std::optional<ReplicaId> Walk(ReplicaId after, absl::FunctionRef<void(Replica&)> visit);
+  // The position that is `count` records on from `from`, if there is a record there.
+  std::optional<Position> Advance(ShardId shard, Position from, size_t count) const;
   // None of these sees a replica that has been dropped.
   Replica* Find(ReplicaId id) const;
   Replica* Find(const Key& key, ReplicaId id) const;
   Replica* FirstAfter(ReplicaId id) const;
-  std::vector<ReplicaId> InShard(ShardId shard) const;
+  // From `from` to just before `to`, or to the end.
+  std::vector<Replica*> InShard(ShardId shard, Position from, std::optional<Position> to) const;
   // The key's replicas of objects born before `cutoff`, even those dropped and not yet gone.
   std::vector<ReplicaId> BornBefore(const Key& key, Birth cutoff) const;
   // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
@@ -131,8 +147,7 @@ class ReplicaTable {
  private:
   friend class Pin;
 
-  // In the order of Key::high, so that a key's replicas lie together.
-  using ShardIndex = absl::btree_set<std::pair<uint64_t, ReplicaId>>;
+  using ShardIndex = absl::btree_set<Position>;
 
   size_t ShardIndexOf(const Key& key) const {
     return Raw(ShardOf(key, static_cast<uint32_t>(by_shard_.size())));

@@ -97,6 +97,14 @@ void ReservationQueue::Cancel(Replica& replica) {
   if (event) event();
 }
 
+std::vector<ReplicaId> ReservationQueue::Unsealed() const {
+  std::vector<ReplicaId> ids;
+  for (const auto& [id, reservation] : reservations_) {
+    if (reservation->state() != Reservation::State::kEnded) ids.push_back(id);
+  }
+  return ids;
+}
+
 void ReservationQueue::End(Reservation& reservation) {
   const bool held_back = std::exchange(reservation.held_back_, false);
   if (reservation.state() == Reservation::State::kWaiting && !held_back) LeaveLine(reservation);

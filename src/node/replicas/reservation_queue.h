@@ -63,6 +63,8 @@ class ReservationQueue {
   void Decide(Replica& replica, bool admitted);
   // Drops a replica that is waiting or reserved.
   void Cancel(Replica& replica);
+  // Those that are waiting or reserved.
+  std::vector<ReplicaId> Unsealed() const;
 
   // Gives free space to those who wait, strictly in turn, so that small objects cannot starve a large one.
   void Grant(Instant now);

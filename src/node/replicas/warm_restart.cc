@@ -37,11 +37,12 @@ Standings StandingsOnSsd(const ReplicaTable& table, Instant now) {
   return standings;
 }
 
-void TakeUp(const std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now) {
-  KVTARN_INVARIANT(table.memory().free_bytes() == table.memory().capacity_bytes());
-  if (KVTARN_MUTANT("memory_not_taken_up")) return;
+void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now) {
+  KVTARN_INVARIANT(table.reserved_bytes() == 0);
+  if (KVTARN_MUTANT("memory_not_taken_up")) return replicas.clear();
   // Coldest first, since a replica's rank depends on the age of the coldest.
-  for (auto kept = replicas.rbegin(); kept != replicas.rend(); ++kept) {
+  for (size_t step = 0; step < kReplicasPerStep && !replicas.empty(); ++step, replicas.pop_back()) {
+    const KeptReplica* kept = &replicas.back();
     const CatalogueEntry& entry = kept->entry;
     Replica* replica =
         table.Restore(wire::MEMORY, entry.replica, entry.object, entry.payload_sum, entry.extents);

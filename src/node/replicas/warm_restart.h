@@ -40,7 +40,8 @@ struct KeptMemory {
 // Every replica in memory that an inventory would list, unless it is known to be damaged.
 std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now);
 Standings StandingsOnSsd(const ReplicaTable& table, Instant now);
-// Adds them to the table as published. Call before anything else is given memory.
-void TakeUp(const std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now);
+// Moves one step's worth from the end of the list into the table, as published. Nothing else may be given
+// memory until the list is empty.
+void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now);
 
 }  // namespace kvtarn::node

@@ -46,25 +46,28 @@ bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequ
   if (begins) {
     shard->session = session;
     shard->open = false;
-    shard->inventory = table_.InShard(id);
-    std::erase_if(shard->inventory,
-                  [&](ReplicaId replica) { return table_.Find(replica)->state != ReplicaState::kPublished; });
+    shard->pages = {ReplicaTable::Position{}};
   }
   if (!shard->open) SendPage(id, request.page());
   return begins;
 }
 
+// No replica of the shard is published until it is attached, so the table itself is the fixed list. A page
+// keeps the bounds that it first had, whatever is dropped meanwhile, since the leader may take any of its
+// repeats.
 void Sessions::SendPage(ShardId id, uint32_t page) {
-  const Shard& shard = shards_[Raw(id)];
-  const uint64_t begin = std::min<uint64_t>(page * kReplicasPerPage, shard.inventory.size());
-  const uint64_t end = std::min<uint64_t>(begin + kReplicasPerPage, shard.inventory.size());
+  Shard& shard = shards_[Raw(id)];
+  if (page >= shard.pages.size()) return;
+  const std::optional<ReplicaTable::Position> begin = shard.pages[page];
+  if (!begin) return;
+  if (page + 1 == shard.pages.size()) shard.pages.push_back(table_.Advance(id, *begin, kReplicasPerPage));
+  const std::optional<ReplicaTable::Position> end = shard.pages[page + 1];
   wire::Inventory& inventory = *outbox_.To(shard.leader).add_inventories();
   FillScope(id, inventory.mutable_scope());
   inventory.set_page(page);
-  inventory.set_last(end == shard.inventory.size());
-  for (uint64_t i = begin; i < end; ++i) {
-    const Replica* replica = table_.Find(shard.inventory[i]);
-    if (replica == nullptr || replica->withdrawn) continue;
+  inventory.set_last(!end);
+  for (const Replica* replica : table_.InShard(id, *begin, end)) {
+    if (replica->state != ReplicaState::kPublished || replica->withdrawn) continue;
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);
@@ -77,7 +80,8 @@ void Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
   const SessionId session{attached.scope().session()};
   if (shard == nullptr || session != shard->session || session == SessionId{}) return;
   shard->open = shard->ever_open = true;
-  shard->inventory = std::vector<ReplicaId>();
+  shard->pages.clear();
+  shard->pages.shrink_to_fit();
 }
 
 bool Sessions::Accept(const Address& from, const wire::Scope& scope, const Key& key) {

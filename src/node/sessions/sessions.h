@@ -28,6 +28,7 @@ class Sessions {
   // Whether the shard has checked an inventory since this process started.
   bool ServesReads(const Key& key) const;
   std::vector<ShardId> Unattached() const;
+  bool IsIn(ShardId shard, const Key& key) const { return ShardOf(key, shard_count()) == shard; }
 
   // These are for a key whose shard is attached.
   const Address& LeaderOf(const Key& key) const { return ShardFor(key).leader; }
@@ -55,7 +56,9 @@ class Sessions {
     SessionId session{};
     bool open = false;
     bool ever_open = false;
-    std::vector<ReplicaId> inventory;  // Fixed while the session is being opened.
+    // While the session is being opened: where each page of the inventory begins, as far as that has been
+    // asked for. Nothing, for the page after the last.
+    std::vector<std::optional<ReplicaTable::Position>> pages;
   };
 
   uint32_t shard_count() const { return static_cast<uint32_t>(shards_.size()); }

@@ -80,7 +80,9 @@ net::Task<void> Connection::Serve() {
 
     const bool full =
         batch_ && (batch_->payload_bytes >= kBatchBytes || batch_->frames.size() >= kBatchFrames);
-    if (healthy && (full || !stream_->HasInput())) healthy = co_await Flush();
+    // A batch with payload may hold the SSD's buffers, so it never waits for the peer to finish a request.
+    const bool more = HoldsPayload() ? stream_->HasFrame(kMaxNodeFrameBytes) : stream_->HasInput();
+    if (healthy && (full || !more)) healthy = co_await Flush();
     if (!batch_ && sending_ && !sending_->has_turn()) sending_.reset();
     if ((turn_bytes_ += kRequestBytes) >= kTurnBytes) {
       turn_bytes_ = 0;
@@ -105,6 +107,10 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
                    : request.has_read() && !request.read().background()
                        ? Ago(Now(), request.read().waited_us())
                        : kNever;
+  if (HoldsPayload() && (request.read().more_follow() || request.has_write())) {
+    const bool sent = co_await Flush();
+    if (!sent) co_return false;
+  }
   if (request.read().more_follow()) co_return co_await ServeReads(request.read());
   if (request.has_read()) co_return co_await ServeRead(request.read());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
@@ -165,15 +171,23 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
                                       *stream_, signal_);
   }
 
+  const bool had_turn = sending_->has_turn();
   uint64_t queued_bytes = 0;
   Instant remind_at = began;
   while (slice.status == wire::OK) {
+    if (!slice.bytes.empty() && queued_bytes == 0) {
+      // Only now, since a turn that waited for the disk would be lost to the link.
+      const wire::TransferStatus turn = co_await AwaitTurn(request, began, *reading, slice);
+      if (turn == wire::BROKEN) co_return false;
+      slice.status = turn;
+      if (turn != wire::OK) break;
+      if (slice.bytes.empty()) {
+        slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now); });
+        continue;
+      }
+    }
     const uint64_t bytes = SizeOf(slice.bytes);
     if (bytes > 0 && queued_bytes == 0) {
-      // Only now, since a turn that waited for the disk would be lost to the link.
-      slice.status = co_await AwaitTurn(request, began);
-      if (slice.status == wire::BROKEN) co_return false;
-      if (slice.status != wire::OK) break;
       wire::NodeMessage answer = ReadAnswerFor(slice, sending_->has_turn());
       if (request.length() < asked_bytes) answer.mutable_read_answer()->set_step_bytes(request.length());
       // A loan lasts until the whole transfer has ended, and a later copy of that may need this one's room.
@@ -210,12 +224,17 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
     slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now); });
   }
   if (queued_bytes > 0) co_return false;
+  if (!had_turn) sending_->EndTurn();  // The reader has not been told of it, and will send no receipt.
   Queue(ReadAnswerFor(slice));
   co_return true;
 }
 
 // The requests of one transfer share a turn, which their receipt ends.
-net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began) {
+//
+// Those who have a turn need the SSD's buffers, so those who wait for one must not hold them all. `slice` is
+// emptied if the reading has taken it back.
+net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began,
+                                                      Reading& reading, Reading::Slice& slice) {
   if (sending_->has_turn() || request.length() < kUnscheduledBytes) co_return wire::OK;
   bool sound = co_await Flush();
   const LinkQueue& queue = link_.To(same_host_, request.local()).queue;
@@ -226,6 +245,9 @@ net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request,
     if (has_turn) co_return wire::OK;
     const Instant give_up_at = joined + PatienceOf(request, queue);
     if (Now() >= give_up_at || stream_->aborted()) break;
+    if (until == joined && !slice.lendable &&
+        node_.With([&](StorageNode&, Instant) { return reading.SetAside(); }))
+      slice.bytes.clear();
     until = std::min(give_up_at, Now() + Timing().ReminderAfter(Now() - began));
     wire::NodeMessage reminder = ReadAnswerFor({.status = wire::WAIT});
     reminder.mutable_read_answer()->set_link_bytes_per_s(link_.ProvenBytesPerSecond(same_host_));

@@ -70,7 +70,8 @@ class Connection {
   net::Task<bool> ServeReads(wire::Read first);
   net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, wire::NodeMessage answer,
                        Instant began);
-  net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began);
+  net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began, Reading& reading,
+                                            Reading::Slice& slice);
   net::Task<bool> AwaitTurn(Pace& pace, Instant until, uint64_t bytes, Progress progress);
   net::Task<bool> ServeWrite(const wire::Write& request);
   net::Task<bool> Reserve(const wire::Write& request, Room& room);
@@ -80,6 +81,7 @@ class Connection {
 
   net::Task<bool> Answer(wire::TransferStatus status, uint64_t step_bytes = 0);
   bool Allows(const wire::NodeMessage& request) const;
+  bool HoldsPayload() const { return batch_ && batch_->payload_bytes > 0; }
   bool MayLend(uint64_t bytes) const;
   void Queue(const wire::NodeMessage& answer);
 

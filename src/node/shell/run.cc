@@ -11,7 +11,7 @@
 #include "base/units.h"
 #include "net/ask.h"
 #include "node/shell/data_server.h"
-#include "node/shell/disk/file_disk.h"
+#include "node/shell/disk/drives.h"
 #include "node/shell/memory/arena.h"
 #include "node/shell/memory/host_memory.h"
 #include "node/shell/memory/image_folder.h"
@@ -26,17 +26,21 @@ constexpr size_t kConnectionsToOtherNodes = Relays::kLevels * Relays::kFetchesPe
 constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
 constexpr Duration kTimeToFinishPuts = 3s;
 constexpr Duration kTimeToFinishTransfers = 3s;
+// For the drives to close: before the memory is saved, which must not depend on them, and then after it.
+constexpr Duration kTimeToCloseFirst = 2s;
+constexpr Duration kTimeToClose = 15s;
 // For the metadata servers' status. A dead one delays the start by this much, once in an upgrade.
 constexpr Duration kTimeToAskOfPredecessor = 3s;
 
-// Leaves out those on bad drives. A folder that is in use is an error.
+// Leaves out those on bad drives. A folder that is in use, or another node's, is an error.
 absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
   std::vector<Folder> folders;
   for (const std::string& path : options.ssd_folders) {
-    absl::StatusOr<Folder> folder = Folder::Lock(path);
+    absl::StatusOr<Folder> folder = Folder::Lock(path, options.name);
     if (absl::IsFailedPrecondition(folder.status())) return folder.status();
     folder.ok() ? folders.push_back(*std::move(folder)) : LogSsdFailure(path, folder.status());
   }
+  KVTARN_TRY(CheckOneOwner(folders));
   return folders;
 }
 
@@ -110,9 +114,9 @@ void FinishPuts(SharedNode& node, Duration back_within) {
 
 // Serves until `wait_for_stop` returns how soon the node is to be back, or zero. `kept` is what `memory`
 // holds at the start, and then at the end.
-absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std::span<std::byte> memory,
-                   KeptMemory& kept, net::Fd listener, net::Window<wire::NodeStatus>& window,
-                   const std::function<Duration()>& wait_for_stop) {
+absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
+                   std::span<std::byte> memory, KeptMemory& kept, net::Fd listener,
+                   net::Window<wire::NodeStatus>& window, const std::function<Duration()>& wait_for_stop) {
   // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
   // link needs the kernel's own tuning more.
   if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
@@ -136,12 +140,9 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std:
       kill(getpid(), SIGTERM);
     });
   };
-  std::deque<FileDisk> drives;
-  std::vector<Disk*> disks;
-  for (Folder& folder : folders) {
-    disks.push_back(&drives.emplace_back(std::move(folder), options.ssd_bytes / options.ssd_folders.size(),
-                                         post, refused));
-  }
+  drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1), post,
+                refused);
+  const std::vector<Disk*> disks = drives.disks();
   SocketMover mover(loop, workers, link, options.identity, kConnectionsToOtherNodes);
   SharedNode node({.name = options.name,
                    .address = options.address,
@@ -174,8 +175,9 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, std:
   loop.Stop();
   actor.join();
   workers.Stop();
+  drives.Detach();
   node.With([&](StorageNode& logic, Instant now) {
-    for (size_t i = 0; i < drives.size(); ++i) {
+    for (size_t i = 0; i < disks.size(); ++i) {
       if (logic.drive(i).sound()) drives[i].VouchForContents();
     }
     kept = logic.KeepMemory(now);
@@ -207,13 +209,19 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
     }
     return image || !options.ssd_folders.empty() ? options.keep_memory : Duration::zero();
   };
-  const absl::Status status = Serve(options, *std::move(folders), (*arena)->bytes(), kept,
+  Drives drives;
+  const absl::Status status = Serve(options, *std::move(folders), drives, (*arena)->bytes(), kept,
                                     std::move(listener), window, wait_for_stop);
+  drives.BeginClosing();
+  drives.AwaitClosed(kTimeToCloseFirst);
   // Only now, with every connection closed, so that no peer waits for the node while it copies.
   if (image && !kept.replicas.empty()) hooks.on_keeping_memory();
   if (image)
     std::move(*image).Save(OwnerOf(options), std::move(kept), (*arena)->bytes(), options.keep_memory);
-  return status;
+  image.reset();
+  if (drives.AwaitClosed(kTimeToClose)) return status;
+  KVTARN_LOG(kError, "an SSD does not answer; stopping without closing it");
+  std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
 }  // namespace kvtarn::node

@@ -40,7 +40,8 @@ struct NodeHooks {
 };
 
 // Serves until `wait_for_stop` returns, and then lets the transfers in progress finish. A node that finds
-// its SSD to be another pool's sends itself SIGTERM, and returns why.
+// its SSD to be another pool's sends itself SIGTERM, and returns why. If an SSD hangs, it ends the process
+// in place of returning.
 absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
                      const NodeHooks& hooks);
 

@@ -39,6 +39,8 @@ class DiskRead {
   // The next bytes, valid until the next call, or none yet: then call again once woken. ResourceExhausted
   // means that too many are reading. Any other error is the disk's.
   virtual absl::StatusOr<std::span<const std::byte>> Next() = 0;
+  // As for Reading.
+  virtual bool SetAside() { return false; }
 };
 
 // Every callback is called once, as an event of the node's actor and never from within the call; on a disk

@@ -25,6 +25,7 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
   // Wrong bytes say nothing of the device: a disk that was rolled back is full of them.
   if (status.ok() || absl::IsDataLoss(status)) {
     errors = 0;
+    if (status.ok() && kind == Kind::kWrite && awake_ >= rest_until_) full_until_ = {};
     return;
   }
   const bool full = absl::IsResourceExhausted(status);
@@ -34,6 +35,7 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
   if (kind != Kind::kRead) {
     rest_until_ = awake_ + timing_.claim_term;
     full_ = full;
+    if (full) full_until_ = awake_ + kWaryTerms * timing_.claim_term;
     // The writes that were in flight together count as one.
     if (full || resting) return;
   }

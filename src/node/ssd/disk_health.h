@@ -27,6 +27,8 @@ class DiskHealth {
   bool takes_writes() const { return failure_.ok() && !lagging_ && awake_ >= rest_until_; }
   // Whether that is the fault of the device, and not for want of room on it.
   bool ailing() const { return !takes_writes() && (lagging_ || !full_); }
+  // Whether it has lately been short of room, and has taken no write since.
+  bool full() const { return awake_ < full_until_; }
   // How long the oldest operation has been going.
   Duration longest_wait() const {
     return began_.empty() ? Duration::zero() : awake_ - began_.begin()->second;
@@ -44,6 +46,7 @@ class DiskHealth {
   bool lagging_ = false;
   Duration wary_until_{};
   Duration rest_until_{};
+  Duration full_until_{};
   bool full_ = false;            // Why it last rested.
   std::array<int, 3> errors_{};  // In a row, for each kind.
   absl::Status failure_;

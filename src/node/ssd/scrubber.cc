@@ -20,12 +20,17 @@ void Scrubber::Restored(Replica& replica, bool trusted) {
   if (!trusted) Doubt(replica);
 }
 
-void Scrubber::DoubtAll() {
+void Scrubber::DoubtAll(Replica& bad) {
   KVTARN_REACHED("whole_disk_doubted");
-  for (Replica* replica = FirstOnDriveAfter({}); replica != nullptr;
-       replica = FirstOnDriveAfter(replica->id)) {
-    if (!replica->unchecked) Doubt(*replica);
-  }
+  doubted_up_to_ = ReplicaId{};
+  DoubtSome();
+  if (!bad.unchecked) Doubt(bad);
+}
+
+void Scrubber::DoubtSome() {
+  doubted_up_to_ = table_.Walk(doubted_up_to_.value(), [this](Replica& replica) {
+    if (Checks(replica) && !replica.unchecked) Doubt(replica);
+  });
 }
 
 void Scrubber::Doubt(Replica& replica) {
@@ -35,6 +40,8 @@ void Scrubber::Doubt(Replica& replica) {
 }
 
 std::vector<Replica*> Scrubber::Next(Instant now) {
+  if (doubting()) DoubtSome();
+  if (std::exchange(other_work_, false)) shared_until_ = now + kLongestCheck;
   std::vector<Replica*> batch;
   if (checking_ > 0 || now < rest_until_) return batch;
   for (uint64_t bytes = 0; bytes < kBatchBytes && batch.size() < kBatchReplicas;) {
@@ -53,13 +60,14 @@ std::vector<Replica*> Scrubber::Next(Instant now) {
 void Scrubber::Finished(Instant now) {
   KVTARN_CHECK(checking_ > 0);
   if (--checking_ > 0) return;
+  if (!doubted_.empty() && !other_work_ && began_ >= shared_until_) return;
   rest_until_ = now + kRestPerCheck * std::clamp<Duration>(now - began_, {}, kLongestCheck);
 }
 
 // Takes from the two ends in turn, since that is where a copy of a disk in use is torn. If its catalogue was
 // copied last, the newest entries have no payload yet. If first, the space of the oldest has been used again.
 Replica* Scrubber::NextDoubted() {
-  while (!doubted_.empty()) {
+  for (size_t step = 0; step < kReplicasPerStep && !doubted_.empty(); ++step) {
     Replica* replica = table_.Find(from_the_back_ ? doubted_.back() : doubted_.front());
     from_the_back_ ? doubted_.pop_back() : doubted_.pop_front();
     from_the_back_ = !from_the_back_;
@@ -74,10 +82,18 @@ Replica* Scrubber::NextInRound(Instant now) {
   if (round_due_ == kNever) round_due_ = now + period_ / kRoundsDelay;
   if (now < round_due_ || table_.drive(drive_).bytes == 0 || KVTARN_MUTANT("no_routine_scrub"))
     return nullptr;
-  Replica* replica = FirstOnDriveAfter(round_at_);
-  if (replica == nullptr) replica = FirstOnDriveAfter({});
-  if (replica == nullptr) return nullptr;
-  round_at_ = replica->id;
+  // A new drive has few of the node's replicas, so the search for the next may take several calls.
+  Replica* replica = nullptr;
+  const uint64_t most_steps = std::min<uint64_t>(table_.size() + 1, kReplicasPerStep);
+  for (uint64_t step = 0; replica == nullptr && step < most_steps; ++step) {
+    Replica* next = table_.FirstAfter(round_at_);
+    round_at_ = next != nullptr ? next->id : ReplicaId{};
+    if (next != nullptr && Checks(*next)) replica = next;
+  }
+  if (replica == nullptr) {
+    round_due_ = now + kLongestCheck / 10;
+    return nullptr;
+  }
   round_due_ = std::max(round_due_, now - kLongestCheck) + ShareOfPeriod(replica->object.piece_bytes());
   return replica->damaged ? nullptr : replica;
 }
@@ -89,12 +105,9 @@ Duration Scrubber::ShareOfPeriod(uint64_t bytes) const {
   return std::chrono::duration_cast<Duration>(period_ * share);
 }
 
-Replica* Scrubber::FirstOnDriveAfter(ReplicaId id) const {
-  Replica* replica = table_.FirstAfter(id);
-  while (replica != nullptr && (!replica->IsOn(drive_) || replica->state < ReplicaState::kSealed)) {
-    replica = table_.FirstAfter(replica->id);
-  }
-  return replica;
+bool Scrubber::Checks(const Replica& replica) const {
+  return replica.IsOn(drive_) && replica.state >= ReplicaState::kSealed &&
+         replica.state != ReplicaState::kFreeing;
 }
 
 }  // namespace kvtarn::node

@@ -18,7 +18,8 @@ namespace kvtarn::node {
 class Scrubber {
  public:
   // One batch is checked at a time, and is followed by a rest this many times as long. So the scrubber has
-  // the disk for at most a fifth of the time, and slows down by itself when others keep the disk busy.
+  // the disk for at most a fifth of the time, and slows down by itself when others keep the disk busy. But
+  // while replicas are in doubt, it does not rest for a disk that the node has no other use for.
   static constexpr int kRestPerCheck = 4;
   // One that took longer counts as this long. Most likely the whole process was paused.
   static constexpr Duration kLongestCheck = 1s;
@@ -29,7 +30,11 @@ class Scrubber {
   // For each replica found at start-up, newest first. It is doubted unless the disk was closed cleanly.
   void Restored(Replica& replica, bool trusted);
   // A replica that was trusted has proved bad. Damage seldom comes alone, so all the others are doubted too.
-  void DoubtAll();
+  void DoubtAll(Replica& bad);
+  // Whether that is still going on, a step in each call of Next.
+  bool doubting() const { return doubted_up_to_.has_value(); }
+  // A read for a client, or a copy, has begun.
+  void NoteOtherWork() { other_work_ = true; }
 
   // The replicas to check now, if any: a large one, or many small ones. Call Finished for each.
   std::vector<Replica*> Next(Instant now);
@@ -41,16 +46,18 @@ class Scrubber {
 
  private:
   void Doubt(Replica& replica);
+  void DoubtSome();
   Replica* NextDoubted();
   Replica* NextInRound(Instant now);
   Duration ShareOfPeriod(uint64_t bytes) const;
-  Replica* FirstOnDriveAfter(ReplicaId id) const;
+  bool Checks(const Replica& replica) const;
 
   ReplicaTable& table_;
   DriveId drive_;
   Duration period_;
 
   std::deque<ReplicaId> doubted_;  // May name replicas that have since gone, or been verified by a copy.
+  std::optional<ReplicaId> doubted_up_to_;
   bool from_the_back_ = false;
   ReplicaId round_at_{};
   Instant round_due_ = kNever;  // Until the first call of Next.
@@ -58,6 +65,8 @@ class Scrubber {
   size_t checking_ = 0;
   Instant began_{};  // The last batch.
   Instant rest_until_{};
+  bool other_work_ = false;  // Since the last call of Next.
+  Instant shared_until_{};   // The disk counts as wanted by others for a while after that.
   uint64_t bytes_read_ = 0;
 };
 

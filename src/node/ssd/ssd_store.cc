@@ -31,7 +31,7 @@ class SsdStore::SsdReading final : public Reading {
     if (bytes.ok() && !bytes->empty()) {
       if (std::exchange(waiting_since_, kNever) != kNever) store_.read_queue_.Leave(now, bytes_left_);
       store_.read_queue_.Delivered(bytes->size());
-      bytes_left_ -= bytes->size();
+      bytes_left_ -= last_bytes_ = bytes->size();
       return {.bytes = {*bytes}, .payload_sum = pin_.replica().payload_sum};
     }
     if (waiting_since_ == kNever) store_.read_queue_.Join(waiting_since_ = now, bytes_left_);
@@ -43,12 +43,19 @@ class SsdStore::SsdReading final : public Reading {
     return {bytes.ok() ? wire::BUSY : wire::DAMAGED};
   }
 
+  bool SetAside() override {
+    if (!read_->SetAside()) return false;
+    bytes_left_ += std::exchange(last_bytes_, 0);
+    return true;
+  }
+
  private:
   SsdStore& store_;
   uint64_t name_;
   Pin pin_;
   std::unique_ptr<DiskRead> read_;
   uint64_t bytes_left_;
+  uint64_t last_bytes_ = 0;
   Instant waiting_since_ = kNever;
 };
 
@@ -67,41 +74,57 @@ void SsdStore::Open(PoolId pool, const std::shared_ptr<const Standings>& standin
   disk_.Open(pool, [this, standings, operation = health_.Begin()](Instant now,
                                                                   absl::StatusOr<DiskContents> contents) {
     health_.End(operation, DiskHealth::Kind::kRead, absl::OkStatus());
-    if (opening()) Opened(now, std::move(contents), *standings);
+    if (opening()) Opened(now, std::move(contents), standings);
   });
 }
 
-void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents, const Standings& standings) {
+void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
+                      std::shared_ptr<const Standings> standings) {
   if (!contents.ok()) return Fail(contents.status());
-  state_ = State::kOpen;
+  state_ = State::kRestoring;
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
+  restoring_ = {
+      .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
+  walked_ = ReplicaId{};
+  RestoreSome();
+}
+
+void SsdStore::Restore(const CatalogueEntry& entry) {
+  Replica* replica =
+      table_.Restore(wire::SSD, entry.replica, entry.object, entry.payload_sum, entry.extents, drive_);
+  if (replica == nullptr) {
+    ++restoring_.rejected;
+    const Replica* same = table_.Find(entry.replica);
+    if (same == nullptr || !same->IsOn(drive_)) Erase(entry.replica);
+    return;
+  }
+  replica->last_used = replica->rank = restoring_.used -= 1us;
+  if (const auto kept = restoring_.standings->find(replica->id); kept != restoring_.standings->end()) {
+    replica->last_used = restoring_.began - kept->second.idle;
+    replica->rank = restoring_.began - kept->second.rank;
+    replica->merit = std::min(kept->second.merit, Recency::kMostMerit);
+  }
+  scrubber_.Restored(*replica, restoring_.contents.closed_cleanly);
+  events_.restored(*replica);
+}
+
+void SsdStore::RestoreSome() {
   // Newest first, since of two entries that claim one sector it is the newer that is right.
-  uint64_t rejected = 0;
-  Instant used = now;
-  for (auto entry = contents->entries.rbegin(); entry != contents->entries.rend(); ++entry) {
-    if (Replica* replica = table_.Restore(wire::SSD, entry->replica, entry->object, entry->payload_sum,
-                                          entry->extents, drive_)) {
-      replica->last_used = replica->rank = used -= 1us;
-      if (const auto kept = standings.find(replica->id); kept != standings.end()) {
-        replica->last_used = now - kept->second.idle;
-        replica->rank = now - kept->second.rank;
-        replica->merit = std::min(kept->second.merit, Recency::kMostMerit);
-      }
-      scrubber_.Restored(*replica, contents->closed_cleanly);
-      events_.restored(*replica);
-    } else {
-      ++rejected;
-      const Replica* same = table_.Find(entry->replica);
-      if (same == nullptr || !same->IsOn(drive_)) Erase(entry->replica);
-    }
-  }
+  std::vector<CatalogueEntry>& entries = restoring_.contents.entries;
+  for (size_t step = 0; step < kReplicasPerStep && !entries.empty(); ++step, entries.pop_back())
+    Restore(entries.back());
+  if (!entries.empty()) return;
+
   // Replicas that were kept in memory remember their counterparts, which the catalogue does not.
-  for (Replica* replica = table_.FirstAfter({}); replica != nullptr;
-       replica = table_.FirstAfter(replica->id)) {
-    if (Replica* counterpart = table_.Find(replica->object.key, replica->counterpart))
-      counterpart->counterpart = replica->id;
-  }
-  if (rejected > 0) {
+  walked_ = table_.Walk(walked_.value(), [this](const Replica& replica) {
+    if (replica.counterpart == ReplicaId{} || replica.state == ReplicaState::kFreeing) return;
+    if (Replica* counterpart = table_.Find(replica.object.key, replica.counterpart))
+      counterpart->counterpart = replica.id;
+  });
+  if (walked_) return;
+
+  state_ = State::kOpen;
+  if (const uint64_t rejected = std::exchange(restoring_, {}).rejected; rejected > 0) {
     KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap, make no sense or are too many",
                {"entries", rejected});
   }
@@ -115,6 +138,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents, const 
 void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   // Nobody can read what the disk is to write to, and nobody can write to what it is to read.
   KVTARN_INVARIANT(from.state >= ReplicaState::kSealed && to.state == ReplicaState::kReserved);
+  scrubber_.NoteOtherWork();
   const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
   Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
@@ -130,6 +154,7 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
 
 std::unique_ptr<Reading> SsdStore::Read(Replica& replica, uint64_t offset, uint64_t length,
                                         const Wake& wake) {
+  scrubber_.NoteOtherWork();
   return std::make_unique<SsdReading>(*this, replica, offset, length, wake);
 }
 
@@ -150,7 +175,7 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
   health_.End(operation, wrote ? DiskHealth::Kind::kWrite : DiskHealth::Kind::kRead, status);
 
   const bool sound = wrote ? !absl::IsDataLoss(status) : status.ok();
-  if (from.state != ReplicaState::kFreeing) {
+  if (from.state != ReplicaState::kFreeing && (wrote || !failed())) {
     if (!wrote) Verified(from, sound);
     const bool asked = !work.to && !work.scrubs;
     if (!sound || asked) events_.checked(now, from, sound);
@@ -170,7 +195,7 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
 void SsdStore::Verified(Replica& replica, bool sound) {
   if (replica.damaged) return;
   if (sound) return table_.SetUnchecked(replica, false);
-  if (!replica.unchecked) scrubber_.DoubtAll();
+  if (!replica.unchecked) scrubber_.DoubtAll(replica);
 }
 
 void SsdStore::Check(Replica& replica, bool scrubs) {
@@ -198,7 +223,11 @@ void SsdStore::Withdraw(ReplicaId id) {
 }
 
 Instant SsdStore::Poll(Instant now) {
-  for (const ReplicaId id : table_.TakeErasable(drive_)) Erase(id);
+  if (state_ == State::kRestoring) RestoreSome();
+  if (giving_up()) GiveUpSome();
+  for (const ReplicaId id : table_.TakeErasable(drive_)) {
+    if (!failed()) Erase(id);
+  }
 
   while (usable() && checks_ < kMostChecks && !to_check_.empty()) {
     Replica* replica = table_.Find(to_check_.extract(to_check_.begin()).value());
@@ -207,9 +236,9 @@ Instant SsdStore::Poll(Instant now) {
     Check(*replica, /*scrubs=*/false);
   }
 
-  if (!usable()) return kNever;
+  if (!usable()) return walked_ ? now : kNever;
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
-  return scrubber_.due();
+  return scrubber_.doubting() ? now : scrubber_.due();
 }
 
 void SsdStore::Tick(Instant now) {
@@ -227,8 +256,20 @@ void SsdStore::Tick(Instant now) {
 void SsdStore::Fail(const absl::Status& why) {
   KVTARN_REACHED("disk_failed");
   LogSsdFailure(disk_.name(), why);
-  table_.AbandonCatalogue(drive_);
-  if (std::exchange(state_, State::kFailed) == State::kOpen) events_.failed(drive_);
+  restoring_ = {};
+  if (std::exchange(state_, State::kFailed) == State::kOpening) return;
+  walked_ = ReplicaId{};
+  GiveUpSome();
+}
+
+void SsdStore::GiveUpSome() {
+  walked_ = table_.Walk(walked_.value(), [this](Replica& replica) {
+    if (!replica.IsOn(drive_)) return;
+    const bool dropped = replica.state == ReplicaState::kFreeing;
+    table_.AbandonEntry(replica);
+    if (!dropped) events_.lost(replica);
+  });
+  if (!walked_) events_.failed(drive_);
 }
 
 size_t SsdStore::CountStranded() const {

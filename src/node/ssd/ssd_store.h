@@ -25,7 +25,9 @@ class SsdStore {
     std::function<void(Replica& replica)> restored;
     // A replica, in either tier, has been read in full.
     std::function<void(Instant now, Replica& replica, bool sound)> checked;
-    // Every replica on the drive is lost, and must be dropped.
+    // The drive has failed, and this replica on it must be dropped.
+    std::function<void(Replica& replica)> lost;
+    // That has been done for all of them.
     std::function<void(DriveId drive)> failed;
   };
   using Copied = std::function<void(Instant now, bool copied)>;
@@ -35,14 +37,21 @@ class SsdStore {
 
   void Open(PoolId pool, const std::shared_ptr<const Standings>& standings);
   // Until this is false, no inventory would be complete.
-  bool opening() const { return state_ == State::kOpening; }
+  bool opening() const { return state_ == State::kOpening || state_ == State::kRestoring; }
   bool usable() const { return state_ == State::kOpen; }
   bool failed() const { return state_ == State::kFailed; }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   // Whether the disk takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
+  bool full() const { return health_.full(); }
   // Whether the next process could trust all that the catalogue lists, if this one ended now.
-  bool sound() const { return usable() && !ailing() && table_.drive(drive_).unchecked_replicas == 0; }
+  bool sound() const { return usable() && !ailing() && unchecked_replicas() == 0; }
+  // At least one, while the scrubber has yet to mark all that it doubts.
+  uint64_t unchecked_replicas() const {
+    return std::max<uint64_t>(table_.drive(drive_).unchecked_replicas, scrubber_.doubting());
+  }
+  // Whether it has failed, and the leaders still count on its replicas.
+  bool giving_up() const { return failed() && walked_.has_value(); }
   // The dropped replicas that a failed disk has not let go of, and may never.
   size_t CountStranded() const;
   Duration longest_wait() const { return health_.longest_wait(); }
@@ -66,7 +75,7 @@ class SsdStore {
 
  private:
   class SsdReading;
-  enum class State { kOpening, kOpen, kFailed };
+  enum class State { kOpening, kRestoring, kOpen, kFailed };
 
   struct Work {
     Pin from;
@@ -75,7 +84,19 @@ class SsdStore {
     bool scrubs = false;
   };
 
-  void Opened(Instant now, absl::StatusOr<DiskContents> contents, const Standings& standings);
+  // What the catalogue lists, on its way into the table.
+  struct Restoring {
+    DiskContents contents;
+    std::shared_ptr<const Standings> standings;
+    Instant began;
+    Instant used;  // Of the last replica that had no standing.
+    uint64_t rejected = 0;
+  };
+
+  void Opened(Instant now, absl::StatusOr<DiskContents> contents, std::shared_ptr<const Standings> standings);
+  void RestoreSome();
+  void Restore(const CatalogueEntry& entry);
+  void GiveUpSome();
   Disk::Done Begin(Work work);
   void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
   void Check(Replica& replica, bool scrubs);
@@ -89,6 +110,8 @@ class SsdStore {
   Timing timing_;
   Events events_;
   State state_ = State::kOpening;
+  Restoring restoring_;
+  std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
   DiskHealth health_;
   ReadQueue read_queue_;
   Scrubber scrubber_;

@@ -81,6 +81,10 @@ std::optional<DriveId> SsdTier::DriveFor(const Object& object) const {
 }
 
 wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now) {
+  if (!replica.displaced && (repaired_bytes_ > 0 || now < only_repairs_until_)) {
+    replica.displaced = true;
+    repaired_bytes_ -= std::min(repaired_bytes_, table_.memory().Footprint(replica.object.piece_bytes()));
+  }
   const wire::Eviction::Demotion wish = Affordable(replica, now);
   const wire::Eviction::Demotion demotion = behind() ? InTime(replica, wish) : wish;
   replica.demotion_skipped = demotion != wish;
@@ -91,6 +95,7 @@ wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now) {
 wire::Eviction::Demotion SsdTier::InTime(const Replica& replica, wire::Eviction::Demotion wish) const {
   if (wish != wire::Eviction::WANTED && wish != wire::Eviction::TO_MATCH) return wish;
   if (Busy(2)) return wire::Eviction::NONE;
+  if (replica.displaced) return wish;
   const bool likely = IsLikely(replica.depth, replica.was_read, pace_.level());
   return likely && !Busy(1) ? wish : wire::Eviction::TO_MATCH;
 }
@@ -117,7 +122,7 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
   const std::optional<DriveId> drive = DriveFor(replica.object);
   if (!drive) return wire::Eviction::NONE;
   const WriteBudget budget = Budget(*drive, now);
-  if (budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
+  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
   KVTARN_REACHED("demotion_not_admitted");
   return budget.CanFollow(now) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
 }
@@ -125,21 +130,39 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
 std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Replica& source) {
   const Object& object = source.object;
   const std::optional<DriveId> chosen = DriveFor(object);
-  if (!chosen || !Budget(*chosen, now).CanFollow(now)) return nullptr;
+  if (!chosen || !(source.displaced || Budget(*chosen, now).CanFollow(now))) return nullptr;
   Drive& drive = drives_[Raw(*chosen)];
   auto reservation = drive.reservation_queue.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
   const uint64_t bytes = table_.drive(drive.id).space.Footprint(object.piece_bytes());
   drive.budget = Budget(drive.id, now);
-  drive.budget->Spend(bytes, now);
+  source.displaced ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now);
   bytes_written_ += bytes;
   memory_evictor_.Demoting(source);
   return reservation;
 }
 
-bool SsdTier::TakesRepair(uint64_t size_bytes) const {
+bool SsdTier::RepairsWait(Instant now) const {
+  return std::ranges::any_of(drives_, [&](const Drive& drive) {
+    return drive.store.takes_writes() && !Budget(drive.id, now).Lends(now);
+  });
+}
+
+bool SsdTier::TakesRepair(uint64_t size_bytes, Instant now) const {
   const ExtentAllocator& memory = table_.memory();
+  if (RepairsWait(now))
+    return memory.free_bytes() >= memory.Footprint(size_bytes) + DemotionHeadroom(memory.capacity_bytes());
   return !Ailing() || memory.free_bytes() >= memory.Footprint(size_bytes) + memory.capacity_bytes() / 16;
+}
+
+void SsdTier::RepairArrives(uint64_t size_bytes, Instant now) {
+  const ExtentAllocator& memory = table_.memory();
+  repaired_bytes_ = std::min(repaired_bytes_ + memory.Footprint(size_bytes), memory.capacity_bytes());
+  only_repairs_until_ = now + 2 * timing_.claim_term;
+}
+
+void SsdTier::RepairFailed(uint64_t size_bytes) {
+  repaired_bytes_ -= std::min(repaired_bytes_, table_.memory().Footprint(size_bytes));
 }
 
 void SsdTier::Published(Replica& replica, Instant now) {
@@ -162,7 +185,10 @@ void SsdTier::Published(Replica& replica, Instant now) {
 }
 
 // A demotion that a reader has overtaken ends as a promotion does.
-void SsdTier::Kept(const Replica& replica, Instant now) {
+void SsdTier::Kept(Replica& replica, Instant now) {
+  // Unless it has been demoted, another has to make way in its place.
+  if (std::exchange(replica.displaced, false) && table_.Find(replica.counterpart) == nullptr)
+    repaired_bytes_ += table_.memory().Footprint(replica.object.piece_bytes());
   Replica* spare = table_.Find(replica.counterpart);
   if (replica.tier == wire::MEMORY && !replica.damaged && spare != nullptr &&
       spare->state == ReplicaState::kPublished)
@@ -247,6 +273,7 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   stats.set_ssd_ailing(Ailing());
   stats.set_ssd_demotions_skipped(demotions_skipped_);
   stats.set_ssd_bytes_written(bytes_written_);
+  stats.set_ssd_repairs_wait(RepairsWait(now));
   uint64_t writable = 0, ages_us = 0;
   for (const Drive& drive : drives_) {
     const SsdStore& store = drive.store;
@@ -256,12 +283,15 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_replicas(stats.replicas() - store.CountStranded());  // Or a drain would never end.
     stats.set_ssd_reads_shed(stats.ssd_reads_shed() + store.read_queue().reads_shed());
     stats.set_ssd_bytes_scrubbed(stats.ssd_bytes_scrubbed() + store.bytes_scrubbed());
+    const bool in_doubt = store.usable() ? store.ailing() : store.giving_up();
+    stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + in_doubt);
     if (!store.usable()) continue;
-    stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + store.ailing());
+    stats.set_ssd_drives_full(stats.ssd_drives_full() + store.full());
+    stats.set_ssd_loan_bytes(stats.ssd_loan_bytes() + Budget(drive.id, now).LoanBytes(now));
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
     stats.set_ssd_bytes(stats.ssd_bytes() + held.space.capacity_bytes());
     stats.set_ssd_used_bytes(stats.ssd_used_bytes() + held.bytes);
-    stats.set_unchecked_replicas(stats.unchecked_replicas() + held.unchecked_replicas);
+    stats.set_unchecked_replicas(stats.unchecked_replicas() + store.unchecked_replicas());
     stats.set_unchecked_bytes(stats.unchecked_bytes() + held.unchecked_bytes);
     if (!store.takes_writes()) continue;
     ++writable;

@@ -35,6 +35,7 @@ class SsdTier {
   // Whether the demotions under way can be expected to end soon: no drive in use is lagging or resting.
   bool prompt() const;
 
+  size_t drive_count() const { return drives_.size(); }
   SsdStore& store(DriveId drive) { return drives_[Raw(drive)].store; }
   const SsdStore& store(DriveId drive) const { return drives_[Raw(drive)].store; }
   ReservationQueue& reservation_queue(DriveId drive) { return drives_[Raw(drive)].reservation_queue; }
@@ -52,12 +53,16 @@ class SsdTier {
   bool behind() const { return pace_.behind(); }
 
   // With an ailing disk, what leaves memory is a loss to be repaired. So a repair must not push anything out,
-  // or repairs would never end.
-  bool TakesRepair(uint64_t size_bytes) const;
+  // or repairs would never end. Nor may it while the budget lends no more.
+  bool TakesRepair(uint64_t size_bytes, Instant now) const;
+  // What enters memory decides who pays for what has to leave it: the budget's bucket, or a loan.
+  void RepairArrives(uint64_t size_bytes, Instant now);
+  void RepairFailed(uint64_t size_bytes);
+  void PutArrives() { only_repairs_until_ = {}; }
 
   // These take replicas of either tier. The first is called in place of Evictor::Published.
   void Published(Replica& replica, Instant now);
-  void Kept(const Replica& replica, Instant now);
+  void Kept(Replica& replica, Instant now);
   void Freeing(const Replica& replica);
   // For a client's read. Call before the use is recorded. Does not touch the outbox.
   void ReadBegins(Replica& replica, Instant now);
@@ -92,6 +97,8 @@ class SsdTier {
   bool Any(bool (SsdStore::*is)() const) const;
   // Whether there are drives, and none takes writes, through a fault of their own.
   bool Ailing() const;
+  // Whether drives take writes, and one of them has lent all that it may.
+  bool RepairsWait(Instant now) const;
   // The drive to which the object would be demoted just now, if any would take it.
   std::optional<DriveId> DriveFor(const Object& object) const;
   // Whether the demotions under way come to this many times what the disk can do promptly.
@@ -107,6 +114,9 @@ class SsdTier {
   std::deque<Drive> drives_;
   Promoter promoter_;
   WritePace pace_;
+  uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
+  // Eviction is not exact, so while only repairs arrive they answer for all of it.
+  Instant only_repairs_until_{};
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };

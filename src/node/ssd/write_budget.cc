@@ -5,6 +5,7 @@
 namespace kvtarn::node {
 namespace {
 
+constexpr double kBucketsPerDrive = 16;
 // Below this level, only what has been read is admitted. Above the next, everything is.
 constexpr double kUnreadFloor = 0.3;
 constexpr double kUnreadCeiling = 0.9;
@@ -20,9 +21,9 @@ bool IsLikely(uint32_t depth, bool was_read, double level) {
 
 WriteBudget::WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now)
     : admission_(policy.admission),
-      bucket_bytes_(std::max(static_cast<double>(capacity_bytes) / 16, 1.0)),
+      bucket_bytes_(std::max(static_cast<double>(capacity_bytes) / kBucketsPerDrive, 1.0)),
       bytes_per_s_(policy.drive_writes_per_day * static_cast<double>(capacity_bytes) / ToSeconds(24h)),
-      level_at_(now) {}
+      balance_at_(now) {}
 
 bool WriteBudget::Admits(uint32_t depth, bool was_read, Instant now) const {
   const double level = Level(now);
@@ -32,13 +33,24 @@ bool WriteBudget::Admits(uint32_t depth, bool was_read, Instant now) const {
 bool WriteBudget::IsAmple(Instant now) const { return Level(now) >= kUnreadCeiling; }
 
 void WriteBudget::Spend(uint64_t bytes, Instant now) {
-  level_ = Level(now) - static_cast<double>(bytes) / bucket_bytes_;
-  level_at_ = now;
+  balance_ = At(now);
+  balance_at_ = now;
+  balance_.level -= static_cast<double>(bytes) / bucket_bytes_;
 }
 
-double WriteBudget::Level(Instant now) const {
-  if (bytes_per_s_ <= 0) return 1;
-  return std::min(1.0, level_ + ToSeconds(now - level_at_) * bytes_per_s_ / bucket_bytes_);
+void WriteBudget::Borrow(uint64_t bytes, Instant now) {
+  balance_ = At(now);
+  balance_at_ = now;
+  balance_.loan += static_cast<double>(bytes) / bucket_bytes_;
+}
+
+bool WriteBudget::Lends(Instant now) const { return At(now).loan < kBucketsPerDrive; }
+
+WriteBudget::Balance WriteBudget::At(Instant now) const {
+  if (bytes_per_s_ <= 0) return {};
+  const double earned = ToSeconds(now - balance_at_) * bytes_per_s_ / bucket_bytes_;
+  const double repaid = std::min(balance_.loan, std::max(earned / 2, balance_.level + earned - 1));
+  return {.level = std::min(1.0, balance_.level + earned - repaid), .loan = balance_.loan - repaid};
 }
 
 }  // namespace kvtarn::node

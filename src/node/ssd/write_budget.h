@@ -29,6 +29,10 @@ struct SsdPolicy {
 bool IsLikely(uint32_t depth, bool was_read, double level);
 
 // A token bucket that holds a sixteenth of the SSD, and starts full.
+//
+// A repair brings bytes at the speed of a link, which no bucket could pay for, and what it pushes out of
+// memory has been saved. So that is written on loan. Half of the allowance then goes to pay the loan back,
+// and so does whatever the bucket has no room for.
 class WriteBudget {
  public:
   WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now);
@@ -41,16 +45,25 @@ class WriteBudget {
   // Whether it is so full that nothing is being turned away.
   bool IsAmple(Instant now) const;
   void Spend(uint64_t bytes, Instant now);
+  void Borrow(uint64_t bytes, Instant now);
+  uint64_t LoanBytes(Instant now) const { return static_cast<uint64_t>(At(now).loan * bucket_bytes_); }
+  // The loan may come to the size of the SSD, which is all that repairs can put there without evicting.
+  bool Lends(Instant now) const;
 
  private:
-  // One when full, zero when empty.
-  double Level(Instant now) const;
+  // In buckets.
+  struct Balance {
+    double level = 1;  // One when full, zero when empty.
+    double loan = 0;
+  };
+  Balance At(Instant now) const;
+  double Level(Instant now) const { return At(now).level; }
 
   Admission admission_;
   double bucket_bytes_;
   double bytes_per_s_;
-  double level_ = 1;
-  Instant level_at_;
+  Balance balance_;
+  Instant balance_at_;
 };
 
 }  // namespace kvtarn::node

@@ -76,7 +76,8 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
 // What a node offers may be old news, since it may have been away for any length of time. The first of these
 // that applies decides:
 //   1. The index lists the replica already. It moves to the new session, and so survives the end of the old
-//      one.
+//      one. But if a drive has changed nodes, this inventory may have offered another piece of the object
+//      too. Then it is dropped, and repaired elsewhere.
 //   2. It is condemned, or its object has been removed or cleared. It is refused: a FREE may be on its way,
 //      or a client may have been told that the key is gone.
 //   3. The key holds another object. That one stays, since its writer may have been told that it is stored.
@@ -94,7 +95,11 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   if (const Replica* listed = record ? record->Find(replica.id) : nullptr) {
     KVTARN_REACHED("replica_moved_to_new_session");
     record->replicas[listed - record->replicas.data()] = replica;
-    return leadership_.Commit(SetRecord{*record});
+    const auto clashes = [&](const Replica& other) {
+      return other.slot == slot && record->object.PieceOf(other.id) != record->object.PieceOf(replica.id);
+    };
+    if (std::ranges::none_of(record->replicas, clashes)) return leadership_.Commit(SetRecord{*record});
+    return removals_.DropOne(*record, Cause::kSuperseded, replica.id);
   }
 
   const auto refuse = [&](Cause cause) {

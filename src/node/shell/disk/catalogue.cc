@@ -1,19 +1,25 @@
 #include "node/shell/disk/catalogue.h"
 
+#include <fcntl.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <optional>
 
 #include "base/log.h"
+#include "base/status.h"
 #include "node/shell/disk/catalogue.pb.h"
+#include "node/shell/disk/folder.h"
+#include "node/shell/disk/salvage.h"
 #include "wire/convert.h"
 
 namespace kvtarn::node {
 namespace {
 
 constexpr char kFile[] = "catalogue.db";
+constexpr char kLog[] = "catalogue.db-wal";
 
 using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 
@@ -44,16 +50,54 @@ struct SequencedEntry {
   CatalogueEntry entry;
 };
 
-std::optional<SequencedEntry> Decode(const Statement& select) {
-  const auto replica = static_cast<ReplicaId>(sqlite3_column_int64(select.get(), 0));
-  const void* bytes = sqlite3_column_blob(select.get(), 1);
-  const int size = sqlite3_column_bytes(select.get(), 1);
+std::optional<SequencedEntry> Decode(int64_t id, std::string_view bytes, int64_t sum) {
+  const auto replica = static_cast<ReplicaId>(id);
   CatalogueRow row;
-  if (bytes == nullptr || RowSum(replica, bytes, size) != sqlite3_column_int64(select.get(), 2) ||
-      !row.ParseFromArray(bytes, size)) {
+  if (bytes.empty() || RowSum(replica, bytes.data(), bytes.size()) != sum ||
+      !row.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return std::nullopt;
   }
   return SequencedEntry{row.sequence(), FromRow(replica, row)};
+}
+
+std::optional<SequencedEntry> Decode(const Statement& select) {
+  const auto* bytes = static_cast<const char*>(sqlite3_column_blob(select.get(), 1));
+  const size_t size = bytes != nullptr ? sqlite3_column_bytes(select.get(), 1) : 0;
+  return Decode(sqlite3_column_int64(select.get(), 0), {bytes, size}, sqlite3_column_int64(select.get(), 2));
+}
+
+// Returns the last sequence number.
+uint64_t PutInOrder(std::vector<SequencedEntry> rows, std::vector<CatalogueEntry>& entries) {
+  std::ranges::sort(rows, {}, &SequencedEntry::sequence);
+  entries.clear();
+  entries.reserve(rows.size());
+  for (SequencedEntry& row : rows) entries.push_back(std::move(row.entry));
+  return rows.empty() ? 0 : rows.back().sequence;
+}
+
+// SQLite's own scan, which found `entries`, ends at the first bad page. Closing the database has moved its
+// log into the file. If that failed, the file may still list rows that were erased, and is of no use by
+// itself.
+void Salvage(const std::filesystem::path& folder, std::vector<CatalogueEntry>& entries) {
+  if (struct stat log; stat((folder / kLog).c_str(), &log) == 0 && log.st_size > 0) return;
+  std::vector<SequencedEntry> rows;
+  ForEachIntactRow(folder / kFile, [&](int64_t id, std::string_view bytes, int64_t sum) {
+    if (std::optional<SequencedEntry> row = Decode(id, bytes, sum)) rows.push_back(*std::move(row));
+  });
+  if (rows.size() > entries.size()) PutInOrder(std::move(rows), entries);
+}
+
+// A row holds a key's digest, against which a reader could test guesses at a prompt. SQLite would make the
+// file readable by all, as it is in a folder of release 0.2.0. It gives a new log the mode of the file.
+absl::Status MakePrivate(const std::filesystem::path& folder) {
+  const net::Fd file(open((folder / kFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (file.get() < 0) return FileError("open", folder / kFile);
+  for (const char* name : {kFile, kLog}) {
+    if (chmod((folder / name).c_str(), 0600) == 0 || errno == ENOENT) continue;
+    KVTARN_LOG(kWarn, "other users may be able to read the SSD's catalogue",
+               {"error", std::string(FileError("change the mode of", folder / name).message())});
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -84,10 +128,11 @@ absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
   // A full or failing disk may be better tomorrow, so its catalogue is left alone.
   if (!absl::IsDataLoss(status)) return status;
 
+  catalogue.database_.reset();
+  Salvage(folder, entries);
   KVTARN_LOG(kWarn, "SSD catalogue is damaged; keeping the entries that are intact",
              {"entries", entries.size()}, {"folder", folder.string()},
              {"error", std::string(status.message())});
-  catalogue.database_.reset();
   Destroy(folder);
   status = catalogue.Connect(folder);
   if (status.ok()) status = catalogue.Commit({.added = entries});
@@ -110,6 +155,7 @@ absl::Status Catalogue::Commit(const Changes& changes) {
 }
 
 absl::Status Catalogue::Connect(const std::filesystem::path& folder) {
+  KVTARN_TRY(MakePrivate(folder));
   sqlite3* database = nullptr;
   const int opened =
       sqlite3_open_v2((folder / kFile).c_str(), &database,
@@ -138,10 +184,7 @@ absl::Status Catalogue::Scan(std::vector<CatalogueEntry>& entries) {
   }
   const absl::Status scanned = step == SQLITE_DONE ? absl::OkStatus() : LastError();
 
-  std::ranges::sort(rows, {}, &SequencedEntry::sequence);
-  if (!rows.empty()) last_sequence_ = rows.back().sequence;
-  entries.reserve(rows.size());
-  for (SequencedEntry& row : rows) entries.push_back(std::move(row.entry));
+  last_sequence_ = PutInOrder(std::move(rows), entries);
   if (!scanned.ok()) return scanned;
   if (garbled) return absl::DataLossError("a row does not match its checksum");
 

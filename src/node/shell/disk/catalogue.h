@@ -22,7 +22,7 @@ class Catalogue {
     std::vector<CatalogueEntry> added;
   };
 
-  // Appends the stored entries to `entries`, oldest first. A damaged file is replaced by one with the rows
+  // Fills `entries` with those that are stored, oldest first. A damaged file is replaced by one with the rows
   // that could be saved, so this fails only if the disk does.
   static absl::StatusOr<Catalogue> Open(const std::filesystem::path& folder,
                                         std::vector<CatalogueEntry>& entries);

@@ -2,6 +2,7 @@
 // for the disk shares the next flush.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -19,19 +20,36 @@ class Committer {
 
   Committer(Segments& segments, Catalogue catalogue);
 
-  // The entry's payload has been written. It is flushed before the entry is.
-  void Add(CatalogueEntry entry, Done done);
+  uint64_t failed_flushes() const { return failed_flushes_; }
+  // The entry's payload has been written, beginning when so many flushes had failed. It is flushed before the
+  // entry is.
+  void Add(CatalogueEntry entry, uint64_t failed_flushes, Done done);
   void Erase(ReplicaId replica, Done done);
 
  private:
+  struct Addition {
+    CatalogueEntry entry;
+    uint64_t failed_flushes;
+    Done done;
+  };
+  struct Group {
+    std::vector<Addition> additions;
+    std::vector<ReplicaId> erased;
+    std::vector<Done> erasers;
+  };
+
   void Run(const std::stop_token& stop);
+  void Flush();
+  void Commit(Group group);
 
   Segments& segments_;
   Catalogue catalogue_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  Catalogue::Changes changes_;
-  std::vector<Done> waiters_;
+  Group next_;
+  std::atomic<uint64_t> failed_flushes_ = 0;
+  absl::Status flush_error_;  // The latest.
+  bool broken_ = false;
   std::jthread thread_;
 };
 

@@ -11,6 +11,14 @@ constexpr size_t kReservedBuffers = 12;
 constexpr size_t kBuffersPerThread = 4;
 constexpr int kThreads = 4;
 
+uint64_t EndOf(const std::vector<CatalogueEntry>& entries) {
+  uint64_t end = 0;
+  for (const CatalogueEntry& entry : entries) {
+    for (const Extent& extent : entry.extents) end = std::max(end, extent.offset + extent.length);
+  }
+  return end;
+}
+
 // Takes out the entries whose bytes went with a lost or shortened file.
 std::vector<ReplicaId> RemoveLost(const Segments& segments, std::vector<CatalogueEntry>& entries) {
   std::vector<ReplicaId> lost;
@@ -65,6 +73,8 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
     if (absl::Status labelled = folder_.Label(pool); !labelled.ok()) return labelled;
   }
 
+  if (absl::Status signed_for = folder_.RecordOwner(); !signed_for.ok()) return signed_for;
+
   const absl::StatusOr<bool> clean = folder_.TakeCleanMark();
   if (!clean.ok()) return clean.status();
   DiskContents contents{.closed_cleanly = *clean};
@@ -73,7 +83,8 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   std::unique_ptr<IoQueue> ring = MakeRingQueue();
   const bool has_ring = ring != nullptr;
   auto segments =
-      Segments::Open(folder_.path(), wanted_bytes_, has_ring ? std::move(ring) : MakeThreadQueue());
+      Segments::Open(folder_.path(), wanted_bytes_, has_ring ? std::move(ring) : MakeThreadQueue(),
+                     Segments::kSegmentBytes, EndOf(contents.entries));
   if (!segments.ok()) return segments.status();
   segments_ = *std::move(segments);
   contents.capacity_bytes = segments_->capacity_bytes();
@@ -95,8 +106,9 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
 void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   Enqueue([this, entry = std::move(entry), payload = std::move(payload),
            done = OnActor(std::move(done))](Staging& buffers) {
+    const uint64_t failed_flushes = committer_->failed_flushes();
     const absl::Status written = WritePayload(*segments_, buffers, entry, payload);
-    written.ok() ? committer_->Add(entry, done) : done(written);
+    written.ok() ? committer_->Add(entry, failed_flushes, done) : done(written);
   });
 }
 

@@ -12,6 +12,7 @@
 #include <set>
 #include <thread>
 
+#include "base/files.h"
 #include "base/status.h"
 #include "base/time.h"
 
@@ -19,6 +20,7 @@ namespace kvtarn::node {
 namespace {
 
 constexpr char kLabelFile[] = "pool";
+constexpr char kOwnerFile[] = "node";
 constexpr char kCleanFile[] = "clean";
 constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
 
@@ -37,6 +39,15 @@ absl::StatusOr<PoolId> ReadLabel(const std::filesystem::path& file) {
   uint64_t id = 0;
   std::from_chars(text.data() + kLabelPrefix.size(), text.data() + text.size(), id, 16);
   return text == LabelText(PoolId{id}) ? PoolId{id} : PoolId{};
+}
+
+// The name is there twice, so that a damaged file does not pass for another node's.
+std::string OwnerText(const std::string& node) { return node + "\n" + node + "\n"; }
+
+std::string ReadOwner(const std::filesystem::path& file) {
+  const std::string text = ReadFile(file, 4096).value_or("");
+  std::string node = text.substr(0, text.find('\n'));
+  return text == OwnerText(node) ? node : "";
 }
 
 std::string DataFingerprint(const std::filesystem::path& folder) {
@@ -85,9 +96,9 @@ std::string Fingerprint(const std::filesystem::path& folder,
   return absl::StrJoin(lines, "");
 }
 
-absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path) {
+absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path, std::string node) {
   std::error_code ignored;  // Opening it tells the story.
-  std::filesystem::create_directories(path, ignored);
+  if (std::filesystem::create_directories(path, ignored)) chmod(path.c_str(), 0700);
   // The lock is on the folder itself, so taking it writes nothing.
   net::Fd lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (lock.get() < 0) return FileError("open the folder", path);
@@ -99,7 +110,31 @@ absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path) {
   }
   const absl::StatusOr<PoolId> pool = ReadLabel(path / kLabelFile);
   if (!pool.ok()) return pool.status();
-  return Folder(path, std::move(lock), *pool);
+  Folder folder(path, std::move(lock), *pool);
+  if (*pool != PoolId{}) folder.owner_ = ReadOwner(path / kOwnerFile);
+  folder.node_ = std::move(node);
+  return folder;
+}
+
+absl::Status CheckOneOwner(const std::vector<Folder>& folders) {
+  for (const Folder& one : folders) {
+    for (const Folder& other : folders) {
+      if (one.owner().empty() || one.owner() >= other.owner() || one.pool() != other.pool()) continue;
+      return absl::FailedPreconditionError(
+          absl::StrFormat("the folder %s was last used by the node %s, and %s by %s; have two mounts changed "
+                          "places? Give each "
+                          "node its own folders, or empty one of these to discard what it holds",
+                          one.path().string(), one.owner(), other.path().string(), other.owner()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Folder::RecordOwner() {
+  if (owner_ == node_) return absl::OkStatus();
+  KVTARN_TRY(WriteDurably(path_ / kOwnerFile, OwnerText(node_)));
+  owner_ = node_;
+  return absl::OkStatus();
 }
 
 absl::Status Folder::Admit(PoolId pool) const {

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <filesystem>
+#include <vector>
 
 #include "base/ids.h"
 #include "net/socket.h"
@@ -16,16 +17,21 @@ namespace kvtarn::node {
 class Folder {
  public:
   // Makes the folder if need be, and keeps other nodes out until this object or its process ends.
-  static absl::StatusOr<Folder> Lock(const std::filesystem::path& path);
+  static absl::StatusOr<Folder> Lock(const std::filesystem::path& path, std::string node = "");
 
   const std::filesystem::path& path() const { return path_; }
   // Zero for a new folder, and for one whose label is gone or garbled: nothing in that can be trusted.
   PoolId pool() const { return pool_; }
 
+  // The name of the node that last used it. Empty if that is not known.
+  const std::string& owner() const { return owner_; }
+
   // Refuses a pool other than the one that the folder belongs to.
   absl::Status Admit(PoolId pool) const;
   // Durably makes the folder this pool's.
   absl::Status Label(PoolId pool);
+  // Makes it the folder of the node that has locked it.
+  absl::Status RecordOwner();
   // Leaves a note that the files are sound as they now stand. Call once they have been flushed and closed.
   absl::Status MarkClean() const;
   // Whether there is such a note, and no file has been changed, replaced or copied since. Removes the note,
@@ -41,7 +47,13 @@ class Folder {
   std::filesystem::path path_;
   net::Fd lock_;
   PoolId pool_;
+  std::string owner_;
+  std::string node_;
 };
+
+// Refuses folders that different nodes have filled. One node would then hold two pieces of an object, and
+// take both with it. All of one node's folders may go to a node of another name.
+absl::Status CheckOneOwner(const std::vector<Folder>& folders);
 
 // A line for each file whose name begins with one of the prefixes. The kernel sets a file's change time at
 // every write, and no tool can set it back, so this differs for a copy of the folder, and after any change to

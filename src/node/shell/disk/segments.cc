@@ -20,26 +20,35 @@ fs::path SegmentPath(const fs::path& folder, uint64_t index) {
   return folder / absl::StrFormat("segment-%04d", index);
 }
 
-// How much the segments may take, leaving room for the catalogue and for the machine's other files.
-uint64_t RoomFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t segment_bytes) {
-  uint64_t held = 0;
+uint64_t AllocatedBytes(const struct stat& file) {
+  return std::min(static_cast<uint64_t>(file.st_size), static_cast<uint64_t>(file.st_blocks) * 512);
+}
+
+// How much the segments may take, leaving room for the catalogue and for the machine's other files. That room
+// is a share of what the segments have and could have, so it is the same at every start. To restore it they
+// give back what holds nothing, and no more.
+uint64_t RoomFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t used_bytes, uint64_t segment_bytes) {
+  uint64_t length = 0, allocated = 0;
   for (uint64_t index = 0; index * segment_bytes < wanted_bytes; ++index) {
     struct stat file;
-    if (stat(SegmentPath(folder, index).c_str(), &file) == 0) held += static_cast<uint64_t>(file.st_size);
+    if (stat(SegmentPath(folder, index).c_str(), &file) != 0) continue;
+    length += static_cast<uint64_t>(file.st_size);
+    allocated += AllocatedBytes(file);
   }
   std::error_code error;
   const uint64_t available = fs::space(folder, error).available;
   if (error) return wanted_bytes;
-  const uint64_t headroom = std::min(available, (uint64_t{16} << 20) + available / 50);
-  return std::min(wanted_bytes, held + available - headroom);
+  const uint64_t total = allocated + available;
+  const uint64_t headroom = std::min(total, (uint64_t{16} << 20) + total / 50);
+  return std::min(wanted_bytes, std::max(total - headroom, std::min(used_bytes, length)));
 }
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Segments>> Segments::Open(const fs::path& folder, uint64_t wanted_bytes,
                                                          std::unique_ptr<IoQueue> queue,
-                                                         uint64_t segment_bytes) {
-  const uint64_t room = RoomFor(folder, wanted_bytes, segment_bytes);
+                                                         uint64_t segment_bytes, uint64_t used_bytes) {
+  const uint64_t room = RoomFor(folder, wanted_bytes, used_bytes, segment_bytes);
   const uint64_t capacity = room / kSectorBytes * kSectorBytes;
   if (capacity == 0) return absl::ResourceExhaustedError("the disk is full: no room in " + folder.string());
   if (room < wanted_bytes) {

@@ -18,10 +18,12 @@ class Segments {
  public:
   static constexpr uint64_t kSegmentBytes = uint64_t{16} << 30;
 
-  // Grows or shrinks the files to `wanted_bytes`, or to what the file system has room for.
+  // Grows or shrinks the files to `wanted_bytes`, or to what the file system has room for. For want of room
+  // it takes nothing off their first `used_bytes`.
   static absl::StatusOr<std::unique_ptr<Segments>> Open(const std::filesystem::path& folder,
                                                         uint64_t wanted_bytes, std::unique_ptr<IoQueue> queue,
-                                                        uint64_t segment_bytes = kSegmentBytes);
+                                                        uint64_t segment_bytes = kSegmentBytes,
+                                                        uint64_t used_bytes = 0);
 
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   bool direct() const { return direct_; }

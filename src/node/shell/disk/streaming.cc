@@ -82,12 +82,14 @@ ReadAhead::ReadAhead(Segments& segments, Staging& own, Staging& shared, ReplicaI
 }
 
 ReadAhead::~ReadAhead() {
+  EndIdling();
   std::lock_guard lock(mailbox_->mutex);
   mailbox_->wake = nullptr;
 }
 
 absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
-  current_ = nullptr;
+  EndIdling();
+  current_ = {};
   if (flights_.empty() && !LaunchFirst()) return absl::ResourceExhaustedError("too many are reading the SSD");
   if (flights_.empty()) return std::span<const std::byte>();
   LaunchAhead();
@@ -98,10 +100,25 @@ absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
   mailbox_->asleep = !result;
   if (!result) return std::span<const std::byte>();
   if (!result->ok()) return *result;
-  current_ = std::move(flights_.front().buffer);
-  const std::span<const std::byte> bytes = flights_.front().bytes;
+  current_ = std::move(flights_.front());
   flights_.pop_front();
-  return bytes;
+  return current_.bytes;
+}
+
+// The buffers keep their labels, so the bytes may well be found again without the disk.
+bool ReadAhead::SetAside() {
+  EndIdling();
+  if (own_.BeginIdling(1 + flights_.size())) {
+    idling_ = 1 + flights_.size();
+    return false;
+  }
+  next_ -= std::exchange(current_, {}).bytes.size();
+  for (const Flight& flight : std::exchange(flights_, {})) next_ -= flight.bytes.size();
+  return true;
+}
+
+void ReadAhead::EndIdling() {
+  if (idling_ > 0) own_.EndIdling(std::exchange(idling_, 0));
 }
 
 bool ReadAhead::LaunchFirst() {

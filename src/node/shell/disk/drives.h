@@ -1,0 +1,38 @@
+// A node's drives, which may outlive its logic: one that hangs must not keep the node from stopping.
+#pragma once
+
+#include <future>
+#include <memory>
+#include <vector>
+
+#include "node/shell/disk/file_disk.h"
+
+namespace kvtarn::node {
+
+class Drives {
+ public:
+  // Each gets `bytes`. Until Detach, their events go to `post`, and a refusal to `refused`.
+  void Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Post post, FileDisk::Refused refused);
+  void Detach();
+
+  std::vector<Disk*> disks() const;
+  FileDisk& operator[](size_t index) { return *disks_[index]; }
+
+  // Once the logic has gone: closes each on a thread of its own.
+  void BeginClosing();
+  // If false, some drive's threads may still use the node's memory, and the process can only exit at once.
+  bool AwaitClosed(Duration patience);
+
+ private:
+  struct Listener {
+    std::mutex mutex;
+    FileDisk::Post post;
+    FileDisk::Refused refused;
+  };
+
+  const std::shared_ptr<Listener> listener_ = std::make_shared<Listener>();
+  std::vector<std::unique_ptr<FileDisk>> disks_;
+  std::vector<std::future<void>> closed_;
+};
+
+}  // namespace kvtarn::node
