@@ -58,6 +58,8 @@ class Disk {
 
   // Comes first. Reads the catalogue and no payload.
   virtual void Open(PoolId pool, Opened opened) = 0;
+  // Grows while Open is getting on, which with millions of entries takes longer than any other call may.
+  virtual uint64_t progress() const { return 0; }
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;

@@ -19,6 +19,10 @@ class DiskHealth {
   explicit DiskHealth(const Timing& timing) : timing_(timing) {}
 
   Operation Begin();
+  // For the only operation that there is, which is long but getting on. Its wait begins afresh.
+  void Advanced() {
+    if (!began_.empty()) began_.begin()->second = awake_;
+  }
   void End(Operation operation, Kind kind, const absl::Status& status);
   // Call at least once in each Timing::resend.
   void Tick(Instant now);

@@ -243,6 +243,10 @@ Instant SsdStore::Poll(Instant now) {
 
 void SsdStore::Tick(Instant now) {
   read_queue_.Tick(now);
+  if (state_ == State::kOpening) {
+    const uint64_t progress = disk_.progress();
+    if (std::exchange(open_progress_, progress) != progress) health_.Advanced();
+  }
   if (state_ != State::kFailed) {
     health_.Tick(now);
     if (!health_.failure().ok()) Fail(health_.failure());

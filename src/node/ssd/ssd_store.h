@@ -110,6 +110,7 @@ class SsdStore {
   Timing timing_;
   Events events_;
   State state_ = State::kOpening;
+  uint64_t open_progress_ = 0;
   Restoring restoring_;
   std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
   DiskHealth health_;

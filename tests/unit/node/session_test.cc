@@ -76,6 +76,23 @@ TEST_F(NodeTest, AnInventoryComesInPages) {
   EXPECT_EQ(listed.size(), 2048);
 }
 
+TEST_F(NodeTest, ARepeatedPageKeepsItsBoundsWhateverHasBeenDroppedSince) {
+  auto arriving = Begin(2, 1);
+  for (uint64_t n = 2; n <= 600; ++n) Put(2 * n, 1);
+  std::set<uint64_t> listed;
+  const auto take = [&](uint32_t page) {
+    TakeSent();
+    AskInventory(0, 2, page);
+    for (const auto& replica : sent_.inventories(0).replicas()) listed.insert(replica.id());
+  };
+  take(0);
+  arriving.reset();
+  AskInventory(0, 2, 0);  // The leader has had this page, and drops the repeat.
+  take(1);
+  take(2);
+  EXPECT_EQ(listed.size(), 599);
+}
+
 TEST_F(NodeTest, IgnoresAnInventoryRequestForAnotherIncarnation) {
   ++incarnation_;
   AskInventory(0, 2);

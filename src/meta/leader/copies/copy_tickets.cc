@@ -8,6 +8,7 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kMaxTickets = 32'768;
+constexpr uint32_t kFailuresToAvoid = 4;
 
 bool ListsPieceOf(const Record& record, ReplicaId replica) {
   const auto piece_of = [&](const Replica& each) { return record.object.PieceOf(each.id); };
@@ -105,6 +106,7 @@ bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
       Renew(name);
       return true;
     case wire::CopyProgress::SEALED:
+      JudgeTarget(*ticket, /*sealed=*/true);
       return Publish(name, End(name), from);
     default:
       Fail(name, End(name));
@@ -131,7 +133,7 @@ Instant CopyTickets::Poll() {
     if (ticket == nullptr || ticket->lapses_at > leadership_.now()) continue;
     KVTARN_REACHED("copy_ticket_lapsed");
     ++leadership_.counters().copies_failed;
-    End(*name);
+    JudgeTarget(End(*name), /*sealed=*/false);
   }
   return lapses_.next();
 }
@@ -233,6 +235,7 @@ void CopyTickets::ReplaceDuplicate(Record& record, const Replica& rebuilt) {
 void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
   KVTARN_REACHED("copy_failed");
   ++leadership_.counters().copies_failed;
+  JudgeTarget(ticket, /*sealed=*/false);
   if (ticket.purpose != wire::CopyOrder::REPAIR) return;
   const std::optional<Record> record = removals_.Find(name.first);
   if (!record || confirmations_.IsAwaiting(name.first)) return;
@@ -251,6 +254,16 @@ CopyTickets::CopyTicket CopyTickets::End(const Name& name) {
   --size_;
   CountRepair(ended, -1);
   return ended;
+}
+
+// A node that is heard may yet be unable to reach any other. It then stays empty, and so would draw every
+// repair.
+void CopyTickets::JudgeTarget(const CopyTicket& ticket, bool sealed) {
+  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+  Node& target = leadership_.fleet()[ticket.target_node];
+  target.failed_repairs = sealed ? 0 : target.failed_repairs + 1;
+  target.avoided_until =
+      target.failed_repairs >= kFailuresToAvoid ? leadership_.now() + leadership_.timing().grace : Instant{};
 }
 
 void CopyTickets::CountRepair(const CopyTicket& ticket, int change) {

@@ -81,6 +81,7 @@ class CopyTickets {
   void ReplaceDuplicate(Record& record, const Replica& rebuilt);
   void Fail(const Name& name, const CopyTicket& ticket);
   CopyTicket End(const Name& name);
+  void JudgeTarget(const CopyTicket& ticket, bool sealed);
   void CountRepair(const CopyTicket& ticket, int change);
 
   Leadership& leadership_;

@@ -206,7 +206,14 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
     return sessions_.OpenOf(node) && !declines && std::ranges::none_of(record.replicas, holds) &&
            !(must_be_apart && std::ranges::any_of(staying, beside));
   };
-  return placement.Choose(object, object.group, staying, suits);
+  bool passed_over = false;
+  const std::optional<NodeId> chosen = placement.Choose(object, object.group, staying, [&](NodeId node) {
+    if (!suits(node)) return false;
+    const bool avoided = leadership_.now() < fleet[node].avoided_until;
+    passed_over |= avoided;
+    return !avoided;
+  });
+  return chosen || !passed_over ? chosen : placement.Choose(object, object.group, staying, suits);
 }
 
 bool Repairs::Start(const Key& key, ReplicaId leaving) {

@@ -45,7 +45,10 @@ struct alignas(64) Node {
   // It is restarting, but another rack's node is absent too. Its replicas are kept, and meanwhile made again
   // elsewhere.
   bool replace_now = false;
-  uint32_t repairs = 0;    // Those in progress that it sends or receives, in parts of kWholeRepair.
+  uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
+  // Repairs into it that have failed in a row, and until when others are therefore tried first.
+  uint32_t failed_repairs = 0;
+  Instant avoided_until{};
   Duration back_within{};  // Counted from its last heartbeat. Zero unless it has said that it is restarting.
   std::string address;     // Where it serves bytes.
   // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.

@@ -34,6 +34,11 @@ bool RunAndReset(const Statement& statement) {
   return sqlite3_step(statement.get()) == SQLITE_DONE && sqlite3_reset(statement.get()) == SQLITE_OK;
 }
 
+int CountProgress(void* progress) {
+  ++*static_cast<std::atomic<uint64_t>*>(progress);
+  return 0;
+}
+
 int64_t RowSum(ReplicaId replica, const void* bytes, size_t size) {
   return static_cast<int64_t>(XXH3_64bits_withSeed(bytes, size, Raw(replica)));
 }
@@ -120,9 +125,10 @@ CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
 }
 
 absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
-                                          std::vector<CatalogueEntry>& entries) {
+                                          std::vector<CatalogueEntry>& entries,
+                                          std::atomic<uint64_t>* progress) {
   Catalogue catalogue;
-  absl::Status status = catalogue.Connect(folder);
+  absl::Status status = catalogue.Connect(folder, progress);
   if (status.ok()) status = catalogue.Scan(entries);
   if (status.ok()) return catalogue;
   // A full or failing disk may be better tomorrow, so its catalogue is left alone.
@@ -134,7 +140,7 @@ absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
              {"entries", entries.size()}, {"folder", folder.string()},
              {"error", std::string(status.message())});
   Destroy(folder);
-  status = catalogue.Connect(folder);
+  status = catalogue.Connect(folder, progress);
   if (status.ok()) status = catalogue.Commit({.added = entries});
   if (!status.ok()) return status;
   return catalogue;
@@ -154,13 +160,15 @@ absl::Status Catalogue::Commit(const Changes& changes) {
   return absl::IsDataLoss(error) ? absl::UnavailableError(error.message()) : error;
 }
 
-absl::Status Catalogue::Connect(const std::filesystem::path& folder) {
+absl::Status Catalogue::Connect(const std::filesystem::path& folder, std::atomic<uint64_t>* progress) {
   KVTARN_TRY(MakePrivate(folder));
   sqlite3* database = nullptr;
   const int opened =
       sqlite3_open_v2((folder / kFile).c_str(), &database,
                       SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
   database_ = {database, sqlite3_close};
+  if (opened == SQLITE_OK && progress != nullptr)
+    sqlite3_progress_handler(database, 1000, CountProgress, progress);
   // Exclusive locking does away with the shared-memory file, which a bad disk would turn into SIGBUS.
   const bool ready =
       opened == SQLITE_OK &&

@@ -1,6 +1,7 @@
 // The durable list of the replicas on an SSD: one SQLite table, in which each row carries its own checksum.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 
@@ -23,9 +24,11 @@ class Catalogue {
   };
 
   // Fills `entries` with those that are stored, oldest first. A damaged file is replaced by one with the rows
-  // that could be saved, so this fails only if the disk does.
+  // that could be saved, so this fails only if the disk does. `progress` is counted up as the work goes on,
+  // and must outlive the catalogue.
   static absl::StatusOr<Catalogue> Open(const std::filesystem::path& folder,
-                                        std::vector<CatalogueEntry>& entries);
+                                        std::vector<CatalogueEntry>& entries,
+                                        std::atomic<uint64_t>* progress = nullptr);
   static void Destroy(const std::filesystem::path& folder);
 
   // All or nothing, and durable on success. Never DataLoss, which Disk keeps for payloads.
@@ -34,7 +37,7 @@ class Catalogue {
  private:
   Catalogue() = default;
 
-  absl::Status Connect(const std::filesystem::path& folder);
+  absl::Status Connect(const std::filesystem::path& folder, std::atomic<uint64_t>* progress);
   absl::Status Scan(std::vector<CatalogueEntry>& entries);
   bool Apply(const Changes& changes);
   bool Execute(const char* sql);

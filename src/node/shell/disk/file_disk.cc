@@ -78,7 +78,7 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   const absl::StatusOr<bool> clean = folder_.TakeCleanMark();
   if (!clean.ok()) return clean.status();
   DiskContents contents{.closed_cleanly = *clean};
-  absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder_.path(), contents.entries);
+  absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder_.path(), contents.entries, &progress_);
   if (!catalogue.ok()) return catalogue.status();
   std::unique_ptr<IoQueue> ring = MakeRingQueue();
   const bool has_ring = ring != nullptr;

@@ -28,6 +28,7 @@ class FileDisk final : public Disk {
 
   std::string name() const override { return folder_.path().string(); }
   void Open(PoolId pool, Opened opened) override;
+  uint64_t progress() const override { return progress_; }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
   void Load(CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
@@ -47,6 +48,7 @@ class FileDisk final : public Disk {
   const Post post_;
   const Refused refused_;
   const std::shared_ptr<Staging> serving_buffers_;
+  std::atomic<uint64_t> progress_ = 0;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;
   bool vouched_for_ = false;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <set>
+
 #include "base/log.h"
 #include "base/random.h"
 #include "unit/node/ssd/scratch.h"
@@ -90,6 +93,52 @@ TEST(Catalogue, AnyDamageYieldsOnlyTrueEntriesAndAUsableCatalogue) {
     ASSERT_EQ(catalogue->Commit(changes), absl::OkStatus());
   }
   EXPECT_GT(saved, kTrials * changes.added.size() / 2);
+}
+
+TEST(Catalogue, ABadPageCostsOnlyItsOwnRowsAndRevivesNone) {
+  SetLogLevel(LogLevel::kOff);
+  constexpr uint64_t kPage = 4096;
+  Random random(3);
+  const Scratch pristine;
+  Catalogue::Changes added, erased;
+  std::set<ReplicaId> live;
+  for (int i = 0; i < 2000; ++i) {
+    const ReplicaId id = added.added.emplace_back(EntryFor(random.NewId<ReplicaId>())).replica;
+    if (i % 500 == 0) added.added.back().extents.resize(2000, {4096, 4096});  // Longer than a page.
+    if (i % 2 == 0) live.insert(id);
+    if (i % 2 == 1) erased.erased.push_back(id);
+  }
+  for (const Catalogue::Changes& changes : {added, erased}) {
+    std::vector<CatalogueEntry> entries;
+    ASSERT_TRUE(Catalogue::Open(pristine.path(), entries)->Commit(changes).ok());
+  }
+
+  for (uint64_t page = 0; page < fs::file_size(pristine.path() / "catalogue.db") / kPage; ++page) {
+    SCOPED_TRACE(page);
+    const Scratch folder;
+    fs::copy(pristine.path(), folder.path());
+    std::fstream(folder.path() / "catalogue.db", std::ios::in | std::ios::out).seekp(page * kPage)
+        << std::string(kPage, '\0');
+    std::vector<CatalogueEntry> entries;
+    ASSERT_TRUE(Catalogue::Open(folder.path(), entries).ok());
+    EXPECT_GE(entries.size(),
+              page <= 1 ? live.size() : live.size() - 60);  // The header and the root hold none.
+    for (const CatalogueEntry& entry : entries) ASSERT_TRUE(live.contains(entry.replica));
+  }
+}
+
+TEST(Catalogue, IsPrivateEvenIfItWasNotBefore) {
+  const Scratch folder, older;
+  std::vector<CatalogueEntry> entries;
+  absl::StatusOr<Catalogue> running = Catalogue::Open(folder.path(), entries);
+  ASSERT_TRUE(running->Commit({.added = {EntryFor(ReplicaId{1})}}).ok());
+  fs::copy(folder.path(), older.path());
+  for (const auto& file : fs::directory_iterator(older.path())) fs::permissions(file, fs::perms{0644});
+  const absl::StatusOr<Catalogue> reopened = Catalogue::Open(older.path(), entries);
+  for (const Scratch* each : {&folder, &older}) {
+    for (const char* name : {"catalogue.db", "catalogue.db-wal"})
+      EXPECT_EQ(fs::status(each->path() / name).permissions(), fs::perms{0600}) << name;
+  }
 }
 
 }  // namespace

@@ -24,6 +24,8 @@ class FakeDisk final : public Disk {
     });
   }
 
+  uint64_t progress() const override { return rows_read; }
+
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override {
     KVTARN_CHECK(std::ranges::none_of(catalogue, [&](const auto& other) { return Overlap(entry, other); }));
     Enqueue(done, [this, entry, payload] {
@@ -70,6 +72,7 @@ class FakeDisk final : public Disk {
   std::vector<std::byte> bytes;
   std::vector<CatalogueEntry> catalogue;
   std::vector<std::function<void(Instant)>> pending;
+  uint64_t rows_read = 0;
   bool closed_cleanly = true;
   absl::Status error;  // If set, how everything but Open ends.
 

@@ -112,6 +112,40 @@ TEST(FileDisk, APowerCutFindsThePayloadOfEveryEntryFlushed) {
   }
 }
 
+TEST(FileDisk, GoesOnAfterAFlushThatFoundNoSpaceAndAfterNoOther) {
+  for (const int error : {ENOSPC, EIO}) {
+    const Scratch folder;
+    Life life(folder.path(), 4 * kMiB);
+    ASSERT_TRUE(life.Open().ok());
+    WriteCache cache(folder.path());
+    cache.FailNextFlush(error);
+    EXPECT_FALSE(life.Store(MakeStored(1, 0, 1)).ok());
+    EXPECT_EQ(life.Store(MakeStored(2, kMiB, 1)).ok(), error == ENOSPC);
+    EXPECT_EQ(life.Erase(ReplicaId{2}).ok(), error == ENOSPC);
+  }
+}
+
+TEST(Committer, AFailedFlushTakesEveryPayloadThatHadBeenBegun) {
+  const Scratch folder;
+  const auto segments = Segments::Open(folder.path(), kMiB, MakeThreadQueue()).value();
+  std::vector<CatalogueEntry> none;
+  WriteCache cache(folder.path());
+  Committer committer(*segments, Catalogue::Open(folder.path(), none).value());
+  const auto buffers = std::make_shared<Staging>(1, 0);
+  const auto commit = [&](uint64_t id, uint64_t failed_flushes) {
+    const Stored stored = MakeStored(id, 0, 1);
+    EXPECT_TRUE(WritePayload(*segments, *buffers, stored.entry, {stored.payload}).ok());
+    const auto result = std::make_shared<std::promise<bool>>();
+    committer.Add(stored.entry, failed_flushes,
+                  [result](const absl::Status& s) { result->set_value(s.ok()); });
+    return result->get_future().get();
+  };
+  cache.FailNextFlush(ENOSPC);
+  EXPECT_FALSE(commit(1, 0));
+  EXPECT_FALSE(commit(2, 0));
+  EXPECT_TRUE(commit(3, committer.failed_flushes()));
+}
+
 TEST(FileDisk, KeepsWhatWasStoredAndNotWhatWasErased) {
   const Scratch folder;
   const Stored all[] = {MakeStored(9, 0, 1), MakeStored(5, kMiB, 9 * kMiB + 1),

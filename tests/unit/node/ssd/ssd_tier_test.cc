@@ -109,6 +109,13 @@ TEST_F(SsdStartTest, OffersItsCatalogueButServesNothingUntilThatIsChecked) {
   EXPECT_EQ(disk_.catalogue.size(), 1);
 }
 
+TEST_F(SsdStartTest, WaitsForALongCatalogueWhileThatIsBeingRead) {
+  for (; disk_.rows_read < 60; ++disk_.rows_read) Pass(1s);
+  OpenDisk();
+  EXPECT_GT(Stats().ssd_bytes(), 0);
+  EXPECT_FALSE(Stats().ssd_ailing());
+}
+
 TEST_F(SsdStartTest, GoesOnWithoutADiskThatNeverOpens) {
   Pass(31s);
   for (const uint32_t shard : {0, 1}) AskInventory(shard, 1);
@@ -508,6 +515,19 @@ TEST_F(SsdTest, APausedProcessDoesNotBlameItsDisk) {
   now_ += 1h;
   Pass(timing_.resend);
   EXPECT_GT(Stats().ssd_bytes(), 0);
+}
+
+TEST_F(SsdTest, AFullDiskIsReportedUntilItTakesAWrite) {
+  Put(1);
+  for (const bool full : {true, false}) {
+    disk_.error = full ? absl::ResourceExhaustedError("full") : absl::OkStatus();
+    OrderCopyOf(1, wire::SSD);
+    Crank();
+    disk_.error = absl::OkStatus();
+    Crank();
+    Pass(2 * timing_.claim_term);
+    EXPECT_EQ(Stats().ssd_drives_full(), full);
+  }
 }
 
 TEST_F(SsdTest, AFullDiskIsRestedButAFailingOneIsGivenUp) {

@@ -22,6 +22,23 @@ TEST(WriteBudget, ADayOfPressureWritesTheStatedNumberOfDrives) {
   }
 }
 
+TEST(WriteBudget, ALoanLeavesTheBucketAloneIsBoundedAndIsPaidBack) {
+  WriteBudget budget({1, Admission::kLikeliest}, kCapacity, kStart);
+  budget.Borrow(kCapacity / 2, kStart);
+  EXPECT_TRUE(budget.IsAmple(kStart) && budget.Lends(kStart));
+  budget.Borrow(kCapacity / 2, kStart);
+  EXPECT_FALSE(budget.Lends(kStart));
+  EXPECT_TRUE(budget.Lends(kStart + 1s));
+  EXPECT_EQ(budget.LoanBytes(kStart + 25h), 0);  // With nothing else to write, from all of the allowance.
+
+  uint64_t written = 0;
+  for (Instant now = kStart; now < kStart + 24h; now += 1s) {
+    for (; budget.Admits(0, true, now); written += kCapacity / 10'000) budget.Spend(kCapacity / 10'000, now);
+  }
+  EXPECT_NEAR(static_cast<double>(written) / kCapacity, 0.5 + 1.0 / 16, 0.01);
+  EXPECT_NEAR(static_cast<double>(budget.LoanBytes(kStart + 24h)) / kCapacity, 0.5, 0.01);
+}
+
 TEST(WriteBudget, ZeroMeansNoLimit) {
   WriteBudget budget({0, Admission::kLikeliest}, kCapacity, kStart);
   budget.Spend(100 * kCapacity, kStart);

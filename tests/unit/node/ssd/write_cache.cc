@@ -33,17 +33,20 @@ const Scratch& WriteCache::CutPower() {
   return cut;
 }
 
-void WriteCache::Flushing(int fd) {
-  if (fs::read_symlink("/proc/self/fd/" + std::to_string(fd)) != folder_ / kSegment) return;
+int WriteCache::Flushing(int fd) {
+  if (fs::read_symlink("/proc/self/fd/" + std::to_string(fd)) != folder_ / kSegment) return 0;
+  if (const int error = error_.exchange(0)) return error;
   const std::lock_guard lock(mutex_);
   CutPower();
   fs::copy_file(folder_ / kSegment, flushed_.path() / kSegment, fs::copy_options::overwrite_existing);
+  return 0;
 }
 
 }  // namespace kvtarn::node
 
 // Takes the place of the C library's, in this program.
 extern "C" int fdatasync(int fd) {
-  if (kvtarn::node::WriteCache* cache = kvtarn::node::watcher) cache->Flushing(fd);
+  kvtarn::node::WriteCache* cache = kvtarn::node::watcher;
+  if (const int error = cache != nullptr ? cache->Flushing(fd) : 0) return errno = error, -1;
   return static_cast<int>(syscall(SYS_fdatasync, fd));
 }

@@ -3,6 +3,7 @@
 // the real system call.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <list>
 #include <mutex>
@@ -24,11 +25,16 @@ class WriteCache {
   // Once the disk has been closed.
   const std::list<Scratch>& cuts() const { return cuts_; }
 
-  void Flushing(int fd);
+  // The next flush of the payload fails with this.
+  void FailNextFlush(int error) { error_ = error; }
+
+  // Returns the error, if any.
+  int Flushing(int fd);
 
  private:
   const std::filesystem::path folder_;
   Scratch flushed_;
+  std::atomic<int> error_ = 0;
   std::recursive_mutex mutex_;
   std::list<Scratch> cuts_;
 };

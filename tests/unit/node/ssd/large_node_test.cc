@@ -1,0 +1,119 @@
+// A node with more replicas than it may touch in one turn, since it sends no heartbeat meanwhile.
+#include <gtest/gtest.h>
+
+#include "node/storage_node.h"
+#include "unit/node/node_fixture.h"
+#include "unit/node/ssd/fake_disk.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr uint64_t kCount = 3 * kReplicasPerStep + 1;
+
+class LargeNodeTest : public testing::Test {
+ protected:
+  static CatalogueEntry EntryOf(uint64_t n, uint64_t granule_bytes) {
+    const std::byte zero[1] = {};
+    return {ReplicaId{n + 1},
+            {.key = {.high = n}, .id = ObjectId{n + 1}, .size_bytes = 1},
+            PayloadSum({std::span(zero)}),
+            {{n % kCount * granule_bytes, granule_bytes}}};
+  }
+
+  LargeNodeTest() {
+    for (uint64_t n = 0; n < kCount; ++n) disk_.catalogue.push_back(EntryOf(n, kSectorBytes));
+  }
+
+  void Join() {
+    wire::Message message;
+    message.mutable_map()->set_pool(1);
+    message.mutable_map()->add_servers()->set_address("meta:1");
+    message.mutable_map()->add_shards()->set_leader("meta:1");
+    node_.Receive(now_, "meta:1", message);
+  }
+
+  // Takes turns for as long as the node asks for one at once. Returns the most that `count` changed in one.
+  uint64_t Settle(const std::function<uint64_t()>& count) {
+    uint64_t most = 0;
+    for (bool more = true; more;) {
+      const uint64_t before = count();
+      more = node_.Poll(now_) <= now_;
+      most = std::max(most, std::max(before, count()) - std::min(before, count()));
+    }
+    return most;
+  }
+  uint64_t Settle() {
+    return Settle([&] { return node_.table().size(); });
+  }
+
+  void Start() {
+    Join();
+    disk_.Finish(now_);
+    Settle();
+  }
+  wire::NodeStats Stats() { return node_.Status(now_).stats(); }
+
+  Instant now_ = Instant() + 1h;
+  std::vector<std::byte> memory_{1 << 20};
+  HandMover mover_;
+  FakeDisk disk_{kCount * kSectorBytes};
+  StorageNode node_{
+      {.name = "node", .address = "node:1", .meta_servers = {"meta:1"}}, memory_, mover_, {&disk_}};
+};
+
+TEST_F(LargeNodeTest, TakesUpItsMemoryAndItsCatalogueInSteps) {
+  KeptMemory kept{PoolId{1}};
+  for (uint64_t n = kCount; n < 2 * kCount; ++n)
+    kept.replicas.push_back({EntryOf(n, LimitsFor(memory_.size(), 1).granule_bytes)});
+  node_.RestoreMemory(kept);
+  Join();
+  EXPECT_EQ(node_.table().size(), kReplicasPerStep);
+  EXPECT_EQ(node_.KeepMemory(now_).replicas.size(), kCount);  // A stop just now would lose none.
+  EXPECT_LE(Settle(), kReplicasPerStep);
+
+  disk_.Finish(now_);
+  EXPECT_EQ(node_.table().size(), kCount + kReplicasPerStep);
+  EXPECT_TRUE(node_.drive(0).opening());
+  EXPECT_LE(Settle(), kReplicasPerStep);
+  EXPECT_TRUE(node_.drive(0).sound());
+  EXPECT_EQ(node_.table().size(), 2 * kCount);
+}
+
+TEST_F(LargeNodeTest, GivesUpADriveInStepsAndIsInDoubtUntilThen) {
+  disk_.closed_cleanly = false;  // So the scrubber asks something of it, which it never answers.
+  Start();
+  const uint64_t incarnation = node_.Status(now_).incarnation();
+  while (!node_.drive(0).failed()) node_.Poll(now_ += 100ms);
+  EXPECT_GT(Stats().replicas(), 0);
+  EXPECT_EQ(Stats().ssd_drives_in_doubt(), 1);
+  EXPECT_EQ(node_.Status(now_).incarnation(), incarnation);
+
+  EXPECT_LE(Settle(), kReplicasPerStep);
+  EXPECT_EQ(Stats().replicas(), 0);
+  EXPECT_EQ(Stats().ssd_drives_in_doubt(), 0);
+  EXPECT_NE(node_.Status(now_).incarnation(), incarnation);
+}
+
+TEST_F(LargeNodeTest, DoubtsADriveInSteps) {
+  Start();
+  std::ranges::fill(disk_.bytes, std::byte{1});
+  node_.Poll(now_ += 1h);
+  ASSERT_EQ(disk_.pending.size(), 1);  // The routine round has begun.
+  disk_.Finish(now_);
+  EXPECT_LE(Stats().unchecked_replicas(), kReplicasPerStep + 1);
+  EXPECT_LE(Settle([&] { return Stats().unchecked_replicas(); }), kReplicasPerStep);
+  EXPECT_EQ(Stats().unchecked_replicas(), kCount);
+}
+
+TEST_F(LargeNodeTest, ChecksAnIdleDriveWithoutResting) {
+  disk_.closed_cleanly = false;
+  Start();
+  for (uint64_t batch = 0; batch <= kCount / 256; ++batch) {
+    disk_.Finish(now_ += 100ms);
+    Settle();
+  }
+  EXPECT_EQ(Stats().unchecked_replicas(), 0);
+}
+
+}  // namespace
+}  // namespace kvtarn::node
