@@ -44,7 +44,9 @@ while time.monotonic() < give_up_at and (
 fullest = max(node["ssd_used_bytes"] / node["ssd_bytes"] for node in pool.status()["nodes"] if node["up"])
 lost = before - len(pool.listed(keys))
 ending = f"the drain exited with {drain.poll()}; " if "drain" in sys.argv else ""
+said = "control" in sys.argv or any("write budget" in line for line in pool.status().get("remarks", []))
 verdict(
-    lost > before / 100,
-    f"{ending}{lost} of {before} objects are gone, and the fullest SSD is {fullest:.0%} full",
+    lost > before / 100 or not said,
+    f"{ending}{lost} of {before} objects are gone, and the fullest SSD is {fullest:.0%} full"
+    + ("" if said else "; `status` says nothing of the budget"),
 )

@@ -97,7 +97,7 @@ class Pages {
   void TakeOrphans(Take take) {
     if (!header_.starts_with(kMagic) || !VisitFreePages()) return;
     for (uint64_t number = kRoot; number < seen_.size(); ++number) {
-      if (const std::string page = Visit(number); Cursor(page).Fixed(1) == kLeaf) TakeLeaf(page, take);
+      if (Cursor(Read((number - 1) * page_bytes_, 1)).Fixed(1) == kLeaf) TakeLeaf(Visit(number), take);
     }
   }
 
