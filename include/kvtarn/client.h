@@ -6,8 +6,9 @@
 //   client.Publish(std::span(keys).subspan(cached), computed, {.prefix = std::span(keys).first(cached)});
 //
 // Every method may be called from any thread. Every call ends by its deadline, and never touches its
-// buffers after it has ended. Trouble in the pool is a result. Only two things throw: misuse
-// (std::invalid_argument) and a pool that turns this client away (Rejected).
+// buffers after it has ended. Trouble in the pool is a result. Only three things throw: misuse
+// (std::invalid_argument), a pool that turns this client away (Rejected), and a process that has no memory
+// for a Get's object, or no threads or descriptors for a new client.
 #pragma once
 
 #include <chrono>
@@ -58,9 +59,6 @@ struct ReadResult {
   StopReason stopped_by = StopReason::kNone;
   // The same for each key. A buffer that is not marked here may hold anything.
   std::vector<bool> found;
-  // Lookup only. For each key, opaque bytes that say where its object lies and what its checksum is, or none
-  // if it was not found. They are for CallOptions::hits and CopyVerified, in any process of this release.
-  std::vector<std::string> hits;
 };
 
 // The pool refused this client's credential or protocol version, or could not prove itself. Trying again will
@@ -107,14 +105,6 @@ struct CallOptions {
   // they can be used while the rest arrive. The client does not touch those buffers again. It is called on
   // the client's own thread, which it must not block.
   std::function<void(size_t count)> on_ready;
-  // Lookup only: this machine is about to restore these keys with the hits. The pool then counts it among
-  // their readers, and directs it as it would a restore.
-  bool will_restore = false;
-  // Restore only: for each key, its hit from a lookup with `will_restore` in the last second, or an empty
-  // string. The restore goes on from that lookup, and asks again only if it is slow or the object has moved.
-  // So it may return an object that was removed since. An older hit is ignored. They are read before the call
-  // returns.
-  std::span<const std::string> hits = {};
 };
 
 // Names an asynchronous call, to cancel it.
@@ -141,11 +131,6 @@ class Client {
   ReadResult Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,
                      const CallOptions& options = {});
 
-  // Copies bytes that came some other way, as through memory that another process writes, and returns whether
-  // `to` now holds the object of a lookup's hit, by its writer's checksum. It does not reach the pool.
-  bool CopyVerified(std::string_view key, std::string_view hit, std::span<const std::byte> from,
-                    const Buffer& to) const;
-
   // Puts each buffer under its key. Give the keys in prompt order, so that the tail is evicted first.
   std::vector<PutResult> Publish(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                                  const CallOptions& options = {});
@@ -167,7 +152,8 @@ class Client {
   CallId PublishAsync(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                       std::function<void(std::vector<PutResult>)> done, const CallOptions& options = {});
   // For an object of unknown size. `allocate` is called on the client's thread with that size, and again if
-  // the key turns out to hold another object; the bytes are in the last span that it returned.
+  // the key turns out to hold another object; the bytes are in the last span that it returned. If it throws,
+  // the call stops with kSize.
   CallId GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,
                   std::function<void(ReadResult)> done, const CallOptions& options = {});
   CallId RemoveAsync(std::string_view key, std::function<void(bool)> done, const CallOptions& options = {});

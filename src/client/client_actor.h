@@ -20,8 +20,7 @@ class ClientActor final : public Actor {
  public:
   ClientActor(const Settings& settings, Random& random, Mover& mover, LinkQueues& links, Counters& counters);
 
-  void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done,
-              bool will_restore = false);
+  void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
   void Publish(CallStart start, PublishRequest request, std::function<void(std::vector<PutResult>)> done);
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);
@@ -38,14 +37,22 @@ class ClientActor final : public Actor {
   Instant Poll(Instant now) override;
 
  private:
+  struct OpenCall {
+    std::unique_ptr<Call> call;
+    size_t keys;
+  };
+
   std::function<void(ReadResult)> Remembering(const std::vector<HashedKey>& keys,
                                               std::function<void(ReadResult)> done);
-  void Add(CallId id, std::unique_ptr<Call> call);
+  bool HasRoomFor(size_t keys) const;
+  void Add(CallId id, size_t keys, std::unique_ptr<Call> call);
+  void TurnAway(CallId id, std::function<void()> report);
 
   Context context_;
   Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing};
   PromptMemory prompts_;
-  absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
+  absl::btree_map<CallId, OpenCall> calls_;
+  size_t keys_ = 0;  // Of all those.
 };
 
 }  // namespace kvtarn::client
