@@ -19,6 +19,10 @@ class DiskHealth {
   explicit DiskHealth(const Timing& timing) : timing_(timing) {}
 
   Operation Begin();
+  // For the only operation that there is, which is long but getting on. Its wait begins afresh.
+  void Advanced() {
+    if (!began_.empty()) began_.begin()->second = awake_;
+  }
   void End(Operation operation, Kind kind, const absl::Status& status);
   // Call at least once in each Timing::resend.
   void Tick(Instant now);
@@ -27,6 +31,8 @@ class DiskHealth {
   bool takes_writes() const { return failure_.ok() && !lagging_ && awake_ >= rest_until_; }
   // Whether that is the fault of the device, and not for want of room on it.
   bool ailing() const { return !takes_writes() && (lagging_ || !full_); }
+  // Whether it has lately been short of room, and has taken no write since.
+  bool full() const { return awake_ < full_until_; }
   // How long the oldest operation has been going.
   Duration longest_wait() const {
     return began_.empty() ? Duration::zero() : awake_ - began_.begin()->second;
@@ -44,6 +50,7 @@ class DiskHealth {
   bool lagging_ = false;
   Duration wary_until_{};
   Duration rest_until_{};
+  Duration full_until_{};
   bool full_ = false;            // Why it last rested.
   std::array<int, 3> errors_{};  // In a row, for each kind.
   absl::Status failure_;
