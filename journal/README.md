@@ -79,19 +79,25 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [`kvtarn add` returned before the server had joined](bug-add-returns-early.md)
 - [One reader's overlapping buffers made the pool drop objects for everybody](bug-alias.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
+- [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
+- [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
+- [A drive that changed nodes put two pieces on one](bug-drive-changes-node.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
 - [A C++ program with a client in a global crashed at exit](bug-exit-with-global-client.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
+- [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
+- [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
+- [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
@@ -104,11 +110,17 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
+- [A node that could reach no other drew every repair](bug-repair-cut-off.md)
+- [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
+- [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](bug-slow-link-starves.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](bug-slow-roll.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
+- [An unfinished request held an SSD's buffer for ever](bug-ssd-buffer-hog.md)
+- [One flush without space left an SSD full until a restart](bug-ssd-full-for-good.md)
+- [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
