@@ -32,7 +32,12 @@ groups:
           summary: No metadata server reaches etcd. No shard can fail over, so the loss of one metadata server stops the pool.
 
       - alert: KvtarnManyNodesAbsent
-        expr: max by (pool) (kvtarn_meta_nodes{state="up"}) / max by (pool) (sum without (state) (kvtarn_meta_nodes{state!="drained"})) < 0.9
+        # A metadata server knows nothing of the nodes that left before it started, or over an hour ago. So its count
+        # is also compared with the nodes that Prometheus is told to scrape, and with zero.
+        expr: >-
+          max by (pool) (kvtarn_meta_nodes{state="up"}) / max by (pool) (sum without (state) (kvtarn_meta_nodes{state!="drained"})) < 0.9
+          or max by (pool) (sum without (state) (kvtarn_meta_nodes{state=~"up|drained"})) / count by (pool) (up{job="kvtarn-node"}) < 0.9
+          or max by (pool) (kvtarn_meta_nodes{state="up"}) == 0
         for: 5m
         labels: {severity: critical}
         annotations:

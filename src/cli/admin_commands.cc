@@ -8,6 +8,7 @@
 #include "base/timing.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/patterns.h"
 #include "cli/pool_flags.h"
 #include "cli/table.h"
 #include "launch/local_pool.h"
@@ -38,6 +39,9 @@ struct AdminFlags {
 
 absl::StatusOr<Survey> Look(AdminFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
+  // A server would only hang up on the order, which looks like a failure of the network.
+  if (ScopeOf(flags.pool).level != Scope::Level::kPool)
+    return absl::PermissionDeniedError("only the pool's own token may drain or retire a server");
   absl::StatusOr<Survey> survey = launch::TakeSurvey(flags.pool.address, flags.pool.identity());
   if (survey.ok() && survey->shards == 0)
     return absl::UnavailableError("the pool is down; see `kvtarn status`");

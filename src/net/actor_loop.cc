@@ -146,6 +146,7 @@ class ActorLoop::Impl {
     line->peer = kInboundMark + std::to_string(id);
     line->io_thread = io_thread;
     line->rights = std::move(caller.rights);
+    line->buffered = std::move(caller.buffered);
     line->host = DigestOfPeerHost(caller.stream->socket());
     asio::dispatch(station.io,
                    [&station, line, stream = caller.stream] { station.io_thread.Accept(line, stream); });

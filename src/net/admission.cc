@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "net/accept.h"
 #include "net/clock.h"
+#include "net/seats.h"
 #include "wire/version.h"
 
 namespace kvtarn::net {
@@ -18,11 +19,19 @@ namespace {
 
 constexpr Duration kSweepInterval = 500ms;
 
-// Strangers get a bounded share of the process's memory and of its descriptors.
-size_t MostHandshakes() {
+// It can be changed while the process runs.
+size_t MostDescriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return std::clamp<size_t>(limit.rlim_cur / 4, 1, 4096);
+  return limit.rlim_cur;
+}
+
+// Strangers get a bounded share of the process's memory and of its descriptors.
+size_t MostHandshakes(size_t descriptors) { return std::clamp<size_t>(descriptors / 4, 1, 4096); }
+
+// What is left is for the server's own connections and files, its token file among them.
+size_t RoomForCallers(size_t descriptors) {
+  return descriptors - MostHandshakes(descriptors) - std::min<size_t>(descriptors / 4, 1024);
 }
 
 }  // namespace
@@ -66,7 +75,7 @@ class Admission::Impl {
     source.handshakes[++last_id_] = {stream, Now() + kHandshakeTimeout};
     // If it is this one that goes, its descriptor is closed here and now. Left to a strand that is busy, such
     // descriptors would pile up for as long as connections kept coming.
-    if (++in_progress_ > most_in_progress_ && DropOne() == last_id_) return;
+    if (++in_progress_ > MostHandshakes(MostDescriptors()) && DropOne() == last_id_) return;
     // Posted, because Spawn might begin it on the spot, under the mutex.
     asio::post(source.strand, [this, strand = source.strand, host, id = last_id_, stream] {
       Spawn(strand, Greet(host, id, stream));
@@ -108,9 +117,13 @@ class Admission::Impl {
       Forget(host, id);
     }
     if (!rights) co_return;
-    stream->MoveTo(destination_);
-    asio::post(destination_,
-               std::bind_front(admitted_, Caller{std::move(stream), std::move(hello), *rights}));
+    const size_t descriptors = hello.forward_to().empty() ? 1 : 2;
+    Seats::Seated seated = seats_->Take(std::move(stream), rights->unlimited() ? "" : rights->Token(),
+                                        descriptors, RoomForCallers(MostDescriptors()));
+    if (!seated.stream) co_return;
+    seated.stream->MoveTo(destination_);
+    asio::post(destination_, std::bind_front(admitted_, Caller{std::move(seated.stream), std::move(hello),
+                                                               *rights, seated.buffered}));
   }
 
   Task<void> KeepSweeping() {
@@ -129,7 +142,7 @@ class Admission::Impl {
   const Identity identity_;
   asio::io_context& destination_;
   const Admitted admitted_;
-  const size_t most_in_progress_ = MostHandshakes();
+  const std::shared_ptr<Seats> seats_ = std::make_shared<Seats>();
   asio::io_context io_;
   std::mutex mutex_;
   std::map<std::string, Source> sources_;

@@ -13,10 +13,13 @@
 
 namespace kvtarn::net {
 
+class Buffered;
+
 struct Caller {
   std::shared_ptr<Stream> stream;
   wire::Hello hello;
   Rights rights;
+  std::shared_ptr<Buffered> buffered;  // Its token's account (seats.h), if that is narrow.
 };
 
 class Admission {

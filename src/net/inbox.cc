@@ -3,6 +3,7 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include "base/timing.h"
+#include "net/seats.h"
 
 namespace kvtarn::net {
 namespace {
@@ -67,6 +68,7 @@ void Inbox::AddEnd(const LinePtr& line) { Add({line, kHeartbeats, /*ended=*/true
 
 void Inbox::Add(Added added, std::string_view frame) {
   added.line->waiting_bytes[added.urgency] += frame.size() + kOverheadBytes;
+  if (added.line->buffered) added.line->buffered->Add(std::ssize(frame) + int64_t{kOverheadBytes});
   std::unique_lock lock(mutex_);
   added_.push_back(std::move(added));
   added_frames_.append(frame);
@@ -119,6 +121,8 @@ Inbox::Arrival Inbox::Take(Urgency urgency) {
   Arrival arrival = std::move(collected_[urgency].front());
   collected_[urgency].pop_front();
   arrival.line->waiting_bytes[urgency] -= arrival.frame.size() + kOverheadBytes;
+  if (arrival.line->buffered)
+    arrival.line->buffered->Add(-std::ssize(arrival.frame) - int64_t{kOverheadBytes});
   return arrival;
 }
 

@@ -23,6 +23,8 @@ namespace kvtarn::net {
 
 enum Urgency { kReplication, kHeartbeats, kWorkUnderWay, kNewLookups, kNewPuts, kMonitoring, kUrgencies };
 
+class Buffered;
+
 // One connection, as far as both the actor's thread and its I/O thread's know it.
 struct Line {
   std::array<std::atomic<uint32_t>, kUrgencies> waiting_bytes{};
@@ -32,9 +34,10 @@ struct Line {
   size_t io_thread = 0;
   bool known = false;  // To the actor's thread, which alone uses these two.
   bool hung_up = false;
-  Rights rights;      // These three are fixed before its first frame.
+  Rights rights;      // These four are fixed before its first frame.
   uint64_t host = 0;  // For Message.sender_host.
   uint32_t agreed_version = 0;
+  std::shared_ptr<Buffered> buffered;  // Null unless the peer called with a narrow token.
 };
 
 using LinePtr = std::shared_ptr<Line>;

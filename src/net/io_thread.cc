@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "net/clock.h"
 #include "net/handshake.h"
+#include "net/seats.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -101,7 +102,21 @@ bool IoThread::Deliver(Link& link, std::string_view received, std::string& parti
     return false;
   }
   if (partial.empty() || input.data() != partial.data()) std::string(input).swap(partial);
-  return true;
+  link.partial_bytes = partial.size();
+  return Recount(link);
+}
+
+// Brings the account of its token up to date. False if the connection must go.
+bool IoThread::Recount(Link& link) {
+  const Line& line = *link.line;
+  if (!line.buffered) return true;
+  // The buffers of one that has been aborted are about to be freed.
+  size_t bytes = link.stream->aborted() ? 0 : link.partial_bytes + link.unsent.size() + link.sending_bytes;
+  line.buffered->Add(static_cast<int64_t>(bytes - std::exchange(link.counted_bytes, bytes)));
+  for (const auto& waiting : line.waiting_bytes) bytes += waiting;
+  if (link.stream->aborted() || !line.buffered->Excludes(bytes)) return true;
+  KVTARN_LOG(kWarn, "hanging up on a peer whose token has too much buffered here");
+  return false;
 }
 
 void IoThread::Send(const Shipment& shipment) {
@@ -118,6 +133,7 @@ void IoThread::Send(const Shipment& shipment) {
     }
     const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frames) : 0;
     link->unsent.append(frames, sent);
+    if (sent < frames.size() && !Recount(*link)) link->stream->Abort();
     StartSending(link);
   }
 }
@@ -132,8 +148,11 @@ Task<void> IoThread::SendUnsent(LinkPtr link) {
     const std::string frames = std::exchange(link->unsent, {});
     ConstPieces pieces(1, std::as_bytes(std::span(frames)));
     link->abort_at = Now() + kSendTimeout;
+    link->sending_bytes = frames.size();
     const bool sent = co_await link->stream->Write(std::move(pieces));
+    link->sending_bytes = 0;
     if (!sent) link->stream->Abort();
+    Recount(*link);
   }
   link->abort_at = kNever;
   link->sending = false;
@@ -141,6 +160,7 @@ Task<void> IoThread::SendUnsent(LinkPtr link) {
 
 void IoThread::Drop(Link& link) {
   link.stream->Abort();
+  Recount(link);
   links_.erase(link.line->id);
   inbox_.AddEnd(link.line);
 }

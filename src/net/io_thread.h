@@ -55,6 +55,9 @@ class IoThread {
     bool open = false;
     bool sending = false;
     std::string unsent;
+    size_t partial_bytes = 0;  // Of a frame that is coming in.
+    size_t sending_bytes = 0;
+    size_t counted_bytes = 0;  // In its token's account.
   };
   using LinkPtr = std::shared_ptr<Link>;
 
@@ -63,6 +66,7 @@ class IoThread {
   Task<void> RunOutbound(LinkPtr link, std::function<void(const absl::Status&)> answered);
   Task<void> ReceiveAll(LinkPtr link);
   bool Deliver(Link& link, std::string_view received, std::string& partial);
+  static bool Recount(Link& link);
   void StartSending(const LinkPtr& link);
   Task<void> SendUnsent(LinkPtr link);
   void Drop(Link& link);

@@ -1,9 +1,11 @@
 """A tenant within its quota holds all 32,768 claims of 2 of the 64 shards, and most prompts of another cannot
 be stored.
 
-It chooses its own keys' hashes. Passes if all of the victim's prompts are stored whole.
+It chooses its own keys' hashes. Passes if all of the victim's prompts are stored whole. With the argument
+`unlimited` it has no quota, and with `large` one that has room for all those claims.
 """
 
+import sys
 import threading
 import time
 
@@ -13,7 +15,8 @@ from verdict import verdict
 
 EVIL = "evil/model"
 pool = new_pool(nodes=6, memory="256MiB", token=TOKEN)
-pool.run("quota", "evil/*", "8MiB")
+if "unlimited" not in sys.argv:
+    pool.run("quota", "evil/*", "4GiB" if "large" in sys.argv else "8MiB")
 token, victim = pool.token("--write=evil/*"), tenant(pool, "chat", timeout=5)
 
 

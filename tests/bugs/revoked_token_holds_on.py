@@ -36,6 +36,8 @@ while count != len(lines):
     count = len(lines)
     time.sleep(2)
 
+lines[0].put(Message(explain=dict(key=key_of("v-0", "chat/model"))))
+assert lines[0].get().HasField("explanation"), "the first connection should be served until the revocation"
 (pool.dir / "next").write_text("the-next-pool-token-of-these-scripts")
 (pool.dir / "next").rename(pool.dir / "token")
 time.sleep(5)

@@ -143,6 +143,17 @@ SERVERS_ONLY = [
 ]
 
 
+@pytest.mark.parametrize("command", ["drain", "retire"])
+def test_a_monitoring_token_is_told_that_it_may_not_move_a_server(pool, command):
+    who = ["--address", pool.address, "--token", pool.token("--monitor")]
+    assert "pool's own token" in run(command, pool.names("node")[0], *who, code=4).stderr
+
+
+def test_a_url_is_not_taken_for_an_address(pool):
+    with pytest.raises(ValueError, match="not a URL"):
+        kvtarn.Client(f"http://{pool.address}", "ours")
+
+
 @pytest.mark.parametrize(
     ("scope", "namespace", "forbidden"),
     [

@@ -87,6 +87,20 @@ tests:
           - {labels: '{alertname="KvtarnManyNodesAbsent"}', value: 1}
           - {labels: '{alertname="KvtarnRepairStuck"}', value: 1}
 
+  - name: after a power cut, the metadata servers have heard of none of one pool's nodes, and of half of another's
+    interval: 1m
+    input_series:
+      - {series: 'kvtarn_meta_nodes{instance="a", pool="east", state="up"}', values: 0x30}
+      - {series: 'kvtarn_meta_nodes{instance="b", pool="west", state="up"}', values: 1x30}
+      - {series: 'up{job="kvtarn-node", instance="m", pool="west"}', values: 1x30}
+      - {series: 'up{job="kvtarn-node", instance="n", pool="west"}', values: 0x30}
+    promql_expr_test:
+      - eval_time: 30m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KvtarnManyNodesAbsent", pool="east"}', value: 1}
+          - {labels: '{alertname="KvtarnManyNodesAbsent", pool="west"}', value: 1}
+
   - name: the pool is overloaded
     interval: 1m
     input_series:

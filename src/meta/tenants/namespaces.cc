@@ -1,6 +1,7 @@
 #include "meta/tenants/namespaces.h"
 
 #include "base/check.h"
+#include "base/key.h"
 #include "base/namespaces.h"
 
 namespace kvtarn::meta {
@@ -17,6 +18,8 @@ constexpr Duration kPausePerListed = 20us;
 
 constexpr Duration kFindingTakes = 1s;
 constexpr Duration kFindAgainAfter = 2s;
+// Time for clients to connect to a server that has restarted, and for another server to save the name.
+constexpr Duration kDisownAfter = 3s;
 constexpr Duration kSaveAgainAfter = 10min;
 
 void AddActivity(const Activity& activity, wire::Usage& usage) {
@@ -69,18 +72,29 @@ void Namespaces::Found(NamespaceId id, const std::string& name) {
   if (nameless_.contains(id)) SetName(*Find(id), name);
 }
 
+void Namespaces::CrowdedOut(Instant now, NamespaceId id) {
+  if (!nameless_.contains(id) || quotas_.empty()) return;
+  Instant& since = Find(id)->crowded_out_at;
+  since = std::min(since, now);
+  if (now < since + kDisownAfter) return;
+  disowned_.insert(id);
+  ++disownings_;  // Each time, since more of its objects may have come with another shard.
+}
+
 void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   if (name_space.tenant != nullptr) return;
   FollowClears();
   name_space.name = name;
   KVTARN_CHECK(by_name_.emplace(name, &name_space).second);
   name_space.tenant = &tenants_[std::string(TenantOf(name))];
+  name_space.tenant->digest = Raw(HashNamespace(TenantOf(name)));
   ++name_space.tenant->namespaces;
   if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   for (const auto& [pattern, cleared] : prefixes_) {
     if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared);
   }
   if (nameless_.erase(name_space.id) == 0) return;
+  disowned_.erase(name_space.id);
   ++name_space.tenant->with_objects;
   unsaved_.insert(name_space.id);
   names_found_cleared_ += name_space.by_prefix.cleared_before != Generation{};
@@ -149,6 +163,13 @@ bool Namespaces::IsCleared(NamespaceId id, Generation generation) {
   return log_.IsCleared(id, generation) || generation < ByPrefix(id).cleared_before;
 }
 
+// ---- Claims ----
+
+uint64_t Namespaces::TenantDigestOf(NamespaceId id) {
+  const Namespace* name_space = Find(id);
+  return name_space == nullptr || name_space->tenant == nullptr ? 0 : name_space->tenant->digest;
+}
+
 // ---- Quotas ----
 
 void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
@@ -182,6 +203,7 @@ void Namespaces::Add(NamespaceId id, Generation generation, const Holdings& hold
   auto& held = name_space.held;
   if (held.empty() && name_space.tenant == nullptr) {
     nameless_.insert(id);
+    name_space.crowded_out_at = kNever;
     next_find_ = {};
   } else if (held.empty()) {
     ++name_space.tenant->with_objects;
@@ -204,6 +226,7 @@ void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings&
   if (!held.empty()) return;
   if (name_space.tenant != nullptr) --name_space.tenant->with_objects;
   nameless_.erase(id);
+  disowned_.erase(id);
   unsaved_.erase(id);
   NoteIfIdle(name_space);
 }

@@ -6,7 +6,10 @@
 namespace kvtarn::meta {
 namespace {
 
+// A shard gives so many to whoever asks first. As many again are kept for tenants that hold only a few, since
+// a writer can choose the shard of its keys.
 constexpr size_t kMaxClaims = 32'768;
+constexpr size_t kFewClaims = 1'024;
 // Any more are told to wait, and learn the outcome when they ask again.
 constexpr size_t kMaxWaitersPerClaim = 4'096;
 constexpr size_t kMaxWaiters = 32'768;
@@ -93,7 +96,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   Quota* quota = leadership_.namespaces().QuotaOf(key.name_space);
   if (quota != nullptr && !called_up && !leadership_.quotas().AdmitsAtOnce(leadership_.now(), *quota))
     return WaitForQuota(*quota, key, std::move(writer), in_line);
-  if (claims_.size() >= kMaxClaims) return refuse(counters.claims_refused_placement);
+  const uint64_t tenant = leadership_.namespaces().TenantDigestOf(key.name_space);
+  if (!MayClaimMore(tenant)) return refuse(counters.claims_refused_placement);
   const GroupId group = writer.group != GroupId{}
                             ? writer.group
                             : static_cast<GroupId>(leadership_.shared_state().random.Next() | 1);
@@ -133,9 +137,17 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return refuse(counters.claims_refused_quota);
   }
   ++counters.claims_granted;
-  LiveClaim& claim = claims_[key] = {.ticket = std::move(ticket), .attempt = writer.attempt};
+  LiveClaim& claim =
+      claims_[key] = {.ticket = std::move(ticket), .attempt = writer.attempt, .tenant = tenant};
+  ++claims_of_tenant_[tenant];
   CountOnNodes(claim, +1);
   Grant(claim, writer.caller);
+}
+
+bool Claims::MayClaimMore(uint64_t tenant) const {
+  if (claims_.size() < kMaxClaims) return true;
+  const auto held = claims_of_tenant_.find(tenant);
+  return claims_.size() < 2 * kMaxClaims && (held == claims_of_tenant_.end() || held->second < kFewClaims);
 }
 
 // A writer that finds no place in the line is considered whenever it asks again.
@@ -353,6 +365,8 @@ void Claims::EndPublished(const Key& key) {
 void Claims::End(const Key& key) {
   const auto ended = claims_.extract(key);
   if (ended) CountOnNodes(ended.mapped(), -1);
+  if (ended && --claims_of_tenant_[ended.mapped().tenant] == 0)
+    claims_of_tenant_.erase(ended.mapped().tenant);
   if (ended) leadership_.quotas().TicketEnded(ended.mapped().ticket.object.id);
   if (!ended || ended.mapped().waiters.empty()) return;
   waiters_ -= ended.mapped().waiters.size();

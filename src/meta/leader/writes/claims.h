@@ -82,6 +82,7 @@ class Claims {
   struct LiveClaim {
     Ticket ticket;
     uint64_t attempt;
+    uint64_t tenant;
     Instant lapses_at;
     absl::btree_map<uint64_t, Writer> waiters;  // By attempt.
   };
@@ -92,6 +93,7 @@ class Claims {
   void WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line);
   bool MayHaveBeenErased(const Object& object) const;
   void AnswerFromRecord(const Record& record, const Caller& caller);
+  bool MayClaimMore(uint64_t tenant) const;
   bool PutOff(const Caller& caller);
   void Wait(LiveClaim& claim, Writer writer);
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
@@ -108,6 +110,7 @@ class Claims {
   Sessions& sessions_;
   Removals& removals_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
+  absl::flat_hash_map<uint64_t, size_t> claims_of_tenant_;  // How many. None is zero.
   bool closed_ = false;
   size_t waiters_ = 0;  // Of all the claims.
   Timers<Key> lapses_;
