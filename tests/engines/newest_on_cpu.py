@@ -57,11 +57,15 @@ def combine_sampled_and_draft_tokens_cpu(
 def post_update_cpu(
     idx_mapping, computed, last, _, sampled, count, rejected, query_start_loc, tokens, total_len
 ):
-    for n, (row, span) in enumerate(_requests(idx_mapping, query_start_loc)):
+    # A pipeline's earlier stages have counted the step's tokens already, and skip some requests.
+    lengths = torch.zeros_like(idx_mapping) if query_start_loc is None else query_start_loc.diff()
+    for n, row in enumerate(idx_mapping.tolist()):
+        if row < 0:
+            continue
         if count[n] > 0:
             last[row] = tokens[row, total_len[row]] = sampled[n, 0]
             total_len[row] += 1
-        computed[row] += span.stop - span.start - rejected[n]
+        computed[row] += lengths[n] - rejected[n]
 
 
 def get_prompt_logprobs_token_ids_cpu(count, query_start_loc, idx_mapping, computed, tokens):

@@ -1,16 +1,22 @@
 """The connector inside LMCache's own L2 adapter, and under its own benchmark."""
 
+import contextlib
+import json
 import select
 import uuid
 
+import huggingface_hub
 import pytest
+import tiny_models
 import torch
 from harness import all_paused, all_stopped, wait_until
+from kvtarn.engines.lmcache import KvtarnConnector
 from l2_bench import bench, kvtarn_adapter
 from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
 from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
+from lmcache.v1.multiprocess.config import MPServerConfig
 from lmcache.v1.multiprocess.token_hasher import TokenHasher
 
 SIZE = 40 << 10
@@ -136,6 +142,9 @@ def test_keys_from_a_hash_that_can_collide_never_reach_the_pool(new_adapter, sha
         ("sglang serve m --enable-memory-saver", "weights may change"),
         ("vllm serve m --enable-return-routed-experts", "each token chose"),
         ("vllm serve m --video-pruning-rate 0.5", "positions"),
+        ("VLLM_SERVER_DEV_MODE=1 vllm serve m", "weights may change"),
+        ("vllm.LLM('m', distributed_executor_backend='external_launcher')", "ranks in step"),
+        ("vllm serve m --scheduler-cls mine.Scheduler", "not been tested"),
         ("production", "the whole command line"),
     ],
 )
@@ -146,8 +155,78 @@ def test_an_engine_whose_state_the_keys_may_not_name_is_refused(new_adapter, eng
 
 def test_flags_that_only_look_unsafe_are_accepted(new_adapter):
     flags = "--no-enable-lora --runner generate --mm-processor-cache-gb 0.5"
-    flags += " --compilation-config {} --config-format hf"
+    flags += " --compilation-config {} --config-format hf --distributed-executor-backend mp"
     new_adapter("accepted", engine=f"VLLM_X=1 vllm 0.36.0 serve org/merged--enable-lora {flags}")
+
+
+def test_the_namespace_covers_all_of_lmcaches_settings_but_the_harmless(shared_pool, monkeypatch):
+    def namespace(serde: dict | None = None, **settings) -> str:
+        """Holds them in its variables while it makes the adapter, as LMCache's server does."""
+        config = NativePluginL2AdapterConfig.from_dict(kvtarn_adapter(shared_pool))
+        config.serde_config, _server = (
+            config._parse_serde_config({"serde": serde}),
+            MPServerConfig(**settings),
+        )
+        with contextlib.closing(create_l2_adapter(config)) as adapter:
+            return adapter._client._cache.namespace
+
+    fp8 = {"type": "fp8", "fp8_dtype": "float8_e4m3fn"}
+    assert namespace(fp8) == namespace(fp8 | {"max_workers": 3}, port=1, max_workers=3, instance_id="other")
+    names = [namespace(), namespace(fp8), namespace(fp8 | {"fp8_dtype": "float8_e5m2"})]
+    names += [namespace(chunk_size=512), namespace(separate_object_groups=True)]
+    monkeypatch.setenv("LMCACHE_SOMETHING_NEW", "1")
+    assert len({*names, namespace()}) == len(names) + 1
+    with pytest.raises(ValueError, match="kvtarn cannot run with LMCache's --engine-type blend"):
+        namespace(engine_type="blend")
+
+
+@pytest.mark.parametrize(
+    ("changes", "settings", "is_shared"),
+    [
+        ({}, {}, True),
+        ({"use_bidirectional_attention": "vision"}, {}, True),
+        (None, {}, False),
+        (None, {"harmless": ["model.*/model"]}, True),
+        ({"architectures": ["LlamaModel"]}, {}, False),
+        ({"prefix_lm": True}, {}, False),
+        ({"text_config": {"is_causal": False}}, {}, False),
+        ({"use_bidirectional_attention": True}, {}, False),
+        ({"is_encoder_decoder": True}, {}, False),
+        ({"rope_parameters": {"rope_type": "longrope"}}, {}, True),
+        ({"rope_parameters": {"rope_type": "longrope"}}, {"engine": "sglang serve model"}, False),
+    ],
+    ids=str,
+)
+def test_a_server_shares_only_a_model_that_it_sees_to_be_causal(
+    shared_pool, tmp_path, changes, settings, is_shared
+):
+    (model := tmp_path / "model").mkdir()
+    if changes is not None:
+        config = tiny_models.config_of("llama", architectures=["LlamaForCausalLM"]).to_dict() | changes
+        (model / "config.json").write_text(json.dumps(config))
+    _server, given = MPServerConfig(), kvtarn_adapter(shared_pool)
+    given["adapter_params"] |= settings
+    adapter, keys = Adapter(given), [ObjectKey(chunk_hash=bytes(32), model_name=str(model), kv_rank=0)]
+    with contextlib.closing(adapter.l2):
+        assert [adapter.store(keys, objects(1))] == adapter.lookup(keys) == [is_shared]
+
+
+def test_a_model_is_found_in_hugging_faces_cache(shared_pool, tmp_path, monkeypatch):
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(tmp_path))
+    (references := tmp_path / "models--org--cached/refs").mkdir(parents=True)
+    (references / "main").write_text(commit := "0" * 40)
+    config = tiny_models.config_of("llama", architectures=["LlamaForCausalLM"])
+    config.save_pretrained(references.parent / "snapshots" / commit)
+    _server = MPServerConfig()
+    with contextlib.closing((adapter := Adapter(kvtarn_adapter(shared_pool))).l2):
+        for name in ("org/cached", "org/absent"):
+            key = ObjectKey(chunk_hash=bytes(32), model_name=name, kv_rank=0)
+            assert adapter.store([key], objects(1)) == (name == "org/cached")
+
+
+def test_an_adapter_that_cannot_see_lmcaches_settings_is_refused(shared_pool):
+    with pytest.raises(ValueError, match="kvtarn cannot see how LMCache packs the state"):
+        KvtarnConnector(**kvtarn_adapter(shared_pool)["adapter_params"])
 
 
 def test_a_submit_returns_while_the_pool_is_silent(new_adapter, shared_pool):

@@ -12,16 +12,16 @@ import restore_prefix as example
 import tiny_models
 from harness import free_address, wait_until
 from l2_bench import kvtarn_adapter
-from vllm_server import CHUNK, Server, agree, new_prompt, running
+from vllm_server import AS_ON_A_GPU, CHUNK, Server, agree, new_prompt, running
 
 
 class LMCacheServer(contextlib.AbstractContextManager):
-    def __init__(self, log, pool) -> None:
+    def __init__(self, log, adapter: dict) -> None:
         self.log, (self.port, http) = log, (free_address().split(":")[1] for _ in range(2))
         self.url = f"http://127.0.0.1:{http}"
         command = ["lmcache", "server", "--host=127.0.0.1", f"--port={self.port}", f"--http-port={http}"]
         command += ["--http-host=127.0.0.1", "--l1-size-gb=0.25", "--eviction-policy=LRU"]
-        command += ["--supported-transfer-mode=auto", f"--l2-adapter={json.dumps(kvtarn_adapter(pool))}"]
+        command += ["--supported-transfer-mode=auto", f"--l2-adapter={json.dumps(adapter)}"]
         with log.open("w") as output:
             self.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
 
@@ -34,6 +34,11 @@ class LMCacheServer(contextlib.AbstractContextManager):
         assert self.process.poll() is None, self.log.read_text()[-6000:]
         with contextlib.suppress(requests.ConnectionError):
             return requests.get(f"{self.url}/metrics").text
+
+    def answers(self) -> bool:
+        with contextlib.suppress(requests.ConnectionError):
+            return requests.get(f"{self.url}/metrics").ok
+        return False
 
     def connector(self) -> dict:
         return {
@@ -51,7 +56,8 @@ def test_a_prompt_served_by_one_hits_in_the_other(tmp_path, shared_pool):
     model = tiny_models.save(example.small_llama(), tmp_path / "model")
     with contextlib.ExitStack() as stack:
         caches = [
-            stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", shared_pool)) for n in range(2)
+            stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", kvtarn_adapter(shared_pool)))
+            for n in range(2)
         ]
         wait_until(lambda: all(cache.metrics() is not None for cache in caches), "LMCache is up", timeout=300)
         servers = [
@@ -74,7 +80,8 @@ def test_keys_cover_images_and_the_cache_salt(tmp_path, shared_pool):
     model = tiny_models.save_llava(tmp_path / "model")
     with contextlib.ExitStack() as stack:
         caches = [
-            stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", shared_pool)) for n in range(2)
+            stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", kvtarn_adapter(shared_pool)))
+            for n in range(2)
         ]
         wait_until(lambda: all(cache.metrics() is not None for cache in caches), "LMCache is up", timeout=300)
         servers = [
@@ -94,3 +101,55 @@ def test_keys_cover_images_and_the_cache_salt(tmp_path, shared_pool):
             answer = second.see(colour, **salt)
             assert answer.cached_tokens == cached and agree(answer, plain.see(colour))
             assert agree(answer, red) == (colour == "red")
+
+
+def test_servers_that_pack_the_state_differently_share_none(tmp_path, shared_pool):
+    """The two kinds of FP8 have the same size. The third server packs as the first does."""
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    with contextlib.ExitStack() as stack:
+        caches = []
+        for n, kind in enumerate(["float8_e4m3fn", "float8_e5m2", "float8_e4m3fn"]):
+            adapter = kvtarn_adapter(shared_pool, "packed") | {"serde": {"type": "fp8", "fp8_dtype": kind}}
+            caches.append(stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", adapter)))
+        wait_until(lambda: all(cache.metrics() is not None for cache in caches), "LMCache is up", timeout=300)
+        servers = [
+            Server(model, tmp_path / f"vllm{n}.log", cache.connector(), "--dtype=float32", **AS_ON_A_GPU)
+            for n, cache in enumerate(caches)
+        ]
+        first, unlike, alike = stack.enter_context(running(*servers))
+
+        before = shared_pool.status()["objects"]
+        computed = first.ask(prompt := new_prompt(4 * CHUNK + 6, "packed"))
+        wait_until(lambda: shared_pool.status()["objects"] == before + 4, "the prompt is in the pool")
+        assert unlike.ask(prompt) == computed
+        assert alike.ask(prompt).cached_tokens == 4 * CHUNK
+
+
+def test_lmcache_does_not_start_for_an_engine_with_lora(tmp_path, shared_pool):
+    """Its keys do not name a request's adapter, so a request without one would get the adapter's state."""
+    engine = "vllm serve model --dtype=bfloat16 --enable-lora --lora-modules tuned=/adapter"
+    with LMCacheServer(tmp_path / "log", kvtarn_adapter(shared_pool, engine=engine)) as cache:
+        refusal = "ValueError: kvtarn cannot reuse the prefixes of an engine with --enable-lora"
+        wait_until(lambda: refusal in cache.log.read_text() or cache.answers(), "it settles", timeout=300)
+        assert refusal in cache.log.read_text() and not cache.answers()
+
+
+def test_a_prefix_lm_shares_nothing(tmp_path, shared_pool):
+    """Its beginning's state depends on what follows, and nothing in its command line shows that."""
+    model = tiny_models.save(tiny_models.build("hrm_text"), tmp_path / "model")
+    flags = ("--dtype=float32", "--max-num-batched-tokens=2048")
+    with contextlib.ExitStack() as stack:
+        adapter = kvtarn_adapter(shared_pool, "prefix LM")
+        caches = [stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", adapter)) for n in range(2)]
+        wait_until(lambda: all(cache.metrics() is not None for cache in caches), "LMCache is up", timeout=300)
+        servers = [
+            Server(model, tmp_path / f"vllm{n}.log", cache.connector(), *flags, **AS_ON_A_GPU)
+            for n, cache in enumerate(caches)
+        ]
+        first, second = stack.enter_context(running(*servers))
+
+        one, other = (new_prompt(520, "beginning") + new_prompt(400, question) for question in range(2))
+        first.ask(one)
+        wait_until(lambda: 'wait_seconds_count{call="save"}' in caches[0].metrics(), "LMCache has offered it")
+        answer = second.ask(other)
+        assert agree(answer, second.ask(other, cache_salt="computed afresh")) and answer.cached_tokens == 0

@@ -415,6 +415,9 @@ def test_what_it_cannot_store_in_full_is_refused(extra):
         backend(host, extra).register_mem_host_pool_v2(mamba_pool(torch.zeros(9, 4)), PoolName.MAMBA)
     with pytest.raises(ValueError, match="interface_v1"):
         backend(host, extra | {"interface_v1": 0})
+    with pytest.raises(ValueError, match="the untested host layout page_first_kv_split"):
+        (split := host_pool(device_pool("mla"))).layout = "page_first_kv_split"
+        backend(split, extra)
     with pytest.raises(ValueError, match="the unified key scheme"):
         backend(host, extra, unified_suffixes=["suffix"])
 

@@ -62,6 +62,16 @@ def start(model, tmp_path):
     return server
 
 
+def test_as_the_only_connector_of_several(model, start, shared_pool):
+    """vLLM finds a connector's metrics by its name, and the first request used to kill the server."""
+    with running(start("only", combined(ours(shared_pool)))) as (server,):
+        for hit in (0, 3 * CHUNK):
+            stress.check(model, prompt := new_prompt(3 * CHUNK + 1, "only"), answer := server.ask(prompt))
+            assert answer.cached_tokens == hit
+            server.forget()
+        assert server.metric("kvtarn_loads_total", "whole") == 1
+
+
 def test_beside_offloading_in_either_order(model, start, shared_pool, tmp_path):
     with running(
         start("first", combined(OFFLOADING, ours(shared_pool))),

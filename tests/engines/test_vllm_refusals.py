@@ -12,10 +12,13 @@ import torch
 import transformers
 import vllm
 from kvtarn.engines.vllm import KvtarnConnector
+from kvtarn.engines.vllm._reuse import check_layers
 from kvtarn.engines.vllm._settings import VllmSettings, namespace
+from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
 from stepped_engine import SteppedEngine
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.model_executor.layers import attention
+from vllm.model_executor.layers.mamba.short_conv import ShortConv
 from vllm.v1 import kv_cache_interface
 from vllm.v1.core import single_type_kv_cache_manager
 from vllm.v1.engine import EngineCoreRequest
@@ -60,6 +63,8 @@ def start(engine, config, groups=None, role=KVConnectorRole.SCHEDULER) -> Kvtarn
         ({"attention_config": {"use_non_causal": True}}, "not causal"),
         ({"weight_transfer_config": {"backend": "nccl"}}, "weight transfer"),
         ({"worker_extension_cls": "trainer.Extension"}, "a worker extension"),
+        ({"worker_cls": "trainer.Worker"}, "with the worker trainer.Worker"),
+        ({"scheduler_cls": "vllm.v1.core.sched.async_scheduler.AsyncScheduler"}, "with a scheduler other"),
         (POOLING | {"pooler_config": {"seq_pooling_type": "CLS"}}, "pools the outputs"),
         (POOLING | {"pooler_config": {"tok_pooling_type": "STEP"}}, "pools the outputs"),
         (
@@ -83,6 +88,9 @@ def test_an_unsafe_option_is_refused(running_engine, llama, options, reason):
     [
         ("parallel_config", "decode_context_parallel_size", 2, "context parallelism"),
         ("parallel_config", "prefill_context_parallel_size", 2, "context parallelism"),
+        ("parallel_config", "distributed_executor_backend", "ray", "with the executor ray"),
+        ("parallel_config", "distributed_executor_backend", "trainer.Executor", "with the executor trainer"),
+        ("parallel_config", "enable_elastic_ep", True, "elastic expert parallelism"),
         ("aux_output_config", "enable_return_routed_experts", True, "each token's experts"),
         (None, "diffusion_config", SimpleNamespace(), "not causal"),
     ],
@@ -167,6 +175,7 @@ def test_a_cache_on_another_kind_of_device_is_refused(running_engine):
         ("__class__", attention.PrefillPrefixLMAttention),
         ("__class__", type("Novel", (attention.Attention,), {})),
         ("__class__", type("NoAttention", (torch.nn.Module,), {})),
+        ("__class__", type("Attention", (attention.Attention,), {"__module__": "a_plug_in"})),
         ("attn_type", "encoder_only"),
     ],
 )
@@ -182,6 +191,20 @@ def test_a_layer_that_is_not_known_to_be_causal_is_refused_whatever_its_spec_say
             register(running_engine)
     finally:
         setattr(layer, name, usual)
+
+
+def test_a_kind_of_recurrent_layer_that_no_test_serves_is_refused():
+    with pytest.raises(ValueError, match="kvtarn.*have not been tested: a ShortConv"):
+        check_layers([object.__new__(ShortConv)])
+
+
+def test_ranks_share_no_keys_for_a_layer_whose_heads_cannot_be_told(running_engine):
+    """No worker is among the callers here, so there is no model in which to find the layers' projections."""
+    layers = running_engine.scheduler.vllm_config.compilation_config.static_forward_context
+    (group,) = running_engine.scheduler.connector._groups
+    on_one, on_two = (heads_of_layers(layers, ranks) for ranks in (1, 2))
+    assert shards_of(group.specs, on_one, 8, rank=0, ranks=1) == Shards(range(2), 2, by_head=True)
+    assert shards_of(group.specs, on_two, 8, rank=1, ranks=2) == Shards(range(1, 2), 2, by_head=False)
 
 
 def transferring(**parameters) -> dict:

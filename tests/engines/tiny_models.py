@@ -59,6 +59,29 @@ _MODELS = {
         "moe_intermediate_size": 128,
         "shared_expert_intermediate_size": 128,
     },
+    # Three layers that attend only within a span of tokens, to one with full attention.
+    "llama4_text": {
+        "num_hidden_layers": 4,
+        "head_dim": 64,
+        "attention_chunk_size": 768,
+        "intermediate_size_mlp": 256,
+        "interleave_moe_layer_step": 5,
+        "moe_layers": [],
+        "num_local_experts": 2,
+    },
+    # Three layers of Mamba-2 to one of full attention.
+    "granitemoehybrid": {
+        "num_hidden_layers": 4,
+        "layer_types": ["mamba", "mamba", "mamba", "attention"],
+        "position_embedding_type": "rope",
+        "num_local_experts": 0,
+        "num_experts_per_tok": 0,
+        "shared_intermediate_size": 256,
+        "mamba_n_heads": 8,
+        "mamba_d_head": 64,
+        "mamba_d_state": 64,
+        "mamba_chunk_size": 128,
+    },
     # Latent attention, in the only shape that vLLM's kernel for CPUs takes.
     "deepseek_v2": {
         "num_hidden_layers": 2,
@@ -89,9 +112,45 @@ def build(model_type: str, seed: int = 0, **changes) -> transformers.PreTrainedM
 
 def save(model: transformers.PreTrainedModel, folder: Path) -> Path:
     model.save_pretrained(folder)
-    words = tokenizers.models.WordLevel({f"w{n}": n for n in range(model.config.vocab_size)}, unk_token="w0")
+    return _save_words(model.config.vocab_size, folder)
+
+
+def _save_words(count: int, folder: Path) -> Path:
+    words = tokenizers.models.WordLevel({f"w{n}": n for n in range(count)}, unk_token="w0")
     transformers.PreTrainedTokenizerFast(tokenizer_object=tokenizers.Tokenizer(words)).save_pretrained(folder)
     return folder
+
+
+def save_mimo(folder: Path) -> Path:
+    """MiMo-V2 without experts. Its configuration counts one KV head, and its windowed layers have two."""
+    torch.manual_seed(0)
+    windowed = [0, 1, 1, 0]
+    config = _COMMON | {
+        "architectures": ["MiMoV2FlashForCausalLM"],
+        "model_type": "mimo_v2_flash",
+        "dtype": "float32",
+        "num_hidden_layers": len(windowed),
+        "hybrid_layer_pattern": windowed,
+        "moe_layer_freq": [0] * len(windowed),
+        "layernorm_epsilon": 1e-5,
+        "num_key_value_heads": 1,
+        "swa_num_key_value_heads": 2,
+        "swa_num_attention_heads": 4,
+        **dict.fromkeys(["sliding_window", "sliding_window_size"], 128),
+        **dict.fromkeys(["head_dim", "v_head_dim", "swa_head_dim", "swa_v_head_dim"], 64),
+    }
+    shapes = {"model.embed_tokens": (VOCABULARY, 256), "lm_head": (VOCABULARY, 256), "model.norm": (256,)}
+    for n, has_window in enumerate(windowed):
+        layer = dict.fromkeys(["input_layernorm", "post_attention_layernorm"], (256,))
+        layer |= {f"self_attn.{x}_proj": (128 if has_window else 64, 256) for x in "kv"}
+        layer |= {f"self_attn.{x}_proj": (256, 256) for x in "qo"}
+        layer |= {f"mlp.{x}_proj": (256, 256) for x in ("gate", "up", "down")}
+        shapes |= {f"model.layers.{n}.{name}": shape for name, shape in layer.items()}
+    weights = {f"{n}.weight": torch.randn(s) / 10 if len(s) > 1 else torch.ones(s) for n, s in shapes.items()}
+    folder.mkdir()
+    (folder / "config.json").write_text(json.dumps(config))
+    safetensors.torch.save_file(weights, folder / "model.safetensors", {"format": "pt"})
+    return _save_words(VOCABULARY, folder)
 
 
 def save_llava(folder: Path) -> Path:

@@ -28,6 +28,8 @@ ENVIRONMENT = {
     "GLOO_SOCKET_IFNAME": "lo",
     "VLLM_SERVER_DEV_MODE": "1",
 }
+# On a GPU, a server of one rank keeps its worker in the scheduler's process. On a CPU that takes this.
+AS_ON_A_GPU = {"VLLM_ENABLE_V1_MULTIPROCESSING": "0"}
 CHUNK = 256
 BLOCK = 128
 

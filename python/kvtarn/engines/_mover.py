@@ -285,6 +285,11 @@ class Saver(_Thread[Save, Save]):
         while not save.ended.wait(0.1) and self._thread.is_alive():
             pass
 
+    def wait_until_copied(self, save: Save) -> None:
+        """Until it reads its blocks no more."""
+        while save.copied < len(save.chunks) and self._thread.is_alive():
+            time.sleep(_POLL_S)
+
     def _turn(self, new: list[Save]) -> None:
         self._saves += new
         self._collect()

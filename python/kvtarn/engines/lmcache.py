@@ -1,18 +1,28 @@
 """kvtarn as an L2 store for LMCache's multi-process mode, as a `native_plugin`. See docs/lmcache.md."""
 
 import dataclasses
+import functools
 import hashlib
 import importlib.metadata
 import itertools
+import json
 import re
 import threading
 import time
 from collections.abc import Callable
+from fnmatch import fnmatchcase
+from pathlib import Path
 from typing import Any
+
+import huggingface_hub
+from lmcache.v1.distributed.l2_adapters.config import L2AdapterConfigBase
+from lmcache.v1.distributed.storage_manager import StorageManager
+from lmcache.v1.multiprocess.config import MPServerConfig
 
 from kvtarn import Call, Completions
 from kvtarn.engines import _identity
 from kvtarn.engines._cache import Cache, Settings, Transfer
+from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Exported
 
 # The engines' flags under which LMCache's keys do not name the state, each with what would go wrong.
@@ -20,6 +30,7 @@ _ADAPTERS = "LMCache's keys do not cover a LoRA adapter's weights"
 _POOLING = "pooling may need the outputs of tokens that a hit would skip"
 _NEW_WEIGHTS = "the weights may change in place"
 _CHOICES = "the pool does not hold what each token chose"
+_UNTESTED = "its answers after a hit have not been tested"
 _UNSAFE_FLAGS = {
     "enable-lora": _ADAPTERS,
     "lora-modules": _ADAPTERS,
@@ -37,10 +48,36 @@ _UNSAFE_FLAGS = {
     "enable-return-routed-experts": _CHOICES,
     "enable-return-indexer-topk": _CHOICES,
     "video-pruning-rate": "a hit past a video would leave the later tokens' positions wrong",
+    "distributed-executor-backend": "only uni and mp are known to keep the ranks in step",
+    "worker-cls": _UNTESTED,
+    "scheduler-cls": _UNTESTED,
+    "enable-elastic-ep": _UNTESTED,
     "config": "the flags in that file cannot be seen. Give them instead",
 }
 # The values with which some of those flags are safe after all.
-_SAFE_VALUES = {"mm-processor-cache-gb": r"[\d.]*[1-9][\d.]*", "runner": "generate", "convert": "none"}
+_SAFE_VALUES = {
+    "mm-processor-cache-gb": r"[\d.]*[1-9][\d.]*",
+    "runner": "generate",
+    "convert": "none",
+    "distributed-executor-backend": "uni|mp",
+}
+# The settings of LMCache itself that cannot change an object's bytes. Every other one separates servers.
+_HARMLESS = (
+    *(f"server.{name}" for name in ("transport", "host", "port", "instance_id", "api_key_files", "shm_name")),
+    *(f"server.{name}" for name in ("max_*workers", "grpc_*", "isolated_ipc", "*_seconds", "p2p_config")),
+    *(f"server.{name}" for name in ("kv_event_log_size", "kv_load_policy")),
+    *(
+        f"env.LMCACHE_{name}"
+        for name in ("LOG_*", "*USAGE*", "COORDINATOR_*", "*API_KEY*", "*HOST", "*PORT", "*PORT_*")
+    ),
+    "serde.*.kwargs.max_workers",
+)
+# Of a model's architecture, and of its configuration as JSON. Attention both ways within an image is safe.
+_GENERATIVE = r"(ForCausalLM|ForConditionalGeneration|LMHeadModel)$"
+_NOT_CAUSAL = (
+    r'"is_causal": false|"(prefix_lm|is_encoder_decoder)": true'
+    r'|bidirectional\w*": (true|"all")|"model_type": "\w*(hrm|diffusion|paligemma|mllama)'
+)
 # Fewer bytes of hash than this can be made to collide, as can the eight of `--hash-algorithm builtin`.
 _SHORTEST_HASH_BYTES = 16
 _WEAK_HASH = RuntimeError(
@@ -65,6 +102,10 @@ class LMCacheSettings(Settings):
         if re.search(r"is.causal|non.causal|bidirectional|\bdllm", self.engine):
             raise ValueError(
                 "kvtarn cannot reuse the prefixes of an engine whose attention may not be causal"
+            )
+        if re.search(r"VLLM_SERVER_DEV_MODE\W+[1-9]", self.engine):
+            raise ValueError(
+                f"kvtarn cannot reuse the prefixes of an engine with VLLM_SERVER_DEV_MODE: {_NEW_WEIGHTS}"
             )
         # As a flag, an argument in Python, or a key in JSON or YAML. Both engines also take any beginning of
         # a flag's name.
@@ -92,8 +133,10 @@ class KvtarnConnector:
 
     def __init__(self, **adapter_params: Any) -> None:
         settings = LMCacheSettings.parse(adapter_params)
-        facts = {"engine_settings": settings.engine, "version": importlib.metadata.version("lmcache")}
-        namespace = _identity.namespace(settings, "lmcache", "any", _identity.facts_of(facts, ()))
+        own = {"engine_settings": settings.engine, **_settings_of_lmcache()}
+        facts = _identity.facts_of(own, [*_HARMLESS, *settings.harmless])
+        namespace = _identity.namespace(settings, "lmcache", "any", facts)
+        self._settings, self._has_engine = settings, own["server"] is not None
         self._completions = Completions()
         self._cache = Cache(settings, namespace, self._completions)
         self._lock = threading.Lock()
@@ -135,13 +178,24 @@ class KvtarnConnector:
         self, call: str, keys: list[str], buffers: list[memoryview], start: Callable[[list[bytes]], Transfer]
     ) -> int:
         with self._lock:
-            if all(map(_has_a_strong_hash, keys)):
-                transfer = start(_short(keys))
-            else:
-                transfer = self._cache.refuse(len(keys), _WEAK_HASH)
+            doubt = self._doubt(keys)
+            transfer = start(_short(keys)) if doubt is None else self._cache.refuse(len(keys), doubt)
             batch = _Batch(next(self._ids), call, [buffer.nbytes for buffer in buffers], transfer)
             self._batches[batch.transfer.call] = batch
         return batch.number
+
+    def _doubt(self, keys: list[str]) -> Exception | None:
+        """Why these keys may not name their state. Only the keys say which model is served."""
+        if not all(map(_has_a_strong_hash, keys)):
+            return _WEAK_HASH
+        for model in {key.split("@")[0] for key in keys} if self._has_engine else ():
+            is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
+            if not is_vouched_for and (reason := _doubt_about(model, self._settings.engine)):
+                return LookupError(
+                    f"{model} {reason}, so its state is not shared. If its state depends only on the tokens "
+                    f'before it, add "model.{model}" to "harmless"'
+                )
+        return None
 
     def _count(self, batch: _Batch) -> None:
         self._tally.add("wait_seconds", batch.call, time.monotonic() - batch.began)
@@ -151,6 +205,46 @@ class KvtarnConnector:
             batch.transfer.count_load(self._tally, batch.sizes)
         else:
             batch.transfer.count_saves(self._tally, batch.sizes)
+
+
+def _settings_of_lmcache() -> dict[str, Any]:
+    """It packs and groups the state as these say, and its keys do not show that."""
+    adapters, servers = held_by_callers(L2AdapterConfigBase), held_by_callers(MPServerConfig)
+    # Its benchmark has neither a server nor a manager.
+    if not adapters or (held_by_callers(StorageManager) and not servers):
+        raise ValueError(
+            "kvtarn cannot see how LMCache packs the state. Start it with lmcache server --l2-adapter"
+        )
+    if any(server.engine_type != "default" or server.server_modules for server in servers):
+        raise ValueError(
+            "kvtarn cannot run with LMCache's --engine-type blend or --server-module: what they store is not "
+            "known to be the state that the engine would compute"
+        )
+    return {
+        "version": importlib.metadata.version("lmcache"),
+        "server": servers[0] if servers else None,
+        # One adapter may be inside another.
+        "serde": [adapter.serde_config for adapter in adapters],
+        "env": _identity.environment("LMCACHE_"),
+    }
+
+
+@functools.lru_cache
+def _doubt_about(model: str, engine: str) -> str | None:
+    """From the model's configuration, where the engine left it: in its folder, or in Hugging Face's cache."""
+    try:
+        file = Path(model, "config.json")
+        if not file.is_file():
+            file = Path(huggingface_hub.try_to_load_from_cache(model, "config.json"))
+        config = json.loads(file.read_text())
+        generates = re.search(_GENERATIVE, config["architectures"][0])
+    except (OSError, ValueError, TypeError, LookupError):
+        return "has no config.json that LMCache's server can read"
+    if not generates or re.search(_NOT_CAUSAL, json.dumps(config)):
+        return "is not plainly a causal model that generates text"
+    if "sglang" in engine.lower() and re.search(r'"(longrope|su)"', json.dumps(config)):
+        return "has LongRoPE, which SGLang scales by the longest sequence in each batch"
+    return None
 
 
 def _has_a_strong_hash(key: str) -> bool:

@@ -12,6 +12,7 @@ from kvtarn import MAX_OBJECT_BYTES
 # By exact name, since their subclasses keep part of the state in other buffers.
 _ATTENTION_POOLS = ("MHATokenToKVPoolHost", "AsymmetricMHATokenToKVPoolHost")
 _KNOWN_POOLS = (*_ATTENTION_POOLS, "MLATokenToKVPoolHost", "MambaPoolHost", "DSAIndexerPoolHost")
+_KNOWN_LAYOUTS = ("layer_first", "page_first", "page_first_direct", "page_head")
 
 
 class Pages:
@@ -22,6 +23,8 @@ class Pages:
         kind = type(pool).__name__
         if kind not in _KNOWN_POOLS:
             refuse(f"a host pool of type {kind}")
+        if pool.layout not in _KNOWN_LAYOUTS:
+            refuse(f"the untested host layout {pool.layout}. Use --hicache-mem-layout page_first")
         self._pool, self._span = pool, l3_page_span(pool)
 
         # SGLang has only the first rank save what all ranks hold. Beside latent attention, each rank still

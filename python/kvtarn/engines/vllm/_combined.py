@@ -4,6 +4,8 @@ vLLM's MultiConnector gives each of its connectors a copy of the configuration w
 settings. The scheduler reads the original.
 """
 
+from typing import Any
+
 import vllm
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
@@ -19,6 +21,12 @@ def register(module: str) -> None:
     """MultiConnector passes on a connector's metrics under its class's name, and finds the class by that."""
     if NAME not in KVConnectorFactory._registry:
         KVConnectorFactory.register_connector(NAME, module, NAME)
+
+
+def ours_in(outermost: Any) -> Any:
+    """kvtarn's connector among a server's, or None."""
+    inner = getattr(outermost, "_connectors", [outermost])
+    return next((connector for connector in inner if type(connector).__name__ == NAME), None)
 
 
 def check_connectors(outermost: KVTransferConfig) -> None:

@@ -25,6 +25,7 @@ from kvtarn.engines.vllm import _combined
 from kvtarn.engines.vllm._layout import Layout, groups_of
 from kvtarn.engines.vllm._plan import Plan, Report, Share
 from kvtarn.engines.vllm._planner import Planner
+from kvtarn.engines.vllm._resets import watch_resets
 from kvtarn.engines.vllm._reuse import check_model
 from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
 from kvtarn.engines.vllm._worker import Worker
@@ -45,6 +46,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         check_supported(vllm_config, self._groups)
         self._tally = Tally()
         self._cache: Cache | None = None
+        self._planner: Planner | None = None
         self._worker: Worker | None = None
 
     @property
@@ -59,6 +61,10 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     # In the scheduler.
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Share]) -> None:
+        # vLLM 0.36 repeats this at every wake-up, with the same shares, and perhaps with requests running.
+        if self._planner is not None:
+            return
+        watch_resets()
         shares = [share for _, share in sorted(metadata.items())]
         manager, config = self._kv_cache_manager, self._kv_transfer_config
         layout = Layout(
@@ -101,6 +107,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         """Keeps an idle engine stepping, and a pause waiting, until the workers have let go of every
         block."""
         return self._planner.holds_blocks()
+
+    def free_blocks_of_saves(self, before: int) -> None:
+        self._planner.free_blocks_of_saves(before)
 
     def request_finished(self, request: Request, block_ids: Any) -> tuple[bool, None]:
         self._planner.forget(request)
@@ -154,6 +163,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
 
     def build_connector_worker_meta(self) -> Report | None:
         return self._worker.take_report()
+
+    def let_go_of_blocks(self) -> int:
+        return self._worker.let_go_of_blocks()
 
     # Metrics, from both halves.
 

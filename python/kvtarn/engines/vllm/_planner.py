@@ -330,10 +330,19 @@ class Planner:
             self._costs.record_load(*speed)
         for prefill, seconds in report.step_times:
             self._costs.record_step(prefill.tokens, prefill.context, seconds * stages)
-        self._released += report.released
-        for number in report.released:
+        # Those that are no longer held were freed for a reset.
+        for number in sorted(report.released.keys() & self._held.keys()):
+            self._released[number] += report.released[number]
             if self._released[number] == self._workers:
-                del self._released[number]
-                # The tail first, as vLLM does, so that it is evicted first.
-                blocks = reversed(self._held.pop(number))
-                self._block_pool.free_blocks([self._block_pool.blocks[block] for block in blocks])
+                self._free(number)
+
+    def free_blocks_of_saves(self, before: int) -> None:
+        """Every worker has let go of the saves with lower numbers, though it may not have reported that."""
+        for number in [number for number in self._held if number < before]:
+            self._free(number)
+
+    def _free(self, number: int) -> None:
+        self._released.pop(number, None)
+        # The tail first, as vLLM does, so that it is evicted first.
+        blocks = reversed(self._held.pop(number))
+        self._block_pool.free_blocks([self._block_pool.blocks[block] for block in blocks])

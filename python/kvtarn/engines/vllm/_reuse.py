@@ -25,6 +25,8 @@ from kvtarn.engines import _weights
 _CAUSAL_ATTENTION = ("Attention", "ChunkedLocalAttention")
 # The other layers with a cache, besides the latent and the recurrent ones, that are known to be causal.
 _OTHER_CAUSAL_LAYERS = ("MultiHeadLatentAttention", "DeepseekV32IndexerCache")
+# Mamba, and linear attention.
+_RECURRENT_KINDS = ("MAMBA1", "MAMBA2", "LINEAR", "GDN_ATTN")
 # Those of a request's free-form arguments that never reach the model. Not all of kv_transfer_params is
 # among them: its mrope_position_delta moves the prompt's positions.
 _HARMLESS_ARGUMENTS = (
@@ -94,7 +96,10 @@ def check_layers(layers: Iterable[Any]) -> None:
             causal = kind in _CAUSAL_ATTENTION and layer.attn_type == "decoder"
         else:
             causal = isinstance(layer, MLAAttention | MambaBase) or kind in _OTHER_CAUSAL_LAYERS
-        if not causal:
+        if isinstance(layer, MambaBase) and layer.mamba_type.name not in _RECURRENT_KINDS:
+            _refuse(f"has a kind of recurrent layer whose answers after a hit have not been tested: a {kind}")
+        # A plug-in's layer may have the name or the base class of one of vLLM's, and keep other state.
+        if not (causal and type(layer).__module__.startswith("vllm.")):
             _refuse(f"has attention that is not causal, or not known to be: a {kind}")
 
 

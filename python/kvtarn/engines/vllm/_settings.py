@@ -10,6 +10,8 @@ from kvtarn.engines._cache import Settings
 from kvtarn.engines.vllm._layout import Group, Keeps, Layout, refuse
 from kvtarn.engines.vllm._plan import Share
 
+_WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWorker")
+
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class VllmSettings(Settings):
@@ -41,6 +43,27 @@ def check_supported(config: VllmConfig, groups: list[Group]) -> None:
         raise ValueError("kvtarn: add --enable-prefix-caching, or vLLM keeps no recurrent state to save")
     if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
         refuse("context parallelism")
+    _check_executor(config)
+
+
+def _check_executor(config: VllmConfig) -> None:
+    """Accepts only the ways of running a model whose answers the tests compare with computed ones."""
+    parallel = config.parallel_config
+    executor = parallel.distributed_executor_backend
+    if executor == "external_launcher":
+        raise ValueError(
+            "kvtarn cannot run under external_launcher. Each rank then has a scheduler of its own, and the "
+            "pool's answers would put them out of step. Use --distributed-executor-backend mp"
+        )
+    untested = {
+        f"the executor {executor}. Use --distributed-executor-backend mp": executor not in ("uni", "mp"),
+        f"the worker {parallel.worker_cls}": parallel.worker_cls not in _WORKERS,
+        "a scheduler other than vLLM's own": config.scheduler_config.scheduler_cls is not None,
+        "elastic expert parallelism, which replaces workers": parallel.enable_elastic_ep,
+    }
+    for what, is_used in untested.items():
+        if is_used:
+            raise ValueError(f"kvtarn is not known to give right answers with {what}")
 
 
 def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:

@@ -1,10 +1,9 @@
 """A worker's half: says which share of the state it holds, and hands the scheduler's plans to the mover."""
 
 import collections
-import math
 import platform
 import struct
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from vllm.config import VllmConfig
@@ -21,58 +20,7 @@ from kvtarn.engines.vllm._layout import Group, Keeps, chunk_tokens, refuse
 from kvtarn.engines.vllm._plan import Plan, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
 from kvtarn.engines.vllm._settings import VllmSettings
-
-
-class Shards(NamedTuple):
-    """Which of a group's shards a worker holds."""
-
-    held: range
-    total: int
-    by_head: bool = False
-    # Which of the workers that hold these very shards it is, and how many they are. They take turns to save.
-    copy: int = 0
-    copies: int = 1
-
-
-def shards_of(specs: list[Any], heads: int | None, wanted: int, rank: int, ranks: int) -> Shards:
-    """Cuts a group in a way that does not depend on the number of tensor-parallel ranks, if there is one.
-
-    `heads` is how many KV heads each of the model's layers has, if that is certain.
-    """
-    # A spec that lacks these words is not taken to be the same on every rank, which costs only space.
-    if all(getattr(s, "max_tp_shards", None) == 1 or getattr(s, "tp_replicated", False) for s in specs):
-        return Shards(range(1), 1, copy=rank, copies=ranks)
-    if heads is not None and all(_is_plain_heads(spec, max(1, heads // ranks)) for spec in specs):
-        distinct = min(heads, ranks)
-        total = math.gcd(heads, wanted) if math.gcd(heads, wanted) % distinct == 0 else distinct
-        copies, each = ranks // distinct, total // distinct
-        first = rank // copies * each
-        return Shards(range(first, first + each), total, True, rank % copies, copies)
-    return Shards(range(rank, rank + 1), ranks)
-
-
-def _is_plain_heads(spec: Any, heads: int) -> bool:
-    """Whether each head has a part of the page to itself. Some kernels and quantizations pack them
-    otherwise."""
-    return (
-        type(spec).__name__ not in ("MambaSpec", "MLAAttentionSpec", "SlidingWindowMLASpec")
-        and spec.num_kv_heads == heads
-        and spec.num_head_slots is None
-        and spec.state_content_bytes is None
-        and spec.kv_quant_mode.name in ("NONE", "FP8_PER_TENSOR")
-    )
-
-
-def _heads_of_every_layer(config: VllmConfig, groups: list[Group]) -> int | None:
-    """A rank's layer with one head does not show how many the whole layer has. If there are fewer heads than
-    ranks, we go by the model's configuration, and so only for a model whose layers are plainly all alike."""
-    model = config.model_config
-    heads = model.get_total_num_kv_heads()
-    if heads >= config.parallel_config.tensor_parallel_size:
-        return heads
-    sizes = {spec.head_size for g in groups if g.keeps is not Keeps.STATE for spec in g.specs.values()}
-    varied = len(sizes) > 1 or model.model_arch_config.per_layer_overrides
-    return None if varied or config.speculative_config is not None else heads
+from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
 
 
 class Worker:
@@ -93,8 +41,9 @@ class Worker:
             refuse(f"its cache on a device of type {self._device.type}")
         self._keeps_all = all(group.keeps is Keeps.ALL for group in groups) and len(groups) == 1
 
-        heads, ranks = _heads_of_every_layer(config, groups), config.parallel_config.tensor_parallel_size
         modules = config.compilation_config.static_forward_context
+        ranks = config.parallel_config.tensor_parallel_size
+        heads = heads_of_layers(modules, ranks)
         check_layers(modules[name] for group in groups for name in group.specs)
         watch_weights(config)
         facts = {"hardware": _hardware(), "env": _identity.environment("VLLM_")}
@@ -102,7 +51,7 @@ class Worker:
         self._groups: list[BlockGroup | None] = []
         slot_bytes = 0
         for index, group in enumerate(groups):
-            shards = shards_of(list(group.specs.values()), heads, settings.head_shards, rank, ranks)
+            shards = shards_of(group.specs, heads, settings.head_shards, rank, ranks)
             self._shards.append(shards)
             # A layer may share another's cache. Some kernels split each of vLLM's blocks into several.
             distinct = {(caches[n].data_ptr(), caches[n].shape): n for n in group.specs}.values()
@@ -150,6 +99,7 @@ class Worker:
         self._failed_blocks: set[int] = set()
         self._nothing_to_load: set[str] = set()
         self._saving: list[tuple[str, Save]] = []
+        self._next_save = 0  # They come in the order of their numbers.
         self._step_began: Mark | None = None
         self._timed_steps: collections.deque[tuple[Prefill, Mark, Mark]] = collections.deque()
 
@@ -175,12 +125,20 @@ class Worker:
             save = Save(planned.number, list(filter(self._is_ours, planned.chunks)), planned.prefix, computed)
             self._saver.start(save)
             self._saving.append((planned.request, save))
+            self._next_save = planned.number + 1
         if plan.short_of_blocks:
             self._saver.drop_what_finds_no_room()
         for request, save in self._saving:
             if request in plan.awaited:
                 self._saver.wait_for(save)
         self._saving = [(request, save) for request, save in self._saving if not save.ended.is_set()]
+
+    def let_go_of_blocks(self) -> int:
+        """Copies or drops the rest of each save, with no wait for the pool. Gives the next one's number."""
+        for _, save in self._saving:
+            self._saver.drop_what_finds_no_room()
+            self._saver.wait_until_copied(save)
+        return self._next_save
 
     def _is_ours(self, chunk: Chunk) -> bool:
         shards = self._shards[chunk.group]
