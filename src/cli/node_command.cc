@@ -1,8 +1,10 @@
 #include <absl/strings/str_split.h>
+#include <unistd.h>
 
 #include <csignal>
 
 #include "base/log.h"
+#include "base/names.h"
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
@@ -32,9 +34,12 @@ struct ReleaseFlags {
 // The node cannot know whether another will follow it, so it leaves a small process behind to find out.
 void ReleaseMemoryLater(const node::NodeOptions& options) {
   const std::string after = absl::StrCat(options.keep_memory / 1ms, "ms");
+  // An upgrade may have replaced or removed the program's file, which then has no other name than this.
+  const std::string named = launch::MainProgram();
+  const std::string program = access(named.c_str(), X_OK) == 0 ? named : "/proc/self/exe";
   const auto spawned =
-      launch::Spawn({launch::MainProgram(), "release-memory", "--after", after, "--", options.memory_folder},
-                    "/dev/null", /*bound=*/false);
+      launch::Spawn({program, "release-memory", "--after", after, "--", options.memory_folder}, "/dev/null",
+                    /*bound=*/false);
   if (spawned.ok()) return;
   KVTARN_LOG(kWarn, "if this node does not start again, give its memory back with `kvtarn release-memory`",
              {"folder", options.memory_folder}, {"error", std::string(spawned.status().message())});
@@ -71,6 +76,7 @@ absl::Status RunNode(NodeFlags& flags) {
   if (flags.options.ssd_bytes > 0 && flags.options.ssd_folders.empty()) {
     return absl::InvalidArgumentError("--ssd needs --dir, a folder on that disk");
   }
+  if (!IsPrintable(flags.options.rack)) return absl::InvalidArgumentError("--rack has a control character");
   if (flags.options.ssd_bytes == 0) flags.options.ssd_folders.clear();
   if (flags.admission == "first-come") flags.options.ssd_policy.admission = node::Admission::kFirstCome;
   // Only a bad setting stops the node. Another user's doing must not.
