@@ -36,7 +36,7 @@ mtype = {
   INVENTORY_ONCE,       /* safeguard: a repeated page is ignored */
   NO_PUT_IN_GRACE,      /* safeguard: a rebuilt shard refuses Puts */
   ADOPTION_ENDS_CLAIM,  /* safeguard: an adopted object ends the claim on its key */
-  YOUNGER_WINS,         /* safeguard: in a grace period, a younger object displaces an older */
+  YOUNGER_WINS,         /* safeguard: a younger object displaces an older, whenever it is offered */
   LATE_NODES_ADOPTED    /* safeguard: an inventory is adopted whenever it comes */
 };
 
@@ -141,7 +141,7 @@ inline Publish() {
 /* Replica 0 has the first ticket, so of two objects it has the older. Being displaced is no excuse for a miss. */
 #define RIVAL (other.indexed && other.object != record.object)
 inline Adopt() {
-  if :: RIVAL && grace && _pid == 1 && ON(YOUNGER_WINS) -> other.indexed = 0 :: else fi;
+  if :: RIVAL && _pid == 1 && ON(YOUNGER_WINS) -> other.indexed = 0 :: else fi;
   if
   :: RIVAL
   :: else ->

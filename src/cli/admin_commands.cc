@@ -245,7 +245,7 @@ absl::Status Retire(AdminFlags& flags) {
 
 absl::Status Recover(const meta::EtcdAccess& etcd) {
   KVTARN_TRY(CheckEtcd(etcd));
-  const absl::StatusOr<bool> found = meta::RecoverPool(etcd);
+  const absl::StatusOr<bool> found = meta::RecoverPool(etcd, meta::Servers::kMayBeRunning);
   KVTARN_TRY(found.status());
   if (!*found) {
     return absl::FailedPreconditionError(

@@ -162,7 +162,7 @@ absl::Status BringUp(Launcher& launcher) {
   // This is also safe, and needed, after a recovery that was cut short with etcd already running.
   const auto is_running = [](const Process* server) { return IsRunning(server->id); };
   if (std::ranges::none_of(launcher.All(Role::kMeta), is_running)) {
-    KVTARN_TRY(meta::RecoverPool(Access(launcher.pool())).status());
+    KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped).status());
   }
   for (Process* member : members) {
     if (!IsRunning(member->id)) KVTARN_TRY(Rejoin(launcher, *member));

@@ -32,6 +32,11 @@ bool HasDetouredCallers(const Survey::Meta& server) {
   return found != server.status.counters().end() && found->second > 0;
 }
 
+bool FindsEtcdBehind(const Survey::Meta& server) {
+  const auto found = server.status.counters().find("etcd_behind");
+  return found != server.status.counters().end() && found->second > 0;
+}
+
 bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
 
 // A line for each rack with nodes that clients cannot reach. The clients in a rack that is cut off blame all
@@ -108,6 +113,9 @@ std::vector<std::string> Problems(const Survey& survey) {
     if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
   };
   if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
+  name(Naming(survey.meta, FindsEtcdBehind),
+       "etcd has lost writes that the nodes have seen, so reads and Puts may fail. Stop every metadata "
+       "server, and run `kvtarn recover`.");
   note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
   note(survey.stalled_shards, "shard",
        "stalled, waiting for etcd or for a metadata server that does not answer: reads there miss, and Puts "

@@ -9,6 +9,9 @@ namespace {
 
 // For so long after a caller last used its detour, the status counts it.
 constexpr Duration kDetourShown = 2s;
+// In the first of these a server reads etcd several times, and in the second it hears each node.
+constexpr Duration kAheadBelieved = 5s;
+constexpr Duration kAheadForgotten = 1s;
 
 bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
   return PoolId{pool} == record.id && version >= record.version;
@@ -42,6 +45,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
   if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
+  if (nodes_pool == record().id && message.heartbeat().map_version() > record().version) NoteNodeAhead(now);
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request()) {
     // Every client that waits for an answer asks, so this is cheap just when the server is behind.
@@ -54,6 +58,25 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
   if (message.has_retire()) Retire(now, from, message.retire());
+}
+
+// That is usual for a moment after each swap. It lasts only if etcd has lost the version that the node has
+// seen.
+void MetaServer::NoteNodeAhead(Instant now) {
+  if (now >= node_ahead_at_ + kAheadForgotten || ahead_of_version_ != record().version ||
+      !replicator_.etcd_reachable())
+    node_ahead_since_ = now;
+  node_ahead_at_ = now;
+  ahead_of_version_ = record().version;
+}
+
+// A server that has itself seen more than etcd holds stops (R12). One that was started afterwards has only
+// the nodes' word for it. It stays, so that it can say so, and since its supervisor would only start it
+// again.
+bool MetaServer::EtcdIsBehindNodes(Instant now) const {
+  const bool maps_ahead =
+      now < node_ahead_at_ + kAheadForgotten && node_ahead_at_ >= node_ahead_since_ + kAheadBelieved;
+  return maps_ahead || (shards_ && shards_->SeesLostHistory(now));
 }
 
 void MetaServer::Retire(Instant now, const Address& from, const wire::Retire& request) {
@@ -97,6 +120,11 @@ Instant MetaServer::Poll(Instant now) {
   if (shards_) Redirect();
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
+  if (const bool behind = EtcdIsBehindNodes(now); std::exchange(said_behind_, behind) != behind && behind) {
+    KVTARN_LOG(kError,
+               "etcd is behind what the nodes have seen; stop every metadata server and recover the pool",
+               {"version", record().version});
+  }
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
   return std::min(index_wakes, replicator_.Flush(now));
 }
@@ -117,6 +145,7 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
   (*status.mutable_counters())["detoured_callers"] = std::ranges::count_if(
       detoured_at_, [&](const auto& entry) { return now - entry.second < kDetourShown; });
+  (*status.mutable_counters())["etcd_behind"] = EtcdIsBehindNodes(now);
   return status;
 }
 

@@ -32,6 +32,8 @@ class MetaServer : public Actor {
 
  private:
   void Retire(Instant now, const Address& from, const wire::Retire& request);
+  void NoteNodeAhead(Instant now);
+  bool EtcdIsBehindNodes(Instant now) const;
   void Redirect();
   const wire::ShardMap& map();
 
@@ -43,6 +45,11 @@ class MetaServer : public Actor {
   uint64_t redirected_in_ = 0;  // A version of the record.
   uint64_t frames_shed_ = 0;
   absl::flat_hash_map<Address, Instant> detoured_at_;  // By connection.
+  // Of the latest spell in which nodes have had a newer map than this version of the record.
+  uint64_t ahead_of_version_ = 0;
+  Instant node_ahead_since_{};
+  Instant node_ahead_at_{};
+  bool said_behind_ = false;
 };
 
 }  // namespace kvtarn::meta

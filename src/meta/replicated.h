@@ -90,6 +90,8 @@ class ShardLog {
   // any step of a Clear that has been answered while it led. The first is the generation for new tickets.
   virtual Generation CurrentGeneration(NamespaceId name_space) const = 0;
   virtual bool IsCleared(NamespaceId name_space, Generation generation) const = 0;
+  // Whether the generation is later than any that the record can have begun.
+  virtual bool IsBeyondRecord(Generation generation) const = 0;
   // The first two know nothing of these, which go by names (tenants/namespaces.h).
   virtual const ClearedPrefixes& cleared_prefixes() const = 0;
   // Grows whenever any generation changes.

@@ -51,6 +51,7 @@ class Replicator {
   // It is handing a shard over, or has stopped serving it, and etcd does not yet name the heir.
   bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
   const PoolRecord& record() const { return record_store_.record(); }
+  bool etcd_reachable() const { return record_store_.reachable(); }
   Incarnation self() const { return peers_.self(); }
   // Why it would be a bad time to stop the next server, or nothing.
   std::string Unready() const;

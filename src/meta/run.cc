@@ -20,14 +20,16 @@ namespace {
 // etcd may be starting at the same time as this server.
 constexpr Duration kEtcdPatience = 15s;
 
-// Returns Cancelled if told to stop meanwhile.
+// Once any member has shown that it holds a pool, --etcd is right, and a quorum is waited for however long it
+// takes. Returns Cancelled if told to stop meanwhile.
 absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration)>& await_stop) {
   Gateway gateway(etcd);
   const Instant began = Now();
-  for (bool warned = false;;) {
+  for (bool warned = false, holds_pool = false;;) {
     const absl::Status status = gateway.Glance(1s).status();
     if (status.ok()) return status;
-    if (Now() - began > kEtcdPatience) {
+    holds_pool = holds_pool || gateway.HasHeldPool(1s);
+    if (!holds_pool && Now() - began > kEtcdPatience) {
       return absl::UnavailableError(
           absl::StrCat("cannot reach etcd (", status.message(), "); start it, or correct --etcd"));
     }

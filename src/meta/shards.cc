@@ -315,6 +315,8 @@ void Shards::SendWithdrawals() {
 
 uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
 
+bool Shards::SeesLostHistory(Instant now) const { return now < shared_state_->lost_history_until; }
+
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
 bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }

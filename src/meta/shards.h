@@ -54,6 +54,8 @@ class Shards : public Replicated {
   // The clients that have been deferred for want of a leader here, since the last call.
   absl::btree_set<Address> TakeMisdirected();
   uint32_t nodes_heard() const;
+  // Whether some node is kept waiting, because its objects are from a history that etcd has lost.
+  bool SeesLostHistory(Instant now) const;
   Namespaces& namespaces();
   // Stops reporting a node that has died. Returns false if it is still heard.
   bool RetireNode(const std::string& name);

@@ -18,7 +18,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       random_(config_.seed),
       incarnation_(random_.NewId<Incarnation>()),
       leaders_(config_.meta_servers, config_.timing, random_),
-      table_(memory, LimitsFor(memory.size(), disks.size())),
+      table_(memory, LimitsFor(memory.size(), disks.size()), config_.seed),
       sessions_(table_, outbox()),
       reservation_queue_(table_, wire::MEMORY, config_.timing),
       verdict_poller_(table_, sessions_, config_.timing),

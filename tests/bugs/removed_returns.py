@@ -2,8 +2,12 @@
 node's restart.
 
 Passes if none of them can be read afterwards. A Remove that is not confirmed binds nobody.
+
+With the argument `rebuild`, the only metadata server restarts before the node returns, and so forgets the
+Removes.
 """
 
+import sys
 import time
 
 from harness import KIB, missing, save
@@ -18,6 +22,10 @@ pool.pause(node)
 time.sleep(16)
 removed = {key: data for key, data in objects.items() if client.remove(key)}
 assert removed, "a pool with one node away should still confirm Removes"
+if "rebuild" in sys.argv:
+    meta = pool.names("meta")[0]
+    pool.kill(meta)
+    pool.start("restart", meta)
 pool.resume(node)
 pool.wait_healthy()
 time.sleep(4)

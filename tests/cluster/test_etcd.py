@@ -8,10 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import KIB, free_address, missing, run, save, scrape, wait_until, wire
+from harness import KIB, free_address, missing, run, save, scrape, start, wait_until, wire
 from harness.etcd import call
 
 KEY = base64.b64encode(b"a write that was acknowledged").decode()
+POOL_KEY = base64.b64encode(b"kvtarn/pool").decode()
 
 
 def has_the_write(member) -> bool:
@@ -185,6 +186,37 @@ def test_recovery_by_hand_raises_every_epoch_and_keeps_the_objects(make_pool):
     pool.kill(*pool.names("meta"))
     call(etcd, "kv/deleterange", key="AA==", range_end="AA==")
     assert "holds no pool" in run("recover", "--etcd", f"http://{etcd.listen}", code=3).stderr
+
+
+def test_recovery_refuses_a_pool_whose_servers_run(make_pool):
+    pool = make_pool(nodes=2)
+    client = pool.client()
+    objects = save(client, "k", 20, KIB)
+    refusal = run("recover", "--etcd", f"http://{pool['etcd-a'].listen}", code=3).stderr
+    assert "is running" in refusal
+    pool.wait_healthy()
+    assert not missing(client, objects | save(client, "after", 20, KIB))
+
+
+def test_a_server_that_starts_without_a_quorum_waits_for_one(make_pool):
+    pool = make_pool(meta=3, nodes=2)
+    objects, old = save(pool.client(), "k", 20, KIB), pool["meta-a"]
+    wait_until(lambda: "kvs" in call(pool["etcd-a"], "kv/range", key=POOL_KEY), "the member to have the pool")
+    pool.kill(old.name)
+    with pool.paused("etcd-b", "etcd-c"):
+        flags = f"--name={old.name}", f"--listen={old.listen}", f"--etcd={pool['etcd-a'].listen}"
+        server = start("meta", *flags, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            server.wait(timeout=20)  # One whose --etcd is wrong gives up after 15 s.
+    try:
+        assert server.poll() is None
+        wait_until(
+            lambda: [meta["in_sync"] for meta in pool.status()["meta"]] == [64] * 3, "it to join", timeout=90
+        )
+        wait_until(lambda: not missing(pool.client(), objects), "every object")
+    finally:
+        server.kill()
+        server.wait()
 
 
 def test_recovery_from_the_one_disk_that_is_left(make_pool):

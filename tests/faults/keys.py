@@ -17,7 +17,7 @@ STATUS_S = 2  # Within this, the pool's status has asked every server.
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
-_NODES_FAILED = ("lost", "lost in a rebuild", "too many holders out")
+_NODES_FAILED = ("lost", "lost in a rebuild", "superseded", "too many holders out")
 _TOO_SLOW = ("timeout", "overloaded", None)
 
 Violation = tuple[str, str]
@@ -123,6 +123,9 @@ class KeyCheck:
     def _may_survive(self, put: Call, remove: Call, time: float) -> bool:
         """Whether the Put's object may be back by that time, in spite of the confirmed Remove."""
         during = remove.begin - self._skew, remove.end + self._skew
+        # The shard bars what was removed until it is rebuilt, unless a server of release 0.2.0 leads it.
+        if not self._outages.mixes_releases and not self._outages.rebuilding(during[0], time):
+            return False
         if self._outages.nodes_hit({"rewind"}, remove.begin - self._skew, time):
             return True
         if self._outages.rebuilding(put.begin, time):
@@ -195,7 +198,7 @@ class KeyCheck:
                 self._tally[f"overlapping Puts that were both stored: {between[0]} in between"] += 1
 
     def _stand_in(self, first: int, second: int, begin: float, call: Call) -> bool:
-        """A rebuilt shard shows an older object from a node that was away, until it hears of the younger.
+        """A shard shows an older object from a node that was away, until it hears of the younger.
 
         The key has held the `first` write since `begin`, and `call` saw the `second`.
         """
@@ -208,8 +211,21 @@ class KeyCheck:
         if not self._outages.nodes_out(self._key.puts[older][0].begin, call.end):
             return False
         if older == first:
-            return superseded(begin, call.end) and self._outages.rebuilding(begin - GRACE_S, call.end)
+            return superseded(begin, call.end)
         return superseded(call.begin, call.end + GRACE_S) and self._outages.rebuilding(call.end, call.end)
+
+    def _displaced(self, witness: Call, call: Call) -> bool:
+        """Whether what the witness saw made way for a piece of a later Put, whose node had been away."""
+        puts = [put for put, result in self._key.puts.values() if result in ("stored", "unknown")]
+        seen_began = self._put_began.get(id(witness), min((put.begin for put in puts), default=math.inf))
+        return any(
+            self._outages.nodes_out(put.begin, drop.time)
+            for drop in self._key.drops
+            if drop.reason == "superseded" and not drop.node
+            if witness.begin - self._skew <= drop.time <= call.end + self._skew
+            for put in puts
+            if put.begin != seen_began and seen_began - self._skew < put.end and put.begin < drop.time
+        )
 
     def _misses(self) -> Iterator[Violation]:
         for call, reason in self._key.misses:
@@ -239,6 +255,8 @@ class KeyCheck:
     def _explanation(self, call: Call, reason: str | None, witness: Call, leased: bool) -> str | None:
         if ending := self._ending(witness.begin, call.end, witness, leased=leased):
             return ending
+        if self._displaced(witness, call):
+            return "superseded"
         if reason in _NO_ANSWER and call.timeout < HURRIED_S:
             return "hurried"
         if reason in _NO_ANSWER and self._outages.cuts_off(call):

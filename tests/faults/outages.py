@@ -83,6 +83,7 @@ class Outages:
             for name, faults in self._faults.items()
         }
         self.are_all_allowed = history.is_all_allowed
+        self.mixes_releases = any(fault.kind in ("upgrade", "rollback") for fault in history.faults)
         self._labellings = history.labellings
         self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]

@@ -109,6 +109,12 @@ def missed(since: float = 1, kind: str = "cut") -> Story:
     return Story().fault(kind, since, 20, "store-a").call("remove", 15, True)
 
 
+def given_up_twice() -> Story:
+    """The nodes of write 2 are given up, and write 1 is back in its place."""
+    away = Story().evict(1).put(2, 2).fault("pause", 3, 59, "store-a", "store-b")
+    return away.lose(20).hit(30, 1)
+
+
 def torn() -> Story:
     """A node restarts on a torn disk, and the pool's status finds nothing wrong with it from 4 on."""
     return Story().fault("kill", 1, 2, "store-a").fault("torn", 1, 4, "store-a")
@@ -234,14 +240,24 @@ ALLOWED = {
     "a remove under a lease": Story().call("lookup", 1, True).call("remove", 1.5, True).miss(2),
     "a late remove": Story().call("remove", 1, False).hit(9).drop(10, "removed", None).miss(11),
     "back from an absent node, by a rebuild": missed().fault("kill", 20, 21, *METAS).hit(30),
-    "back from an absent node that had been given up": missed().drop(14.5, "lost", "store-a").hit(30),
-    "back from an absent node that restarted": missed().fault("kill", 20, 21, "store-a").hit(30),
+    "back from a node that had been given up, beside the last release": missed()
+    .drop(14.5, "lost", "store-a")
+    .fault("upgrade", 40, 41, "meta-a")
+    .hit(30),
+    "a late piece of a younger object displaces an older": given_up_twice()
+    .drop(60, "superseded", None)
+    .miss(61),
+    "a younger object returns long after the older": given_up_twice().drop(60, "superseded", None).hit(61, 2),
     "back from a node that the leader could not hear": Story()
     .fault("cut", 1, 3, "meta-a")
     .call("remove", 3, True)
     .fault("kill", 20, 21, *METAS)
     .hit(30),
-    "back from an old disk": Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").hit(9),
+    "back from an old disk, by a rebuild": Story()
+    .call("remove", 1, True)
+    .fault("rewind", 2, 3, "store-a")
+    .fault("kill", 4, 5, *METAS)
+    .hit(9),
     "an unknown put that overlaps a remove": Story()
     .evict(1)
     .put(2, 2, "unknown")
@@ -505,6 +521,19 @@ FORBIDDEN = {
     "back with a node that heard the remove": (
         "removed",
         Story().call("remove", 1, True).fault("kill", 2, 20, "store-a").hit(30),
+    ),
+    "back from an absent node that had been given up": (
+        "removed",
+        missed().drop(14.5, "lost", "store-a").hit(30),
+    ),
+    "back from an absent node that restarted": ("removed", missed().fault("kill", 20, 21, "store-a").hit(30)),
+    "back from an old disk": (
+        "removed",
+        Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").hit(9),
+    ),
+    "superseded with no later put": (
+        "saved",
+        Story().fault("pause", 1, 2, "store-a").drop(20, "superseded", None).miss(21),
     ),
     "back from a rebuild": ("removed", Story().call("remove", 1, True).fault("kill", 2, 3, *METAS).hit(9)),
     "back although the server had failed long before": (

@@ -78,16 +78,6 @@ bool Absences::WrittenOffSince(const Key& key, const Process& node, Time since) 
   return shard.nodes[node.index()].written_off_at >= since;
 }
 
-void Absences::GrantedClaim(const Key& key, const Process& leader) {
-  Shard& shard = shards_[IndexOf(key)];
-  if (shard.leader == &leader && shard.reopened_at <= shard.emptied_at) shard.reopened_at = scheduler_.now();
-}
-
-bool Absences::MayHaveBeenInGraceSince(const Key& key, Time since) const {
-  const Shard& shard = shards_[IndexOf(key)];
-  return shard.reopened_at <= shard.emptied_at || shard.reopened_at >= since;
-}
-
 Time Absences::FirstInventorySince(const Key& key, const Process& node, Time since) {
   const std::vector<Time>& inventories = shards_[IndexOf(key)].nodes[node.index()].inventories;
   const auto first = std::ranges::lower_bound(inventories, since);

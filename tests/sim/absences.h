@@ -21,9 +21,6 @@ class Absences {
   // The server has gone without a heartbeat that it could believe, for long enough to call the node absent.
   bool SeemedAbsentSince(const Process& server, const Process& node, Time since);
   bool RebuiltSince(const Key& key, Time since) const { return shards_[IndexOf(key)].emptied_at >= since; }
-  // A rebuilt shard grants no claim in its grace period, so the first grant shows that it is over.
-  void GrantedClaim(const Key& key, const Process& leader);
-  bool MayHaveBeenInGraceSince(const Key& key, Time since) const;
   // When the node first sent that shard an inventory after `since`, if it has.
   Time FirstInventorySince(const Key& key, const Process& node, Time since);
 
@@ -45,7 +42,6 @@ class Absences {
     Time leader_started_at{};
     Epoch emptied_in{};
     Time emptied_at = kNotYet;
-    Time reopened_at = kNotYet;  // Its first grant since then, if this is later.
     absl::btree_map<size_t, Standing> nodes;
   };
 

@@ -64,7 +64,6 @@ void History::Sent(const Packet& packet) {
   for (const auto& answer : message.claim_answers()) {
     const Request& request = requests_.at(answer.tag());
     if (answer.outcome() == wire::ClaimAnswer::GRANTED) {
-      absences_.GrantedClaim(request.key, packet.from);
       Saw(request, nullptr);
     }
     if (answer.outcome() == wire::ClaimAnswer::EXISTS) Saw(request, &ledger_.object(answer.object().id()));
@@ -229,15 +228,13 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
     const auto name_space = namespaces.find(object.key.name_space);
     if (name_space != namespaces.end() && object.generation < name_space->second.cleared_before) return true;
   }
-  // A rebuilt index shows the first object that a node offers for a key, and keeps the youngest (R11).
+  // An index that lacks a key shows the first object that a node offers for it, and keeps the youngest (R11).
   const auto rival = [&](const ObjectFacts* other) { return other != &object && other->listed_at >= since; };
   if (absences_.RebuiltSince(object.key, since) && std::ranges::any_of(key.listed, rival)) return true;
   const auto successor = [&](const ObjectFacts* other) {
-    return rival(other) && other->granted_at > object.granted_at &&
-           absences_.RebuiltSince(object.key, other->granted_at);
+    return rival(other) && other->granted_at > object.granted_at;
   };
-  if (absences_.MayHaveBeenInGraceSince(object.key, since) && std::ranges::any_of(key.listed, successor))
-    return true;
+  if (std::ranges::any_of(key.listed, successor)) return true;
 
   const auto lost = [&](const ReplicaFacts* replica) { return MayHaveLost(*replica, since); };
   // A replica that is moving goes once it has a successor, which may be the one that was lost.

@@ -31,7 +31,9 @@ void Removes::Confirmed(const Key& key, Time began_at, const Process& leader) {
 
 void Removes::CheckShown(const ObjectFacts& object, Time asked_at) {
   for (const Remove& remove : removes_[object.key]) {
-    if (remove.confirmed_at < asked_at && remove.Bars(object))
+    const bool remembered = !absences_.RebuiltSince(object.key, remove.began_at);
+    if (remove.confirmed_at < asked_at &&
+        (remembered ? object.Predates(remove.began_at) : remove.Bars(object)))
       scheduler_.Fail("removed", "object ", Raw(object.id), " has come back");
   }
 }

@@ -1,5 +1,6 @@
-// Holds a confirmed Remove to its promise: no earlier object of the key is shown again, unless it came from a
-// node that the leader could not hear at the time, or from an SSD that failed or was rolled back.
+// Holds a confirmed Remove to its promise: no earlier object of the key is shown again, unless the shard has
+// been rebuilt since, and it came from a node that the leader could not hear at the time, or from an SSD that
+// failed or was rolled back.
 //
 // It is enough that any other node offers such an object in an inventory, or would if it were asked. Whether
 // the leader then turns it down depends on a memory that the next rebuild loses.

@@ -48,6 +48,10 @@ class Attempt {
     if (tls_dir.empty()) return;
     curl_easy_setopt(easy_, CURLOPT_CAINFO, (tls_dir + net::kAuthorityFile).c_str());
     curl_easy_setopt(easy_, CURLOPT_CAPATH, nullptr);
+#if LIBCURL_VERSION_NUM >= 0x075700
+    // Each new connection reads the authorities again. By default they would be kept for a day.
+    curl_easy_setopt(easy_, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+#endif
     curl_easy_setopt(easy_, CURLOPT_SSLCERT, (tls_dir + net::kCertificateFile).c_str());
     curl_easy_setopt(easy_, CURLOPT_SSLKEY, (tls_dir + net::kKeyFile).c_str());
   }
@@ -169,6 +173,12 @@ absl::StatusOr<std::string> Gateway::Glance(Duration timeout, std::string_view p
   const auto answer = Post("/v3/kv/range", json{{"key", Base64(path)}}.dump(), timeout);
   if (!answer.ok()) return answer;
   return ValueIn(json::parse(*answer, nullptr, false), "");
+}
+
+bool Gateway::HasHeldPool(Duration timeout) {
+  const auto answer =
+      Post("/v3/kv/range", json{{"key", Base64(kPoolKey)}, {"serializable", true}}.dump(), timeout);
+  return answer.ok() && !ValueIn(json::parse(*answer, nullptr, false), "").value_or("").empty();
 }
 
 absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string_view desired,

@@ -33,6 +33,8 @@ class Gateway {
   absl::StatusOr<std::string> Glance(Duration timeout, std::string_view path = kPoolKey);
   absl::StatusOr<std::string> Swap(std::string_view expected, std::string_view desired, Duration timeout,
                                    std::string_view path = kPoolKey);
+  // Whether some member has a pool's record on its own disk. That takes no quorum.
+  bool HasHeldPool(Duration timeout);
 
  private:
   class Race;

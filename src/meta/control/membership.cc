@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "meta/control/recovery.h"
 
 namespace kvtarn::meta {
 
@@ -20,6 +21,9 @@ void Membership::Follow(const PoolRecord& previous, const PoolRecord& record) {
 
   if (record.Server(peers_.self()) != nullptr) {
     enrolled_ = true;
+  } else if (enrolled_ && FollowsRecovery(record, previous)) {
+    dismissal_ = absl::FailedPreconditionError(
+        "the pool has been recovered while this server was running; start it again");
   } else if (enrolled_ && std::ranges::count(record.servers, config_.name, &ServerRecord::name) > 0) {
     dismissal_ = absl::FailedPreconditionError(
         absl::StrCat("another metadata server has taken the name ", config_.name));

@@ -10,38 +10,80 @@ namespace {
 // A swap every second for half a year.
 constexpr uint64_t kLeap = 1 << 24;
 
-}  // namespace
+// A pool can make far more swaps than any one shard has leaders.
+constexpr uint64_t kVersionsPerEpoch = 1 << 10;
+// A running server reads the record about once a second.
+constexpr Duration kSignOfLife = 3s;
 
-PoolRecord Recovered(PoolRecord record, uint64_t floor) {
-  record.version = std::max(record.version + kLeap, floor);
-  record.servers.clear();
-  for (ShardRecord& shard : record.shards)
-    shard = {.epoch = Epoch{std::max(Raw(shard.epoch) + kLeap, floor)}};
+uint64_t Beyond(uint64_t number, uint64_t floor) { return floor > number ? floor : number + kLeap; }
+
+// 128 a second outruns any shard's epochs, and stays below 2^40 until the year 2242. A clock that has not
+// been set counts for nothing.
+uint64_t Floor() {
+  const double seconds = ToSeconds(std::chrono::system_clock::now().time_since_epoch());
+  return seconds < 1.7e9 ? 0 : std::min(static_cast<uint64_t>(seconds * 128), uint64_t{1} << 39);
+}
+
+// Asks every server for a sign of life, as its peers would (membership.h).
+PoolRecord Challenged(PoolRecord record) {
+  ++record.version;
+  for (ServerRecord& server : record.servers) server.challenged_in = record.version;
   return record;
 }
 
-absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd) {
-  // 128 a second outruns any pool's epochs, and stays below 2^40 until the year 2242. A wrong clock leaves
-  // the leap.
-  const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
-  const uint64_t floor =
-      std::min(static_cast<uint64_t>(std::max(ToSeconds(since_1970), 0.0) * 128), uint64_t{1} << 39);
+}  // namespace
 
+PoolRecord Recovered(PoolRecord record, uint64_t floor) {
+  record.version = Beyond(record.version, floor * kVersionsPerEpoch);
+  record.servers.clear();
+  for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{Beyond(Raw(shard.epoch), floor)}};
+  return record;
+}
+
+bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous) {
+  const auto emptied = [](const ShardRecord& now, const ShardRecord& before) {
+    return now.leader == Incarnation{} || now.emptied_in > before.epoch;
+  };
+  return record.version >= previous.version + kVersionsPerEpoch &&
+         std::ranges::equal(record.shards, previous.shards, emptied);
+}
+
+absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers) {
   Gateway gateway(etcd);
   absl::Status failure =
       absl::UnavailableError("the pool's record keeps changing: stop every metadata server");
-  for (const Instant deadline = Now() + 15s; Now() < deadline; std::this_thread::sleep_for(100ms)) {
+  std::string challenge;  // Any server that is running changes this.
+  Instant unanswered_by = kNever;
+  std::string recovered;
+  for (const Instant deadline = Now() + 15s + kSignOfLife; Now() < deadline;
+       std::this_thread::sleep_for(100ms)) {
     const auto current = gateway.Read(2s);
     if (!current.ok()) {
       failure = current.status();
+      if (unanswered_by != kNever) unanswered_by = Now() + kSignOfLife;  // They could not have answered.
       continue;
     }
     if (current->empty()) return false;
+    if (*current == recovered) return true;  // The swap that seemed to fail has landed.
     const auto record = ParseRecord(*current);
     if (!record) return absl::DataLossError("the key kvtarn/pool in etcd does not hold a pool's record");
-    const std::string desired = Serialize(Recovered(*record, floor));
-    const auto result = gateway.Swap(*current, desired, 2s);
-    if (result.ok() && *result == desired) return true;
+    if (servers == Servers::kMayBeRunning && !record->servers.empty()) {
+      if (unanswered_by == kNever) {
+        challenge = Serialize(Challenged(*record));
+        const auto result = gateway.Swap(*current, challenge, 2s);
+        if (!result.ok()) failure = result.status();
+        if (result.ok() && *result == challenge) unanswered_by = Now() + kSignOfLife;
+        continue;
+      }
+      if (*current != challenge) {
+        return absl::FailedPreconditionError(
+            "a metadata server of this pool is running, so nothing was recovered; stop them all first");
+      }
+      if (Now() < unanswered_by) continue;
+    }
+    recovered = Serialize(Recovered(*record, Floor()));
+    const auto result = gateway.Swap(*current, recovered, 2s);
+    if (result.ok() && *result == recovered) return true;
     if (!result.ok()) failure = result.status();
   }
   return failure;

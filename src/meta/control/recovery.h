@@ -8,13 +8,22 @@
 
 namespace kvtarn::meta {
 
-// The record may be older than some that were used, so this one's epochs and version leap beyond them. It has
-// no servers, and every shard must be rebuilt. `floor` is a number that grows from one recovery to the next,
-// which keeps two recoveries from the same disk apart.
+// The record may be older than some that were used, so this one's epochs and version go beyond them. It has
+// no servers, and every shard must be rebuilt.
+//
+// `floor` is a clock that runs faster than any shard's epoch, or zero if there is none. The new epochs are
+// its reading and no more, so that the next recovery passes them, from whichever disk. Only a record that is
+// ahead of the clock leaps instead.
 PoolRecord Recovered(PoolRecord record, uint64_t floor);
 
-// Blocks. Every metadata server must have been stopped first, for that is what fences the shards (R10). An
-// etcd that holds no pool is left alone, and the result is then false.
-absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd);
+// Whether a server that had `previous` can have come to `record` only by a recovery.
+bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous);
+
+enum class Servers { kKnownStopped, kMayBeRunning };
+
+// Blocks. Every metadata server must have been stopped first, for that is what fences the shards (R10).
+// Unless the caller knows that, they are asked for a sign of life, and it fails if one gives it. An etcd that
+// holds no pool is left alone, and the result is then false.
+absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers);
 
 }  // namespace kvtarn::meta

@@ -45,8 +45,8 @@ struct EraseTombstone {
   ReplicaId replica;
 };
 
-// A shard's first entry: when the grace period of its rebuild ends (R10), or the past if it needs none.
-// A later one prolongs it.
+// A shard's first entry: how long the grace period of its rebuild has still to run (R10), or the past if it
+// needs none. Its leader repeats it while that lasts. Only an entry that names the past ends it.
 struct SetGrace {
   Instant until;
 };

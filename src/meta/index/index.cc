@@ -17,7 +17,7 @@ void Index::Apply(Instant now, const Entry& entry) {
 }
 
 bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const {
-  if (cursor == 0 && grace_until_) Encode(now, SetGrace{*grace_until_}, entries);
+  if (cursor == 0 && grace_until_) Encode(now, SetGrace{now + grace_left_}, entries);
   if (cursor == 0) Encode(now, SetCutoff{cutoff_}, entries);
   uint64_t position = cursor & ((uint64_t{1} << kPhaseShift) - 1);
   uint32_t room = kItemsPerPart;
@@ -109,7 +109,10 @@ void Index::Do(Instant, const EraseTombstone& entry) {
   tombstones_.erase(tombstone);
 }
 
-void Index::Do(Instant, const SetGrace& entry) { grace_until_ = entry.until; }
+void Index::Do(Instant now, const SetGrace& entry) {
+  grace_until_ = entry.until;
+  grace_left_ = std::max(entry.until, now) - now;
+}
 
 void Index::Do(Instant, const SetCutoff& entry) { cutoff_ = entry.birth; }
 

@@ -51,6 +51,8 @@ class Index {
 
   // Nothing until a leader has logged it.
   std::optional<Instant> grace_until() const { return grace_until_; }
+  // What was left of the grace period when this copy last heard of it. Zero if it has ended.
+  Duration grace_left() const { return grace_left_; }
   Birth cutoff() const { return cutoff_; }
 
  private:
@@ -78,6 +80,7 @@ class Index {
   absl::flat_hash_map<ReplicaId, Tombstone> tombstones_;
   absl::btree_set<std::pair<Instant, ReplicaId>> fading_;  // The tombstones that are not condemned.
   std::optional<Instant> grace_until_;
+  Duration grace_left_{};
   Birth cutoff_;
 };
 

@@ -1,8 +1,8 @@
 #include "meta/index/record_table.h"
 
-#include <absl/hash/hash.h>
-
 #include <bit>
+
+#include "base/key_hasher.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -31,11 +31,16 @@ uint32_t Allocate(PagedArray<Item>& items, uint32_t& vacant, uint32_t none) {
 
 // The hash differs from process to process, which keeps a client from aiming at one bucket. Nothing visits
 // the records in the buckets' order.
-uint32_t RecordTable::BucketOf(uint64_t high, uint64_t low) const {
-  const auto hash = static_cast<uint32_t>(absl::Hash<std::pair<uint64_t, uint64_t>>()({high, low}));
+uint32_t RecordTable::BucketOf(const Key& key) const {
+  static const KeyHasher kHasher(FreshSeed());
+  const auto hash = static_cast<uint32_t>(kHasher(key));
   const uint32_t mask = std::bit_ceil(buckets_.size()) - 1;
   const uint32_t bucket = hash & mask;
   return bucket < buckets_.size() ? bucket : bucket & (mask >> 1);
+}
+
+uint32_t RecordTable::BucketOf(const Row& row) const {
+  return BucketOf(Key{spaces_.NameOf(row.space).name_space, row.high, row.low});
 }
 
 void RecordTable::SplitBucket() {
@@ -47,13 +52,13 @@ void RecordTable::SplitBucket() {
   Position position = std::exchange(buckets_[split], kNone);
   while (position != kNone) {
     Row& row = rows_[position];
-    position = std::exchange(row.next, std::exchange(buckets_[BucketOf(row.high, row.low)], position));
+    position = std::exchange(row.next, std::exchange(buckets_[BucketOf(row)], position));
   }
 }
 
 std::optional<RecordTable::Position> RecordTable::Locate(const Key& key) const {
   if (size_ == 0) return std::nullopt;
-  for (Position position = buckets_[BucketOf(key.high, key.low)]; position != kNone;) {
+  for (Position position = buckets_[BucketOf(key)]; position != kNone;) {
     const Row& row = rows_[position];
     if (row.high == key.high && row.low == key.low &&
         spaces_.NameOf(row.space).name_space == key.name_space) {
@@ -109,7 +114,7 @@ RecordTable::Position RecordTable::Insert(const Record& record) {
   Row& row = rows_[position];
   row.high = record.object.key.high;
   row.low = record.object.key.low;
-  row.next = std::exchange(buckets_[BucketOf(row.high, row.low)], position);
+  row.next = std::exchange(buckets_[BucketOf(record.object.key)], position);
   Fill(position, record);
   return position;
 }
@@ -121,7 +126,7 @@ void RecordTable::Replace(Position position, const Record& record) {
 
 void RecordTable::Erase(Position position) {
   Row& row = rows_[position];
-  Position* link = &buckets_[BucketOf(row.high, row.low)];
+  Position* link = &buckets_[BucketOf(row)];
   while (*link != position) link = &rows_[*link].next;
   *link = std::exchange(row.next, std::exchange(vacant_row_, position));
   Vacate(row);
@@ -167,7 +172,7 @@ void RecordTable::Vacate(Row& row) {
 void Prefetcher::Add(const RecordTable& table, const Key& key) {
   if (table.size_ == 0) return;
   if (count_ == searches_.size()) Finish();
-  const RecordTable::Position* bucket = &table.buckets_[table.BucketOf(key.high, key.low)];
+  const RecordTable::Position* bucket = &table.buckets_[table.BucketOf(key)];
   __builtin_prefetch(bucket);
   searches_[count_++] = {&table, key.high, bucket};
 }

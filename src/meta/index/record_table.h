@@ -75,7 +75,8 @@ class RecordTable {
     uint32_t next;
   };
 
-  uint32_t BucketOf(uint64_t high, uint64_t low) const;
+  uint32_t BucketOf(const Key& key) const;
+  uint32_t BucketOf(const Row& row) const;
   void SplitBucket();
   void Fill(Position position, const Record& record);
   void Vacate(Row& row);

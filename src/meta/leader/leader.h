@@ -7,6 +7,7 @@
 #include "meta/leader/nodes/inventories.h"
 #include "meta/leader/reads/fan_out.h"
 #include "meta/leader/removal/sweeper.h"
+#include "meta/leader/removal/withdrawals.h"
 #include "meta/leader/writes/claims.h"
 #include "meta/leader/writes/confirmations.h"
 #include "meta/leader/writes/groups.h"
@@ -21,8 +22,8 @@ struct Leader {
   // Acts on the timers that are due, and returns when the next one is.
   Instant Poll() {
     leadership.racks().FollowLabels();
-    return std::min({claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(), removals.Poll(),
-                     withdrawals.Poll(), fan_out.Poll()});
+    return std::min({rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(),
+                     removals.Poll(), withdrawals.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index or the fleet: sending withdrawals, and walking the index to
@@ -51,7 +52,9 @@ struct Leader {
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
   Withdrawals withdrawals{leadership, sessions};
-  Inventories inventories{leadership, sessions, removals, claims, withdrawals};
+  Bars bars{leadership};
+  Rebuild rebuild{leadership, sessions};
+  Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};
   absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.

@@ -69,7 +69,7 @@ void Leadership::Commit(const Entry& entry) {
 // A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not
 // know what is leased.
 Instant Leadership::EvictableAt(const Record& record) const {
-  return std::max({record.used_at + timing().resend, record.leased_until, *index_.grace_until()});
+  return std::max({record.used_at + timing().resend, record.leased_until, RebuiltAt()});
 }
 
 bool Leadership::FileUnderQuota(RecordTable::Position position, const Record& record) {

@@ -38,9 +38,18 @@ class Leadership {
   Counters& counters() const { return shared_state_.counters; }
 
   // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
-  bool rebuilding() const { return now() < *index_.grace_until(); }
+  // Time alone does not end it: see nodes/rebuild.h.
+  bool rebuilding() const { return index_.grace_left() > 0s; }
+  // The soonest that it is expected to be over. That is in the future for as long as it lasts.
+  Instant RebuiltAt() const {
+    return rebuilding() ? std::max(*index_.grace_until(), now() + timing().copy_heartbeat) : kLongAgo;
+  }
 
   Generation GenerationOf(NamespaceId name_space) const { return namespaces().CurrentGeneration(name_space); }
+  // No leader can have issued its ticket, by this server's record. So etcd has gone back (R12).
+  bool IsFromLostHistory(const Object& object) const {
+    return shared_state_.log.IsBeyondRecord(object.generation);
+  }
   bool IsCleared(const Object& object) const {
     return namespaces().IsCleared(object.key.name_space, object.generation);
   }

@@ -14,6 +14,7 @@
 #include "meta/leader/nodes/stragglers.h"
 #include "meta/leader/reads/holder_loads.h"
 #include "meta/leader/reads/tree_plan.h"
+#include "meta/leader/recent.h"
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
 #include "meta/tenants/namespaces.h"
@@ -21,10 +22,24 @@
 
 namespace kvtarn::meta {
 
+// A client makes a prompt's group from its keys alone, so anybody can name the group of a guess at another's
+// prompt. What is remembered of a group therefore goes by its namespace too.
+using PromptId = std::pair<NamespaceId, GroupId>;
+
 struct SharedState {
   // Frames have lately come faster than they were served, as when this server has inherited another's shards.
   // It then promotes nothing, which costs only reads from SSD.
   bool overwhelmed() const { return now < overwhelmed_until; }
+
+  // A node has offered an object that etcd cannot account for. It is asked again and again.
+  void NoteLostHistory() { lost_history_until = now + 2 * timing.node_absent; }
+
+  // Greater than any before. Ids follow the clock, because a count of one shard's tickets would show each
+  // writer on which shards the keys of others lie.
+  ObjectId NextObjectId() {
+    const auto by_clock = first_object_id + static_cast<uint64_t>(now.time_since_epoch().count());
+    return ObjectId{last_object_id = std::max(last_object_id + 1, by_clock)};
+  }
 
   const uint32_t shard_count;
   const uint32_t default_replicas;
@@ -33,6 +48,9 @@ struct SharedState {
   ShardLog& log;
   Outbox& outbox;
 
+  // Ids start anywhere, so that servers do not share them, and low enough never to wrap round.
+  const uint64_t first_object_id = random.Next() >> 2;
+  uint64_t last_object_id = 0;
   PagePool pages{};
   ApplyQueue unapplied{};
   Fleet fleet{timing};
@@ -44,15 +62,16 @@ struct SharedState {
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
   bool fan_out = true;
-  absl::btree_map<GroupId, Roster> rosters{};  // For FanOut.
+  absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};
   // For Demand: until when the nodes of the groups that were read last would be busy sending them.
-  std::array<std::pair<GroupId, Instant>, 4096> group_demands{};
+  Recent<PromptId, Instant> group_demands{3584};
   uint32_t shards_led = 0;
   // When a Put for so many whole copies last found too few nodes or racks.
   absl::btree_map<uint32_t, Instant> unplaced{};
   uint32_t repairs = 0;  // In progress.
   Instant overwhelmed_until{};
+  Instant lost_history_until{};
   Instant now{};  // Of the event being handled.
 };
 

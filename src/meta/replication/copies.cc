@@ -216,9 +216,6 @@ Generation Copies::CurrentGeneration(NamespaceId name_space) const {
 }
 
 bool Copies::IsCleared(NamespaceId name_space, Generation generation) const {
-  // No leader of this pool has issued such a generation, unless a recovery of etcd has set the versions back.
-  // Then no later Clear would be sure to take it.
-  if (Raw(generation) > record_.version) return true;
   const auto it = namespaces_.find(name_space);
   return it != namespaces_.end() && generation < it->second.cleared_before;
 }

@@ -52,6 +52,7 @@ class Copies : public ShardLog {
   bool Stuck(ShardId shard) const override { return copies_[Raw(shard)].leader->Stuck(); }
   Generation CurrentGeneration(NamespaceId name_space) const override;
   bool IsCleared(NamespaceId name_space, Generation generation) const override;
+  bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > record_.version; }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return generations_version_; }
 

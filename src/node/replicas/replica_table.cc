@@ -44,8 +44,9 @@ Pieces Pin::bytes(uint64_t offset, uint64_t length) const& {
   return Slice(whole, offset, length);
 }
 
-ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits)
-    : memory_(memory),
+ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint64_t secret)
+    : hasher_(secret),
+      memory_(memory),
       allocator_(memory.size(), limits.granule_bytes),
       drives_(limits.drives),
       replicas_per_drive_(limits.replicas_per_drive) {
@@ -61,7 +62,7 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, 
   slot->object = object;
   slot->tier = tier;
   slot->drive = drive;
-  by_shard_[ShardIndexOf(object.key)].emplace(object.key.high, id);
+  by_shard_[ShardIndexOf(object.key)].emplace(hasher_(object.key), id);
   return slot.get();
 }
 
@@ -117,7 +118,7 @@ void ReplicaTable::Erase(Replica& replica) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
   }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
-  by_shard_[ShardIndexOf(replica.object.key)].erase({replica.object.key.high, replica.id});
+  by_shard_[ShardIndexOf(replica.object.key)].erase({hasher_(replica.object.key), replica.id});
   replicas_.erase(ReplicaId{replica.id});
 }
 
@@ -217,8 +218,8 @@ std::vector<ReplicaId> ReplicaTable::InShard(ShardId shard) const {
 std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth cutoff) const {
   std::vector<ReplicaId> ids;
   const ShardIndex& index = by_shard_[ShardIndexOf(key)];
-  for (auto it = index.lower_bound({key.high, ReplicaId{}}); it != index.end() && it->first == key.high;
-       ++it) {
+  const uint64_t hash = hasher_(key);
+  for (auto it = index.lower_bound({hash, ReplicaId{}}); it != index.end() && it->first == hash; ++it) {
     const Object& object = replicas_.at(it->second)->object;
     if (object.key == key && object.birth() < cutoff) ids.push_back(it->second);
   }
@@ -228,7 +229,7 @@ std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth cutoff) co
 void ReplicaTable::SetShardCount(uint32_t shard_count) {
   by_shard_.assign(shard_count, {});
   for (const auto& [id, replica] : replicas_)
-    by_shard_[ShardIndexOf(replica->object.key)].emplace(replica->object.key.high, id);
+    by_shard_[ShardIndexOf(replica->object.key)].emplace(hasher_(replica->object.key), id);
 }
 
 }  // namespace kvtarn::node

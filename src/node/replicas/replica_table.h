@@ -22,6 +22,7 @@
 #include <span>
 #include <vector>
 
+#include "base/key_hasher.h"
 #include "base/pieces.h"
 #include "node/replicas/replica.h"
 
@@ -68,7 +69,7 @@ class ReplicaTable {
     std::vector<ReplicaId> erasable;
   };
 
-  ReplicaTable(std::span<std::byte> memory, TableLimits limits);
+  ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint64_t secret);
 
   // A new record, waiting for space. Null if the id is taken.
   Replica* Add(ReplicaId id, const Object& object, wire::Tier tier, DriveId drive = {});
@@ -131,7 +132,7 @@ class ReplicaTable {
  private:
   friend class Pin;
 
-  // In the order of Key::high, so that a key's replicas lie together.
+  // In the order of their keys' hashes, so that a key's replicas lie together.
   using ShardIndex = absl::btree_set<std::pair<uint64_t, ReplicaId>>;
 
   size_t ShardIndexOf(const Key& key) const {
@@ -143,6 +144,7 @@ class ReplicaTable {
   void CountOnSsd(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
+  KeyHasher hasher_;
   std::span<std::byte> memory_;
   std::function<void(std::span<std::byte>)> replace_;
   ExtentAllocator allocator_;

@@ -68,7 +68,7 @@ TEST_F(Reclaim, PromotionIsRequestedAgainAfterItHasHappened) {
   EXPECT_EQ(ReplicasOf(item).size(), 1u);
 }
 
-TEST_F(Reclaim, RemovedObjectIsAdoptedAgainWhileItsDemotionIsUnderWay) {
+TEST_F(Reclaim, RemovedObjectIsOfferedAgainWhileItsDemotionIsUnderWay) {
   Boot({.nodes = 2, .memory_bytes = 1500, .ssd_bytes = 8 * node::kSectorBytes});
   const Item item = Saved();
   Separate({&world().nodes[1]}, Metas());
@@ -86,13 +86,14 @@ TEST_F(Reclaim, RemovedObjectIsAdoptedAgainWhileItsDemotionIsUnderWay) {
   client().Remove(item.key.key, 1s, [](bool) {});
   ASSERT_TRUE(RunUntil([&] { return Reached("removed_while_being_demoted"); }));
   world().network.MendAll();
-  ASSERT_TRUE(RunUntil([&] { return Reached("replica_adopted"); }));
+  ASSERT_TRUE(RunUntil([&] { return Reached("offered_replica_was_removed"); }));
 
   world().network.Deliver(sealed);
   RunFor(10ms);
-  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  EXPECT_EQ(Lookup(item), StopReason::kMiss);
   Release();
   RunFor(kTiming.lookup_lease);
+  EXPECT_EQ(Lookup(item), StopReason::kMiss);
 }
 
 TEST_F(Reclaim, TwoRepairsEachWaitForTheSpaceOfTheOthersSource) {

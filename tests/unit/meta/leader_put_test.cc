@@ -22,6 +22,30 @@ TEST_F(LeaderTest, AnObjectIsVisibleOnlyOncePublished) {
   EXPECT_EQ(Claim(1, 2).outcome(), ClaimAnswer::EXISTS);
 }
 
+TEST_F(LeaderTest, ATicketsIdDoesNotCountTheTicketsOfOthers) {
+  AddNodes({"a", "b"});
+  const auto step_of_ids = [&](uint64_t first_key, int others) {
+    const uint64_t before = Claim(first_key, 1).object().id();
+    Pass(1ms);
+    for (int i = 0; i < others; ++i) Claim(first_key + 2 + i, 2);
+    Pass(1ms);
+    return Claim(first_key + 1, 1).object().id() - before;
+  };
+  Pass(1ms);
+  const uint64_t alone = step_of_ids(100, 0);
+  Pass(1ms);
+  EXPECT_EQ(step_of_ids(200, 5), alone);
+}
+
+TEST_F(LeaderTest, WhatBecameOfATicketIsToldOnlyUnderItsOwnKey) {
+  AddNodes({"a", "b"});
+  wire::Publish publish = Write(Claim(1, 1));
+  Pass(2 * timing_.claim_term);
+  EXPECT_TRUE(Publish(publish)->never_published());
+  publish.mutable_object()->mutable_key()->set_name_space(7);
+  EXPECT_FALSE(Publish(publish)->never_published());
+}
+
 TEST_F(LeaderTest, NothingIsSaidBeforeItsRoundAndADeposedLeaderRedirects) {
   AddNodes({"a", "b"});
   const wire::Publish publish = Write(Claim(1, 1));

@@ -1,4 +1,5 @@
 // Remove's cutoff, and its wait for the nodes. tests/sim/scenarios/remove_test.cc has the races.
+#include "meta/leader/removal/bars.h"
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -91,6 +92,55 @@ TEST_F(RemoveTest, ACutoffFromTheFutureDoesNothing) {
   EXPECT_TRUE(Send("remover", remove).dones().empty());
   EXPECT_EQ(Readable(1).size(), 2);
   EXPECT_EQ(nodes_["a"].withdrawals, 0);
+}
+
+// Keys 1 and 2 are on one node alone, which has been given up.
+class AbsentHolderTest : public LeaderTest {
+ protected:
+  AbsentHolderTest() {
+    AddNodes({"away"});
+    removed_ = Put(1, 1).at(0);
+    Put(2, 1);
+    AddNodes({"a", "b"});
+    nodes_["away"].silent = true;
+    Pass(2 * timing_.grace);
+  }
+
+  void Return() {
+    Restart("away", /*keeps_replicas=*/true);
+    Pass(1s);
+  }
+
+  wire::Target removed_;
+};
+
+TEST_F(AbsentHolderTest, IsBoundByARemoveWhoeverLeadsAndHoweverLateItReturns) {
+  ASSERT_TRUE(Remove(1));
+  FailOver();
+  Pass(2h);
+  FailOver();
+  Return();
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+  EXPECT_FALSE(Holds(removed_));
+  EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
+}
+
+TEST_F(AbsentHolderTest, IsStillBoundAfterMoreRemovesThanAShardCanKeepApart) {
+  ASSERT_TRUE(Remove(1));
+  for (uint64_t key = 0; key < Bars::kMostOfEachWidth + 10; ++key) Remove(100 + key);
+  FailOver();
+  Return();
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+}
+
+TEST_F(RemoveTest, SparesALaterPutThatIsGivenUpAndReturns) {
+  ASSERT_TRUE(Remove(1));
+  const std::string holder = Put(1, 1).at(0).node();
+  nodes_[holder].silent = true;
+  Pass(2 * timing_.grace);
+  ASSERT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+  Restart(holder, /*keeps_replicas=*/true);
+  EXPECT_EQ(Readable(1), std::set<std::string>{holder});
 }
 
 TEST_F(RemoveTest, TakesAnObjectFromBeforeARecoveryThatSetTheEpochsBack) {

@@ -87,6 +87,108 @@ TEST_F(LeaderTest, ARebuildLastsWhileInventoriesKeepComingAndNoLonger) {
   Put(30, 1);
 }
 
+// Key 1 is on a node that has yet to be heard since the rebuild began.
+class LateNodeTest : public LeaderTest {
+ protected:
+  LateNodeTest() {
+    AddNodes({"late"});
+    Put(1, 1);
+    nodes_["late"].silent = true;
+  }
+
+  void ExpectStillRebuilding() {
+    EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
+    EXPECT_EQ(Claim(1, 1, 1).outcome(), ClaimAnswer::REFUSED);
+  }
+};
+
+TEST_F(LateNodeTest, ARebuildCountsNoTimeInWhichItsLeaderWasPaused) {
+  AddNodes({"prompt"});
+  Rebuild();
+  Pass(2 * timing_.node_absent);
+  now_ += 1min;
+  ExpectStillRebuilding();
+  Pass(timing_.grace / 2);
+  ExpectStillRebuilding();
+  Pass(timing_.grace / 2);
+  Put(2, 1);
+}
+
+TEST_F(LateNodeTest, ARebuildCountsNoTimeInWhichItsShardHadNoLeader) {
+  AddNodes({"prompt"});
+  Rebuild();
+  for (int failovers = 0; failovers < 2; ++failovers) {
+    Pass(timing_.grace / 4);
+    now_ += 1min;
+    FailOver();
+  }
+  Pass(timing_.grace / 4);
+  ExpectStillRebuilding();
+  Pass(timing_.grace / 2);
+  Put(2, 1);
+  FailOver();
+  Put(3, 1);
+}
+
+TEST_F(LateNodeTest, ARebuildCountsNoTimeInWhichItsRoundsWereStuck) {
+  AddNodes({"prompt"});
+  Rebuild();
+  stuck_ = true;
+  Pass(1min);
+  stuck_ = false;
+  Pass(timing_.grace / 2);
+  ExpectStillRebuilding();
+}
+
+TEST_F(LateNodeTest, ARebuildIsSlowWhileNoNodeIsHeardButEnds) {
+  Rebuild();
+  Pass(8 * timing_.grace);
+  ExpectStillRebuilding();
+  Pass(2 * timing_.grace);
+  EXPECT_FALSE(Status().leads(0).rebuilding());
+}
+
+TEST_F(LateNodeTest, AKeyIsNoMissWhileANodeThatIsHeardHasYetToReport) {
+  AddNodes({"prompt"});
+  nodes_["late"].silent = false;
+  nodes_["late"].pages = 0;
+  Rebuild();
+  Pass(2 * timing_.grace);
+  Put(2, 1);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
+  nodes_["late"].pages = 1;
+  Pass(1s);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::HIT);
+  EXPECT_EQ(Lookup(3).outcome(), LookupAnswer::MISS);
+}
+
+TEST_F(LeaderTest, ANodeThatKeepsRestartingDoesNotKeepARebuildOpen) {
+  AddNodes({"flaky"});
+  for (uint64_t key = 0; key < 30; ++key) Put(key, 1);
+  AddNodes({"sound"});
+  for (const int pages_in_each_life : {2, 100}) {
+    nodes_["flaky"].pages = 0;
+    Rebuild();
+    for (const Instant end = now_ + timing_.grace + 2 * timing_.node_absent; now_ < end; Pass(1s)) {
+      nodes_["flaky"].pages = pages_in_each_life;
+      Restart("flaky", /*keeps_replicas=*/true);
+    }
+    EXPECT_FALSE(Status().leads(0).rebuilding()) << pages_in_each_life;
+  }
+}
+
+TEST_F(LeaderTest, ObjectsOfAGenerationThatEtcdHasLostAreKeptUntilThePoolIsRecovered) {
+  AddNodes({"a"});
+  ClearNamespace();
+  const auto saved = Put(1, 1);
+  RollBackEtcd();
+  Rebuild();
+  Pass(5 * timing_.grace);
+  EXPECT_TRUE(Holds(saved[0]));
+  EXPECT_TRUE(leader_->SeesLostHistory(now_));
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
+}
+
 TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {
   AddNodes({"a", "b"});
   const wire::Publish publish = Write(Claim(1, 1));
@@ -139,13 +241,23 @@ TEST_F(TwoObjectsTest, ARebuildTellsTheYoungerHoweverManyEpochsLieBetween) {
   EXPECT_TRUE(Holds(younger_[0]) && Holds(younger_[1]));
 }
 
-TEST_F(TwoObjectsTest, OnceARebuildIsOverEvenAYoungerObjectDisplacesNothing) {
+TEST_F(TwoObjectsTest, AYoungerObjectWinsEvenAfterTheRebuildIsOver) {
+  Pass(timing_.grace + 1min);
+  ASSERT_FALSE(Status().leads(0).rebuilding());
+  nodes_["b"].silent = nodes_["c"].silent = false;
+  Pass(2 * timing_.grace);
+  EXPECT_EQ(Readable(1), (std::set<std::string>{"b", "c"}));
+  EXPECT_FALSE(Holds(older_[0]));
+  EXPECT_TRUE(Holds(younger_[0]) && Holds(younger_[1]));
+}
+
+TEST_F(TwoObjectsTest, AnObjectFromAnEpochThatWasLostDisplacesNothingOnceTheRebuildIsOver) {
+  for (const wire::Target& target : younger_)
+    nodes_[target.node()].published[target.replica()].mutable_object()->set_epoch(uint64_t{1} << 39);
   Pass(timing_.grace + 1min);
   nodes_["b"].silent = nodes_["c"].silent = false;
   Pass(2 * timing_.grace);
   EXPECT_EQ(Readable(1), std::set<std::string>{"a"});
-  EXPECT_TRUE(Holds(older_[0]));
-  EXPECT_FALSE(Holds(younger_[0]) || Holds(younger_[1]));
 }
 
 TEST_F(LeaderTest, ALeaderThatWasCutOffWaitsAWhileForTheLastHolderToBeHeard) {

@@ -89,8 +89,6 @@ void CopyTickets::CondemnDemotions(const Key& key) {
   while (const CopyTicket* ticket = Find(key, demotes)) {
     KVTARN_REACHED("removed_while_being_demoted");
     removals_.Condemn(key, ticket->replica, leadership_.fleet()[ticket->target_node].name, Cause::kRemoved);
-    // An inventory may bring the object back, and a condemned replica must not be published even then (R8).
-    if (KVTARN_MUTANT("condemned_copy_published")) return;
     End({key, ticket->replica});
   }
 }

@@ -63,7 +63,7 @@ Instant Repairs::SearchDue() const {
   const Index& index = leadership_.index();
   const uint64_t findings = index.short_records() + index.surplus_records() + leadership_.racks().exposed();
   if (findings == 0 && !leadership_.fleet().hurried() && cursor_ == 0) return kNever;
-  return std::max(next_search_, *index.grace_until());
+  return std::max(next_search_, leadership_.RebuiltAt());
 }
 
 void Repairs::Step() {

@@ -14,12 +14,13 @@ constexpr int kMaxReplicasPerPage = 1'024;
 }  // namespace
 
 Inventories::Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims,
-                         const Withdrawals& withdrawals)
+                         const Bars& bars, Rebuild& rebuild)
     : leadership_(leadership),
       sessions_(sessions),
       removals_(removals),
       claims_(claims),
-      withdrawals_(withdrawals) {
+      bars_(bars),
+      rebuild_(rebuild) {
   for (uint32_t i = 0; i < leadership.fleet().size(); ++i) {
     if (leadership.fleet()[NodeId{i}].presence == Node::Presence::kGone) sessions.Drop(NodeId{i});
     Review(NodeId{i});
@@ -48,7 +49,14 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto taking = std::ranges::find(taking_, sessions_.IdOf(from), &Taking::session);
   if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
     return;
-  progressed_at_ = leadership_.now();
+  // Such an object can be neither adopted, since a Clear might miss it, nor freed. So the node waits, with
+  // all that it holds, for the pool to be recovered.
+  const auto from_lost_history = [&](const wire::Inventory::Replica& offered) {
+    return leadership_.IsFromLostHistory(FromWire(offered.object()));
+  };
+  if (std::ranges::any_of(page.replicas(), from_lost_history))
+    return leadership_.shared_state().NoteLostHistory();
+  rebuild_.NotePage(taking->node, page.page(), page.last());
 
   for (int begin = 0; begin < page.replicas_size(); begin += kReplicasAtOnce) {
     const int end = std::min(begin + kReplicasAtOnce, page.replicas_size());
@@ -79,8 +87,8 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
 //      one.
 //   2. It is condemned, or its object has been removed or cleared. It is refused: a FREE may be on its way,
 //      or a client may have been told that the key is gone.
-//   3. The key holds another object. That one stays, since its writer may have been told that it is stored.
-//      The exception is a younger object that is offered during a rebuild, or in place of a fragment.
+//   3. The key holds another object. The younger stays, since its writer is the last that can have been told
+//      "stored".
 //   4. The record has no room for it, or its node holds another piece of the object. It is refused.
 //   5. It is adopted, with any lease that its tombstone kept. A claim on the key ends, or its publish would
 //      replace an object that readers can now see.
@@ -103,22 +111,24 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   };
   const auto& tombstones = leadership_.index().tombstones();
   const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
-  if (tombstone.stays == Tombstone::Until::kFreed ||
-      (withdrawals_.Covers(object) && !KVTARN_MUTANT("adopted_while_withdrawn"))) {
+  const bool listed_object = record && record->object == object;
+  if (tombstone.stays == Tombstone::Until::kFreed || (!listed_object && bars_.Covers(object))) {
+    KVTARN_REACHED("offered_replica_was_removed");
     return refuse(Cause::kRemoved);
   }
   if (tombstone.condemned() || !object.IsValid() || leadership_.IsCleared(object))
     return refuse(Cause::kSuperseded);
 
-  // In a rebuild, the order in which nodes report must not decide between two objects:
+  // The order in which nodes report must not decide between two objects, however late the last of them is:
   //   1. A node is away for so long that its object is given up, and the key is put again on other nodes.
   //   2. Every copy of the shard is lost.
   //   3. The node returns and is the first to report, so the old object is adopted.
   //   4. The others offer the younger object, which is the one that a writer was last told is stored.
   const bool younger = record && record->object.id != object.id &&
                        (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
-  if (younger &&
-      (leadership_.rebuilding() || IsFragment(*record) || KVTARN_MUTANT("superseded_after_grace"))) {
+  // An epoch beyond this one shows that epochs have gone back, and then says nothing of which was put last.
+  const bool may_displace = object.epoch <= leadership_.epoch() && !KVTARN_MUTANT("late_younger_freed");
+  if (younger && (may_displace || leadership_.rebuilding() || IsFragment(*record))) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }
@@ -144,7 +154,6 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
 Instant Inventories::Poll() {
   const Instant now = leadership_.now();
   if (settled()) return kNever;
-  ProlongRebuild();
   if (!leadership_.Admits(Leadership::Priority::kBackground))
     return now + leadership_.timing().copy_heartbeat;
 
@@ -176,19 +185,6 @@ Instant Inventories::Poll() {
     ++awaited;
   }
   return taking_.empty() ? kNever : std::ranges::min(taking_, {}, &Taking::ask_at).ask_at;
-}
-
-// A large shard's inventories outlast the grace period. Ending it then would call saved objects missing, and
-// let their keys be Put again. A node that is heard but gives no inventory holds it up for one more period at
-// most.
-void Inventories::ProlongRebuild() {
-  const Instant now = leadership_.now();
-  const Timing& timing = leadership_.timing();
-  const bool ending =
-      leadership_.rebuilding() && *leadership_.index().grace_until() - now < timing.node_absent;
-  if (!ending || now - progressed_at_ > timing.grace) return;
-  KVTARN_REACHED("rebuild_prolonged");
-  leadership_.Commit(SetGrace{now + 2 * timing.node_absent});
 }
 
 // Nothing if the inventory can no longer be finished.

@@ -6,7 +6,8 @@
 #include <deque>
 #include <vector>
 
-#include "meta/leader/removal/withdrawals.h"
+#include "meta/leader/nodes/rebuild.h"
+#include "meta/leader/removal/bars.h"
 #include "meta/leader/writes/claims.h"
 
 namespace kvtarn::meta {
@@ -14,7 +15,7 @@ namespace kvtarn::meta {
 class Inventories {
  public:
   Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims,
-              const Withdrawals& withdrawals);
+              const Bars& bars, Rebuild& rebuild);
 
   // Sees to it that a present node gets an open session.
   void Review(NodeId node);
@@ -39,7 +40,6 @@ class Inventories {
 
   bool IsAttached(NodeId node) const;
   std::optional<Slot> SlotOf(const Taking& taking) const;
-  void ProlongRebuild();
   void Ask(Slot slot, Taking& taking);
   void Adopt(Slot slot, const wire::Inventory::Replica& offered);
 
@@ -47,11 +47,11 @@ class Inventories {
   Sessions& sessions_;
   Removals& removals_;
   Claims& claims_;
-  const Withdrawals& withdrawals_;
+  const Bars& bars_;
+  Rebuild& rebuild_;
   std::deque<NodeId> waiting_;
   std::vector<Taking> taking_;
   absl::flat_hash_set<NodeId> enlisted_;  // In either.
-  Instant progressed_at_ = leadership_.now();
 };
 
 }  // namespace kvtarn::meta

@@ -74,8 +74,7 @@ bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, co
   if (shared_state.fleet.heard() <= width) return false;  // There is nowhere to spread to.
 
   const Instant now = shared_state.now;
-  auto& [group, until] = shared_state.group_demands[Raw(read.group) / 2 % shared_state.group_demands.size()];
-  if (std::exchange(group, read.group) != read.group) until = now;
+  Instant& until = shared_state.group_demands[{read.key.name_space, read.group}];
   const Node& node = sessions.NodeOf(record.replicas.front().slot);
   // This server sees only its own shards' share of the prompt's chunks.
   const Duration share = TimeToSend(shared_state.fleet, node, read) * read.data_pieces *

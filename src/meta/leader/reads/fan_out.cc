@@ -93,13 +93,19 @@ const Roster& FanOut::RosterOf(const Object& object) const {
   const auto is_old = [&](const auto& entry) {
     return shared_state.now - entry.second.made_at >= leadership_.timing().fan_out_idle;
   };
-  const auto found = rosters.find(object.group);
+  const PromptId prompt{object.key.name_space, object.group};
+  const auto found = rosters.find(prompt);
   if (found != rosters.end() && !is_old(*found)) return found->second;
   absl::erase_if(rosters, is_old);
   if (rosters.size() >= kMostRosters) {
-    // Another prompt's will do, though it may give this one's holders more work.
-    const auto next = rosters.lower_bound(object.group);
-    return (next != rosters.end() ? next : rosters.begin())->second;
+    // Another prompt's will do, though it may give this one's holders more work. But its order tells of its
+    // group, so it must be of the same namespace.
+    for (const GroupId from : {object.group, GroupId{}}) {
+      const auto next = rosters.lower_bound({prompt.first, from});
+      if (next != rosters.end() && next->first.first == prompt.first) return next->second;
+    }
+    rosters.erase(
+        std::ranges::min_element(rosters, {}, [](const auto& each) { return each.second.made_at; }));
   }
 
   std::vector<NodeId> nodes = shared_state.placement.OthersFirst(object);
@@ -107,7 +113,7 @@ const Roster& FanOut::RosterOf(const Object& object) const {
     const Node& node = shared_state.fleet[id];
     return !node.takes_replicas() || node.slow || node.protocol_version < wire::kPlannedTreesVersion;
   });
-  return rosters.try_emplace(object.group, std::move(nodes), shared_state.now).first->second;
+  return rosters.try_emplace(prompt, std::move(nodes), shared_state.now).first->second;
 }
 
 // Puts the relay that the reader is to use ahead of the other locations of its piece.

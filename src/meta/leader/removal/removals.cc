@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "meta/leader/removal/bars.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -45,7 +46,7 @@ std::string_view NameOf(Cause cause) {
 Removals::Removals(Leadership& leadership, Sessions& sessions)
     : leadership_(leadership), sessions_(sessions) {
   for (const auto& [replica, tombstone] : leadership.index().tombstones()) {
-    if (tombstone.condemned()) reminders_.emplace(FreeAt(replica), replica);
+    if (tombstone.condemned() && !Bars::IsBar(tombstone)) reminders_.emplace(FreeAt(replica), replica);
   }
 }
 
@@ -167,13 +168,13 @@ void Removals::EraseFreed() {
 }
 
 Instant Removals::FreeAt(const Tombstone& tombstone) const {
-  return std::max(*leadership_.index().grace_until(), tombstone.leased_until);
+  return std::max(leadership_.RebuiltAt(), tombstone.leased_until);
 }
 
 Instant Removals::FreeAt(ReplicaId replica) const {
   const Index& index = leadership_.index();
   const auto tombstone = index.tombstones().find(replica);
-  return tombstone == index.tombstones().end() ? *index.grace_until() : FreeAt(tombstone->second);
+  return tombstone == index.tombstones().end() ? leadership_.RebuiltAt() : FreeAt(tombstone->second);
 }
 
 std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
@@ -213,7 +214,7 @@ void Removals::Remind(ReplicaId replica) {
   const std::optional<Slot> slot = SlotOf(tombstone.node);
   if (!slot) {
     KVTARN_REACHED("condemned_replica_outlives_its_node");
-    // If the node returns, its inventory will offer the replica, and that must not undo a Remove.
+    // If the node returns, its inventory will offer the replica, which must not be adopted.
     const bool stays = tombstone.stays == Tombstone::Until::kFreed && stranded_.size() < kMaxStranded &&
                        !KVTARN_MUTANT("removal_forgotten_with_node");
     if (stays) return stranded_.Set(leadership_.now() + leadership_.timing().grace, replica);

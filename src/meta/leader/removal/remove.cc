@@ -45,6 +45,7 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
     KVTARN_REACHED("remove_ends_claim");
     leader.claims.EndUnpublished(key);
   }
+  leader.bars.Add(key, cutoff);
   leader.withdrawals.Await(key, cutoff, caller);
 }
 

@@ -33,11 +33,6 @@ void Withdrawals::Withdrawn(Slot from, const wire::Withdrawal& answer) {
   batch_->answered[Raw(sessions_.NodeIdOf(from))] = true;
 }
 
-bool Withdrawals::Covers(const Object& object) const {
-  const auto later = awaited_.upper_bound({object.key, object.birth()});
-  return later != awaited_.end() && later->first.first == object.key;
-}
-
 size_t Withdrawals::Ask(NodeId node) {
   KVTARN_CHECK(!awaited_.empty());
   if (!batch_) BeginBatch();

@@ -1,6 +1,7 @@
 // Making a Remove final. The index cannot tell who holds a copy of a key: a FREE may have been lost, and a
 // copy may be durable before it is published. An inventory would bring any of them back. So every node that
-// is present is asked to withdraw the key, and the Remove is confirmed when they all have.
+// is present is asked to withdraw the key, and the Remove is confirmed when they all have. That outlasts
+// a rebuild. The nodes that are not present are bound by the shard's bars (bars.h).
 //
 // That is a message to each node and an answer from each, so Removes share them. All those that are waiting
 // make one batch, and those that come while it is out wait for the next. However many clients remove keys,
@@ -21,18 +22,10 @@ class Withdrawals {
  public:
   Withdrawals(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
 
-  // The index must hold no object of the key from before `cutoff`. `remover` gets Done, if it goes on
-  // asking.
+  // The index must hold no object of the key from before `cutoff`, and bar any from being adopted. `remover`
+  // gets Done, if it goes on asking.
   void Await(const Key& key, Birth cutoff, const Caller& remover);
   void Withdrawn(Slot from, const wire::Withdrawal& answer);
-
-  // Whether the object is being withdrawn, and so must not be adopted from a node that has yet to hear:
-  //   1. A node that had been given up returns with a replica that the index no longer lists.
-  //   2. A Remove of its key finds nothing to drop, and waits for the nodes.
-  //   3. The node's inventory, which was taken before it heard, offers the replica.
-  //   4. The node withdraws it and answers. If step 3 had adopted it, the Remove would now be confirmed with
-  //      the key in the index.
-  bool Covers(const Object& object) const;
 
   // From when there are nodes to ask.
   Instant due() const { return awaited_.empty() ? kNever : batch_ ? batch_->ask_at : kLongAgo; }

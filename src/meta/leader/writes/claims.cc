@@ -82,7 +82,7 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }
-  if (writer.in_doubt && MayHaveBeenErased(*writer.in_doubt) && !KVTARN_MUTANT("put_acts_twice")) {
+  if (writer.in_doubt && MayHaveBeenErased(key, *writer.in_doubt) && !KVTARN_MUTANT("put_acts_twice")) {
     KVTARN_REACHED("claim_refused_lest_a_put_act_twice");
     return refuse(counters.claims_refused_in_doubt);
   }
@@ -166,12 +166,13 @@ void Claims::LogCutoff(const Key& key, Birth cutoff) {
   cutoffs_.pop_front();
 }
 
-bool Claims::MayHaveBeenErased(const Object& object) const {
+// The key that the ticket names is not used: the writer's right has been checked only on that of its claim.
+bool Claims::MayHaveBeenErased(const Key& key, const Object& ticket) const {
   const auto covers_it = [&](const auto& given) {
-    return given.first == object.key && object.birth() < given.second;
+    return given.first == key && ticket.birth() < given.second;
   };
-  return object.birth() < cutoff_of_any_key_ || std::ranges::any_of(cutoffs_, covers_it) ||
-         object.generation != leadership_.GenerationOf(object.key.name_space);
+  return ticket.birth() < cutoff_of_any_key_ || std::ranges::any_of(cutoffs_, covers_it) ||
+         ticket.generation != leadership_.GenerationOf(key.name_space);
 }
 
 // R3.
@@ -312,9 +313,9 @@ const Ticket* Claims::Live(const Key& key) const {
   return live == claims_.end() ? nullptr : &live->second.ticket;
 }
 
-const Ticket* Claims::Dead(ObjectId id) const {
+const Ticket* Claims::Dead(const Key& key, ObjectId id) const {
   const auto found = std::ranges::find(dead_, id, [](const Ticket& ticket) { return ticket.object.id; });
-  return found == dead_.end() ? nullptr : &*found;
+  return found == dead_.end() || found->object.key != key ? nullptr : &*found;
 }
 
 void Claims::EndUnpublished(const Key& key) {

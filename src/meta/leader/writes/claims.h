@@ -41,7 +41,7 @@ class Claims {
   // The ticket of the key's live claim; and one that lately ended unpublished. Either pointer lasts until the
   // next call that is not const.
   const Ticket* Live(const Key& key) const;
-  const Ticket* Dead(ObjectId id) const;
+  const Ticket* Dead(const Key& key, ObjectId id) const;
 
   // These end the key's claim, if it has one, and answer its waiters as if they had just asked.
   void EndPublished(const Key& key);
@@ -55,7 +55,7 @@ class Claims {
   void Close() { closed_ = true; }
 
   // Later than every ticket so far, this leader's or another's.
-  Birth NextBirth() { return {leadership_.epoch(), ObjectId{++last_id_}}; }
+  Birth NextBirth() { return {leadership_.epoch(), leadership_.shared_state().NextObjectId()}; }
 
   // A Remove of the key has been given this cutoff. A writer in doubt about an earlier ticket for the key may
   // not try again (R3). The log does not say which key it was, so later leaders must refuse every such
@@ -90,7 +90,7 @@ class Claims {
 
   void Decide(const Key& key, Writer writer, bool called_up = false);
   void WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line);
-  bool MayHaveBeenErased(const Object& object) const;
+  bool MayHaveBeenErased(const Key& key, const Object& ticket) const;
   void AnswerFromRecord(const Record& record, const Caller& caller);
   bool PutOff(const Caller& caller);
   void Wait(LiveClaim& claim, Writer writer);
@@ -116,8 +116,6 @@ class Claims {
   std::deque<Ticket> dead_;
   std::deque<std::pair<Key, Birth>> cutoffs_;  // The latest that this leader has given, oldest first.
   Birth cutoff_of_any_key_ = leadership_.index().cutoff();  // The latest that is not among those.
-  // It starts anywhere, so that shards do not share ids, and low enough never to wrap round.
-  uint64_t last_id_ = leadership_.shared_state().random.Next() >> 1;
 };
 
 }  // namespace kvtarn::meta

@@ -20,13 +20,10 @@ void Groups::Answer(const Address& from, const wire::GroupRequest& request) {
   const Ticket* ticket = claims_.Live(key);
   if (!record && ticket == nullptr) return;
 
-  const Branches seen{static_cast<uint16_t>(key.low >> 16), static_cast<uint8_t>(request.proposal() >> 8), 1};
-  Branches& branches = branches_[key.low % branches_.size()];
-  if (branches.key != seen.key || branches.count == 0) {
-    branches = seen;
-  } else if (std::exchange(branches.last_proposal, seen.last_proposal) != seen.last_proposal) {
+  const auto proposal = static_cast<uint8_t>(request.proposal() >> 8);
+  Branches& branches = branches_[key];
+  if (std::exchange(branches.last_proposal, proposal) != proposal || branches.count == 0)
     branches.count += branches.count <= kMostFollowers;
-  }
   if (branches.count > kMostFollowers) return KVTARN_REACHED("shared_chunk_not_followed");
   answer.set_group(Raw(record ? record->object.group : ticket->object.group));
 }

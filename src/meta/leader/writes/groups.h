@@ -8,8 +8,7 @@
 // All this is advice. It needs no round and is in no log, and a new leader starts counting afresh.
 #pragma once
 
-#include <array>
-
+#include "meta/leader/recent.h"
 #include "meta/leader/writes/claims.h"
 
 namespace kvtarn::meta {
@@ -21,16 +20,14 @@ class Groups {
   void Answer(const Address& from, const wire::GroupRequest& request);
 
  private:
-  // Chunks share these, and the latest wins. One that is continued often enough to matter keeps its place.
   struct Branches {
-    uint16_t key = 0;           // A few bits of it.
-    uint8_t last_proposal = 0;  // Likewise, so that a repeat counts once.
+    uint8_t last_proposal = 0;  // A few bits of it, so that a repeat counts once.
     uint8_t count = 0;
   };
 
   Leadership& leadership_;
   const Claims& claims_;
-  std::array<Branches, 4096> branches_{};
+  Recent<Key, Branches> branches_{1792};  // A chunk that is continued often enough to matter keeps its place.
 };
 
 }  // namespace kvtarn::meta

@@ -58,7 +58,7 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   if (ticket == nullptr || ticket->object.id != claimed.id) {
     const std::optional<Record> record = leader.removals.Find(key);
     if (record && record->object.id == claimed.id) return Repeat(leader, *record, caller);
-    ticket = leader.claims.Dead(claimed.id);
+    ticket = leader.claims.Dead(key, claimed.id);
     if (ticket == nullptr || !KVTARN_MUTANT("late_publish_accepted")) {
       return Reject(leader, caller, ticket != nullptr);
     }

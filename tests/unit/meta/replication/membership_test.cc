@@ -174,5 +174,25 @@ TEST(Recovery, PassesEveryEpochThatWasUsedAndRebuildsEveryShard) {
     EXPECT_GT(pool.record().shards[i].epoch, lost.shards[i].epoch);
 }
 
+TEST(Recovery, PassesEveryEarlierRecoveryFromWhicheverDisk) {
+  constexpr uint64_t kClock = uint64_t{1} << 37;
+  const PoolRecord disk{.version = 7, .shards = {{.epoch = Epoch{3}}}};
+  const PoolRecord twice = Recovered(Recovered(disk, kClock), kClock + 128);
+  const PoolRecord later = Recovered(disk, kClock + 256);
+  EXPECT_GT(later.version, twice.version);
+  EXPECT_GT(later.shards[0].epoch, twice.shards[0].epoch);
+}
+
+TEST(Recovery, AServerThatItOverlookedFailsSoThatItIsStartedAgain) {
+  TestPool pool(2);
+  ASSERT_TRUE(pool.Settle());
+  pool.etcd_value = Serialize(Recovered(pool.record(), 0));
+  pool.Run(2s);
+  for (int server = 0; server < 2; ++server) {
+    ASSERT_TRUE(pool[server].outcome);
+    EXPECT_THAT(std::string(pool[server].outcome->message()), HasSubstr("recovered"));
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

@@ -1,0 +1,79 @@
+#include "meta/leader/nodes/rebuild.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+
+Rebuild::Rebuild(Leadership& leadership, const Sessions& sessions) : leadership_(leadership) {
+  if (!leadership.rebuilding()) return;
+  for (uint32_t i = 0; i < leadership.fleet().size(); ++i) {
+    if (sessions.OpenOf(NodeId{i})) pages_[NodeId{i}] = kWhole;
+  }
+}
+
+void Rebuild::NotePage(NodeId node, uint32_t page, bool last) {
+  if (!MayLackObjects()) return;
+  const uint32_t given = last ? kWhole : page + 1;
+  uint32_t& most = pages_[node];
+  if (given <= most) return;
+  most = given;
+  fruitless_ = {};
+}
+
+bool Rebuild::Owes(NodeId id) const {
+  const Node& node = leadership_.fleet()[id];
+  const auto given = pages_.find(id);
+  return node.presence != Node::Presence::kGone && !node.retired &&
+         (given == pages_.end() || given->second != kWhole);
+}
+
+// A server that is running polls its leaders at each of the fleet's ticks, so a longer gap is a pause.
+void Rebuild::CountTime() {
+  const Duration gap = leadership_.now() - std::exchange(counted_at_, leadership_.now());
+  Duration listened = KVTARN_MUTANT("rebuild_ends_by_the_clock")
+                          ? gap
+                          : std::min<Duration>(gap, leadership_.timing().node_heartbeat);
+  if (leadership_.shared_state().log.Stuck(leadership_.shard())) return;
+  const Fleet& fleet = leadership_.fleet();
+  if (fleet.heard() == 0 && fleet.KnowsWhoIsAbsent()) listened /= 10;
+  left_ -= std::min(left_, listened);
+  // Otherwise it is not asking for any.
+  if (leadership_.Admits(Leadership::Priority::kBackground)) fruitless_ += listened;
+}
+
+Instant Rebuild::Poll() {
+  const Instant now = leadership_.now();
+  if (!leadership_.rebuilding()) {
+    std::erase_if(stragglers_, [&](NodeId node) { return !Owes(node) || now >= stragglers_until_; });
+    return kNever;
+  }
+  CountTime();
+  const Timing& timing = leadership_.timing();
+  const Fleet& fleet = leadership_.fleet();
+  if (left_ == 0s && fleet.KnowsWhoIsAbsent()) {
+    const bool waits = fruitless_ < timing.node_absent + timing.grace;
+    std::vector<NodeId> owing;
+    for (uint32_t i = 0; i < fleet.size() && (!waits || owing.empty()); ++i) {
+      if (Owes(NodeId{i})) owing.push_back(NodeId{i});
+    }
+    if (!waits || owing.empty()) {
+      End(std::move(owing));
+      return now;
+    }
+    KVTARN_REACHED("rebuild_prolonged");
+  }
+  // A backup of release 0.2.0 would end it by the clock.
+  if (now - logged_at_ >= timing.node_heartbeat) {
+    logged_at_ = now;
+    leadership_.Commit(SetGrace{now + std::max(left_, 2 * timing.node_heartbeat)});
+  }
+  return left_ > 0s ? now + std::max<Duration>(left_, 1ms) : kNever;
+}
+
+void Rebuild::End(std::vector<NodeId> owing) {
+  leadership_.Commit(SetGrace{kLongAgo});
+  stragglers_ = std::move(owing);
+  stragglers_until_ = leadership_.now() + leadership_.timing().longest_restart;
+}
+
+}  // namespace kvtarn::meta
