@@ -3,14 +3,13 @@
 
 #include <absl/strings/str_cat.h>
 
-#include <csignal>
 #include <future>
 
 #include "base/namespaces.h"
 #include "base/object.h"
 #include "base/token.h"
 #include "client/client_thread.h"
-#include "client/hit.h"
+#include "net/signals_blocked.h"
 
 namespace kvtarn {
 namespace {
@@ -42,7 +41,8 @@ net::Identity CheckedIdentity(const ClientOptions& options) {
   const net::Identity identity{.token = options.token,
                                .name_space = options.name_space,
                                .token_file = options.token_file,
-                               .tls_dir = options.tls_dir};
+                               .tls_dir = options.tls_dir,
+                               .files_may_hang = true};
   Require(options.token_file.empty() || !identity.Tokens().empty(), "cannot read a token from ",
           options.token_file);
   const absl::Status tls = identity.Tls(net::TlsSide::kCaller).status();
@@ -65,32 +65,11 @@ bool Overlap(std::span<const Buffer> buffers) {
   return std::ranges::adjacent_find(ranges, runs_into) != ranges.end();
 }
 
-wire::LookupAnswer CheckedHit(const HashedKey& key, std::string_view hit) {
-  std::optional<wire::LookupAnswer> answer = client::ParseHit(key.key, hit);
-  Require(answer.has_value(), "a hit must come from a lookup of the same key in the same namespace");
-  return std::move(answer).value_or(wire::LookupAnswer{});
-}
-
 bool IsReadOnly(const net::Identity& identity) {
-  const std::vector<std::string> tokens = identity.Tokens();
+  const std::vector<std::string> tokens = identity.RecentTokens();
   const std::string scope = tokens.empty() ? "" : Credential::Parse(tokens.front()).scope;
   return Scope::FromText(scope).value_or(Scope{}).level < Scope::Level::kWrite;
 }
-
-// Threads made while this lives inherit a mask that leaves the application's signals to its own threads.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    for (const int own : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGPROF}) sigdelset(&all, own);
-    pthread_sigmask(SIG_BLOCK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_;
-};
 
 }  // namespace
 
@@ -159,7 +138,7 @@ class Client::Impl {
 };
 
 Client::Client(ClientOptions options) {
-  const SignalsBlocked blocked;
+  const net::SignalsBlocked blocked;
   impl_ = std::make_unique<Impl>(options);
 }
 
@@ -167,11 +146,10 @@ Client::~Client() = default;
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                            const CallOptions& options) {
-  return impl_->Start(options,
-                      [hashed = impl_->Hash(keys, keys.size()), done = std::move(done),
-                       will_restore = options.will_restore](ClientActor& logic, CallStart start) mutable {
-                        logic.Lookup(start, hashed, std::move(done), will_restore);
-                      });
+  return impl_->Start(options, [hashed = impl_->Hash(keys, keys.size()), done = std::move(done)](
+                                   ClientActor& logic, CallStart start) mutable {
+    logic.Lookup(start, hashed, std::move(done));
+  });
 }
 
 CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
@@ -185,25 +163,19 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
     request.buffers.emplace_back([buffer](size_t) { return buffer; });
     request.buffer_bytes += SizeOf(buffer);
   }
-  Require(options.hits.empty() || options.hits.size() == keys.size(), "give one hit for each key, or none");
-  for (size_t i = 0; i < options.hits.size(); ++i) {
-    if (!options.hits[i].empty()) request.hits.emplace_back(i, CheckedHit(request.keys[i], options.hits[i]));
-  }
   return impl_->Restore(std::move(request), std::move(done), options);
-}
-
-bool Client::CopyVerified(std::string_view key, std::string_view hit, std::span<const std::byte> from,
-                          const Buffer& to) const {
-  Require(!Overlap({&to, 1}), "the parts of a buffer must not overlap");
-  const HashedKey hashed = impl_->Hash(key);
-  return client::CopyVerified(hashed, CheckedHit(hashed, hit), from, to);
 }
 
 CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>(size_t)> allocate,
                         std::function<void(ReadResult)> done, const CallOptions& options) {
   client::RestoreRequest request{.keys = {impl_->Hash(key)}};
-  request.buffers.emplace_back(
-      [allocate = std::move(allocate)](size_t size) { return Pieces{allocate(size)}; });
+  request.buffers.emplace_back([allocate = std::move(allocate)](size_t size) {
+    try {
+      return Pieces{allocate(size)};
+    } catch (const std::exception&) {
+      return Pieces{};
+    }
+  });
   return impl_->Restore(std::move(request), std::move(done), options);
 }
 
@@ -265,6 +237,7 @@ std::optional<std::vector<std::byte>> Client::Get(std::string_view key, const Ca
     return std::span(bytes);
   };
   const auto result = impl_->Await<ReadResult>([&](auto done) { GetAsync(key, allocate, done, options); });
+  if (result.stopped_by == StopReason::kSize) throw std::bad_alloc();
   if (result.count == 0) return std::nullopt;
   return bytes;
 }
