@@ -39,6 +39,8 @@ class DiskRead {
   // The next bytes, valid until the next call, or none yet: then call again once woken. ResourceExhausted
   // means that too many are reading. Any other error is the disk's.
   virtual absl::StatusOr<std::span<const std::byte>> Next() = 0;
+  // As for Reading.
+  virtual bool SetAside() { return false; }
 };
 
 // Every callback is called once, as an event of the node's actor and never from within the call; on a disk
@@ -56,6 +58,8 @@ class Disk {
 
   // Comes first. Reads the catalogue and no payload.
   virtual void Open(PoolId pool, Opened opened) = 0;
+  // Grows while Open is getting on, which with millions of entries takes longer than any other call may.
+  virtual uint64_t progress() const { return 0; }
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
