@@ -25,7 +25,7 @@ TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
     return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
   };
   const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
-  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) / drives : 0};
+  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0};
 }
 
 Pin::~Pin() {
@@ -48,7 +48,7 @@ ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits)
     : memory_(memory),
       allocator_(memory.size(), limits.granule_bytes),
       drives_(limits.drives),
-      replicas_per_drive_(limits.replicas_per_drive) {
+      spare_ssd_replicas_(limits.ssd_replicas) {
   KVTARN_CHECK(limits.drives <= kMaxDrives);
 }
 
@@ -67,7 +67,7 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, 
 
 bool ReplicaTable::Reserve(Replica& replica) {
   KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
-  if (replica.tier == wire::SSD && drive(replica.drive).replicas >= replicas_per_drive_) return false;
+  if (replica.tier == wire::SSD && spare_ssd_replicas_ == 0) return false;
   auto extents = SpaceOf(replica).Allocate(replica.object.piece_bytes());
   if (!extents) return false;
   CountOnSsd(replica, 1);
@@ -128,8 +128,7 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
   if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
-      (on_ssd && drives_[Raw(drive)].replicas >= replicas_per_drive_) || replicas_.contains(id) ||
-      !space.Claim(extents)) {
+      (on_ssd && spare_ssd_replicas_ == 0) || replicas_.contains(id) || !space.Claim(extents)) {
     return nullptr;
   }
   Replica& replica = *Add(id, object, tier, drive);
@@ -167,14 +166,17 @@ void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
   if (replica.tier != wire::SSD) return;
   Drive& drive = drives_[Raw(replica.drive)];
   drive.replicas += count;
+  spare_ssd_replicas_ -= count;
   drive.bytes += count * drive.space.Footprint(replica.object.piece_bytes());
 }
 
+// Each drive evicts to keep a share of its own capacity free. So when the records run short, the drive that
+// has the most gives way, until they are even.
 uint64_t ReplicaTable::CapacityOf(DriveId id) const {
   const Drive& of = drive(id);
-  if (of.replicas < replicas_per_drive_ / 2 + 1) return of.space.capacity_bytes();
-  return std::min(of.space.capacity_bytes(),
-                  std::max(of.bytes, of.bytes / of.replicas * replicas_per_drive_));
+  const uint64_t most = of.replicas + spare_ssd_replicas_;
+  if (of.replicas < most / 2 + 1) return of.space.capacity_bytes();
+  return std::min(of.space.capacity_bytes(), std::max(of.bytes, of.bytes / of.replicas * most));
 }
 
 const Replica* ReplicaTable::FindEvenIfPinned(ReplicaId id) const {

@@ -58,7 +58,7 @@ class [[nodiscard]] Pin {
 struct TableLimits {
   uint64_t granule_bytes = 1;
   size_t drives = 0;
-  uint64_t replicas_per_drive = 0;
+  uint64_t ssd_replicas = 0;  // The drives share them, so that a new drive takes nothing from a full one.
 };
 TableLimits LimitsFor(uint64_t memory_bytes, size_t drives);
 
@@ -165,7 +165,7 @@ class ReplicaTable {
   std::vector<ShardIndex> by_shard_{1};
   uint64_t reserved_bytes_ = 0;
   std::vector<Drive> drives_;
-  uint64_t replicas_per_drive_;
+  uint64_t spare_ssd_replicas_;
 };
 
 }  // namespace kvtarn::node

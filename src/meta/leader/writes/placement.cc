@@ -118,8 +118,11 @@ std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std
     if (members.empty()) return false;
     // On a full node a copy saves one object at the cost of another, so a node with room comes first.
     const auto full = [&](NodeId id) { return members_[Raw(id)].age != kNeverEvicts; };
-    if (!std::ranges::all_of(members, full))
+    if (!std::ranges::all_of(members, full)) {
       members.erase(std::remove_if(members.begin(), members.end(), full), members.end());
+    } else if (NodeList others = AnyWithRoom(group, accepts); !others.empty()) {
+      members = std::move(others);
+    }
     chosen = TakeTurns(ranking, members, 1, object.piece_bytes()).front();
     return true;
   };
@@ -206,6 +209,19 @@ NodeList Placement::Gather(const Ranking& ranking, size_t width, size_t racks, F
     spanned += apart;
   }
   return members;
+}
+
+// One node at most, and the same for all of a prompt's chunks.
+NodeList Placement::AnyWithRoom(GroupId group, Filter accepts) const {
+  NodeList best;
+  const auto score = [&](NodeId id) { return Mix(Raw(group), members_[Raw(id)].name); };
+  for (uint32_t i = 0; i < members_.size(); ++i) {
+    const NodeId id{i};
+    if (members_[i].name != 0 && members_[i].age == kNeverEvicts &&
+        (best.empty() || score(id) < score(best.front())) && accepts(id))
+      best = {id};
+  }
+  return best;
 }
 
 size_t Placement::CountRacks(std::span<const NodeId> nodes) const {

@@ -53,7 +53,7 @@ class Placement {
   std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits);
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
-  // is in.
+  // is in. Any node with room comes before a full one of the group.
   std::optional<NodeId> Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
                                Filter suits);
 
@@ -96,6 +96,7 @@ class Placement {
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
   bool Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
   NodeList Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const;
+  NodeList AnyWithRoom(GroupId group, Filter accepts) const;
   size_t CountRacks(std::span<const NodeId> nodes) const;
   bool IsApart(NodeId node, std::span<const NodeId> others) const;
   NodeList TakeTurns(const Ranking& ranking, const NodeList& group, size_t count, uint32_t size_bytes);

@@ -115,5 +115,20 @@ TEST_F(LargeNodeTest, ChecksAnIdleDriveWithoutResting) {
   EXPECT_EQ(Stats().unchecked_replicas(), 0);
 }
 
+TEST(ReplicaTable, DrivesShareTheRecordsAndTheFullestGivesWay) {
+  ReplicaTable table({}, {.drives = 2, .ssd_replicas = 1000});
+  const DriveId old_drive{0}, new_drive{1};
+  for (const DriveId drive : {old_drive, new_drive}) table.OpenDrive(drive, 1 << 30, kSectorBytes);
+  for (uint64_t n = 0; n <= 1000; ++n) {
+    const Replica* restored =
+        table.Restore(wire::SSD, ReplicaId{n + 1}, {.size_bytes = 1}, {}, {{n * kSectorBytes, kSectorBytes}},
+                      n < 900 ? old_drive : new_drive);
+    EXPECT_EQ(restored != nullptr, n < 1000);
+  }
+  table.Drop(*table.Find(ReplicaId{1}));
+  EXPECT_EQ(table.CapacityOf(old_drive), 900 * kSectorBytes);
+  EXPECT_EQ(table.CapacityOf(new_drive), 101 * kSectorBytes);
+}
+
 }  // namespace
 }  // namespace kvtarn::node
