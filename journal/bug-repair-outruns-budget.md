@@ -15,6 +15,7 @@ half, in which a second death loses data.
 
 **Test.** `tests/bugs/repair_outruns_budget.py`, also with `drain`, now loses 0 of 1,020.
 `WriteBudget.ALoanLeavesTheBucketAloneIsBoundedAndIsPaidBack` holds the loan to its bound.
+`SpentBudgetTest` shows who may borrow, and when repairs wait.
 
 **Cost.** A drive may be written its own size ahead of its budget, and a restart forgets that loan. While a loan lasts, other
 demotions have half of their allowance. Heartbeats have two new figures, which 0.2.0 ignores.

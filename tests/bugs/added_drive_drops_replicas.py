@@ -39,7 +39,10 @@ def start_node(ssd, *drives):
 def listed(keys):
     batches = [keys[at : at + 1000] for at in range(0, len(keys), 1000)]
     return [
-        key for some in batches for key, found in zip(some, client.start_lookup(some).result().found) if found
+        key
+        for some in batches
+        for key, found in zip(some, client.start_lookup(some).result().found, strict=True)
+        if found
     ]
 
 

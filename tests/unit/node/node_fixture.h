@@ -38,8 +38,9 @@ class NodeTest : public testing::Test {
   static constexpr uint32_t kQuarter = kMemoryBytes / 4;
 
   // A node with a disk stays unattached until the test has opened that.
-  explicit NodeTest(const std::vector<Disk*>& disks = {})
-      : node_({.name = "node", .address = "node:1", .meta_servers = {"even:1"}}, memory_, mover_, disks) {
+  explicit NodeTest(const std::vector<Disk*>& disks = {}, SsdPolicy policy = {})
+      : node_({.name = "node", .address = "node:1", .meta_servers = {"even:1"}, .ssd = policy}, memory_,
+              mover_, disks) {
     Deliver(0, MapOf(1));
     incarnation_ = sent_.heartbeat().incarnation();
     for (const uint32_t shard : {0, 1}) {

@@ -17,8 +17,8 @@ struct WithDisk {
 // The copy of object n in the other tier is replica n + 100, then n + 200.
 class SsdStartTest : public WithDisk, public NodeTest {
  protected:
-  explicit SsdStartTest(uint64_t ssd_bytes = 2 * kSlotBytes)
-      : WithDisk{FakeDisk(ssd_bytes)}, NodeTest({&disk_}) {}
+  explicit SsdStartTest(uint64_t ssd_bytes = 2 * kSlotBytes, SsdPolicy policy = {})
+      : WithDisk{FakeDisk(ssd_bytes)}, NodeTest({&disk_}, policy) {}
 
   void Crank() {
     disk_.Finish(now_);
@@ -78,7 +78,8 @@ class SsdStartTest : public WithDisk, public NodeTest {
 
 class SsdTest : public SsdStartTest {
  protected:
-  explicit SsdTest(uint64_t ssd_bytes = 2 * kSlotBytes) : SsdStartTest(ssd_bytes) {
+  explicit SsdTest(uint64_t ssd_bytes = 2 * kSlotBytes, SsdPolicy policy = {})
+      : SsdStartTest(ssd_bytes, policy) {
     OpenDisk();
     AttachAll();
   }
@@ -412,6 +413,56 @@ TEST_F(SsdTest, ASaturatedDiskTurnsAwayOnlyOptionalReadsThatItHasNotBegun) {
 
   queue.clear();
   EXPECT_EQ(status_of(102, true), wire::OK);
+}
+
+// The budget is deep in debt, and memory has room for one more object. Replica 2 is the coldest.
+class SpentBudgetTest : public SsdTest {
+ protected:
+  SpentBudgetTest() : SsdTest(2 * kSlotBytes, {.drive_writes_per_day = 1}) {
+    PutOnSsd(1);
+    RuleOn(101, wire::Verdict::FREE);
+    Crank();
+    for (uint64_t n = 2; n <= 4; ++n) Put(n);
+    TakeSent();
+  }
+
+  // A Put follows at once, so the repair cannot answer for more than its own bytes.
+  void OrderRepair(uint64_t n) {
+    wire::Message message;
+    auto& order = *message.add_copy_orders();
+    *order.mutable_scope() = ScopeOf(n);
+    *order.mutable_object() = ObjectOf(n, kQuarter);
+    order.set_replica(n);
+    node_.Receive(now_, Leader(n), message);
+    Begin(n + 50, 1);
+    Poll();
+  }
+};
+
+TEST_F(SpentBudgetTest, APutEvicts) {
+  Put(5);
+  EXPECT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::NONE);
+}
+
+TEST_F(SpentBudgetTest, RepairsBorrowUpToTheSizeOfTheDriveAndThenWait) {
+  for (const uint64_t coldest : {2, 3}) {
+    OrderRepair(coldest + 3);
+    const wire::Eviction proposal = TakeSent().evictions(0);
+    ASSERT_EQ(proposal.replica(), coldest);
+    EXPECT_EQ(proposal.demotion(), wire::Eviction::WANTED);
+    OrderCopyOf(coldest, wire::SSD);
+    Crank();
+    RuleOn(coldest + 100, wire::Verdict::PUBLISHED);
+    Rule(coldest, wire::Verdict::FREE);
+    EXPECT_EQ(Stats().ssd_loan_bytes(), (coldest - 1) * kSlotBytes);
+    RuleOn(coldest + 100, wire::Verdict::FREE);
+    Crank();
+    TakeSent();
+  }
+  EXPECT_TRUE(Stats().ssd_repairs_wait());
+  OrderRepair(7);
+  EXPECT_EQ(sent_.copy_progress(0).state(), wire::CopyProgress::FAILED);
+  EXPECT_THAT(sent_.evictions(), IsEmpty());
 }
 
 // Writers of small objects, and a disk that takes up to 200 ms over each.
