@@ -78,6 +78,7 @@ If you read only three, read the first of each of the first three tables.
 Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 
 - [`kvtarn add` returned before the server had joined](bug-add-returns-early.md)
+- [Adding a drive erased part of the first](bug-added-drive-drops-replicas.md)
 - [One reader's overlapping buffers made the pool drop objects for everybody](bug-alias.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
 - [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
@@ -87,14 +88,20 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
+- [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
+- [A drain evicted objects beside an empty node](bug-drain-ignores-room.md)
 - [A drive that changed nodes put two pieces on one](bug-drive-changes-node.md)
+- [The metadata servers did not trust etcd's new authority](bug-etcd-new-authority.md)
+- [An older etcd disk had the nodes free every newer object](bug-etcd-rollback.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
 - [A C++ program with a client in a global crashed at exit](bug-exit-with-global-client.md)
+- [Under torchrun, the ranks fell out of step](bug-external-launcher.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
+- [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
@@ -102,8 +109,12 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
+- [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
+- [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
+- [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
+- [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](bug-planted-pool-file.md)
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
@@ -111,11 +122,18 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
+- [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
+- [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
+- [A server that reloaded its weights kept using the pool](bug-reload-weights.md)
+- [Removed objects came back with an absent node](bug-removed-returns.md)
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
+- [Keys that shared a hash froze every node](bug-same-hash-freezes-nodes.md)
+- [One digest in many namespaces stalled the metadata servers](bug-same-hash-stalls-metadata.md)
+- [An engine in its caller's process could not sleep after a save](bug-sleep-after-save.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](bug-slow-link-starves.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](bug-slow-roll.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
@@ -124,6 +142,10 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
+- [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
+- [Waking vLLM 0.36 killed it](bug-wake-up.md)
+- [Ranks with different heads were taken for copies](bug-window-heads.md)
+- [A key's earlier object won over the saved one](bug-younger-freed.md)
