@@ -455,8 +455,7 @@ test is still as strict.
     one as `evicted`.
 
   No real loss was seen. One run had 310 lost and 750 wrong, which fits the last two faults; but its logs are gone, so **that is
-  an inference**. Two flaws remain. The benchmark counts misses after a node has outstayed its grace period, which R11 allows.
-  And unconfirmed Puts swell the servers' count of objects, which weakens its check of those that it does not look up.
+  an inference**. Two further flaws [were mended later](bug-meta-audit.md).
 - **Two of the simulator's excuses hid whole classes of bug:** a free under a lease on a failing disk, and a node that claims to
   hold what it does not. *Found by* planting such bugs, which 10,000 seeds then passed. Both excuses are now narrow.
 - **`kvtarn bench meta --fault cut` could also cut a stand-in off from a healthy server,** since it matched connections by a local

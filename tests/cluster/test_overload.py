@@ -20,14 +20,7 @@ TIMEOUT_S = 2
 SCHEDULING_SLACK_S = 1
 
 
-SURGE_WASTED = pytest.mark.xfail(
-    raises=AssertionError, reason="the open bug of tests/bugs/surge_wasted.py, which shows here at times"
-)
-
-
-@pytest.mark.parametrize(
-    "distinct_prompts", [pytest.param(16, marks=SURGE_WASTED), 10_000], ids=["restores", "publishes"]
-)
+@pytest.mark.parametrize("distinct_prompts", [16, 10_000], ids=["restores", "publishes"])
 def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, distinct_prompts):
     pool = make_pool(
         nodes=NODES,

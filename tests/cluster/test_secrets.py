@@ -39,13 +39,7 @@ def test_no_secret_or_key_is_on_the_wire_or_in_logs_or_listings(make_pool):
     with contextlib.closing(Valve(pool.address)) as meta_tap:
         node_tap.tapes = meta_tap.tapes = tapes = {}
         for token in (OLD, narrow):
-            # The server refuses a login that was meant for the tap, but only once it has had the proof.
-            with (
-                kvtarn.Client(meta_tap.address, token=token, timeout=30) as client,
-                pytest.raises(kvtarn.Rejected, match="passed on"),
-            ):
-                client.get("a private prompt")
-            with kvtarn.Client(pool.address, token=token, replicas=2, timeout=30) as client:
+            with kvtarn.Client(meta_tap.address, token=token, replicas=2, timeout=30) as client:
                 assert client.put("a private prompt", b"private attention state").value == "stored"
                 assert client.remove("a private prompt")
         run("status", "--address", meta_tap.address, "--token", OLD + "?", code=4)

@@ -5,8 +5,10 @@
 #include <sys/mman.h>
 
 #include <iostream>
+#include <set>
 
 #include "base/check.h"
+#include "base/timing.h"
 #include "bench/tape.h"
 #include "bench/tenants.h"
 #include "meta/control/record.h"
@@ -172,13 +174,36 @@ std::atomic<uint64_t>& Ledger::Session(uint32_t node, ShardId shard) const {
   return sessions_[Raw(shard) * machines_.size() + node];
 }
 
+void Ledger::NoteHeartbeat(uint32_t node, Instant now) const {
+  const Millis before = machines_[node].beat_at.load();
+  if (before != 0 && now - FromMillis(before) > Timing().grace) machines_[node].returned_at = ToMillis(now);
+  machines_[node].beat_at = std::max<Millis>(ToMillis(now), 1);
+}
+
+bool Ledger::HoldersOutstayed(const Row& row, Instant now) const {
+  const Duration grace = Timing().grace;
+  bool any = false;
+  std::set<uint32_t> at_hand;
+  for (const Replica& replica : row.replicas) {
+    const Machine& machine = machines_[replica.node];
+    if (!replica.exists() || machine.life == Life::kDead) continue;
+    // One that has returned gets as long again for its inventory.
+    const bool outstayed = (machine.beat_at != 0 && now - FromMillis(machine.beat_at) > grace) ||
+                           (machine.returned_at != 0 && now - FromMillis(machine.returned_at) < grace);
+    any |= outstayed;
+    if (!outstayed) at_hand.insert(shape_.PieceOf(ReplicaId{replica.id}));
+  }
+  return any && at_hand.size() < shape_.data_pieces;
+}
+
 Ledger::Audit Ledger::TakeAudit(uint64_t quota_evictions) const {
   Audit audit;
   for (const Row& row : rows_.first(size())) {
     const uint16_t flags = row.flags.load(std::memory_order_relaxed);
-    if (!(flags & kStored) || flags & kRemoved) continue;
     const bool evicted = flags & kEvicted;
-    audit.kept += !evicted;
+    if (flags & kRemoved) continue;
+    audit.kept += !evicted && flags & (kStored | kFound);
+    if (!(flags & kStored)) continue;
     if (evicted ? flags & kProposed : !(flags & kMissed)) continue;
     if (evicted && quota_evictions > 0) {
       --quota_evictions;

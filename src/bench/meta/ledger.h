@@ -70,6 +70,7 @@ class Ledger {
     kMissed = 8,    // A lookup that began after it was stored has missed, with no proposal undeclined.
     kRemoved = 16,  // A client has asked to remove it.
     kDrained = 32,  // A draining node has offered to give way to another.
+    kFound = 64,    // The audit has found it, even if its Put was never confirmed.
   };
 
   struct Row {
@@ -128,6 +129,10 @@ class Ledger {
   static uint16_t NodeAt(const std::string& address);
 
   std::atomic<Life>& LifeOf(uint32_t node) const { return machines_[node].life; }
+  void NoteHeartbeat(uint32_t node, Instant now) const;
+  // Whether a miss is the doing of stand-ins that were themselves silent for a whole grace period, and so
+  // were rightly given up (R11).
+  bool HoldersOutstayed(const Row& row, Instant now) const;
   // The published ones.
   std::atomic<uint32_t>& ReplicasAt(uint32_t node) const { return machines_[node].replicas; }
   // Zero unless the node has an open session.
@@ -139,7 +144,7 @@ class Ledger {
   Mailbox& rereads() const { return header_->rereads; }
 
   struct Audit {
-    uint64_t kept = 0;  // Stored, and neither evicted nor removed.
+    uint64_t kept = 0;  // Stored or found, and neither evicted nor removed.
     uint64_t lost = 0;  // Stored, then missed or freed without an eviction to explain it.
   };
   // No node proposes what a quota evicts, so as many objects as the servers say may have gone unproposed.
@@ -155,6 +160,8 @@ class Ledger {
   struct alignas(64) Machine {
     std::atomic<Life> life;
     alignas(64) std::atomic<uint32_t> replicas;
+    std::atomic<Millis> beat_at;      // Zero before its first heartbeat.
+    std::atomic<Millis> returned_at;  // After a silence of a grace period; or zero.
   };
 
   template <typename Item>

@@ -396,20 +396,22 @@ class StandInClients : public Actor {
     }
   }
 
-  bool LookedUp(Instant, Batch& batch, Item& item, const wire::LookupAnswer& answer) {
+  bool LookedUp(Instant now, Batch& batch, Item& item, const wire::LookupAnswer& answer) {
     const bool denied = answer.outcome() == wire::LookupAnswer::MISS;
     item.succeeded = answer.outcome() == wire::LookupAnswer::HIT;
     if (batch.kind == Kind::kAudit && !denied && !item.succeeded) return false;
     Gauges& gauges = part_.gauges;
     Ledger::Row& row = ledger_[item.object];
     if (batch.kind == Kind::kAudit) gauges.Add(kAudited);
+    if (batch.kind == Kind::kAudit && item.succeeded) row.flags |= Ledger::kFound;
     if (batch.kind == Kind::kLeaseRenewals) gauges.Add(kRenewals);
     if (batch.kind == Kind::kRestore) {
       gauges.Add(kLookups);
       gauges.Add(kHits, item.succeeded);
     }
     if (!item.succeeded) {
-      if (denied && item.was_stored && row.undeclined == 0) row.flags |= Ledger::kMissed;
+      if (denied && item.was_stored && row.undeclined == 0 && !ledger_.HoldersOutstayed(row, now))
+        row.flags |= Ledger::kMissed;
       batch.failed |= !denied;
       return Done(item);
     }

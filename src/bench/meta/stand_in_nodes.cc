@@ -219,6 +219,7 @@ class StandInNodes : public Actor {
   }
 
   void Beat(Instant now, Node& node) {
+    ledger_.NoteHeartbeat(node.number, now);
     wire::Heartbeat heartbeat;
     heartbeat.set_name(node.name);
     heartbeat.set_incarnation(1);

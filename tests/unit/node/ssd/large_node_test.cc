@@ -116,7 +116,7 @@ TEST_F(LargeNodeTest, ChecksAnIdleDriveWithoutResting) {
 }
 
 TEST(ReplicaTable, DrivesShareTheRecordsAndTheFullestGivesWay) {
-  ReplicaTable table({}, {.drives = 2, .ssd_replicas = 1000});
+  ReplicaTable table({}, {.drives = 2, .ssd_replicas = 1000}, /*secret=*/1);
   const DriveId old_drive{0}, new_drive{1};
   for (const DriveId drive : {old_drive, new_drive}) table.OpenDrive(drive, 1 << 30, kSectorBytes);
   for (uint64_t n = 0; n <= 1000; ++n) {
