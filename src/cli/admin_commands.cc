@@ -165,6 +165,17 @@ absl::Status NotDead(const std::string& name) {
   return absl::InvalidArgumentError(name + " is not dead: it has just answered");
 }
 
+// A server that died, or was paused or cut off, a moment ago still counts as heard. So a refusal to call it
+// dead is not final at once.
+absl::StatusOr<wire::Message> OrderRetirement(const AdminFlags& flags, const Address& server,
+                                              const wire::Message& order) {
+  for (const Instant until = Now() + 2 * Timing().node_absent;; std::this_thread::sleep_for(kPollInterval)) {
+    absl::StatusOr<wire::Message> answer = net::AskMeta(server, flags.pool.identity(), order, kAskPatience);
+    if (!answer.ok() || answer->meta_status().refusal().empty() || !flags.dead || Now() >= until)
+      return answer;
+  }
+}
+
 absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::Meta& leaver) {
   const auto stayer =
       std::ranges::find_if(survey.meta, [&](const auto& m) { return m.up && m.name != leaver.name; });
@@ -176,7 +187,7 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   const auto ask = [&](const std::string& address, const wire::Message& question) {
     return net::AskMeta(address, flags.pool.identity(), question, kAskPatience);
   };
-  const absl::StatusOr<wire::Message> taken = ask(stayer->address, order);
+  const absl::StatusOr<wire::Message> taken = OrderRetirement(flags, stayer->address, order);
   KVTARN_TRY(taken.status());
   if (const std::string& why = taken->meta_status().refusal(); !why.empty())
     return absl::FailedPreconditionError(why);
@@ -193,18 +204,13 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   return absl::OkStatus();
 }
 
-// A node that was paused or cut off a moment ago still counts as heard, so a refusal is not final at once.
 absl::Status TellNodeIsDead(const AdminFlags& flags, const Address& server) {
   wire::Message order;
   order.mutable_retire()->set_dead_node(flags.name);
-  for (const Instant until = Now() + 2 * Timing().node_absent;; std::this_thread::sleep_for(kPollInterval)) {
-    const absl::StatusOr<wire::Message> answer =
-        net::AskMeta(server, flags.pool.identity(), order, kAskPatience);
-    KVTARN_TRY(answer.status());
-    const std::string& refusal = answer->meta_status().refusal();
-    if (refusal.empty()) return absl::OkStatus();
-    if (Now() >= until) return absl::InvalidArgumentError(refusal);
-  }
+  const absl::StatusOr<wire::Message> answer = OrderRetirement(flags, server, order);
+  KVTARN_TRY(answer.status());
+  const std::string& refusal = answer->meta_status().refusal();
+  return refusal.empty() ? absl::OkStatus() : absl::InvalidArgumentError(refusal);
 }
 
 // Whoever mistyped the name of a metadata server must not be left to believe that it is fenced.
