@@ -80,9 +80,11 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [`kvtarn add` returned before the server had joined](bug-add-returns-early.md)
 - [Adding a drive erased part of the first](bug-added-drive-drops-replicas.md)
 - [One reader's overlapping buffers made the pool drop objects for everybody](bug-alias.md)
+- [An exception from a signal's handler could leave coroutines waiting for ever](bug-async-wake-interrupted.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
 - [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
+- [A forked child's client could move to another pool](bug-child-changes-pool.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
@@ -98,6 +100,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Under torchrun, the ranks fell out of step](bug-external-launcher.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
+- [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
@@ -113,6 +116,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
+- [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
@@ -130,6 +134,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
+- [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
 - [Keys that shared a hash froze every node](bug-same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](bug-same-hash-stalls-metadata.md)
@@ -137,6 +142,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [On a slow link, one read could get a twentieth of an even share, and time out](bug-slow-link-starves.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](bug-slow-roll.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
+- [A login could still be passed on within one machine](bug-squatter-one-machine.md)
 - [An unfinished request held an SSD's buffer for ever](bug-ssd-buffer-hog.md)
 - [One flush without space left an SSD full until a restart](bug-ssd-full-for-good.md)
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)

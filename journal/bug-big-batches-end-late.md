@@ -11,4 +11,4 @@ done for it.
 
 **Test.** `tests/bugs/big_batches_end_late.py`.
 
-**Cost.** Nothing that is known.
+**Cost.** A caller with more keys than that in flight is now refused, where it used to be served late.

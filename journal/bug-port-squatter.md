@@ -10,8 +10,8 @@ and cleared that tenant's state. On IPv6 the port was free at any time, and one 
 **Fix.** The caller's nonce now ends with the address that it dialled and the connection's two ends. The proofs of 0.2.0 cover the nonce
 too, so posing as an old server strips nothing. A server admits a login that names its advertised address or its own end of the connection.
 From its own machine the caller's end must match as well, unless it advertises another port. A server on 0.0.0.0 also holds its port on
-IPv6. One way is left: whoever holds a server's port while it is down can keep a caller waiting for up to 5 s, and pass the login to that
-very server, through another machine, if it is back by then. Callers and servers of 0.2.0 are not protected.
+IPv6. A login can still be passed to that very server through another machine:
+[SECURITY.md](../SECURITY.md#what-is-not-defended) says when. Callers and servers of 0.2.0 are not protected.
 
 **Test.** `tests/bugs/port_squatter.py`, `port_squatter_ipv6.py`, and in `test_credentials.py` the tests of a login that is passed on and of
 the port on IPv6.

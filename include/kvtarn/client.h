@@ -114,6 +114,9 @@ class Client {
  public:
   // Returns at once: connections are made, and remade, as they are needed.
   explicit Client(ClientOptions options);
+  // For a forked child, which must neither use nor destroy the client that it has inherited: one to use
+  // instead, which stays with the same pool.
+  Client(ClientOptions options, const Client& inherited);
   // Cancels the calls in flight and waits for their callbacks.
   ~Client();
   Client(const Client&) = delete;

@@ -1,6 +1,7 @@
 """The client for asyncio. The event loop polls a descriptor, so no thread waits on behalf of a call."""
 
 import asyncio
+import os
 from collections.abc import Iterable
 from typing import Any, Self, TypeVar
 
@@ -80,7 +81,7 @@ class AsyncClient:
 
     async def _run(self, request: Request[T]) -> T:
         loop = asyncio.get_running_loop()
-        if self._watcher is None or self._watcher.loop is not loop:
+        if self._watcher is None or self._watcher.loop is not loop or self._watcher.pid != os.getpid():
             self._watcher = _Watcher(loop)
         return await self._watcher.run(request)
 
@@ -90,6 +91,7 @@ class _Watcher:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.loop = loop
+        self.pid = os.getpid()
         self.ended = Completions()
         self._waiting: dict[Call[Any], asyncio.Future[None]] = {}
 
@@ -110,7 +112,9 @@ class _Watcher:
                 self.loop.remove_reader(self.ended.fileno())
 
     def _wake(self) -> None:
-        for call in self.ended.drain():
-            future = self._waiting.get(call)
-            if future is not None and not future.done():
-                future.set_result(None)
+        self.ended._visit(self._resume)
+
+    def _resume(self, call: Call[Any]) -> None:
+        future = self._waiting.get(call)
+        if future is not None and not future.done():
+            future.set_result(None)

@@ -74,8 +74,19 @@ class Completions:
 
     def drain(self) -> list[Call[Any]]:
         """The calls that have ended since the last drain. Never waits."""
-        ended = (self._calls.pop(tag, None) for tag in self._inbox.drain())
-        return [call for call in ended if call is not None]
+        ended: list[Call[Any]] = []
+        self._visit(ended.append)
+        for call in ended:
+            self._forget(call)
+        return ended
+
+    def _visit(self, visit: Callable[[Call[Any]], None]) -> None:
+        """For each call that has ended. If this is interrupted, they are all announced again."""
+        tags = self._inbox.peek()
+        for tag in tags:
+            if (call := self._calls.get(tag)) is not None:
+                visit(call)
+        self._inbox.drop_first(len(tags))
 
     def _add(self, request: Request[T]) -> Call[T]:
         tag = next(self._tags)

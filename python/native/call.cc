@@ -37,12 +37,18 @@ void Inbox::Post(uint64_t tag) {
   if (tags_.size() == 1) eventfd_write(descriptor_, 1);
 }
 
-std::vector<uint64_t> Inbox::Drain() {
+std::vector<uint64_t> Inbox::Peek() {
   ThrowIfInherited();
   const std::lock_guard lock(mutex_);
+  return tags_;
+}
+
+void Inbox::DropFirst(size_t count) {
+  ThrowIfInherited();
+  const std::lock_guard lock(mutex_);
+  tags_.erase(tags_.begin(), tags_.begin() + static_cast<ptrdiff_t>(std::min(count, tags_.size())));
   eventfd_t ignored = 0;
-  eventfd_read(descriptor_, &ignored);
-  return std::exchange(tags_, {});
+  if (tags_.empty()) eventfd_read(descriptor_, &ignored);
 }
 
 void Outcome::End() {

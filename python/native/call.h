@@ -27,7 +27,9 @@ class Inbox {
   void ThrowIfInherited() const;
   int descriptor() const;
   void Post(uint64_t tag);
-  std::vector<uint64_t> Drain();
+  // Two steps, so that the descriptor stays readable if Python is interrupted before it has acted on them.
+  std::vector<uint64_t> Peek();
+  void DropFirst(size_t count);
 
  private:
   const int descriptor_;

@@ -27,7 +27,7 @@ Connection::~Connection() {
 std::shared_ptr<Client> Connection::client() {
   if (closed_) throw std::invalid_argument("this kvtarn client is closed");
   AbandonIfInherited();
-  if (client_ == nullptr) client_ = std::make_shared<Client>(options_);
+  if (client_ == nullptr) client_ = std::make_shared<Client>(options_, *inherited_);
   return client_;
 }
 
@@ -44,7 +44,8 @@ void Connection::CloseAll() {
 void Connection::AbandonIfInherited() {
   if (owner_ == getpid()) return;
   owner_ = getpid();
-  new std::shared_ptr<Client>(std::move(client_));  // Leaked on purpose.
+  if (client_ != nullptr)
+    inherited_ = (new std::shared_ptr<Client>(std::move(client_)))->get();  // Leaked on purpose.
 }
 
 }  // namespace kvtarn::python

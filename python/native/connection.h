@@ -11,7 +11,7 @@ namespace kvtarn::python {
 // Owns a C++ client on behalf of Python, through fork and interpreter exit. Guarded by the GIL.
 //
 // A forked child has none of the client's threads, and its sockets are the parent's. So the child never
-// touches or destroys the client that it inherits, and makes its own on first use.
+// uses or destroys the client that it inherits, and makes its own on first use.
 class Connection {
  public:
   explicit Connection(ClientOptions options);
@@ -33,6 +33,7 @@ class Connection {
 
   const ClientOptions options_;
   std::shared_ptr<Client> client_;
+  const Client* inherited_ = nullptr;
   pid_t owner_;
   bool closed_ = false;
 };

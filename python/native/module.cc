@@ -144,7 +144,8 @@ struct InboxHandle {
 
 auto MakeInbox() { return std::make_unique<InboxHandle>(); }
 int Descriptor(InboxHandle& handle) { return handle.inbox->descriptor(); }
-auto Drain(InboxHandle& handle) { return handle.inbox->Drain(); }
+auto Peek(InboxHandle& handle) { return handle.inbox->Peek(); }
+void DropFirst(InboxHandle& handle, uint64_t count) { handle.inbox->DropFirst(count); }
 
 auto MakeCall(InboxHandle* handle, uint64_t tag) {
   return std::make_unique<Call>(handle != nullptr ? handle->inbox : nullptr, tag);
@@ -152,7 +153,8 @@ auto MakeCall(InboxHandle* handle, uint64_t tag) {
 
 // python/kvtarn/_native.pyi describes the same.
 Object MakeModule() {
-  static PyMethodDef inbox[] = {Method<Descriptor>("fileno"), Method<Drain>("drain"), {}};
+  static PyMethodDef inbox[] = {
+      Method<Descriptor>("fileno"), Method<Peek>("peek"), Method<DropFirst>("drop_first"), {}};
   static PyMethodDef call[] = {
       Method<IsDone>("done"),
       Method<Cancel>("cancel"),

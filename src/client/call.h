@@ -14,6 +14,7 @@ namespace kvtarn::client {
 
 struct Settings {
   std::vector<Address> seeds;
+  Whereabouts pool;  // If it is known already.
   int replicas = 0;
   std::string local_node;
   uint64_t unscheduled_bytes = kUnscheduledBytes;  // Only tests change it.

@@ -22,7 +22,7 @@ void Require(bool condition, const Parts&... message) {
   if (!condition) throw std::invalid_argument(absl::StrCat(message...));
 }
 
-client::Settings Checked(const ClientOptions& options) {
+client::Settings Checked(const ClientOptions& options, client::Whereabouts pool) {
   const auto seeds = net::ParseAddressList(options.address);
   Require(seeds.ok(), seeds.status().message());
   Require(!options.name_space.empty() && options.name_space.size() <= kMaxKeyBytes, "a namespace is 1 to ",
@@ -33,16 +33,20 @@ client::Settings Checked(const ClientOptions& options) {
   Require(options.timeout > 0s, "the timeout must be positive");
   Require(options.threads >= 0 && options.threads <= 256, "threads must be from 1 to 256");
   Require(options.max_connections > 0, "max_connections must be positive");
-  return {.seeds = *seeds, .replicas = options.replicas, .local_node = options.local_node};
+  return {.seeds = *seeds,
+          .pool = std::move(pool),
+          .replicas = options.replicas,
+          .local_node = options.local_node};
 }
 
-net::Identity CheckedIdentity(const ClientOptions& options) {
+net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {
   Require(options.token.empty() || options.token_file.empty(), "give a token or a token file, not both");
   const net::Identity identity{.token = options.token,
                                .name_space = options.name_space,
                                .token_file = options.token_file,
                                .tls_dir = options.tls_dir,
                                .files_may_hang = true};
+  if (inherited != nullptr) identity.Inherit(*inherited);
   Require(options.token_file.empty() || !identity.Tokens().empty(), "cannot read a token from ",
           options.token_file);
   const absl::Status tls = identity.Tls(net::TlsSide::kCaller).status();
@@ -75,11 +79,13 @@ bool IsReadOnly(const net::Identity& identity) {
 
 class Client::Impl {
  public:
-  explicit Impl(const ClientOptions& options)
+  Impl(const ClientOptions& options, const Impl* inherited)
       : name_space(options.name_space),
         timeout(options.timeout),
-        identity(CheckedIdentity(options)),
-        thread(Checked(options), identity, options) {}
+        identity(CheckedIdentity(options, inherited != nullptr ? &inherited->identity : nullptr)),
+        thread(
+            Checked(options, inherited != nullptr ? inherited->thread.whereabouts() : client::Whereabouts()),
+            identity, options) {}
 
   HashedKey Hash(std::string_view key) const {
     Require(!key.empty() && key.size() <= kMaxKeyBytes, "a key is 1 to ", kMaxKeyBytes,
@@ -139,7 +145,12 @@ class Client::Impl {
 
 Client::Client(ClientOptions options) {
   const net::SignalsBlocked blocked;
-  impl_ = std::make_unique<Impl>(options);
+  impl_ = std::make_unique<Impl>(options, nullptr);
+}
+
+Client::Client(ClientOptions options, const Client& inherited) {
+  const net::SignalsBlocked blocked;
+  impl_ = std::make_unique<Impl>(options, inherited.impl_.get());
 }
 
 Client::~Client() = default;

@@ -40,7 +40,9 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
                links,
                counters,
                PendingRequests(settings.seeds, settings.timing, random, outbox()),
-               KnownNodes(settings.timing)} {}
+               KnownNodes(settings.timing)} {
+  context_.pending_requests.BelongTo(settings.pool);
+}
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                          std::function<void(ReadResult)> done) {

@@ -30,6 +30,7 @@ class ClientActor final : public Actor {
   void CancelAll(StopReason why);
   // Cancels all calls, and ends the work in the background for good. It may be destroyed once it is idle.
   void Close();
+  Whereabouts whereabouts() const { return context_.pending_requests.whereabouts(); }
   bool idle() const { return calls_.empty() && !prober_.stopping(); }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;

@@ -8,6 +8,7 @@ namespace kvtarn::client {
 ClientThread::ClientThread(const Settings& settings, const net::Identity& identity,
                            const ClientOptions& options)
     : seeds_(settings.seeds),
+      whereabouts_{settings.pool},
       loop_(identity),
       workers_(std::make_unique<net::Workers>(options.threads, net::Workers::Bursts::kLong)),
       mover_(loop_, *workers_, link_, identity, options.max_connections),
@@ -41,6 +42,8 @@ void ClientThread::Cancel(CallId call) {
 void ClientThread::Receive(Instant now, const Address& from, const wire::Message& message) {
   failed_.clear();
   logic_.Receive(now, from, message);
+  if (message.has_map() && logic_.whereabouts() != whereabouts_.back())
+    latest_whereabouts_ = &whereabouts_.emplace_back(logic_.whereabouts());
 }
 
 void ClientThread::Disconnected(Instant now, const Address& peer) {

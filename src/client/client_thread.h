@@ -1,6 +1,7 @@
 // The client's shell: a ClientActor on its own thread, with sockets and the workers that move its bytes.
 #pragma once
 
+#include <list>
 #include <set>
 #include <thread>
 
@@ -25,6 +26,8 @@ class ClientThread : private Actor {
   bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }
   std::optional<std::string> rejection() const { return loop_.rejection(); }
   const Counters& counters() const { return counters_; }
+  // It takes no lock, so a forked child may ask too.
+  Whereabouts whereabouts() const { return *latest_whereabouts_.load(); }
 
  private:
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
@@ -36,7 +39,9 @@ class ClientThread : private Actor {
   Random random_{FreshSeed()};
   Counters counters_;
   const std::vector<Address> seeds_;
-  std::set<Address> failed_;  // Since a server was last heard.
+  std::set<Address> failed_;            // Since a server was last heard.
+  std::list<Whereabouts> whereabouts_;  // One for each change of the pool's servers.
+  std::atomic<const Whereabouts*> latest_whereabouts_ = &whereabouts_.back();
   net::ActorLoop loop_;
   Link link_;
   std::unique_ptr<net::Workers> workers_;

@@ -17,6 +17,10 @@ PendingRequests::PendingRequests(std::vector<Address> seeds, const Timing& timin
       routes_(timing, random),
       last_tag_(random.Next() >> 16) {}  // An answer to an earlier life of this client fits no request.
 
+void PendingRequests::BelongTo(const Whereabouts& known) {
+  if (known.pool != PoolId{}) leaders_.Expect(known.pool, known.servers);
+}
+
 Tag PendingRequests::Ask(Instant now, const Key& key, Writer writer, Listener listener, Epoch meant_for) {
   const Tag tag{++last_tag_};
   open_.emplace(tag, std::make_unique<PendingRequest>(
@@ -102,7 +106,7 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
 bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection,
                                         const wire::Message& message) {
   const wire::ShardMap& map = message.map();
-  if (leaders_.shard_count() == 0 || map.shards().empty() || PoolId{map.pool()} == pool())
+  if (pool() == PoolId{} || map.shards().empty() || PoolId{map.pool()} == pool())
     return strangers_.contains(connection);
   if (strangers_.insert_or_assign(connection, PoolId{map.pool()}).second) {
     KVTARN_LOG(kError, "ignoring a metadata server of another pool", {"server", connection});

@@ -24,6 +24,14 @@ enum class NoAnswer { kOverloaded, kUnreachable, kUnheard };
 using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,
                             const wire::Cutoff*, const wire::Done*, const wire::GroupAnswer*, NoAnswer>;
 
+// Which pool a client belongs to, and its metadata servers.
+struct Whereabouts {
+  PoolId pool{};
+  std::vector<Address> servers;
+
+  bool operator==(const Whereabouts&) const = default;
+};
+
 class PendingRequests {
  public:
   // Adds the request, with this tag, to a batch.
@@ -48,6 +56,9 @@ class PendingRequests {
 
   // The first that it hears of, until that has been made anew (docs/client.md). Zero before.
   PoolId pool() const { return PoolId{leaders_.map().pool()}; }
+  Whereabouts whereabouts() const { return {pool(), leaders_.servers()}; }
+  // Before it has heard of any.
+  void BelongTo(const Whereabouts& known);
 
   void Receive(Instant now, const Address& connection, const wire::Message& message);
   void Disconnected(Instant now, const Address& connection);

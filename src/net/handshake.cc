@@ -45,7 +45,7 @@ bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hel
   if (meant.server_end() != OwnEnd(socket) && meant.address() != identity.advertised) return true;
   // Nothing comes between two processes of one machine, unless the server advertises a proxy's port.
   const bool same_port = ParseAddress(meant.address()).value_or(HostPort{}).port == LocalPort(socket);
-  return same_port && PeerIsThisHost(socket) && meant.caller_end() != PeerEnd(socket);
+  return same_port && meant.caller_end() != PeerEnd(socket) && IsOwnAddress(PeerHost(socket));
 }
 
 // Any error but Unavailable is a reason to stop trying.

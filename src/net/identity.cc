@@ -104,6 +104,16 @@ struct Identity::LastRead {
 
 std::shared_ptr<Identity::LastRead> Identity::NothingRead() { return std::make_shared<LastRead>(); }
 
+void Identity::Inherit(const Identity& parent) const {
+  // A mutex that was held at the fork is held for good, and what it guards may be half written.
+  const auto copy = [](auto& from, auto& to) {
+    if (const std::unique_lock lock(from.mutex, std::try_to_lock); lock) to.contents = from.contents;
+  };
+  copy(parent.last_read->tokens, last_read->tokens);
+  for (size_t side = 0; side < last_read->tls.size(); ++side)
+    copy(parent.last_read->tls[side], last_read->tls[side]);
+}
+
 std::vector<std::string> Identity::Tokens() const {
   return FollowTokens({last_read, &last_read->tokens}, *this, Manner::kBriefWait);
 }

@@ -30,6 +30,10 @@ struct Identity {
   // Null without TLS.
   absl::StatusOr<TlsContext> Tls(TlsSide side) const;
 
+  // In a forked child: takes what the parent's files last held, so that the first reading need not be waited
+  // for.
+  void Inherit(const Identity& parent) const;
+
   struct LastRead;
   static std::shared_ptr<LastRead> NothingRead();
   std::shared_ptr<LastRead> last_read = NothingRead();  // Copies share it.

@@ -5,6 +5,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -111,6 +112,22 @@ uint16_t LocalPort(const Fd& socket) { return EndOf(socket, getsockname).port; }
 std::string PeerHost(const Fd& socket) { return EndOf(socket, getpeername).host; }
 std::string OwnEnd(const Fd& socket) { return ToText(EndOf(socket, getsockname)); }
 std::string PeerEnd(const Fd& socket) { return ToText(EndOf(socket, getpeername)); }
+
+bool IsOwnAddress(const std::string& host) {
+  const std::string wanted = ToText({host, 0});
+  ifaddrs* all = nullptr;
+  if (wanted.empty() || wanted.starts_with("127.") || getifaddrs(&all) != 0) return true;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(all, freeifaddrs);
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr) continue;
+    const socklen_t length =
+        each->ifa_addr->sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+    char own[NI_MAXHOST] = {};
+    getnameinfo(each->ifa_addr, length, own, sizeof own, nullptr, 0, NI_NUMERICHOST);
+    if (ToText({own, 0}) == wanted) return true;
+  }
+  return false;
+}
 
 uint64_t DigestOfPeerHost(const Fd& socket) {
   const std::string host = PeerHost(socket);

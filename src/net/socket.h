@@ -55,6 +55,9 @@ std::string PeerHost(const Fd& socket);
 // family.
 std::string OwnEnd(const Fd& socket);
 std::string PeerEnd(const Fd& socket);
+// Whether this machine has that IP address, on any interface. It takes a while, and says yes if it cannot
+// tell.
+bool IsOwnAddress(const std::string& host);
 // Equal for the peers that have one address, within this process. Zero for loopback.
 uint64_t DigestOfPeerHost(const Fd& socket);
 // Bounds what each of the listener's connections may receive ahead of being read.

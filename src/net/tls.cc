@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/files.h"
 #include "base/openssl_use.h"
 
 namespace kvtarn::net {
@@ -32,6 +33,20 @@ absl::Status Unusable(const std::string& path) {
       absl::StrCat("cannot use ", path, ": ", reason ? reason : "it is not PEM"));
 }
 
+// Returns whether the text is sound, and has a certificate.
+bool Trust(const std::string& pem, SSL_CTX* context) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(
+      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  STACK_OF(X509_INFO)* entries = PEM_X509_INFO_read_bio(text.get(), nullptr, nullptr, const_cast<char*>(""));
+  bool any = false;
+  for (int i = 0; i < sk_X509_INFO_num(entries); ++i) {
+    X509* certificate = sk_X509_INFO_value(entries, i)->x509;
+    any |= certificate != nullptr && X509_STORE_add_cert(SSL_CTX_get_cert_store(context), certificate) == 1;
+  }
+  sk_X509_INFO_pop_free(entries, X509_INFO_free);
+  return any;
+}
+
 // Lent to whichever session is sending, since idle connections are many.
 [[gnu::noinline]] std::string& SpareRecords() {
   thread_local std::string spare;
@@ -41,6 +56,10 @@ absl::Status Unusable(const std::string& path) {
 }  // namespace
 
 absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
+  // A client's file may hang, and a fork must not wait for that.
+  const std::string authority = dir + kAuthorityFile;
+  const absl::StatusOr<std::string> pem = side == TlsSide::kCaller ? ReadFile(authority) : std::string();
+  if (!pem.ok()) return pem.status();
   const OpenSslUse use;
   const TlsContext owner(SSL_CTX_new(TLS_method()), [](SSL_CTX* unused) {
     const OpenSslUse last_use;
@@ -60,8 +79,7 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });  // Never prompts.
 
   if (side == TlsSide::kCaller) {
-    const std::string authority = dir + kAuthorityFile;
-    if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1) return Unusable(authority);
+    if (!Trust(*pem, context)) return Unusable(authority);
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
     return owner;

@@ -25,15 +25,20 @@ bool Leaders::Learn(const wire::ShardMap& map) {
   if (map.version() >= map_.version()) {
     map_.set_version(map.version());
     *map_.mutable_servers() = map.servers();
-    servers_.clear();
-    for (const auto& server : map.servers()) servers_.push_back(server.address());
-    known_ = servers_;
-    for (const Address& seed : seeds_) {
-      if (std::ranges::count(known_, seed) == 0) known_.push_back(seed);
-    }
+    std::vector<Address> servers;
+    for (const auto& server : map.servers()) servers.push_back(server.address());
+    Expect(PoolId{map.pool()}, std::move(servers));
   }
   if (changed) asks_without_news_ = 0;
   return changed;
+}
+
+void Leaders::Expect(PoolId pool, std::vector<Address> servers) {
+  map_.set_pool(Raw(pool));
+  known_ = servers_ = std::move(servers);
+  for (const Address& seed : seeds_) {
+    if (std::ranges::count(known_, seed) == 0) known_.push_back(seed);
+  }
 }
 
 const Address& Leaders::LeaderOf(ShardId shard) const {

@@ -19,6 +19,9 @@ class Leaders {
   // epoch changed.
   bool Learn(const wire::ShardMap& map);
 
+  // Before any map has arrived: which pool it will be, and its servers as they last were.
+  void Expect(PoolId pool, std::vector<Address> servers);
+
   // Zero until a map has arrived.
   uint32_t shard_count() const { return static_cast<uint32_t>(map_.shards_size()); }
   const wire::ShardMap& map() const { return map_; }

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import stat
 from pathlib import Path
 
@@ -31,24 +32,30 @@ def addresses(pool: Pool) -> list[str]:
 def test_no_secret_or_key_is_on_the_wire_or_in_logs_or_listings(make_pool):
     pool = make_pool(meta=1, nodes=1, token=OLD, meta_flag="--log-level=debug", node_flag="--log-level=debug")
     pool.run("restart", "store-a", env={"KVTARN_TOKEN": OLD})
+    meta_tap, saved = Valve(pool.address), json.loads((pool.dir / "pool.json").read_text())
+    saved["settings"]["meta_flags"].append(
+        f"--advertise={meta_tap.address}"
+    )  # Or it would refuse logins through it.
+    (pool.dir / "pool.json").write_text(json.dumps(saved))
     pool.run("restart", "meta-a")
     watcher = pool.start("up", "--token", OLD)
     assert "ready" in watcher.stdout.readline()
     node_tap = pool.add_valved_node("tapped", "--log-level=debug")
     narrow = pool.token("--write=default")
-    with contextlib.closing(Valve(pool.address)) as meta_tap:
+    with contextlib.closing(meta_tap):
         node_tap.tapes = meta_tap.tapes = tapes = {}
         for token in (OLD, narrow):
             with kvtarn.Client(meta_tap.address, token=token, replicas=2, timeout=30) as client:
                 assert client.put("a private prompt", b"private attention state").value == "stored"
                 assert client.remove("a private prompt")
         run("status", "--address", meta_tap.address, "--token", OLD + "?", code=4)
+        status = pool.run("status", "--json").stdout
 
     wire = b"".join(list(tapes.values()))
     assert b"private attention state" in wire  # Only TLS hides that.
     pids = [server.pid for server in pool.servers()]
     seen = [Path(f"/proc/{pid}/{part}").read_bytes() for pid in pids for part in ("cmdline", "environ")]
-    seen += [Path(f"/proc/{watcher.pid}/cmdline").read_bytes(), pool.run("status", "--json").stdout.encode()]
+    seen += [Path(f"/proc/{watcher.pid}/cmdline").read_bytes(), status.encode()]
     seen += [path.read_bytes() for path in [pool.dir / "pool.json", *pool.dir.glob("*/log")]]
     for secret in (OLD.encode(), narrow.encode(), split_token(narrow)[1], b"a private prompt"):
         assert not any(secret in place for place in [wire, *seen])

@@ -233,10 +233,9 @@ def test_an_interrupt_at_any_point_of_a_call_returns_its_buffer(way):
                 getattr(client.blocking, way)(["key"], [buffer], **options)
         except InterruptedError:
             buffer.append(0)  # This raises while a call still has it.
-            return True
         finally:
             sys.setprofile(None)
-        return False
+        return next(passed) > point  # The event loop swallows what is raised in its callbacks.
 
     points = next(point for point in itertools.count() if not asyncio.run(is_interrupted_at(point)))
     assert points > 4
