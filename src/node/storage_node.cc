@@ -44,6 +44,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
     sessions_.Learn(leaders_.map());
   }
   if (strangers_.contains(from)) return;
+  if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
   tickets_.NoteVersion(from, wire::VersionOf(message));
 
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
@@ -399,6 +400,13 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_signs_image(config_.signs_image);
   stats.set_transfers(static_cast<uint32_t>(reservation_queue_.size()));
   return stats;
+}
+
+bool StorageNode::HearsEveryLeader(Instant now) const {
+  return std::ranges::all_of(leaders_.map().shards(), [&](const auto& shard) {
+    const auto heard = heard_at_.find(shard.leader());
+    return heard != heard_at_.end() && now - heard->second < 2 * config_.timing.node_absent;
+  });
 }
 
 wire::NodeStatus StorageNode::Status(Instant now) const {

@@ -89,6 +89,8 @@ class StorageNode final : public Actor {
 
   void SetDraining(bool draining);
   wire::NodeStatus Status(Instant now) const;
+  // A session stays open however long its leader is silent. But a silent server is pinged, so this tells.
+  bool HearsEveryLeader(Instant now) const;
 
   const SsdStore& drive(size_t index) const { return ssd_.store(static_cast<DriveId>(index)); }
   // For the shell, which says how to replace pages, and for tests, which check what is stored and damage it.
@@ -120,9 +122,10 @@ class StorageNode final : public Actor {
   NodeConfig config_;
   Random random_;
   Incarnation incarnation_;
-  PoolId pool_{};                       // The first that it hears of, for good.
-  absl::btree_set<Address> strangers_;  // Servers whose last map was another pool's.
-  KeptMemory kept_;                     // Until the node knows its pool, and has taken it up.
+  PoolId pool_{};                               // The first that it hears of, for good.
+  absl::btree_set<Address> strangers_;          // Servers whose last map was another pool's.
+  KeptMemory kept_;                             // Until the node knows its pool, and has taken it up.
+  absl::btree_map<Address, Instant> heard_at_;  // Of each metadata server.
   Leaders leaders_;
   Routes routes_{config_.timing, random_};
 

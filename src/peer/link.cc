@@ -56,11 +56,12 @@ uint64_t Link::ProvenBytesPerSecond(bool same_host) {
   return sent > 0 && inbound.recent_bytes_per_s() > 0 ? std::max(sent, inbound.proven_bytes_per_s()) : sent;
 }
 
-Pace::Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal)
+Pace::Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal, uint64_t tenant)
     : path_(path),
       stream_(stream),
       signal_(signal),
-      place_(path.queue, priority, [signal]() mutable { signal.Raise(); }) {}
+      place_(
+          path.queue, priority, [signal]() mutable { signal.Raise(); }, tenant) {}
 
 net::Task<bool> Pace::NextTurn(Instant until, uint64_t bytes) {
   // In line first, or the turn that ends here would go to somebody further back.

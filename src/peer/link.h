@@ -61,7 +61,8 @@ class Link {
 class Pace {
  public:
   // Raise `signal` after aborting `stream`, to end a wait at once.
-  Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal);
+  Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal,
+       uint64_t tenant = 0);
   ~Pace() { EndTurn(); }
 
   // When a restore is due, or when background work began.

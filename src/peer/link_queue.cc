@@ -96,7 +96,10 @@ void LinkQueue::Place::Join(Instant now, Instant time, uint64_t wanted_bytes) {
   const Instant due = priority_ == Priority::kBackground && has_had_turn_ ? queue_.now_ - kHeadStart : time;
   Line& line = queue_.lines_[Index(priority_)];
   const bool moves = rank_ && line.erase(*rank_) > 0;
+  auto& by_tenant = queue_.by_tenant_[Index(priority_)];
+  if (moves) by_tenant.erase({tenant_, *rank_});
   const auto entry = line.emplace(rank_.emplace(due, ++queue_.last_id_), this).first;
+  by_tenant.emplace(std::pair(tenant_, *rank_), this);
   const Place* before = entry == line.begin() ? nullptr : std::prev(entry)->second;
   bytes_ahead_ = before == nullptr ? 0 : before->bytes_ahead_ + before->wanted_bytes_;
   if (moves) queue_.Changed();
@@ -106,6 +109,7 @@ void LinkQueue::Place::Leave(Instant now) {
   if (!rank_) return;
   const std::lock_guard lock(queue_.mutex_);
   queue_.Advance(now);
+  queue_.by_tenant_[Index(priority_)].erase({tenant_, *rank_});
   queue_.lines_[Index(priority_)].erase(*std::exchange(rank_, std::nullopt));
   queue_.waiting_bytes_ -= std::exchange(wanted_bytes_, 0);
   queue_.Changed();
@@ -121,8 +125,10 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   Advance(now);
   const Priority priority = place.priority_;
   const Instant due = place.rank_->first;
-  const Line& line = lines_[Index(priority)];
-  const bool first_here = line.begin()->second == &place;
+  Place& next = First(priority);
+  const bool first_here = &next == &place;
+  // A turn that lapses can make another the first, and nobody has told it.
+  if (!first_here && next.retry_at_ == kNever) next.wake_();
   const bool sleeps = !first_here && place.wanted_bytes_ == 0;
   place.retry_at_ = sleeps ? kNever : now_;
   if (sleeps) return std::nullopt;
@@ -134,7 +140,7 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   std::optional<Turn> turn;
   const Instant room_at = first ? RoomAt(place, others) : kNever;
   if (room_at <= now_) {
-    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_});
+    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_, place.tenant_});
     others_booked_until_ = {others.traffic[0].booked_until, others.traffic[1].booked_until};
     ++unended_turns_;
     place.has_had_turn_ = true;
@@ -152,6 +158,26 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   return turn;
 }
 
+bool LinkQueue::HasItsShare(const Place& place) const {
+  const auto its = [&](const OpenTurn& turn) {
+    return turn.tenant == place.tenant_ && turn.priority == place.priority_;
+  };
+  return place.tenant_ != 0 && std::ranges::count_if(turns_, its) >= MostTurns(place.priority_) / 2;
+}
+
+LinkQueue::Place& LinkQueue::First(Priority priority) const {
+  Place& head = *lines_[Index(priority)].begin()->second;
+  if (!HasItsShare(head)) return head;
+  Place* first = nullptr;
+  const auto& places = by_tenant_[Index(priority)];
+  for (auto it = places.begin(); it != places.end();
+       it = places.upper_bound({it->first.first, {kNever, UINT64_MAX}})) {
+    Place* each = it->second;
+    if (!HasItsShare(*each) && (first == nullptr || each->rank_ < first->rank_)) first = each;
+  }
+  return first != nullptr ? *first : head;
+}
+
 Instant LinkQueue::RoomAt(const Place& place, const Others& others) const {
   const Instant last_turn_at = std::max(background_turn_at_, others.background_turn_at);
   const bool owed = place.time_ <= now_ - kBackgroundPatience &&
@@ -164,6 +190,14 @@ Instant LinkQueue::RoomAt(const Place& place, const Others& others) const {
     booked_until = std::max({booked_until, BookedUntil(kind), others.traffic[Index(kind)].booked_until});
   }
   const uint32_t most = MostTurns(place.priority_);
+  // What another tenant has beyond its half keeps nobody waiting, since it may be sitting on those turns.
+  for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
+    if (turn->tenant == 0 || turn->tenant == place.tenant_ || turn->priority != place.priority_) continue;
+    const auto alike = [&](const OpenTurn& other) {
+      return other.tenant == turn->tenant && other.priority == turn->priority;
+    };
+    if (std::count_if(turns_.begin(), turn, alike) >= most / 2) --turns;
+  }
   return turns < most ? booked_until - Window() * most / kRestoreTurns : kNever;
 }
 
@@ -231,7 +265,7 @@ void LinkQueue::Changed() {
     const Line& line = lines_[Index(priority)];
     if (line.empty()) continue;
     // One that has slept until now must begin to look for itself.
-    const Place& first = *line.begin()->second;
+    const Place& first = First(priority);
     if (RoomAt(first, {}) <= now_ || first.retry_at_ == kNever) first.wake_();
   }
   Post();

@@ -168,7 +168,7 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
 
   if (!sending_) {
     sending_ = std::make_unique<Pace>(path, request.background() ? Priority::kBackground : Priority::kRestore,
-                                      *stream_, signal_);
+                                      *stream_, signal_, rights_.tenant_id());
   }
 
   const bool had_turn = sending_->has_turn();

@@ -48,8 +48,11 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
   const auto status = [&node](Instant) {
     return node.With([](StorageNode& logic, Instant now) { return logic.Status(now); });
   };
-  const auto unready = [status](Instant now) {
-    return status(now).unattached_shards() > 0 ? "it is not attached to every shard" : "";
+  const auto unready = [status, &node](Instant now) {
+    if (status(now).unattached_shards() > 0) return "it is not attached to every shard";
+    const bool hears =
+        node.With([](StorageNode& logic, Instant then) { return logic.HearsEveryLeader(then); });
+    return hears ? "" : "the leader of some shard does not answer it";
   };
   return {unready, status};
 }

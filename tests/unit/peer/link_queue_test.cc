@@ -20,8 +20,10 @@ const Instant kStart = Instant() + 1h;
 
 // A transfer that wants every turn it can get.
 struct Greedy {
-  Greedy(LinkQueue& queue, Priority priority, Instant due)
-      : place(queue, priority, [this] { ++wakes; }), time(due) {}
+  Greedy(LinkQueue& queue, Priority priority, Instant due, uint64_t tenant = 0)
+      : place(
+            queue, priority, [this] { ++wakes; }, tenant),
+        time(due) {}
 
   // Returns how many it got.
   size_t TakeAll(Instant now) {
@@ -42,6 +44,36 @@ struct Greedy {
   Instant time;
   std::deque<LinkQueue::Turn> turns;
 };
+
+TEST(LinkQueue, GivesATenantEveryTurnButOnlyHalfWhileOthersWait) {
+  LinkQueue queue(nullptr, kRate);
+  Greedy liar(queue, Priority::kRestore, kStart - 1h, /*tenant=*/1);
+  Greedy victim(queue, Priority::kRestore, kStart + 1s, /*tenant=*/2);
+  EXPECT_EQ(liar.TakeAll(kStart), LinkQueue::kRestoreTurns);
+  EXPECT_EQ(victim.TakeAll(kStart), LinkQueue::kRestoreTurns / 2);
+  for (uint32_t i = 0; i < LinkQueue::kRestoreTurns / 2; ++i) liar.EndOne(kStart);
+  victim.EndOne(kStart);
+  EXPECT_EQ(liar.TakeAll(kStart), 0u);
+  EXPECT_EQ(victim.TakeAll(kStart), 1u);
+  liar.EndOne(kStart);
+  EXPECT_EQ(victim.TakeAll(kStart), 0u);
+  EXPECT_EQ(liar.TakeAll(kStart), 1u);
+}
+
+TEST(LinkQueue, WakesATenantThatHasBecomeFirstBecauseItsTurnsLapsed) {
+  LinkQueue queue(nullptr, kRate);
+  Greedy holder(queue, Priority::kRestore, kStart, /*tenant=*/1);
+  holder.TakeAll(kStart);
+  holder.place.Leave(kStart);
+  Greedy sleeper(queue, Priority::kRestore, kStart, /*tenant=*/1);
+  Greedy other(queue, Priority::kRestore, kStart + 1s);
+  other.TakeAll(kStart);
+  sleeper.place.Join(kStart, kStart);
+  ASSERT_FALSE(sleeper.place.Take(kStart));
+  ASSERT_EQ(sleeper.place.retry_at(), kNever);
+  EXPECT_EQ(other.TakeAll(kStart + 1s), 0u);
+  EXPECT_EQ(sleeper.wakes, 1);
+}
 
 TEST(LinkQueue, GivesAFreedTurnToWhoeverIsDueFirst) {
   LinkQueue queue(nullptr, kRate);
