@@ -24,6 +24,7 @@
 #include <span>
 #include <vector>
 
+#include "base/key_hasher.h"
 #include "base/pieces.h"
 #include "node/replicas/replica.h"
 
@@ -74,10 +75,11 @@ class ReplicaTable {
     std::vector<ReplicaId> erasable;
   };
 
-  // A place among one shard's replicas, which are in the order of Key::high so that a key's lie together.
+  // A place among one shard's replicas, which are in the order of their keys' hashes so that a key's lie
+  // together.
   using Position = std::pair<uint64_t, ReplicaId>;
 
-  ReplicaTable(std::span<std::byte> memory, TableLimits limits);
+  ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint64_t secret);
 
   // A new record, waiting for space. Null if the id is taken.
   Replica* Add(ReplicaId id, const Object& object, wire::Tier tier, DriveId drive = {});
@@ -158,6 +160,7 @@ class ReplicaTable {
   void CountOnSsd(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
+  KeyHasher hasher_;
   std::span<std::byte> memory_;
   std::function<void(std::span<std::byte>)> replace_;
   ExtentAllocator allocator_;
