@@ -126,6 +126,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
+- [A node with no metadata server stayed ready](bug-readyz-stale.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)
@@ -151,6 +152,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
+- [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [Waking vLLM 0.36 killed it](bug-wake-up.md)
 - [Ranks with different heads were taken for copies](bug-window-heads.md)
