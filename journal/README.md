@@ -80,9 +80,11 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [`kvtarn add` returned before the server had joined](bug-add-returns-early.md)
 - [Adding a drive erased part of the first](bug-added-drive-drops-replicas.md)
 - [One reader's overlapping buffers made the pool drop objects for everybody](bug-alias.md)
+- [An exception from a signal's handler could leave coroutines waiting for ever](bug-async-wake-interrupted.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
 - [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
+- [A forked child's client could move to another pool](bug-child-changes-pool.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
@@ -98,6 +100,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Under torchrun, the ranks fell out of step](bug-external-launcher.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
+- [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
@@ -113,6 +116,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
+- [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
@@ -122,6 +126,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
+- [A node with no metadata server stayed ready](bug-readyz-stale.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)
@@ -130,6 +135,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
+- [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
 - [Keys that shared a hash froze every node](bug-same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](bug-same-hash-stalls-metadata.md)
@@ -137,6 +143,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [On a slow link, one read could get a twentieth of an even share, and time out](bug-slow-link-starves.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](bug-slow-roll.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
+- [A login could still be passed on within one machine](bug-squatter-one-machine.md)
 - [An unfinished request held an SSD's buffer for ever](bug-ssd-buffer-hog.md)
 - [One flush without space left an SSD full until a restart](bug-ssd-full-for-good.md)
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
@@ -145,6 +152,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
+- [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [Waking vLLM 0.36 killed it](bug-wake-up.md)
 - [Ranks with different heads were taken for copies](bug-window-heads.md)
