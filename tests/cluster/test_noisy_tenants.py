@@ -73,7 +73,7 @@ def test_a_reader_that_names_every_node_as_its_own_evicts_little(make_pool):
     lookups = "".join(
         f'lookups {{ {key_field(key, "chat/model")} will_read: true local_node: "{node}" }} '
         for key in bait
-        for node in pool.names("node") * 2
+        for node in sorted(pool.names("node") * 2)  # Two readers in a row on one node always make a crowd.
     )
     with Line(pool.address, token=pool.token("--read=chat/*"), namespace="chat/model") as line:
         for _ in range(30):
