@@ -1,10 +1,12 @@
-"""The connector, with faults in its loads for as long as the file that FAULT names says "some loads fail".
+"""The connector, with faults in its loads. The file that FAULT names says which, and may change at any time.
 
-Of each four restores, one then misses its last object on the first rank, and the last rank cancels another.
+some loads fail   of each four restores, the first rank misses the end of one, and the last cancels another
+loads wait        the next restore writes "a load waits" there, and begins once that has been changed
 """
 
 import itertools
 import os
+import time
 from pathlib import Path
 
 from kvtarn.engines._cache import Cache
@@ -17,7 +19,11 @@ _restores = itertools.count()
 
 
 def _load_unreliably(self, keys, buffers):
-    turn = next(_restores) % 4 if Path(os.environ["FAULT"]).read_text() == "some loads fail" else None
+    if (fault := Path(os.environ["FAULT"])).read_text() == "loads wait":
+        fault.write_text("a load waits")
+        while fault.read_text() == "a load waits":
+            time.sleep(0.01)
+    turn = next(_restores) % 4 if fault.read_text() == "some loads fail" else None
     if turn == 0 and get_tp_group().is_first_rank:
         keys = [*keys[:-1], b"evicted"]
     transfer = _load(self, keys, buffers)

@@ -145,6 +145,7 @@ def test_keys_from_a_hash_that_can_collide_never_reach_the_pool(new_adapter, sha
         ("VLLM_SERVER_DEV_MODE=1 vllm serve m", "weights may change"),
         ("vllm.LLM('m', distributed_executor_backend='external_launcher')", "ranks in step"),
         ("vllm serve m --scheduler-cls mine.Scheduler", "not been tested"),
+        ("vllm serve m --scheduling-policy priority", "with priorities"),
         ("production", "the whole command line"),
     ],
 )
@@ -174,6 +175,8 @@ def test_the_namespace_covers_all_of_lmcaches_settings_but_the_harmless(shared_p
     assert namespace(fp8) == namespace(fp8 | {"max_workers": 3}, port=1, max_workers=3, instance_id="other")
     names = [namespace(), namespace(fp8), namespace(fp8 | {"fp8_dtype": "float8_e5m2"})]
     names += [namespace(chunk_size=512), namespace(separate_object_groups=True)]
+    monkeypatch.setattr("platform.machine", lambda: "another")
+    names.append(namespace())
     monkeypatch.setenv("LMCACHE_SOMETHING_NEW", "1")
     assert len({*names, namespace()}) == len(names) + 1
     with pytest.raises(ValueError, match="kvtarn cannot run with LMCache's --engine-type blend"):

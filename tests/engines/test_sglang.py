@@ -352,6 +352,7 @@ def test_attention_both_ways_within_an_image_is_accepted(extra):
     ("changes", "reason"),
     [
         ([{"dllm_algorithm": "LowConfidence"}], "not causal"),
+        ([{"disaggregation_decode_enable_radix_cache": True}], "decodes with a radix cache"),
         (
             [{"hicache_storage_backend": None}, {"hicache_storage_backend": "dynamic"}],
             "started without this backend",

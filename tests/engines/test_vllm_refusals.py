@@ -63,6 +63,7 @@ def start(engine, config, groups=None, role=KVConnectorRole.SCHEDULER) -> Kvtarn
         ({"attention_config": {"use_non_causal": True}}, "not causal"),
         ({"weight_transfer_config": {"backend": "nccl"}}, "weight transfer"),
         ({"worker_extension_cls": "trainer.Extension"}, "a worker extension"),
+        ({"scheduling_policy": "priority"}, "schedules by priority"),
         ({"worker_cls": "trainer.Worker"}, "with the worker trainer.Worker"),
         ({"scheduler_cls": "vllm.v1.core.sched.async_scheduler.AsyncScheduler"}, "with a scheduler other"),
         (POOLING | {"pooler_config": {"seq_pooling_type": "CLS"}}, "pools the outputs"),
@@ -91,6 +92,7 @@ def test_an_unsafe_option_is_refused(running_engine, llama, options, reason):
         ("parallel_config", "distributed_executor_backend", "ray", "with the executor ray"),
         ("parallel_config", "distributed_executor_backend", "trainer.Executor", "with the executor trainer"),
         ("parallel_config", "enable_elastic_ep", True, "elastic expert parallelism"),
+        ("parallel_config", "enable_fault_tolerance", True, "fault tolerance"),
         ("aux_output_config", "enable_return_routed_experts", True, "each token's experts"),
         (None, "diffusion_config", SimpleNamespace(), "not causal"),
     ],
@@ -109,6 +111,12 @@ def test_a_server_that_prunes_videos_is_refused(running_engine, llama):
     config.model_config.multimodal_config = vllm.config.MultiModalConfig(video_pruning_rate=0.5)
     with pytest.raises(ValueError, match="kvtarn.*prunes videos"):
         start(running_engine, config)
+
+
+def test_a_server_that_only_loads_may_schedule_by_priority(running_engine, llama):
+    config = configured(llama, scheduling_policy="priority")
+    config.kv_transfer_config.kv_role = "kv_consumer"
+    start(running_engine, config)
 
 
 def test_a_worker_extension_can_be_vouched_for(running_engine, llama):

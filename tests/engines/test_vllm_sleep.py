@@ -7,6 +7,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import requests
 import stress
 import tiny_models
 from harness import wait_until
@@ -35,6 +36,32 @@ def test_a_request_that_runs_through_a_sleep_is_answered(model, tmp_path, shared
         stress.check(model, prompt, reply.result())
         server.forget()
         assert server.ask(prompt).cached_tokens == CHUNK
+
+
+def test_a_pause_that_keeps_its_requests_succeeds_in_mid_load(model, tmp_path, shared_pool):
+    folder = tiny_models.save(model, tmp_path / "model")
+    settings = connector(shared_pool.address, "faulty_connector", wait_for_saves=True, staging_mib=64)
+    (fault := tmp_path / "fault").write_text("")
+    variables = AS_ON_A_GPU | {"FAULT": str(fault)}
+    with (
+        running(Server(folder, tmp_path / "log", settings, "--dtype=float32", **variables)) as (server,),
+        ThreadPoolExecutor() as threads,
+    ):
+        for stop, go in [("/pause?mode=keep", "/resume"), ("/sleep?level=1&mode=keep", "/wake_up")]:
+            server.ask(prompt := new_prompt(4 * CHUNK + 9, stop))
+            server.forget()
+            fault.write_text("loads wait")
+            reply = threads.submit(server.ask, prompt)
+            wait_until(lambda: fault.read_text() == "a load waits", "the load has begun")
+            paused = threads.submit(server.post, stop)
+            wait_until(lambda: requests.get(f"{server.url}/is_sleeping").json()["is_sleeping"], "it pauses")
+            fault.write_text("")
+            try:
+                paused.result()
+            finally:
+                server.post(go)
+            stress.check(model, prompt, reply.result())
+        server.forget()  # No block is left behind.
 
 
 SLEEPER = """

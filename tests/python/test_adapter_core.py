@@ -50,6 +50,14 @@ def test_refused_saves_do_not_fail_good_loads(shared_pool, namespace):
     assert cache.load(["a"], [bytearray(1)]).result() == [True]
 
 
+def test_a_save_with_a_token_that_may_only_read_is_a_miss(make_pool, monkeypatch):
+    pool = make_pool(meta=1, nodes=2, token="the-token-of-this-pool")
+    monkeypatch.setenv("KVTARN_TOKEN", pool.token("--read=default"))
+    cache = cache_of(pool)
+    assert cache.save(["a"], [b"A"]).result() == [False]
+    cache.close()
+
+
 @dataclasses.dataclass
 class Section:
     length: int = 1

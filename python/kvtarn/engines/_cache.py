@@ -217,7 +217,7 @@ class Cache:
                 # Keys beyond what one call takes are misses.
                 batch = (column[:MAX_KEYS_PER_CALL] for column in columns)
                 return Transfer(start(*batch, completions=self._completions, **options), size, self._judge)
-            except ValueError as error:  # An object too large for the pool, say.
+            except (ValueError, OSError) as error:  # An object too large, or a token that may only read.
                 self._complain(error)
         return self._misses(size)
 

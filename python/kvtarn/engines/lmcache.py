@@ -6,6 +6,7 @@ import hashlib
 import importlib.metadata
 import itertools
 import json
+import platform
 import re
 import threading
 import time
@@ -15,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import huggingface_hub
+import torch
 from lmcache.v1.distributed.l2_adapters.config import L2AdapterConfigBase
 from lmcache.v1.distributed.storage_manager import StorageManager
 from lmcache.v1.multiprocess.config import MPServerConfig
@@ -52,6 +54,8 @@ _UNSAFE_FLAGS = {
     "worker-cls": _UNTESTED,
     "scheduler-cls": _UNTESTED,
     "enable-elastic-ep": _UNTESTED,
+    "enable-fault-tolerance": _UNTESTED,
+    "scheduling-policy": "with priorities, vLLM takes some blocks for computed when they are not",
     "config": "the flags in that file cannot be seen. Give them instead",
 }
 # The values with which some of those flags are safe after all.
@@ -60,6 +64,7 @@ _SAFE_VALUES = {
     "runner": "generate",
     "convert": "none",
     "distributed-executor-backend": "uni|mp",
+    "scheduling-policy": "fcfs",
 }
 # The settings of LMCache itself that cannot change an object's bytes. Every other one separates servers.
 _HARMLESS = (
@@ -226,6 +231,11 @@ def _settings_of_lmcache() -> dict[str, Any]:
         # One adapter may be inside another.
         "serde": [adapter.serde_config for adapter in adapters],
         "env": _identity.environment("LMCACHE_"),
+        # The same command line picks other kernels and types on other hardware.
+        "hardware": [
+            platform.machine(),
+            {torch.cuda.get_device_capability(n) for n in range(torch.cuda.device_count())},
+        ],
     }
 
 

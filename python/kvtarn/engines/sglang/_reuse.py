@@ -45,6 +45,8 @@ def check_server() -> None:
         )
     if server["disable_radix_cache"]:
         _refuse("has no radix cache, and so takes requests whose tokens do not decide their state")
+    if server["disaggregation_decode_enable_radix_cache"]:
+        _refuse("decodes with a radix cache of state from other servers, which has not been tested")
     if server["enable_return_routed_experts"] or server["enable_return_indexer_topk"]:
         _refuse("returns what each token chose, which the pool does not hold")
     if model.is_encoder_decoder:

@@ -111,6 +111,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     def free_blocks_of_saves(self, before: int) -> None:
         self._planner.free_blocks_of_saves(before)
 
+    def loaded_and_waiting(self) -> list[Request]:
+        return self._planner.loaded_and_waiting()
+
     def request_finished(self, request: Request, block_ids: Any) -> tuple[bool, None]:
         self._planner.forget(request)
         return False, None

@@ -52,6 +52,8 @@ class Plan(KVConnectorMetadata):
     namespace: str
     loads: list[PlannedLoad] = field(default_factory=list)
     saves: list[PlannedSave] = field(default_factory=list)
+    # Its number among the steps that compute tokens, from 1. Or 0 if it computes none.
+    step: int = 0
     # The requests whose saves must have ended before the step does.
     awaited: set[str] = field(default_factory=set)
     # The engine is short of blocks, so saves must not wait in theirs.

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.core.sched.output import SchedulerOutput
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 from kvtarn import MAX_KEYS_PER_CALL
 from kvtarn.engines import _weights
@@ -84,7 +84,7 @@ class Planner:
         self._visits: dict[str, _Visit] = {}
         self._new_loads: list[PlannedLoad] = []
         self._loading: dict[str, int] = {}  # Each load's bytes.
-        self._save_numbers = itertools.count()
+        self._save_numbers, self._step_numbers = itertools.count(), itertools.count(1)
         self._held: dict[int, list[int]] = {}  # The blocks of each save that some worker has yet to copy.
         self._released: Counter[int] = Counter()
 
@@ -251,6 +251,7 @@ class Planner:
     def plan_step(self, step: SchedulerOutput) -> Plan:
         plan = Plan(self._cache.namespace, self._new_loads)
         self._new_loads = []
+        plan.step = next(self._step_numbers) if step.num_scheduled_tokens else 0
         tokens = context = 0
         for name, scheduled in step.num_scheduled_tokens.items():
             request = self._visits[name].request
@@ -319,7 +320,18 @@ class Planner:
         ]
 
     def holds_blocks(self) -> bool:
-        return bool(self._held)
+        """Whether a worker may yet read or write some, for all that the scheduler has heard."""
+        return bool(self._held or self._loading)
+
+    def loaded_and_waiting(self) -> list[Request]:
+        """The requests whose loads have ended, and that vLLM has yet to take up again."""
+        return [
+            visit.request
+            for name, visit in self._visits.items()
+            if visit.loaded
+            and name not in self._loading
+            and visit.request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+        ]
 
     def hear(self, report: Report, loaded: set[str], stages: int) -> None:
         if report.weights_changed:

@@ -1,4 +1,4 @@
-"""Has the saves let go of their blocks before vLLM empties its cache, as it does to sleep.
+"""Has saves and loads let go of their blocks before vLLM empties its cache, as it does to sleep.
 
 vLLM refuses to empty it while a block is held, and the scheduler hears that a save has let go only with a
 later step. An engine that runs in its caller's process takes no step after its last answer. vLLM tells a
@@ -10,6 +10,7 @@ from typing import Any
 
 from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.v1.engine.core import EngineCore
+from vllm.v1.request import Request
 
 from kvtarn.engines.vllm._combined import ours_in
 
@@ -20,13 +21,25 @@ def watch_resets() -> None:
     reset = EngineCore.reset_prefix_cache
 
     @functools.wraps(reset)
-    def watched(core: EngineCore, *arguments: Any, **options: Any) -> bool:
-        connector = ours_in(core.scheduler.connector)
-        if connector is not None and connector.has_pending_push_work():
-            connector.free_blocks_of_saves(before=min(core.model_executor.collective_rpc(_let_go)))
-        return reset(core, *arguments, **options)
+    def watched(
+        core: EngineCore, reset_running_requests: bool = False, reset_connector: bool = False
+    ) -> bool:
+        if (connector := ours_in(core.scheduler.connector)) is not None:
+            if connector.has_pending_push_work():
+                connector.free_blocks_of_saves(before=min(core.model_executor.collective_rpc(_let_go)))
+            for request in connector.loaded_and_waiting() if reset_running_requests else ():
+                _discard_load(core.scheduler, request)
+        return reset(core, reset_running_requests, reset_connector)
 
     EngineCore.reset_prefix_cache = watched
+
+
+def _discard_load(scheduler: Any, request: Request) -> None:
+    """vLLM preempts only running requests, and a paused scheduler never runs this one. So it is left as after
+    a load that failed altogether, and will be computed."""
+    scheduler.kv_cache_manager.free(request)
+    request.num_computed_tokens = 0
+    scheduler.failed_recving_kv_req_ids.add(request.request_id)
 
 
 def _let_go(_worker: Any) -> int:

@@ -43,6 +43,11 @@ def check_supported(config: VllmConfig, groups: list[Group]) -> None:
         raise ValueError("kvtarn: add --enable-prefix-caching, or vLLM keeps no recurrent state to save")
     if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
         refuse("context parallelism")
+    if config.scheduler_config.policy != "fcfs" and config.kv_transfer_config.is_kv_producer:
+        raise ValueError(
+            "kvtarn cannot save the state of a server that schedules by priority. vLLM then takes some of a "
+            'preempted request\'s blocks for computed when they are not. Use "kv_role": "kv_consumer"'
+        )
     _check_executor(config)
 
 
@@ -60,6 +65,7 @@ def _check_executor(config: VllmConfig) -> None:
         f"the worker {parallel.worker_cls}": parallel.worker_cls not in _WORKERS,
         "a scheduler other than vLLM's own": config.scheduler_config.scheduler_cls is not None,
         "elastic expert parallelism, which replaces workers": parallel.enable_elastic_ep,
+        "fault tolerance, which goes on after a step has failed": parallel.enable_fault_tolerance,
     }
     for what, is_used in untested.items():
         if is_used:

@@ -3,6 +3,7 @@
 import collections
 import platform
 import struct
+import sys
 from typing import Any
 
 import torch
@@ -12,7 +13,7 @@ from vllm.platforms import current_platform
 
 from kvtarn import MAX_OBJECT_BYTES
 from kvtarn.engines import _identity, _weights
-from kvtarn.engines._cache import Cache
+from kvtarn.engines._cache import Cache, log
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
@@ -100,6 +101,9 @@ class Worker:
         self._nothing_to_load: set[str] = set()
         self._saving: list[tuple[str, Save]] = []
         self._next_save = 0  # They come in the order of their numbers.
+        self._last_step = 0
+        self._has_failed = False
+        self._earlier_error: BaseException | None = None  # That the engine's caller is handling.
         self._step_began: Mark | None = None
         self._timed_steps: collections.deque[tuple[Prefill, Mark, Mark]] = collections.deque()
 
@@ -108,6 +112,7 @@ class Worker:
             self._cache = Cache(self._settings, plan.namespace)
             self._loader = Loader(self._cache, self._rings[0], self._tally, self._settings.timeout)
             self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
+        self._earlier_error = sys.exception()
         for load in plan.loads:
             if chunks := [chunk for chunk in load.chunks if self._groups[chunk.group]]:
                 self._loader.start(Load(load.request, chunks, Mark(self._device), load.recompute_s))
@@ -117,12 +122,14 @@ class Worker:
 
     def end_step(self, plan: Plan) -> None:
         """The step's work has been queued on the device, and may not have run yet."""
+        self._check_step(plan)
         if plan.saves or plan.prefill:
             computed = Mark(self._device)
         if plan.prefill:
             self._timed_steps.append((plan.prefill, self._step_began, computed))
         for planned in plan.saves:
-            save = Save(planned.number, list(filter(self._is_ours, planned.chunks)), planned.prefix, computed)
+            chunks = [] if self._has_failed else list(filter(self._is_ours, planned.chunks))
+            save = Save(planned.number, chunks, planned.prefix, computed)
             self._saver.start(save)
             self._saving.append((planned.request, save))
             self._next_save = planned.number + 1
@@ -132,6 +139,18 @@ class Worker:
             if request in plan.awaited:
                 self._saver.wait_for(save)
         self._saving = [(request, save) for request, save in self._saving if not save.ended.is_set()]
+
+    def _check_step(self, plan: Plan) -> None:
+        """A step that failed has left nonsense in blocks that count as computed, and later steps build on it.
+
+        Some of vLLM's runners end such a step all the same, with the exception on its way. The others never
+        end it, and may go on to the next one that was queued.
+        """
+        has_failed = sys.exception() is not self._earlier_error or plan.step > self._last_step + 1
+        self._last_step = max(self._last_step, plan.step)
+        if has_failed and not self._has_failed:
+            self._has_failed = True
+            log.error("kvtarn: a step has failed, so this worker saves nothing until it restarts")
 
     def let_go_of_blocks(self) -> int:
         """Copies or drops the rest of each save, with no wait for the pool. Gives the next one's number."""
