@@ -6,7 +6,7 @@ import pytest
 import stress
 import tiny_models
 from stepped_engine import SteppedEngine
-from vllm.model_executor.models.llama import LlamaMLP
+from vllm.model_executor.layers.attention import Attention
 from vllm_server import AS_ON_A_GPU, CHUNK, Server, connector, new_prompt, running
 
 
@@ -23,7 +23,7 @@ def test_neither_a_step_that_fails_nor_the_next_is_saved(tmp_path, shared_pool):
         assert shared_pool.status()["objects"] == (before := before + 2)
 
         name = engine.add(new_prompt(5 * CHUNK, "fails"))
-        with mock.patch.object(LlamaMLP, "forward", side_effect=MemoryError), pytest.raises(MemoryError):
+        with mock.patch.object(Attention, "forward", side_effect=MemoryError), pytest.raises(MemoryError):
             engine.finish(name)
         engine.finish(name)
         assert shared_pool.status()["objects"] == before
