@@ -24,6 +24,7 @@
 #include <span>
 #include <vector>
 
+#include "base/key_hasher.h"
 #include "base/pieces.h"
 #include "node/replicas/replica.h"
 
@@ -58,7 +59,7 @@ class [[nodiscard]] Pin {
 struct TableLimits {
   uint64_t granule_bytes = 1;
   size_t drives = 0;
-  uint64_t replicas_per_drive = 0;
+  uint64_t ssd_replicas = 0;  // The drives share them, so that a new drive takes nothing from a full one.
 };
 TableLimits LimitsFor(uint64_t memory_bytes, size_t drives);
 
@@ -74,10 +75,11 @@ class ReplicaTable {
     std::vector<ReplicaId> erasable;
   };
 
-  // A place among one shard's replicas, which are in the order of Key::high so that a key's lie together.
+  // A place among one shard's replicas, which are in the order of their keys' hashes so that a key's lie
+  // together.
   using Position = std::pair<uint64_t, ReplicaId>;
 
-  ReplicaTable(std::span<std::byte> memory, TableLimits limits);
+  ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint64_t secret);
 
   // A new record, waiting for space. Null if the id is taken.
   Replica* Add(ReplicaId id, const Object& object, wire::Tier tier, DriveId drive = {});
@@ -158,6 +160,7 @@ class ReplicaTable {
   void CountOnSsd(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
+  KeyHasher hasher_;
   std::span<std::byte> memory_;
   std::function<void(std::span<std::byte>)> replace_;
   ExtentAllocator allocator_;
@@ -165,7 +168,7 @@ class ReplicaTable {
   std::vector<ShardIndex> by_shard_{1};
   uint64_t reserved_bytes_ = 0;
   std::vector<Drive> drives_;
-  uint64_t replicas_per_drive_;
+  uint64_t spare_ssd_replicas_;
 };
 
 }  // namespace kvtarn::node
