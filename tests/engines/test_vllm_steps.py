@@ -15,7 +15,7 @@ from harness import all_paused, wait_until
 from kvtarn.engines._paged import BlockGroup, Chunk, Ring
 from kvtarn.engines.vllm._costs import Costs
 from kvtarn.engines.vllm._layout import groups_of
-from kvtarn.engines.vllm._worker import shards_of
+from kvtarn.engines.vllm._shards import shards_of
 from stepped_engine import SteppedEngine
 from vllm.v1.kv_cache_interface import MLAAttentionSpec
 from vllm_server import CHUNK, connector, new_prompt
@@ -132,13 +132,13 @@ def attention(heads: int, **changes):
     + [(12, 2, 4, range(2, 4), 1), (12, 3, 3, range(2, 3), 1), (32, 16, 16, range(15, 16), 1)],
 )
 def test_heads_are_cut_alike_whatever_the_number_of_ranks(heads, ranks, total, held_by_last, copies):
-    shards = shards_of([attention(max(1, heads // ranks))], heads, 8, ranks - 1, ranks)
+    shards = shards_of({"layer": attention(max(1, heads // ranks))}, {"layer": heads}, 8, ranks - 1, ranks)
     assert (shards.total, shards.held, shards.copies) == (total, held_by_last, copies)
 
 
 @pytest.mark.parametrize("layers", [[attention(4), attention(1)], [attention(4, num_head_slots=2)]])
 def test_layers_that_cannot_be_cut_by_head_are_stored_by_rank(layers):
-    shards = shards_of(layers, 8, 8, rank=1, ranks=2)
+    shards = shards_of(dict(enumerate(layers)), dict.fromkeys(range(len(layers)), 8), 8, rank=1, ranks=2)
     assert (shards.total, shards.held, shards.by_head) == (2, range(1, 2), False)
 
 
@@ -147,7 +147,7 @@ def test_a_sparse_indexer_is_stored_with_its_layer_and_once_for_all_ranks():
     common = {"block_size": 64, "num_kv_heads": 1, "max_tp_shards": 1}
     specs = [MLAAttentionSpec(head_size=576, dtype=torch.bfloat16, **common)]
     specs.append(MLAAttentionSpec(head_size=132, dtype=torch.uint8, **common))
-    assert shards_of(specs, 128, 8, rank=5, ranks=8) == (range(1), 1, False, 5, 8)
+    assert shards_of(dict(enumerate(specs)), {}, 8, rank=5, ranks=8) == (range(1), 1, False, 5, 8)
     layers = [torch.randint(99, (4, 1, 1, 64, spec.head_size)).to(spec.dtype) for spec in specs * 2]
     group = BlockGroup(layers, [b""])
     assert group.block_bytes == 2 * sum(spec.page_size_bytes for spec in specs)
