@@ -179,15 +179,13 @@ std::vector<std::string> Problems(const Survey& survey) {
 
 std::vector<std::string> Remarks(const Survey& survey) {
   std::vector<std::string> remarks;
-  const auto name = [&](const auto& test, const char* remark) {
-    const std::string names = Naming(survey.nodes, [&](const auto& n) { return n.up() && test(n.stats()); });
-    if (!names.empty()) remarks.push_back(absl::StrCat(names, ": ", remark));
-  };
-  name([](const auto& stats) { return stats.ssd_loan_bytes() > 0 && !stats.ssd_repairs_wait(); },
-       "repairs or a drain have borrowed from the SSD's write budget, half of which goes to pay that back.");
-  name(
-      [](const auto& stats) { return stats.ssd_repairs_wait() > 0; },
-      "repairs and drains wait for the SSD's write budget, from which they have borrowed all that they may.");
+  const std::string debtors =
+      Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_loan_bytes() > 0; });
+  if (!debtors.empty()) {
+    remarks.push_back(debtors +
+                      ": repairs or a drain have borrowed from the SSD's write budget, half of which goes to "
+                      "pay that back.");
+  }
   return remarks;
 }
 

@@ -38,7 +38,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
     if (order.tier() != wire::MEMORY) return nullptr;
     const size_t sources = 1 + order.xor_with().size();
     if (sources > 1 && sources != order.object().data_pieces()) return nullptr;
-    if (!ssd_.TakesRepair(PieceBytesOf(order.object()), now)) return nullptr;
+    if (!ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
     auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()), Urgency::kRepair, {});
     if (!reservation) return nullptr;
     reservation->replica().cold = order.source().tier() == wire::SSD;

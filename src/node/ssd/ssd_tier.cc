@@ -142,16 +142,8 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   return reservation;
 }
 
-bool SsdTier::RepairsWait(Instant now) const {
-  return std::ranges::any_of(drives_, [&](const Drive& drive) {
-    return drive.store.takes_writes() && !Budget(drive.id, now).Lends(now);
-  });
-}
-
-bool SsdTier::TakesRepair(uint64_t size_bytes, Instant now) const {
+bool SsdTier::TakesRepair(uint64_t size_bytes) const {
   const ExtentAllocator& memory = table_.memory();
-  if (RepairsWait(now))
-    return memory.free_bytes() >= memory.Footprint(size_bytes) + DemotionHeadroom(memory.capacity_bytes());
   return !Ailing() || memory.free_bytes() >= memory.Footprint(size_bytes) + memory.capacity_bytes() / 16;
 }
 
@@ -273,7 +265,6 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   stats.set_ssd_ailing(Ailing());
   stats.set_ssd_demotions_skipped(demotions_skipped_);
   stats.set_ssd_bytes_written(bytes_written_);
-  stats.set_ssd_repairs_wait(RepairsWait(now));
   uint64_t writable = 0, ages_us = 0;
   for (const Drive& drive : drives_) {
     const SsdStore& store = drive.store;

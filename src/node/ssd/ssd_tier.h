@@ -53,8 +53,8 @@ class SsdTier {
   bool behind() const { return pace_.behind(); }
 
   // With an ailing disk, what leaves memory is a loss to be repaired. So a repair must not push anything out,
-  // or repairs would never end. Nor may it while the budget lends no more.
-  bool TakesRepair(uint64_t size_bytes, Instant now) const;
+  // or repairs would never end.
+  bool TakesRepair(uint64_t size_bytes) const;
   // What enters memory decides who pays for what has to leave it: the budget's bucket, or a loan.
   void RepairArrives(uint64_t size_bytes, Instant now);
   void RepairFailed(uint64_t size_bytes);
@@ -97,8 +97,6 @@ class SsdTier {
   bool Any(bool (SsdStore::*is)() const) const;
   // Whether there are drives, and none takes writes, through a fault of their own.
   bool Ailing() const;
-  // Whether drives take writes, and one of them has lent all that it may.
-  bool RepairsWait(Instant now) const;
   // The drive to which the object would be demoted just now, if any would take it.
   std::optional<DriveId> DriveFor(const Object& object) const;
   // Whether the demotions under way come to this many times what the disk can do promptly.

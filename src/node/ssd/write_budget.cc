@@ -44,8 +44,6 @@ void WriteBudget::Borrow(uint64_t bytes, Instant now) {
   balance_.loan += static_cast<double>(bytes) / bucket_bytes_;
 }
 
-bool WriteBudget::Lends(Instant now) const { return At(now).loan < kBucketsPerDrive; }
-
 WriteBudget::Balance WriteBudget::At(Instant now) const {
   if (bytes_per_s_ <= 0) return {};
   const double earned = ToSeconds(now - balance_at_) * bytes_per_s_ / bucket_bytes_;

@@ -47,8 +47,6 @@ class WriteBudget {
   void Spend(uint64_t bytes, Instant now);
   void Borrow(uint64_t bytes, Instant now);
   uint64_t LoanBytes(Instant now) const { return static_cast<uint64_t>(At(now).loan * bucket_bytes_); }
-  // The loan may come to the size of the SSD, which is all that repairs can put there without evicting.
-  bool Lends(Instant now) const;
 
  private:
   // In buckets.

@@ -201,8 +201,8 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
     const auto holds = [&](const Replica& replica) { return sessions_.NodeIdOf(replica.slot) == node; };
     const auto beside = [&](NodeId holder) { return placement.ShareRack(holder, node); };
     const wire::NodeStats& stats = fleet[node].stats;
-    const bool declines = (stats.ssd_ailing() || stats.ssd_repairs_wait()) &&
-                          stats.memory_used_bytes() + object.piece_bytes() > stats.memory_bytes() / 8 * 7;
+    const bool declines =
+        stats.ssd_ailing() && stats.memory_used_bytes() + object.piece_bytes() > stats.memory_bytes() / 8 * 7;
     return sessions_.OpenOf(node) && !declines && std::ranges::none_of(record.replicas, holds) &&
            !(must_be_apart && std::ranges::any_of(staying, beside));
   };

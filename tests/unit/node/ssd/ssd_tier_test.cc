@@ -444,8 +444,8 @@ TEST_F(SpentBudgetTest, APutEvicts) {
   EXPECT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::NONE);
 }
 
-TEST_F(SpentBudgetTest, RepairsBorrowUpToTheSizeOfTheDriveAndThenWait) {
-  for (const uint64_t coldest : {2, 3}) {
+TEST_F(SpentBudgetTest, RepairsBorrowHoweverMuchIsOwedAlready) {
+  for (const uint64_t coldest : {2, 3, 4}) {
     OrderRepair(coldest + 3);
     const wire::Eviction proposal = TakeSent().evictions(0);
     ASSERT_EQ(proposal.replica(), coldest);
@@ -459,10 +459,6 @@ TEST_F(SpentBudgetTest, RepairsBorrowUpToTheSizeOfTheDriveAndThenWait) {
     Crank();
     TakeSent();
   }
-  EXPECT_TRUE(Stats().ssd_repairs_wait());
-  OrderRepair(7);
-  EXPECT_EQ(sent_.copy_progress(0).state(), wire::CopyProgress::FAILED);
-  EXPECT_THAT(sent_.evictions(), IsEmpty());
 }
 
 // Writers of small objects, and a disk that takes up to 200 ms over each.
