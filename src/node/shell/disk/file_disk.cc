@@ -73,8 +73,6 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
     if (absl::Status labelled = folder_.Label(pool); !labelled.ok()) return labelled;
   }
 
-  if (absl::Status signed_for = folder_.RecordOwner(); !signed_for.ok()) return signed_for;
-
   const absl::StatusOr<bool> clean = folder_.TakeCleanMark();
   if (!clean.ok()) return clean.status();
   DiskContents contents{.closed_cleanly = *clean};
@@ -94,6 +92,11 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
     KVTARN_LOG(kWarn, "SSD files are shorter than their catalogue says; dropping what is gone",
                {"replicas", lost.size()}, {"folder", path});
     if (absl::Status erased = catalogue->Commit({.erased = lost}); !erased.ok()) return erased;
+  }
+  // Only a safeguard, and no reason to do without what a full disk holds.
+  if (const absl::Status recorded = folder_.RecordOwner(); !recorded.ok()) {
+    KVTARN_LOG(kWarn, "the SSD's folder does not say which node uses it",
+               {"error", std::string(recorded.message())});
   }
   if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
   committer_ = std::make_unique<Committer>(*segments_, *std::move(catalogue));

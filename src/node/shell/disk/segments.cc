@@ -40,7 +40,8 @@ uint64_t RoomFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t used_by
   if (error) return wanted_bytes;
   const uint64_t total = allocated + available;
   const uint64_t headroom = std::min(total, (uint64_t{16} << 20) + total / 50);
-  return std::min(wanted_bytes, std::max(total - headroom, std::min(used_bytes, length)));
+  const uint64_t needed = used_bytes + used_bytes / 128;  // A drive with less to spare would evict.
+  return std::min(wanted_bytes, std::max(total - headroom, std::min(needed, length)));
 }
 
 }  // namespace
