@@ -69,6 +69,33 @@ def test_the_promotions_of_a_full_node_evict_nothing(make_pool):
     assert pool.status()["objects"] >= held - 2  # The last Put's demotions may not have been over.
 
 
+@pytest.mark.parametrize("drives", [1, 2])
+def test_a_large_replica_that_promotions_push_out_of_memory_evicts_nothing(make_pool, tmp_path, drives):
+    """Small objects leave a full SSD for the memory, where the next to go is twelve times their size."""
+    more = [f"--dir={tmp_path}/second"] * (drives - 1)
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="32MiB", ssd="64MiB", node_flag=more)
+    client = pool.client()
+    hot = dict(list(save(client, "old", 400, 256 * KIB).items())[-100:-20])
+    save(client, "large", 1, 3 * MIB)
+    for batch in range(96):
+        save(client, f"new{batch}", 1, 256 * KIB)
+
+    def at_rest() -> tuple[int, int]:
+        def look() -> tuple[int, int]:
+            return pool.status()["objects"], pool.total("ssd_bytes_written")
+
+        return wait_until(lambda: (was := look(), time.sleep(2))[0] == look() and was, "the node to rest")
+
+    held, moved = at_rest()
+    assert tiers_of(pool, "large-0") == ["memory"]
+    for _ in range(10):
+        assert not missing(client, hot)
+        time.sleep(0.3)  # The leases.
+    still_held, moved_since = at_rest()
+    assert still_held == held
+    assert moved_since > moved, "nothing was promoted"
+
+
 def test_a_full_ssd_evicts_its_coldest_and_both_tiers_count_as_capacity(make_pool):
     pool = make_pool(nodes=2, memory="16MiB", ssd="64MiB")
     client = pool.client()

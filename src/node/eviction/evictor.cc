@@ -85,8 +85,11 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
     Replica* replica = recency_.Coldest();
     if (replica == nullptr) break;
     const uint64_t bytes = FootprintOf(*replica);
+    // A demotion that is overdue is no longer expected, but may still come and take its room.
+    const bool fits = std::max(expected_bytes_, demoting_bytes_) + bytes <= shortfall.ahead_room ||
+                      table_.Find(replica->counterpart) != nullptr;
     const bool ahead =
-        expected_bytes_ < shortfall.ahead_bytes && expected_bytes_ + bytes <= shortfall.ahead_limit;
+        expected_bytes_ < shortfall.ahead_bytes && expected_bytes_ + bytes <= shortfall.ahead_limit && fits;
     const uint64_t slow_bytes = shortfall.await_demotions ? 0 : std::min(demoting_bytes_, expected_bytes_);
     if (expected_bytes_ - slow_bytes >= shortfall.needed_bytes && !ahead) break;
 

@@ -16,6 +16,7 @@ struct Shortfall {
   uint64_t needed_bytes = 0;  // Writers are waiting for it.
   uint64_t ahead_bytes = 0;   // It would restore the headroom...
   uint64_t ahead_limit = 0;   // ...which is not worth freeing more than this for.
+  uint64_t ahead_room = UINT64_MAX;  // Nor more than the next tier has room for.
   size_t most_proposals = 4096;
   bool await_demotions = true;  // Otherwise they do not count toward what is needed.
 };

@@ -25,6 +25,7 @@ Shortfall Headroom::Measure(bool only_needed) {
   Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, only_needed ? 0 : WantedBytes());
   if (!ssd_.takes_writes()) return shortfall;
   shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
+  shortfall.ahead_room = ssd_.RoomForDemotions();
   shortfall.await_demotions = !ssd_.behind();
   if (ssd_.behind()) return shortfall;
   shortfall.needed_bytes = std::min(shortfall.needed_bytes, ssd_.DemotionWindow());

@@ -33,7 +33,7 @@ void Promoter::EndLoans(Instant now) {
   }
 }
 
-void Promoter::Poll(Instant now, bool may_ask) {
+void Promoter::Poll(Instant now, bool may_ask, uint64_t room_bytes) {
   EndLoans(now);
   window_bytes_ = Prune(now);
   if (!may_ask) return;
@@ -45,6 +45,7 @@ void Promoter::Poll(Instant now, bool may_ask) {
        waiting_.pop_front()) {
     const Replica* source = table_.Find(waiting_.front());
     if (source == nullptr || source->damaged || table_.Find(source->counterpart) != nullptr ||
+        window_bytes_ + source->object.piece_bytes() > room_bytes ||
         !sessions_.IsOpen(source->object.key) || !asked_.emplace(source->id, now).second) {
       continue;
     }

@@ -36,6 +36,7 @@ SsdTier::SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evicto
       policy_(policy),
       timing_(timing),
       promoter_(table, sessions, timing),
+      inflow_(DemotionHeadroom(table.memory().capacity_bytes()), timing),
       pace_(timing) {
   for (Disk* disk : disks) {
     drives_.emplace_back(table, sessions, static_cast<DriveId>(drives_.size()), *disk, policy, timing,
@@ -109,6 +110,25 @@ uint64_t SsdTier::DemotionWindow() const {
   return std::min(table_.memory().capacity_bytes() / 4, kMostDemotionBytes);
 }
 
+uint64_t SsdTier::RoomForDemotions() const {
+  if (inflow_.flowing()) return UINT64_MAX;
+  uint64_t most = 0;
+  for (const Drive& drive : drives_) {
+    const uint64_t room = drive.store.takes_writes() ? RoomOn(drive.id) : 0;
+    most = std::max(most, room - std::min(room, table_.CapacityOf(drive.id) / kFreeShare / 2));
+  }
+  return most;
+}
+
+// With no inflow, what a promotion takes may not come back. So the rest of the headroom is kept for Puts.
+uint64_t SsdTier::RoomForPromotions() const {
+  const auto has_room = [&](const Drive& drive) { return drive.store.takes_writes() && !IsFull(drive.id); };
+  if (inflow_.flowing() || std::ranges::any_of(drives_, has_room)) return UINT64_MAX;
+  const ExtentAllocator& memory = table_.memory();
+  const uint64_t kept = DemotionHeadroom(memory.capacity_bytes()) - MostBorrowed(memory.capacity_bytes());
+  return memory.free_bytes() - std::min(memory.free_bytes(), kept);
+}
+
 wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now) const {
   if (replica.withdrawn) return wire::Eviction::NONE;
   if (Ailing() || replica.damaged) return wire::Eviction::UNABLE;
@@ -156,6 +176,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
     return;
   }
 
+  if (source == nullptr) inflow_.Arrived(table_.memory().Footprint(replica.object.piece_bytes()), now);
   memory_evictor_.Published(replica, now);
   if (replica.cold && DriveFor(replica.object)) memory_evictor_.Shun(replica);
   if (source != nullptr) GiveUp(*source, now);
@@ -216,7 +237,9 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
   return !sibling && store(replica.drive).read_queue().Sheds(FromMicros(read.waited_us()));
 }
 
-Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits) {
+Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool writers_wait) {
+  if (writers_wait) inflow_.Press(now);
+  inflow_.Poll(now);
   Instant next = kNever;
   for (Drive& drive : drives_) {
     next = std::min(next, drive.store.Poll(now));
@@ -225,11 +248,11 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits) {
     // Replicas that have been dropped count as room, which they will be once their entries are erased.
     const uint64_t capacity = table_.CapacityOf(drive.id);
     const uint64_t room = RoomOn(drive.id);
-    const uint64_t headroom = draining ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
+    const uint64_t headroom = draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
     next = std::min(
         next, drive.evictor.Poll(now, ShortfallOf(room, drive.reservation_queue.waiting_bytes(), headroom)));
   }
-  promoter_.Poll(now, usable() && !draining && !routine_waits);
+  promoter_.Poll(now, usable() && !draining && !routine_waits, RoomForPromotions());
   return next;
 }
 

@@ -13,6 +13,7 @@
 
 #include "node/eviction/evictor.h"
 #include "node/replicas/reservation_queue.h"
+#include "node/ssd/inflow.h"
 #include "node/ssd/promoter.h"
 #include "node/ssd/ssd_store.h"
 #include "node/ssd/write_budget.h"
@@ -48,6 +49,9 @@ class SsdTier {
   uint64_t DemotionWindow() const;
   // How much of the memory's headroom need not be restored yet (promoter.h).
   uint64_t borrowed_bytes() const { return promoter_.borrowed_bytes(); }
+  // How much may be demoted before a writer needs its space. Unless new replicas are coming in, that is only
+  // what a drive can take without evicting (inflow.h).
+  uint64_t RoomForDemotions() const;
   // Whether Puts must not wait for demotions (write_pace.h).
   bool behind() const { return pace_.behind(); }
 
@@ -66,7 +70,7 @@ class SsdTier {
 
   // Returns when to call again.
   // While `routine_waits` it asks for no promotion, and lets its headroom shrink a little.
-  Instant Poll(Instant now, bool draining, bool routine_waits);
+  Instant Poll(Instant now, bool draining, bool routine_waits, bool writers_wait);
   // `writers` is the queue for space in memory.
   void Tick(Instant now, const ReservationQueue& writers);
 
@@ -89,6 +93,8 @@ class SsdTier {
   uint64_t RoomOn(DriveId drive) const { return table_.CapacityOf(drive) - table_.drive(drive).bytes; }
   // Whether what is in memory could make the drive evict.
   bool IsFull(DriveId drive) const;
+  // How much of the memory promotions may take just now.
+  uint64_t RoomForPromotions() const;
   bool Any(bool (SsdStore::*is)() const) const;
   // Whether there are drives, and none takes writes, through a fault of their own.
   bool Ailing() const;
@@ -106,6 +112,7 @@ class SsdTier {
   Timing timing_;
   std::deque<Drive> drives_;
   Promoter promoter_;
+  Inflow inflow_;
   WritePace pace_;
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
