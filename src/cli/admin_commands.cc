@@ -125,38 +125,72 @@ absl::Status Explain(AdminFlags& flags) {
   return pieces_up.size() >= object.data_pieces ? absl::OkStatus() : absl::NotFoundError("");
 }
 
+// Whether the metadata servers agree with a node that says that it is empty. They must also have heard that
+// it is draining: if it were stopped before its next heartbeat, it would be taken for a failure.
+bool IsEmptyInTheIndex(const AdminFlags& flags) {
+  const absl::StatusOr<Survey> survey = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
+  if (!survey.ok() || survey->shards == 0 || survey->unserved_shards() + survey->rebuilding_shards > 0)
+    return false;
+  const auto unaware = [&](const wire::NodeStatus& node) {
+    return node.name() == flags.name && node.up() && !node.draining();
+  };
+  const auto lists_it = [&](const wire::MetaStatus::Shard& shard) {
+    return std::ranges::count(shard.draining_holders(), flags.name) > 0;
+  };
+  return !survey->unreachable_holders.contains(flags.name) &&
+         std::ranges::none_of(survey->meta, [&](const Survey::Meta& server) {
+           return std::ranges::any_of(server.status.nodes(), unaware) ||
+                  std::ranges::any_of(server.status.leads(), lists_it);
+         });
+}
+
+// Another node may have taken its address. One of release 0.2.0 would obey an order that is not meant for it,
+// so the name is checked first.
+absl::StatusOr<wire::NodeStatus> OrderDrain(const AdminFlags& flags, const Address& address) {
+  wire::NodeMessage question, order;
+  question.mutable_status_request();
+  order.mutable_drain()->set_node(flags.name);
+  order.mutable_drain()->set_cancel(flags.cancel);
+  absl::StatusOr<wire::NodeMessage> answer;
+  for (const wire::NodeMessage* message : {&question, &order}) {
+    answer = net::AskNode(address, flags.pool.identity(), *message, kAskPatience);
+    KVTARN_TRY(answer.status());
+    if (const std::string& name = answer->node_status().name(); name != flags.name) {
+      return absl::FailedPreconditionError(
+          absl::StrCat("its address, ", address, ", is now that of '", name,
+                       "'. If it is gone for good, use `kvtarn retire --dead`"));
+    }
+  }
+  return answer->node_status();
+}
+
 absl::Status Drain(AdminFlags& flags, const Survey& survey) {
   const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
   if (node == survey.nodes.end()) {
     return absl::InvalidArgumentError(
         absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
   }
-  wire::NodeMessage order;
-  order.mutable_drain()->set_cancel(flags.cancel);
-  const auto ask = [&] { return net::AskNode(node->address(), flags.pool.identity(), order, kAskPatience); };
-  if (const absl::Status status = ask().status(); !status.ok()) {
+  Address address = node->address();
+  if (const absl::Status status = OrderDrain(flags, address).status(); !status.ok()) {
     return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be told: ", status.message()));
   }
   if (flags.cancel) return absl::OkStatus();
 
-  // The order is repeated, for a node forgets it when it restarts.
+  // The order is repeated, for a node forgets it when it restarts. It may then have another address.
   KVTARN_TRY(CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
-    const absl::StatusOr<wire::NodeMessage> answer = ask();
-    if (!answer.ok() || !answer->has_node_status()) return std::nullopt;
-    return answer->node_status().stats().replicas();
+    const absl::StatusOr<wire::NodeStatus> answer = OrderDrain(flags, address);
+    if (!answer.ok()) {
+      const Survey latest = launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey());
+      const auto moved = std::ranges::find(latest.nodes, flags.name, &wire::NodeStatus::name);
+      if (moved != latest.nodes.end() && moved->up()) address = moved->address();
+      return std::nullopt;
+    }
+    // A node that has just started counts nothing until it has read its SSD, which it does before it
+    // attaches.
+    const uint64_t replicas = answer->stats().replicas();
+    if (answer->unattached_shards() > 0 || (replicas == 0 && !IsEmptyInTheIndex(flags))) return std::nullopt;
+    return replicas;
   }));
-  // An empty node is drained before its next heartbeat. If it were stopped then, it would be taken for a
-  // failure.
-  const auto unaware = [&](const Survey::Meta& server) {
-    return std::ranges::any_of(server.status.nodes(), [&](const auto& each) {
-      return each.name() == flags.name && each.up() && !each.draining();
-    });
-  };
-  for (const Instant until = Now() + kAskPatience; Now() < until;
-       std::this_thread::sleep_for(kPollInterval)) {
-    const absl::StatusOr<Survey> heard = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
-    if (!heard.ok() || std::ranges::none_of(heard->meta, unaware)) break;
-  }
   absl::PrintF("%s is empty, and can be stopped\n", flags.name);
   return absl::OkStatus();
 }

@@ -13,7 +13,7 @@
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "launch/problems.h"
-#include "launch/restart_check.h"
+#include "launch/restart_gate.h"
 #include "net/clock.h"
 
 namespace kvtarn::cli {
@@ -95,18 +95,43 @@ absl::Status RunCommand(const RollFlags& flags, const Group& batch) {
                         : absl::AbortedError("the command failed for " + absl::StrJoin(failed, ", "));
 }
 
+// A rack that is wholly down may be what an earlier roll left behind. Once its replicas have been repaired
+// the gate would allow the next, so a release that cannot start would take one more rack with every try.
+std::string ObjectionToRoll(const Survey& survey) {
+  std::map<std::string, bool> is_up;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (!node.rack().empty() && !node.draining()) is_up[node.rack()] |= node.up();
+  }
+  for (const auto& [rack, up] : is_up) {
+    if (!up)
+      return absl::StrCat("rack ", rack, " is down. Bring it back, or `kvtarn retire --dead` its nodes");
+  }
+  return "";
+}
+
+// Fills `batch` with as many of the group as the pool can spare. If that is none, it returns why.
+std::string ChooseBatch(const Survey& survey, const Group& group, launch::RestartGate& gate, Names& batch) {
+  const auto text = [](const absl::StatusOr<std::string>& answer) {
+    return answer.ok() ? *answer : std::string(answer.status().message());
+  };
+  std::string objection = ObjectionToRoll(survey);
+  if (!objection.empty()) return objection;
+  const launch::Findings findings = {.on_leave = launch::OnLeave(survey)};
+  batch.clear();
+  for (const std::string& name : group.names) {
+    batch.insert(name);
+    objection = text(launch::ObjectionToRestart(survey, batch, findings));
+    if (!objection.empty()) batch.erase(name);
+  }
+  return batch.empty() ? objection : text(gate.Ask(batch));
+}
+
 // Restarts as many of the group as the pool can spare, at least one, and takes them out of it.
 absl::Status RestartSome(const RollFlags& flags, Group& group) {
   Group batch = {group.role};
+  launch::RestartGate gate(flags.pool.address, flags.pool.identity());
   KVTARN_TRY(Await(flags, [&](const Survey& survey) {
-               std::string objection;
-               for (const std::string& name : group.names) {
-                 batch.names.insert(name);
-                 const absl::StatusOr<std::string> answer = launch::ObjectionToRestart(survey, batch.names);
-                 objection = answer.ok() ? *answer : std::string(answer.status().message());
-                 if (!objection.empty()) batch.names.erase(name);
-               }
-               return batch.names.empty() ? objection : "";
+               return ChooseBatch(survey, group, gate, batch.names);
              }).status());
 
   absl::PrintF("Restarting %s\n", absl::StrJoin(batch.names, ", "));
@@ -115,20 +140,20 @@ absl::Status RestartSome(const RollFlags& flags, Group& group) {
   for (const std::string& name : batch.names) group.names.erase(name);
 
   // A release that cannot start must stop the roll at its first rack.
-  return Await(flags,
-               [&](const Survey& survey) {
-                 Names missing = batch.names;
-                 for (const std::string& name : Serving(survey)) missing.erase(name);
-                 return missing.empty() ? "" : absl::StrJoin(missing, ", ") + " did not come back";
-               })
-      .status();
+  KVTARN_TRY(Await(flags, [&](const Survey& survey) {
+               Names missing = batch.names;
+               for (const std::string& name : Serving(survey)) missing.erase(name);
+               return missing.empty() ? "" : absl::StrJoin(missing, ", ") + " did not come back";
+             }).status());
+  gate.Release();  // The command may have found nothing to restart.
+  return absl::OkStatus();
 }
 
 absl::Status Roll(RollFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   const Instant began = Now();
   const absl::StatusOr<Survey> first = Await(flags, [](const Survey& survey) {
-    return survey.ready() ? "" : "the pool is not ready; see `kvtarn status`";
+    return survey.ready() ? ObjectionToRoll(survey) : "the pool is not ready; see `kvtarn status`";
   });
   KVTARN_TRY(first.status());
 
@@ -157,7 +182,8 @@ void AddRollCommand(Command& kvtarn) {
       "must\n"
       "not return before the old process has ended. For example:\n"
       "  kvtarn roll --address ... --run 'ssh -n \"$1\" sudo systemctl restart \"kvtarn-$2\"'\n"
-      "The roll stops if a command fails or a server does not come back.");
+      "The roll stops if a command fails or a server does not come back, and does not go on while a rack is "
+      "down.");
   auto& flags = roll.Keep<RollFlags>();
   AddPoolFlags(roll, flags.pool);
   roll.Add("--run", flags.command, "What restarts one server").Shown("COMMAND").Required();

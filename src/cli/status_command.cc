@@ -14,7 +14,7 @@
 #include "cli/settings.h"
 #include "cli/table.h"
 #include "launch/problems.h"
-#include "launch/restart_check.h"
+#include "launch/restart_gate.h"
 #include "net/clock.h"
 
 namespace kvtarn::cli {
@@ -30,6 +30,7 @@ constexpr Duration kAskAgainAfter = 500ms;
 
 struct StatusFlags {
   PoolFlags pool;
+  bool no_reserve = false;
   bool json = false;
   bool all = false;
   Duration patience = 1s;
@@ -154,25 +155,14 @@ std::string NodeTable(const Survey& survey, bool all) {
          (unlisted > 0 ? Count(unlisted, "more node") + "; --all lists them.\n" : "");
 }
 
-// A whole rack's nodes may be asking again and again, so the other nodes are asked only to confirm a yes.
 absl::Status AnswerMayRestart(const StatusFlags& flags) {
   const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
   const Instant give_up_at = Now() + flags.wait;
   absl::StatusOr<std::string> objection;
+  launch::RestartGate gate(flags.pool.address, flags.pool.identity(), flags.patience, !flags.no_reserve);
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
-    absl::StatusOr<Survey> survey =
-        launch::SurveyMeta(flags.pool.address, flags.pool.identity(), flags.patience);
-    KVTARN_TRY(survey.status());
-    objection = launch::ObjectionToRestart(*survey, names);
+    objection = gate.Ask(names);
     KVTARN_TRY(objection.status());
-    const auto named = [&](const wire::NodeStatus& node) {
-      return names.contains(node.name()) || names.contains(node.rack());
-    };
-    if (objection->empty() && std::ranges::any_of(survey->nodes, named)) {
-      launch::AskNodes(flags.pool.identity(), flags.patience, *survey);
-      objection = launch::ObjectionToRestart(*survey, names);
-      KVTARN_TRY(objection.status());
-    }
     if (objection->empty() || Now() >= give_up_at) break;
   }
   if (flags.json) {
@@ -205,6 +195,7 @@ absl::Status ShowStatus(StatusFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   if (!flags.may_restart.empty()) return AnswerMayRestart(flags);
   if (flags.wait > 0s) return absl::InvalidArgumentError("--wait goes with --may-restart");
+  if (flags.no_reserve) return absl::InvalidArgumentError("--no-reserve goes with --may-restart");
   const absl::StatusOr<Survey> survey =
       launch::TakeSurvey(flags.pool.address, flags.pool.identity(), flags.patience);
   KVTARN_TRY(survey.status());
@@ -243,6 +234,8 @@ void AddStatusCommand(Command& kvtarn) {
   status.AddCustom({"--may-restart-config", "The same for the server that has this --config, in its pool",
                     "FILE", "", [&flags](const std::string& file) { return AskAboutServer(file, flags); }});
   status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
+  status.Add("--no-reserve", flags.no_reserve,
+             "With --may-restart, only look: a yes then holds up no other restart");
   status.Run([&flags] { return ShowStatus(flags); });
 }
 

@@ -27,11 +27,6 @@ std::string Naming(const std::vector<Server>& servers, const Test& test) {
   return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
 }
 
-bool HasDetouredCallers(const Survey::Meta& server) {
-  const auto found = server.status.counters().find("detoured_callers");
-  return found != server.status.counters().end() && found->second > 0;
-}
-
 bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
 
 // A line for each rack with nodes that clients cannot reach. The clients in a rack that is cut off blame all
@@ -85,6 +80,11 @@ std::string Shortage(const Survey& survey) {
 
 }  // namespace
 
+bool NeedsDetours(const Survey::Meta& server) {
+  const auto found = server.status.counters().find("detoured_callers");
+  return server.indirect || (found != server.status.counters().end() && found->second > 0);
+}
+
 bool DrainsIntoSharedRacks(const Survey& survey) {
   std::set<std::string> racks;
   bool emptying = false;
@@ -115,11 +115,16 @@ std::vector<std::string> Problems(const Survey& survey) {
   note(survey.rebuilding_shards, "shard",
        "being rebuilt: Puts there are refused until old leases have run out.");
   name(Naming(survey.meta, [](const auto& m) { return !m.up; }), "not answering. Restart it, or retire it.");
-  name(Naming(survey.meta, [](const auto& m) { return m.up && !m.status.etcd_reachable(); }),
+  name(Naming(survey.meta,
+              [](const auto& m) { return m.up && !m.status.etcd_reachable() && !m.status.etcd_full(); }),
        survey.unserved_shards() == 0
            ? "etcd is out of reach. Shards keep serving, but cannot fail over."
            : "etcd is out of reach, and no shard can fail over until it is back. Bring it back first.");
-  name(Naming(survey.meta, [](const auto& m) { return m.indirect || HasDetouredCallers(m); }),
+  name(Naming(survey.meta, [](const auto& m) { return m.status.etcd_full(); }),
+       "etcd is at its quota and refuses writes, so no shard can fail over. Compact and defragment it, and "
+       "then "
+       "run `etcdctl alarm disarm`.");
+  name(Naming(survey.meta, NeedsDetours),
        "out of reach of some machines, which go through another metadata server. Check the network.");
   note(survey.attaching_shards, "shard", "still learning what a node holds. Reads and Puts go on meanwhile.");
   note(survey.short_shards, "shard", "short of an in-sync copy.");

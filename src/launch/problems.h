@@ -14,6 +14,9 @@ std::vector<std::string> Problems(const Survey& survey);
 // Whether a drain may at any moment put two of an object's replicas in one rack, for want of another.
 bool DrainsIntoSharedRacks(const Survey& survey);
 
+// Whether some machines reach it only through another metadata server.
+bool NeedsDetours(const Survey::Meta& server);
+
 // "up", or the worst of "absent", "SSD failed", "draining", "slow", "attaching" and "checking".
 std::string StateOf(const wire::NodeStatus& node);
 

@@ -17,17 +17,19 @@ bool MayFailTogether(const wire::NodeStatus& one, const wire::NodeStatus& other)
 
 // Why a reader might not get replicas of this node that the index counts on. Empty if there is no such
 // reason.
-std::string DoubtAbout(const Survey& survey, const wire::NodeStatus& node) {
+std::string DoubtAbout(const Survey& survey, const Findings& findings, const wire::NodeStatus& node) {
   const std::string& name = node.name();
   if (node.up() && node.back_within_us() > 0) return "is stopping";
-  if (survey.unreachable_holders.contains(name)) return "is away or has missed a heartbeat";
+  if (survey.unreachable_holders.contains(name) || findings.unheard.contains(name))
+    return "is away or has missed a heartbeat";
   if (survey.unanswering.contains(name) && !KVTARN_MUTANT("gate_trusts_unanswering_node"))
     return "does not answer";
   if (node.unreachable_by() > 0) return "is out of some clients' reach";
   if (survey.just_returned.contains(name) || (node.up() && node.unattached_shards() > 0))
     return "has yet to tell every shard what it holds";
   if (node.up() && node.stats().ssd_drives_in_doubt() > 0) return "has an SSD that lags or gives errors";
-  return survey.unchecked.contains(name) ? "has yet to check its SSD" : "";
+  if (survey.unchecked.contains(name)) return "has yet to check its SSD";
+  return findings.on_leave.contains(name) ? "has just been allowed to restart" : "";
 }
 
 // The pieces that are left of such an object are as precious as any, though no count of objects includes it.
@@ -41,7 +43,7 @@ bool AwaitsAbsentNodes(const Survey& survey) {
   return survey.fragments_lack && std::ranges::count_if(survey.nodes, may_return) >= *survey.fragments_lack;
 }
 
-std::string ObjectionForNodes(const Survey& survey, const Nodes& leaving) {
+std::string ObjectionForNodes(const Survey& survey, const Findings& findings, const Nodes& leaving) {
   if (leaving.empty()) return "";
   const wire::NodeStatus& first = *leaving.front();
   for (const wire::NodeStatus* node : leaving) {
@@ -55,7 +57,7 @@ std::string ObjectionForNodes(const Survey& survey, const Nodes& leaving) {
   for (const wire::NodeStatus& node : survey.nodes) {
     unlisted.erase(node.name());
     has_other_rack |= node.up() && !MayFailTogether(first, node);
-    const std::string doubt = DoubtAbout(survey, node);
+    const std::string doubt = DoubtAbout(survey, findings, node);
     if (node.name() == first.name() || doubt.empty()) continue;
     with_others = true;
     if (MayFailTogether(first, node)) continue;
@@ -86,15 +88,31 @@ std::string ObjectionForNodes(const Survey& survey, const Nodes& leaving) {
   return "";
 }
 
-std::string ObjectionForMeta(const Survey& survey, const std::vector<const Survey::Meta*>& leaving) {
+// Why this server might not take over from the one that is leaving. Empty if there is no such reason.
+std::string DoubtAbout(const Survey::Meta& server, const Findings& findings, const Survey::Meta& leaving) {
+  if (!server.up) return "is down, and metadata servers must restart one at a time";
+  if (server.status.etcd_full()) return "could not take over, since etcd is at its quota and refuses writes";
+  if (!server.status.etcd_reachable() || findings.unproven.contains(server.name))
+    return "cannot reach etcd, so it could not take over";
+  // One that is down is nobody's way to the others.
+  if (leaving.up && NeedsDetours(server))
+    return absl::StrCat("is out of reach of some machines, which may be going through ", leaving.name);
+  for (const auto& [node, deaf] : findings.unheard) {
+    if (leaving.up && deaf.contains(server.name) && !deaf.contains(leaving.name))
+      return absl::StrCat("does not hear ", node, ", which ", leaving.name, " does");
+  }
+  if (!findings.on_leave.contains(server.name)) return "";
+  return "has just been allowed to restart, and metadata servers must restart one at a time";
+}
+
+std::string ObjectionForMeta(const Survey& survey, const Findings& findings,
+                             const std::vector<const Survey::Meta*>& leaving) {
   if (leaving.empty()) return "";
   if (leaving.size() > 1) return "Metadata servers must restart one at a time.";
   for (const Survey::Meta& server : survey.meta) {
     if (&server == leaving.front()) continue;
-    if (!server.up)
-      return absl::StrCat(server.name, " is down, and metadata servers must restart one at a time.");
-    if (!server.status.etcd_reachable())
-      return absl::StrCat(server.name, " cannot reach etcd, so it could not take over.");
+    const std::string doubt = DoubtAbout(server, findings, *leaving.front());
+    if (!doubt.empty()) return absl::StrCat(server.name, " ", doubt, ".");
   }
   // If it is down already, the copies that are missing are its own.
   if (survey.short_shards == 0 || !leaving.front()->up) return "";
@@ -103,7 +121,8 @@ std::string ObjectionForMeta(const Survey& survey, const std::vector<const Surve
 
 }  // namespace
 
-absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::set<std::string>& names) {
+absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::set<std::string>& names,
+                                               const Findings& findings) {
   // Until then the lists of servers may be incomplete too.
   if (survey.shards == 0) return "No metadata server answers with a map of the pool.";
   if (const uint32_t shards = survey.unserved_shards() + survey.rebuilding_shards; shards > 0) {
@@ -131,8 +150,8 @@ absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::
         absl::StrCat("the pool has no server or rack named '", *unknown.begin(), "'"));
   }
 
-  const std::string objection = ObjectionForMeta(survey, meta);
-  return objection.empty() ? ObjectionForNodes(survey, nodes) : objection;
+  const std::string objection = ObjectionForMeta(survey, findings, meta);
+  return objection.empty() ? ObjectionForNodes(survey, findings, nodes) : objection;
 }
 
 }  // namespace kvtarn::launch

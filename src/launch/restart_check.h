@@ -8,10 +8,19 @@
 
 namespace kvtarn::launch {
 
+// What the gate has found out beyond a survey (restart_gate.h). All are names.
+struct Findings {
+  std::set<std::string> on_leave;  // Servers that another asker may be about to restart.
+  // Nodes that some metadata server hears, each with the servers that have had no heartbeat of it since the
+  // question.
+  std::map<std::string, std::set<std::string>> unheard;
+  std::set<std::string> unproven;  // Metadata servers that have not gone through etcd's log since then.
+};
+
 // Why not, as a sentence; or empty if they may. Each name is a node's, a metadata server's or a rack's, and
-// one that is none of these is InvalidArgument. A no from a SurveyMeta is final. A yes for nodes should be
-// confirmed by asking them too, since the metadata servers notice only a moment later that one has died or
-// been paused.
-absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::set<std::string>& names);
+// one that is none of these is InvalidArgument. A no from a SurveyMeta is final. A yes is not, since the
+// metadata servers notice only a moment later that something has failed: ask RestartGate.
+absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::set<std::string>& names,
+                                               const Findings& findings = {});
 
 }  // namespace kvtarn::launch

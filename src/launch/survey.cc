@@ -80,6 +80,26 @@ std::set<std::string> Unasked(const wire::ShardMap& map, const Survey& survey) {
   return addresses;
 }
 
+// Empty if it gives no answer.
+wire::NodeStatus AskNode(const Address& address, const net::Identity& identity, Duration patience,
+                         bool probe) {
+  wire::NodeMessage question;
+  question.mutable_status_request()->set_probe(probe);
+  absl::StatusOr<wire::NodeMessage> answer = net::AskNode(address, identity, question, patience);
+  if (!answer.ok()) answer = net::AskNode(address, identity, question, kSecondChance * patience);
+  return answer.ok() ? answer->node_status() : wire::NodeStatus();
+}
+
+void AwaitProbe(const Address& address, const net::Identity& identity, Duration patience,
+                wire::NodeStatus& answer) {
+  const Instant began = Now();
+  while (answer.drives_probing() > 0 && Now() < began + kSecondChance * patience) {
+    std::this_thread::sleep_for(kRetakePause + (Now() - began) / 2);
+    answer = AskNode(address, identity, patience, /*probe=*/false);
+  }
+  if (answer.drives_probing() > 0) answer.mutable_stats()->set_ssd_drives_in_doubt(answer.drives_probing());
+}
+
 }  // namespace
 
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
@@ -112,17 +132,15 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
   }
 }
 
-void AskNodes(const net::Identity& identity, Duration patience, Survey& survey) {
+void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe) {
   std::mutex mutex;
   InParallel(survey.nodes.size(), kMaxAskers, [&](size_t i) {
     wire::NodeStatus& node = survey.nodes[i];
     if (!node.up()) return;
-    wire::NodeMessage question;
-    question.mutable_status_request();
-    absl::StatusOr<wire::NodeMessage> answer = net::AskNode(node.address(), identity, question, patience);
-    if (!answer.ok()) answer = net::AskNode(node.address(), identity, question, kSecondChance * patience);
+    wire::NodeStatus answer = AskNode(node.address(), identity, patience, probe);
+    if (probe) AwaitProbe(node.address(), identity, patience, answer);
     const std::lock_guard lock(mutex);
-    TallyNode(answer.ok() ? answer->node_status() : wire::NodeStatus(), node, survey);
+    TallyNode(std::move(answer), node, survey);
   });
 }
 

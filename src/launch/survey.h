@@ -69,7 +69,7 @@ absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Ident
 // The same without asking the nodes, which are as the metadata servers last heard them.
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
-// What TakeSurvey adds to that.
-void AskNodes(const net::Identity& identity, Duration patience, Survey& survey);
+// What TakeSurvey adds to that. With `probe`, a drive that does not answer a read in time is in doubt.
+void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe = false);
 
 }  // namespace kvtarn::launch

@@ -36,7 +36,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     if (shards_) shards_->HearOfAwaitedNode(report);
   }
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
-  if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
+  if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
   if (!shards_) return;
 
   if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
@@ -54,6 +54,12 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
   if (message.has_retire()) Retire(now, from, message.retire());
+}
+
+void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request) {
+  if (request.has_leave()) leaves_.Receive(now, request.leave());
+  if (request.probe()) replicator_.ProbeEtcd();
+  *outbox().To(from).mutable_meta_status() = Status(now);
 }
 
 void MetaServer::Retire(Instant now, const Address& from, const wire::Retire& request) {
@@ -113,6 +119,7 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   wire::MetaStatus status;
   status.set_release(KVTARN_VERSION);
   replicator_.FillStatus(status);
+  leaves_.Report(now, status);
   if (shards_) shards_->FillStatus(now, status);
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
   (*status.mutable_counters())["detoured_callers"] = std::ranges::count_if(

@@ -1,6 +1,7 @@
 // A metadata server: replication and the index, as one actor.
 #pragma once
 
+#include "meta/leaves.h"
 #include "meta/replicator.h"
 #include "meta/shards.h"
 
@@ -31,6 +32,7 @@ class MetaServer : public Actor {
   Namespaces* namespaces() { return shards_ ? &shards_->namespaces() : nullptr; }
 
  private:
+  void AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request);
   void Retire(Instant now, const Address& from, const wire::Retire& request);
   void Redirect();
   const wire::ShardMap& map();
@@ -39,6 +41,7 @@ class MetaServer : public Actor {
   // Until then: the clients that have connected, and their namespaces.
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   Replicator replicator_;
+  Leaves leaves_;
   wire::ShardMap map_;
   uint64_t redirected_in_ = 0;  // A version of the record.
   uint64_t frames_shed_ = 0;

@@ -101,15 +101,16 @@ Instant Replicator::Flush(Instant now) {
   if (!record_store_.reachable()) membership_.EtcdFailed();
   bool more = copies_ && copies_->Flush(now, heartbeat);
   if (!record_store_.busy()) more |= TalkToEtcd(now);
-  if (copies_) peers_.Send({record(), record_store_.bytes(), !record_store_.reachable(), stop_by_ != kNever});
+  if (copies_) peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever});
   if (stop_by_ != kNever) stopped_ = now >= stop_by_ || HasHandedOver();
   return more ? now : peers_.next_beat();
 }
 
-// A plan may resign a backup or stop a leader, so none is made while etcd seems to be down: the shards then
-// go on as they are. Returns whether a plan was made, which may have begun work for the next turn.
+// A plan may resign a backup or stop a leader, so none is made while etcd seems to be down or full: the
+// shards then go on as they are. Returns whether a plan was made, which may have begun work for the next
+// turn.
 bool Replicator::TalkToEtcd(Instant now) {
-  const bool planned = review_due_ && record_store_.reachable();
+  const bool planned = review_due_ && record_store_.can_swap();
   if (planned) {
     review_due_ = false;
     PoolRecord next = record();
@@ -125,6 +126,10 @@ bool Replicator::TalkToEtcd(Instant now) {
   const bool glance_will_do = membership_.Sole(record()) || KVTARN_MUTANT("lone_leader_trusts_a_glance");
   const bool rounds_wait = copies_ && copies_->WantsEtcdRead();
   bool proves = true;
+  if (!record_store_.busy() && now >= next_probe_ && std::exchange(probe_wanted_, false)) {
+    next_probe_ = now + config_.timing.resend;  // A token that only watches must not keep etcd's disks busy.
+    record_store_.Read();
+  }
   if (!record_store_.busy() &&
       record_store_.ReadDue(now, rounds_wait ? Duration::zero() : EtcdPollInterval())) {
     rounds_wait && !glance_will_do ? record_store_.Read() : record_store_.Glance();
@@ -148,7 +153,7 @@ void Replicator::Stop(Instant now) {
 }
 
 bool Replicator::HasHandedOver() const {
-  if (!copies_ || !record_store_.reachable()) return true;
+  if (!copies_ || !record_store_.can_swap()) return true;
   const auto could_take_it = [&](Incarnation id) {
     return id != peers_.self() && peers_.Responsive(id) && !peers_.Stopping(id);
   };
@@ -186,7 +191,10 @@ void Replicator::ListPeersInTouch(wire::Pong& pong) const {
 
 void Replicator::FillStatus(wire::MetaStatus& status) const {
   status.set_name(config_.name);
-  status.set_etcd_reachable(record_store_.reachable());
+  status.set_incarnation(Raw(peers_.self()));
+  status.set_etcd_reachable(record_store_.can_swap());
+  status.set_etcd_full(record_store_.full());
+  status.set_etcd_proofs(1 + record_store_.logged_calls());
   if (!copies_) return;
   *status.mutable_map() = MapOf(record());
   status.set_in_sync(CountHeld(record(), peers_.self()));
@@ -212,7 +220,9 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
     const std::vector<Incarnation>& backups = record().shards[i].backups;
     const bool needs_etcd =
         backups.empty() || std::ranges::any_of(backups, [&](Incarnation id) { return peers_.Silent(id); });
-    out.set_stalled(copies_->Stuck(ShardId{i}) || (needs_etcd && !record_store_.reachable()));
+    const bool etcd_serves =
+        membership_.Sole(record()) ? record_store_.reachable() : record_store_.can_swap();
+    out.set_stalled(copies_->Stuck(ShardId{i}) || (needs_etcd && !etcd_serves));
   }
 }
 

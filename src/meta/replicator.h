@@ -35,6 +35,9 @@ class Replicator {
     return retirements_.Receive(from, request);
   }
 
+  // Goes through etcd's log soon, which shows that a swap could. The status counts it.
+  void ProbeEtcd() { probe_wanted_ = true; }
+
   void set_nodes_heard(uint32_t count) { peers_.set_nodes_heard(count); }
 
   // A turn ends with Advance, then the index's own work, then Flush, which returns when to end another.
@@ -75,6 +78,8 @@ class Replicator {
   std::optional<Copies> copies_;  // From enrolment on.
   std::vector<Address> retire_askers_;
   bool review_due_ = true;
+  bool probe_wanted_ = false;
+  Instant next_probe_{};
   Instant stop_by_ = kNever;
   bool stopped_ = false;
   uint64_t failovers_ = 0;

@@ -230,7 +230,8 @@ Instant StorageNode::Poll(Instant now) {
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
-  const Instant ssd_due = ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.waiting_bytes() > 0);
+  const Instant ssd_due =
+      ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.waiting_bytes() > 0);
   copier_.Poll(now, routine_waits);
   relays_.Poll(now, drainer_.draining());
   withdrawals_.Poll();
@@ -393,6 +394,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_incarnation(Raw(incarnation_));
   status.set_back_within_us(ToMicros(back_within_));
   status.set_draining(drainer_.draining());
+  status.set_drives_probing(ssd_.CountProbing());
   *status.mutable_stats() = Stats(now);
   *status.mutable_write_latency() = write_latency_;
   // Before the first map there is at least one.

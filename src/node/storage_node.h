@@ -88,6 +88,10 @@ class StorageNode final : public Actor {
   bool MustStay();
 
   void SetDraining(bool draining);
+  // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
+  // answer.
+  void ProbeDrives() { ssd_.Probe(); }
+  const std::string& name() const { return config_.name; }
   wire::NodeStatus Status(Instant now) const;
 
   const SsdStore& drive(size_t index) const { return ssd_.store(static_cast<DriveId>(index)); }

@@ -4,7 +4,7 @@ For the 30 s until the drive is given up, the index counts its pieces as sound, 
 parity. The restart takes that away. A preloaded library stands in for the drive: it turns io_uring off, and
 holds up every read and write of the segments.
 Passes if the gate says no, or if everything can be read while the node is away. With the argument `control`,
-the drive is well.
+the drive is well. With `idle`, nothing has touched the drive since it hung, so only the gate can find out.
 """
 
 import os
@@ -51,10 +51,13 @@ time.sleep(1)
 wait_until(pool.whole, "n0 to be back")
 keys = pool.store(250, batch=2)
 
+if "idle" in sys.argv:
+    pool.wait_for_yes("n1")
 if "control" not in sys.argv:
     Path(f"{pool.dir}/hung").touch()
-assert not pool.unreadable(keys[:32], batch=4), "one drive should cost nothing"
-time.sleep(6)
+if "idle" not in sys.argv:
+    assert not pool.unreadable(keys[:32], batch=4), "one drive should cost nothing"
+    time.sleep(6)
 print("status says:", pool.status()["problems"])
 if not pool.may_restart("n1"):
     verdict(False, "the gate said no")

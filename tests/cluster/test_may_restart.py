@@ -2,9 +2,13 @@
 
 import json
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import KIB, free_address, missing, save, wait_until
+
+LEAVE_S = 10
 
 
 def may_restart(pool, names: str, *flags: str) -> bool:
@@ -42,7 +46,7 @@ def test_rack_after_rack_restarts_with_every_object_readable_throughout(racks):
     pool, client = racks.pool, racks.pool.client()
     objects = save(client, "key", 60, 600 * KIB)
     for rack, other in [("r0", "r1"), ("r1", "r2"), ("r2", "r0")]:
-        assert may_restart(pool, rack, "--wait=60s")
+        assert may_restart(pool, rack, "--wait=60s", "--no-reserve")  # Or that would be the reason for a no.
         assert not may_restart(pool, f"{rack},{other}-a")
         racks.end(signal.SIGTERM, f"{rack}-a")
         assert not may_restart(pool, other)
@@ -52,6 +56,55 @@ def test_rack_after_rack_restarts_with_every_object_readable_throughout(racks):
         assert not missing(client, objects)
         racks.start(f"{rack}-a", f"{rack}-b")
     assert not missing(client, objects)
+
+
+@pytest.mark.parametrize("rivals", [("r0", "r1", "r2"), ("meta-a", "meta-b", "meta-c")])
+def test_of_those_who_ask_at_once_one_is_told_yes_until_its_time_is_up(racks, rivals):
+    pool = racks.pool
+    save(pool.client(), "key", 20, 600 * KIB)
+    for name in rivals:
+        assert may_restart(pool, name, "--wait=60s", "--no-reserve")
+
+    def ask(name: str) -> float:
+        assert may_restart(pool, name, "--wait=90s")
+        return time.monotonic()
+
+    began = time.monotonic()
+    with ThreadPoolExecutor() as threads:
+        _, second, third = sorted(threads.map(ask, rivals))
+    assert second - began >= LEAVE_S and third - began >= 2 * LEAVE_S
+
+
+def test_a_yes_holds_up_neither_its_own_rack_nor_anybody_once_it_has_been_used(racks):
+    def objection(name: str) -> str:
+        return json.loads(racks.pool.run("status", "--json", "--may-restart", name, code=None).stdout)[
+            "objection"
+        ]
+
+    assert may_restart(racks.pool, "r0-a", "--wait=60s")
+    assert not objection("r0-b").startswith("r0-a has just been allowed")
+    racks.end(signal.SIGTERM, "r0-a", "r0-b")
+    racks.start("r0-a", "r0-b")
+    racks.pool.wait_healthy()
+    assert "allowed" not in objection("r1")
+
+
+def test_a_metadata_server_may_not_restart_from_the_moment_that_etcd_hangs(pool):
+    assert may_restart(pool, "meta-a", "--wait=60s")
+    with pool.paused(*pool.names("etcd")):
+        assert not may_restart(pool, "meta-a")
+
+
+def test_a_roll_does_not_begin_while_a_rack_is_down(racks):
+    """The pool holds nothing, so the gate allows the next rack as it would after a repair."""
+    racks.end(signal.SIGINT, "r0-a", "r0-b")
+    assert may_restart(racks.pool, "r1", "--wait=60s", "--no-reserve")
+    result = racks.pool.run("roll", "--nodes-only", "--timeout=5s", "--run", "true", code=None)
+    assert (result.returncode, result.stdout) == (3, "") and "rack r0 is down" in result.stderr
+
+    for name in ("r0-a", "r0-b"):
+        racks.pool.run("retire", name, "--dead")
+    assert "Restarted 4 servers" in racks.pool.run("roll", "--nodes-only", "--run", "true").stdout
 
 
 def test_after_a_crash_the_answer_is_no_until_the_repair_is_done(make_pool):

@@ -68,6 +68,18 @@ def test_a_drain_moves_everything_off_even_what_is_always_leased(make_pool):
     assert not missing(client, objects)
 
 
+def test_a_drain_goes_on_through_a_restart_of_its_node_and_ends(make_pool):
+    pool = make_pool(nodes=3, replicas=1, memory="16MiB", ssd="256MiB", node_flag=["--max-rate=8MiB"])
+    client = pool.client(timeout=30)
+    objects = save(client, "k", 300, SIZE)
+    drain = pool.start("drain", "store-a")
+    wait_until(lambda: pool.node_status("store-a")["draining"], "the drain to begin")
+    pool.restart("store-a")
+    assert drain.wait(180) == 0
+    pool.kill("store-a")
+    assert not missing(client, objects)
+
+
 def test_a_new_node_takes_its_share_without_being_flooded(make_pool):
     pool = make_pool(replicas=1, memory="8MiB", ssd="32MiB")
     client = pool.client()

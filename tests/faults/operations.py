@@ -188,13 +188,15 @@ class Operator:
             time.sleep(0.25)
 
     def _leave(self, *nodes: str) -> str:
-        wait_until(lambda: self._gate(*nodes), f"leave to restart {nodes}", PATIENCE_S)
+        """It reserves nothing, or that would be the reason for the noes that the fault itself must cause."""
+        wait_until(lambda: self._gate(*nodes, reserve=False), f"leave to restart {nodes}", PATIENCE_S)
         return "gate"
 
-    def _gate(self, *names: str) -> bool:
+    def _gate(self, *names: str, reserve: bool = True) -> bool:
         """A whole rack is asked about by its label."""
         asked, label = time.time(), self._cluster.labels.get(names[0])
-        code = self._command("status", "--may-restart", label if len(names) > 1 else names[0])
+        name, flags = label if len(names) > 1 else names[0], [] if reserve else ["--no-reserve"]
+        code = self._command("status", "--may-restart", name, *flags)
         if code:
             self._client.note(refused=asked)
         return code == 0
@@ -276,6 +278,8 @@ class Operator:
                     sum(node["ssd_bytes"] for node in some), 1
                 )
 
+            # The auditor looks only once a second, and a Clear may have come by then.
+            self._client.note(fill=share(*nodes), all_up=all(node["up"] for node in nodes.values()))
             return min(share(*nodes), *(max(map(share, rack)) for rack in self._racks()))
 
         return wait_until(lambda: (least := fill()) >= FULL and least, "a full pool", PATIENCE_S)

@@ -28,6 +28,9 @@ class Etcd {
   // Writes `desired` if the register holds `expected`, then reads it. The write of a call that failed may
   // still be tried, at any later time.
   virtual void Swap(std::string expected, std::string desired, Done done) = 0;
+
+  // Whether etcd said lately that it is at its quota. It then refuses reads and swaps, but answers a glance.
+  virtual bool full() const { return false; }
 };
 
 }  // namespace kvtarn::meta

@@ -190,6 +190,12 @@ absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string
   return ValueIn(answer, "/responses/0/response_range");
 }
 
+absl::StatusOr<bool> Gateway::IsFull(Duration timeout) {
+  const auto text = Post("/v3/maintenance/status", "{}", timeout);
+  if (!text.ok()) return text.status();
+  return absl::StrContains(*text, "NOSPACE");
+}
+
 absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string& tls_dir,
                                        std::string_view path, const std::string& body, Duration timeout) {
   Attempt attempt(url, tls_dir, path, body);

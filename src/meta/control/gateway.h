@@ -34,6 +34,9 @@ class Gateway {
   absl::StatusOr<std::string> Swap(std::string_view expected, std::string_view desired, Duration timeout,
                                    std::string_view path = kPoolKey);
 
+  // Whether etcd has raised its alarm for lack of space, which stays until an operator disarms it.
+  absl::StatusOr<bool> IsFull(Duration timeout);
+
  private:
   class Race;
 

@@ -1,12 +1,16 @@
 #include "meta/control/gateway_etcd.h"
 
 #include "base/log.h"
+#include "net/clock.h"
 
 namespace kvtarn::meta {
 namespace {
 
 // Longer than an election in etcd.
 constexpr Duration kCallTimeout = 1s;
+// A member knows its alarms without asking the others, and the next call waits for this one.
+constexpr Duration kAlarmsTimeout = 100ms;
+constexpr Duration kAlarmsInterval = 500ms;
 
 }  // namespace
 
@@ -14,16 +18,16 @@ GatewayEtcd::GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop)
     : gateway_(std::move(etcd)), loop_(loop), thread_([this](std::stop_token stop) { Work(stop); }) {}
 
 void GatewayEtcd::Read(Done done) {
-  Submit([this] { return gateway_.Read(kCallTimeout); }, std::move(done));
+  Submit([this] { return AfterWrite(gateway_.Read(kCallTimeout)); }, std::move(done));
 }
 
 void GatewayEtcd::Glance(Done done) {
-  Submit([this] { return gateway_.Glance(kCallTimeout); }, std::move(done));
+  Submit([this] { return AfterGlance(gateway_.Glance(kCallTimeout)); }, std::move(done));
 }
 
 void GatewayEtcd::Swap(std::string expected, std::string desired, Done done) {
   Submit([this, from = std::move(expected),
-          to = std::move(desired)] { return gateway_.Swap(from, to, kCallTimeout); },
+          to = std::move(desired)] { return AfterWrite(gateway_.Swap(from, to, kCallTimeout)); },
          std::move(done));
 }
 
@@ -36,6 +40,32 @@ void GatewayEtcd::Submit(Call call, Done done) {
   submitted_.notify_one();
 }
 
+// A full etcd answers a glance as a healthy one does.
+absl::StatusOr<std::string> GatewayEtcd::AfterGlance(absl::StatusOr<std::string> result) {
+  if (!result.ok() || Now() < alarms_due_) return result;
+  if (const absl::StatusOr<bool> full = gateway_.IsFull(kAlarmsTimeout); full.ok()) SetFull(*full);
+  alarms_due_ = Now() + kAlarmsInterval;
+  return result;
+}
+
+absl::StatusOr<std::string> GatewayEtcd::AfterWrite(absl::StatusOr<std::string> result) {
+  if (result.ok()) {
+    SetFull(false);
+  } else {
+    alarms_due_ = {};  // It may have been refused for lack of space.
+  }
+  return result;
+}
+
+void GatewayEtcd::SetFull(bool full) {
+  if (full_.exchange(full) == full) return;
+  if (full) {
+    KVTARN_LOG(kError, "etcd is at its quota and refuses writes; no shard can fail over until it has room");
+  } else {
+    KVTARN_LOG(kInfo, "etcd has room again");
+  }
+}
+
 void GatewayEtcd::Work(std::stop_token stop) {
   bool failing = false;
   while (true) {
@@ -46,8 +76,8 @@ void GatewayEtcd::Work(std::stop_token stop) {
     lock.unlock();
 
     absl::StatusOr<std::string> result = call();
-    if (result.ok() && failing) KVTARN_LOG(kInfo, "etcd answers again");
-    if (!result.ok() && !failing) {
+    if (result.ok() && failing && !full_) KVTARN_LOG(kInfo, "etcd answers again");
+    if (!result.ok() && !failing && !full_) {
       KVTARN_LOG(kWarn, "etcd does not answer; no shard can fail over until it does",
                  {"error", std::string(result.status().message())});
     }

@@ -1,6 +1,7 @@
 // The real etcd, called from a thread of its own so that the actor never waits.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -19,12 +20,17 @@ class GatewayEtcd : public Etcd {
   void Read(Done done) override;
   void Glance(Done done) override;
   void Swap(std::string expected, std::string desired, Done done) override;
+  bool full() const override { return full_; }
 
  private:
   using Call = std::function<absl::StatusOr<std::string>()>;
 
   void Submit(Call call, Done done);
   void Work(std::stop_token stop);
+  // These run on the thread, and pass the result on.
+  absl::StatusOr<std::string> AfterGlance(absl::StatusOr<std::string> result);
+  absl::StatusOr<std::string> AfterWrite(absl::StatusOr<std::string> result);
+  void SetFull(bool full);
 
   Gateway gateway_;
   net::ActorLoop& loop_;
@@ -32,6 +38,8 @@ class GatewayEtcd : public Etcd {
   std::condition_variable_any submitted_;
   Call call_;
   Done done_;
+  std::atomic<bool> full_ = false;
+  Instant alarms_due_{};
   std::jthread thread_;
 };
 

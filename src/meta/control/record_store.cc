@@ -21,7 +21,7 @@ void RecordStore::Read() { etcd_.Read(BeginCall()); }
 
 // Only etcd's log can show that etcd is behind, so an old answer is checked there.
 void RecordStore::Glance() {
-  etcd_.Glance([this, version_when_asked = record_.version, done = BeginCall()](
+  etcd_.Glance([this, version_when_asked = record_.version, done = BeginCall(/*logged=*/false)](
                    Instant now, std::optional<std::string> value) {
     const auto seen = value && *value != bytes_ ? ParseRecord(*value) : std::nullopt;
     if (!seen || seen->version >= version_when_asked) return done(now, std::move(value));
@@ -38,9 +38,9 @@ void RecordStore::Propose(PoolRecord next) {
   etcd_.Swap(bytes_, Serialize(next), BeginCall());
 }
 
-Etcd::Done RecordStore::BeginCall() {
+Etcd::Done RecordStore::BeginCall(bool logged) {
   busy_ = true;
-  return [this, version_when_asked = record_.version](Instant now, std::optional<std::string> value) {
+  return [this, logged, version_when_asked = record_.version](Instant now, std::optional<std::string> value) {
     busy_ = false;
     reachable_ = value.has_value();
     call_ended_ = now;
@@ -48,6 +48,7 @@ Etcd::Done RecordStore::BeginCall() {
       ++failed_calls_;
       return;
     }
+    logged_calls_ += logged;
     Learn(now, *value, version_when_asked);
     if (verdict_.ok()) events_.answered(now);
   };

@@ -30,8 +30,13 @@ class RecordStore {
   const absl::Status& verdict() const { return verdict_; }
 
   bool busy() const { return busy_; }
-  // Whether the last call ended well, and so whether a swap has a fair chance.
+  // Whether the last call ended well.
   bool reachable() const { return reachable_; }
+  bool full() const { return etcd_.full(); }
+  // Whether a swap has a fair chance.
+  bool can_swap() const { return reachable_ && !full(); }
+  // Reads and swaps that have ended well.
+  uint64_t logged_calls() const { return logged_calls_; }
   uint64_t failed_calls() const { return failed_calls_; }
 
   // Whether etcd has not been heard for `interval`, or it is time to try again after a failure.
@@ -48,7 +53,7 @@ class RecordStore {
   void Overhear(Instant now, const std::string& bytes);
 
  private:
-  Etcd::Done BeginCall();
+  Etcd::Done BeginCall(bool logged = true);
   void Learn(Instant now, const std::string& bytes, uint64_t at_least);
 
   Etcd& etcd_;
@@ -61,6 +66,7 @@ class RecordStore {
   bool reachable_ = false;
   bool undecided_ = false;  // A swap from the present version has been sent.
   uint64_t failed_calls_ = 0;
+  uint64_t logged_calls_ = 0;
   Instant call_ended_{};
 };
 

@@ -80,6 +80,7 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
     const bool away = !leader.sessions.IsReachable(Slot{i}) || node.restarting();
     if (away) short_records += held;
     if (away || !leader.leadership.fleet().IsFresh(node)) status.add_unreachable_holders(node.name);
+    if (node.draining) status.add_draining_holders(node.name);
   }
   const uint64_t records = index.records().size();
   const uint64_t objects = records - std::min(records, leader.sweeper.ClearedRecords() + index.fragments());

@@ -13,9 +13,9 @@ namespace kvtarn::node {
 
 // How much space is wanted, beyond what is free.
 struct Shortfall {
-  uint64_t needed_bytes = 0;  // Writers are waiting for it.
-  uint64_t ahead_bytes = 0;   // It would restore the headroom...
-  uint64_t ahead_limit = 0;   // ...which is not worth freeing more than this for.
+  uint64_t needed_bytes = 0;         // Writers are waiting for it.
+  uint64_t ahead_bytes = 0;          // It would restore the headroom...
+  uint64_t ahead_limit = 0;          // ...which is not worth freeing more than this for.
   uint64_t ahead_room = UINT64_MAX;  // Nor more than the next tier has room for.
   size_t most_proposals = 4096;
   bool await_demotions = true;  // Otherwise they do not count toward what is needed.
@@ -57,6 +57,8 @@ class Evictor {
   // demoted.
   void Tick(Instant now, bool await_demotions = true);
 
+  // The next to go, if there is one.
+  Replica* Coldest() const { return recency_.Coldest(); }
   // How long the next replica to go has been idle.
   Duration Age(Instant now) const { return recency_.Age(now); }
   // The same for NodeStats::eviction_age_us, in a tier that is so full.

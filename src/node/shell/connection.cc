@@ -118,7 +118,10 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
 
   wire::NodeMessage answer;
   *answer.mutable_node_status() = node_.With([&](StorageNode& node, Instant now) {
-    if (request.has_drain()) node.SetDraining(!request.drain().cancel());
+    const std::string& meant = request.drain().node();
+    if (request.has_drain() && (meant.empty() || meant == node.name()))
+      node.SetDraining(!request.drain().cancel());
+    if (request.status_request().probe()) node.ProbeDrives();
     return node.Status(now);
   });
   Queue(answer);

@@ -45,8 +45,8 @@ void Promoter::Poll(Instant now, bool may_ask, uint64_t room_bytes) {
        waiting_.pop_front()) {
     const Replica* source = table_.Find(waiting_.front());
     if (source == nullptr || source->damaged || table_.Find(source->counterpart) != nullptr ||
-        window_bytes_ + source->object.piece_bytes() > room_bytes ||
-        !sessions_.IsOpen(source->object.key) || !asked_.emplace(source->id, now).second) {
+        window_bytes_ + source->object.piece_bytes() > room_bytes || !sessions_.IsOpen(source->object.key) ||
+        !asked_.emplace(source->id, now).second) {
       continue;
     }
     window_bytes_ += source->object.piece_bytes();

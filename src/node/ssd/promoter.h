@@ -27,7 +27,8 @@ class Promoter {
 
   // Ignored if too many wait already: its readers will be back.
   void Add(ReplicaId id);
-  // Asks for promotions only if `may_ask`, and passes over those that would bring the window above `room_bytes`.
+  // Asks for promotions only if `may_ask`, and passes over those that would bring the window above
+  // `room_bytes`.
   void Poll(Instant now, bool may_ask, uint64_t room_bytes);
 
   // A promotion is a swap: something else is demoted into the space of the spare on SSD. But that is under

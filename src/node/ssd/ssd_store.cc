@@ -137,6 +137,12 @@ void SsdStore::Recheck(ReplicaId id) {
   if (to_check_.size() < kMostWaitingChecks) to_check_.insert(id);
 }
 
+void SsdStore::Probe(Replica& replica) {
+  if (!usable() || std::exchange(probing_, true)) return;
+  disk_.Load({replica.id, replica.object, replica.payload_sum, replica.extents}, {},
+             Begin({.from = Pin(table_, replica), .probes = true}));
+}
+
 Disk::Done SsdStore::Begin(Work work) {
   const DiskHealth::Operation operation = health_.Begin();
   work_.emplace(operation, std::move(work));
@@ -152,13 +158,15 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
   const bool sound = wrote ? !absl::IsDataLoss(status) : status.ok();
   if (from.state != ReplicaState::kFreeing) {
     if (!wrote) Verified(from, sound);
-    const bool asked = !work.to && !work.scrubs;
+    const bool asked = !work.to && !work.scrubs && !work.probes;
     if (!sound || asked) events_.checked(now, from, sound);
   }
   if (work.to) {
     work.copied(now, status.ok());
   } else if (work.scrubs) {
     scrubber_.Finished(now);
+  } else if (work.probes) {
+    probing_ = false;
   } else {
     --checks_;
     to_check_.erase(from.id);

@@ -57,6 +57,9 @@ class SsdStore {
   std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, const Wake& wake);
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
+  // Reads it back, only to show that the drive answers. It does nothing while an earlier probe is under way.
+  void Probe(Replica& replica);
+  bool probing() const { return usable() && probing_; }
   // Erases the entry of a withdrawn replica, which stays readable. If that fails, it stays `catalogued`.
   void Withdraw(ReplicaId id);
 
@@ -73,6 +76,7 @@ class SsdStore {
     std::optional<Pin> to;
     Copied copied;
     bool scrubs = false;
+    bool probes = false;
   };
 
   void Opened(Instant now, absl::StatusOr<DiskContents> contents, const Standings& standings);
@@ -97,6 +101,7 @@ class SsdStore {
   absl::btree_set<ReplicaId> withdrawing_;
   absl::btree_set<ReplicaId> to_check_;
   int checks_ = 0;
+  bool probing_ = false;
   absl::btree_map<uint64_t, Wake> readers_;
   uint64_t reads_opened_ = 0;
 };

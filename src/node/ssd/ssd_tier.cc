@@ -248,7 +248,8 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
     // Replicas that have been dropped count as room, which they will be once their entries are erased.
     const uint64_t capacity = table_.CapacityOf(drive.id);
     const uint64_t room = RoomOn(drive.id);
-    const uint64_t headroom = draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
+    const uint64_t headroom =
+        draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
     next = std::min(
         next, drive.evictor.Poll(now, ShortfallOf(room, drive.reservation_queue.waiting_bytes(), headroom)));
   }
@@ -264,6 +265,16 @@ void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
     drive.reservation_queue.Tick(now);
     drive.evictor.Tick(now);
   }
+}
+
+void SsdTier::Probe() {
+  for (Drive& drive : drives_) {
+    if (Replica* replica = drive.evictor.Coldest()) drive.store.Probe(*replica);
+  }
+}
+
+uint32_t SsdTier::CountProbing() const {
+  return std::ranges::count_if(drives_, &SsdStore::probing, &Drive::store);
 }
 
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {

@@ -74,6 +74,10 @@ class SsdTier {
   // `writers` is the queue for space in memory.
   void Tick(Instant now, const ReservationQueue& writers);
 
+  // As SsdStore::Probe, for each drive that holds something.
+  void Probe();
+  uint32_t CountProbing() const;
+
   void FillStats(Instant now, wire::NodeStats& stats) const;
 
  private:

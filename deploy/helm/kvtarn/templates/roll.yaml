@@ -11,13 +11,18 @@ metadata:
   namespace: {{ quote .Release.Namespace }}
   labels: {{- include "kvtarn.labels" $roll | nindent 4 }}
 spec:
+  # A roll that has stopped is not tried again, since each try could take down more nodes. One whose pod was lost is.
+  podFailurePolicy:
+    rules:
+      - action: FailJob
+        onExitCodes: {containerName: roll, operator: In, values: [3]}
   template:
     metadata:
       labels: {{- include "kvtarn.labels" $roll | nindent 8 }}
     spec:
       {{- include "kvtarn.pod" . | nindent 6 }}
       serviceAccountName: {{ $name }}
-      restartPolicy: OnFailure
+      restartPolicy: Never
       containers:
         - name: roll
           {{- include "kvtarn.container" . | nindent 10 }}

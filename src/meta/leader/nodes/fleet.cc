@@ -327,6 +327,7 @@ void Fleet::Report(wire::MetaStatus& status) const {
     out.set_draining(node.draining);
     out.set_slow(node.slow);
     out.set_incarnation(Raw(node.incarnation));
+    out.set_heartbeat_stamp(node.stamp);
     if (node.restarting())
       out.set_back_within_us(ToMicros(std::max<Duration>(node.back_within - node.silence, 1us)));
     out.set_unattached_shards(node.unattached_shards);

@@ -156,11 +156,13 @@ TreePlan::Place FanOut::ParentOfNewLeaf(const Way& way) const {
   return way.plan.ParentOfLeaf(leaf);
 }
 
-// A copy on a slow node would hold up every reader below it in the tree.
+// A copy on a slow node would hold up every reader below it in the tree. One on a draining node must fall
+// idle, or the drain would not end.
 bool FanOut::IsUsable(const Relay& relay) const {
   const Slot slot = relay.copy.slot;
+  const Node& node = leadership_.fleet()[relay.node];
   return sessions_.OpenOf(relay.node) == slot && sessions_.IsReachable(slot) &&
-         sessions_.IdOf(slot) == relay.session && !leadership_.fleet()[relay.node].slow;
+         sessions_.IdOf(slot) == relay.session && !node.slow && !node.draining;
 }
 
 const FanOut::Member* FanOut::Find(Tree& tree, NodeId node) const {

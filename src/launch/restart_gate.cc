@@ -1,0 +1,180 @@
+#include "launch/restart_gate.h"
+
+#include <absl/strings/str_cat.h>
+
+#include <thread>
+
+#include "base/random.h"
+#include "base/status.h"
+#include "base/timing.h"
+#include "launch/tally.h"
+#include "net/ask.h"
+#include "net/clock.h"
+
+namespace kvtarn::launch {
+namespace {
+
+using Names = RestartGate::Names;
+
+constexpr Duration kSurveyPause = 100ms;
+// Waiting for one silent node makes the answers of all the others old. Beyond this they are asked again.
+constexpr Duration kOldestAnswer = 1s;
+
+template <typename Leaves>
+void AddOnLeave(const Survey& survey, const Leaves& leaves, Names& names) {
+  std::set<std::pair<std::string, uint64_t>> lives;
+  for (const wire::Leave& leave : leaves) lives.insert(leave.servers().begin(), leave.servers().end());
+  for (const Survey::Meta& server : survey.meta) {
+    if (lives.contains({server.name, server.status.incarnation()})) names.insert(server.name);
+  }
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (lives.contains({node.name(), node.incarnation()})) names.insert(node.name());
+  }
+}
+
+// What has not moved on between two surveys. Release 0.2.0 gives zeros, and is taken at its word.
+Findings FindStale(const Survey& before, const Survey& after, bool needs_etcd) {
+  Findings findings;
+  for (const Survey::Meta& server : after.meta) {
+    const auto was = std::ranges::find(before.meta, server.name, &Survey::Meta::name);
+    if (!server.up || was == before.meta.end()) continue;
+    const uint64_t proofs = server.status.etcd_proofs();
+    if (needs_etcd && proofs != 0 && proofs == was->status.etcd_proofs())
+      findings.unproven.insert(server.name);
+
+    std::map<std::string, uint64_t> stamps;
+    for (const wire::NodeStatus& node : was->status.nodes()) stamps[node.name()] = node.heartbeat_stamp();
+    Names heard;
+    for (const wire::NodeStatus& node : server.status.nodes()) {
+      if (node.up() && (node.heartbeat_stamp() == 0 || node.heartbeat_stamp() != stamps[node.name()]))
+        heard.insert(node.name());
+    }
+    for (const wire::NodeStatus& node : after.nodes) {
+      if (node.up() && !heard.contains(node.name())) findings.unheard[node.name()].insert(server.name);
+    }
+  }
+  return findings;
+}
+
+Address WayTo(const Survey::Meta& server, const Survey& survey) {
+  const auto relay = std::ranges::find_if(survey.meta, [](const auto& m) { return m.up && !m.indirect; });
+  return server.indirect && relay != survey.meta.end() ? Via(relay->address, server.address) : server.address;
+}
+
+}  // namespace
+
+Names OnLeave(const Survey& survey) {
+  Names names;
+  for (const Survey::Meta& server : survey.meta) AddOnLeave(survey, server.status.leaves(), names);
+  return names;
+}
+
+absl::StatusOr<std::string> RestartGate::Ask(const Names& names) {
+  absl::StatusOr<Survey> survey = SurveyMeta(addresses_, identity_, patience_);
+  KVTARN_TRY(survey.status());
+  absl::StatusOr<std::string> objection = ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey)});
+  if (!objection.ok() || !objection->empty()) return objection;
+
+  Question question{names};
+  told_.clear();
+  leave_.Clear();
+  leave_.set_id(FreshSeed());
+  for (const Survey::Meta& server : survey->meta) {
+    if (!names.contains(server.name)) continue;
+    question.of_meta = true;
+    (*leave_.mutable_servers())[server.name] = server.status.incarnation();
+  }
+  for (const wire::NodeStatus& node : survey->nodes) {
+    if (!names.contains(node.name()) && !names.contains(node.rack())) continue;
+    question.of_nodes = true;
+    (*leave_.mutable_servers())[node.name()] = node.incarnation();
+  }
+
+  const Instant began = Now();
+  objection = Confirm(question, *survey);
+  if (objection.ok() && objection->empty() && Now() - began > kOldestAnswer)
+    objection = Confirm(question, *survey);
+  if (!objection.ok() || !objection->empty()) Release();
+  return objection;
+}
+
+absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& survey) {
+  std::vector<wire::Leave> earlier;
+  if (auto objection = Announce(question, survey, earlier); !objection.ok() || !objection->empty())
+    return objection;
+
+  const Survey before = survey;
+  Findings findings;
+  for (const Instant give_up_at = Now() + Timing().node_absent;;) {
+    std::this_thread::sleep_for(kSurveyPause);
+    absl::StatusOr<Survey> latest = SurveyMeta(addresses_, identity_, patience_);
+    KVTARN_TRY(latest.status());
+    survey = *std::move(latest);
+    findings = FindStale(before, survey, question.of_meta);
+    const auto is_awaited = [&](const std::string& name) {
+      return !question.names.contains(name) && !question.silent.contains(name);
+    };
+    const bool waits =
+        std::ranges::any_of(findings.unproven, is_awaited) ||
+        std::ranges::any_of(findings.unheard, [&](const auto& n) { return is_awaited(n.first); });
+    if (!waits || Now() >= give_up_at) break;
+  }
+  AddOnLeave(survey, earlier, findings.on_leave);
+  absl::StatusOr<std::string> objection = ObjectionToRestart(survey, question.names, findings);
+  if (!objection.ok() || !objection->empty() || !question.of_nodes) return objection;
+
+  Survey asked = survey;
+  for (wire::NodeStatus& node : asked.nodes) {
+    if (node.up() && question.silent.contains(node.name())) TallyNode({}, node, asked);
+  }
+  AskNodes(identity_, patience_, asked, /*probe=*/true);
+  question.silent = asked.unanswering;
+  for (const wire::NodeStatus& node : asked.nodes) {
+    if (node.drives_probing() > 0) question.silent.insert(node.name());
+  }
+  return ObjectionToRestart(asked, question.names, findings);
+}
+
+absl::StatusOr<std::string> RestartGate::Announce(const Question& question, const Survey& survey,
+                                                  std::vector<wire::Leave>& earlier) {
+  wire::StatusRequest request;
+  request.set_probe(question.of_meta);
+  if (reserves_) *request.mutable_leave() = leave_;
+  for (const Survey::Meta& server : survey.meta) {
+    if (!server.up) continue;
+    const Address way = WayTo(server, survey);
+    if (reserves_) told_.insert(way);
+    const absl::StatusOr<wire::Message> answer = Tell(way, request);
+    if (!answer.ok() || !answer->has_meta_status())
+      return absl::StrCat(server.name, " has stopped answering.");
+
+    const wire::MetaStatus& status = answer->meta_status();
+    const auto own = std::ranges::find(status.leaves(), leave_.id(), &wire::Leave::id);
+    const bool keeps_leaves = status.incarnation() != 0;  // Release 0.2.0 does not.
+    if (reserves_ && keeps_leaves && own == status.leaves().end()) return "Too many are asking at once.";
+    earlier.insert(earlier.end(), status.leaves().begin(), own);
+
+    // The loser of a race must stop here. At the next server it might be ahead, and make the winner give way
+    // too.
+    Findings findings;
+    AddOnLeave(survey, earlier, findings.on_leave);
+    absl::StatusOr<std::string> objection = ObjectionToRestart(survey, question.names, findings);
+    if (!objection.ok() || !objection->empty()) return objection;
+  }
+  return "";
+}
+
+void RestartGate::Release() {
+  wire::StatusRequest request;
+  request.mutable_leave()->set_id(leave_.id());
+  for (const Address& way : std::exchange(told_, {})) Tell(way, request).IgnoreError();
+}
+
+absl::StatusOr<wire::Message> RestartGate::Tell(const Address& way,
+                                                const wire::StatusRequest& request) const {
+  wire::Message message;
+  *message.mutable_status_request() = request;
+  return net::AskMeta(way, identity_, message, 3 * patience_);
+}
+
+}  // namespace kvtarn::launch

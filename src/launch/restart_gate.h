@@ -1,0 +1,67 @@
+// Asks a pool whether some servers may restart, and says yes only on evidence that is newer than the
+// question.
+//
+//   1. It surveys the metadata servers. A no is final, which keeps it cheap for a whole fleet to ask again
+//   and again.
+//   2. It leaves word with each of them, in the order of their names, that these servers are about to
+//   restart. That is
+//      a *leave*. Of two askers, the later one at any server sees the leave of the earlier, and gives way.
+//      Each needs a report from every shard's leader, so they have a server in common.
+//   3. It waits until every metadata server has had a new heartbeat of every node. If one of them is to
+//   restart, the
+//      others must also have gone through etcd's log.
+//   4. If nodes are to restart, it asks every node, which first reads from each of its drives.
+//
+// After a no, the leave is taken back. After a yes, it lapses by itself, or ends for each server that has
+// restarted.
+#pragma once
+
+#include "launch/restart_check.h"
+#include "wire/actor.h"
+
+namespace kvtarn::launch {
+
+// Of the servers in the survey, those that some asker has been allowed to restart, and that have yet to.
+std::set<std::string> OnLeave(const Survey& survey);
+
+class RestartGate {
+ public:
+  using Names = std::set<std::string>;
+
+  // `patience` is as for TakeSurvey. Unless it `reserves`, it leaves no word, and so holds up nobody.
+  RestartGate(std::string addresses, net::Identity identity, Duration patience = 1s, bool reserves = true)
+      : addresses_(std::move(addresses)),
+        identity_(std::move(identity)),
+        patience_(patience),
+        reserves_(reserves) {}
+
+  // As ObjectionToRestart. It also fails as TakeSurvey does.
+  absl::StatusOr<std::string> Ask(const Names& names);
+  // Takes back the leave of the last yes.
+  void Release();
+
+ private:
+  // What a yes has to rest on, for one Ask.
+  struct Question {
+    const Names& names;
+    bool of_meta = false;
+    bool of_nodes = false;
+    Names silent;  // Nodes that have kept it waiting once, and now count as not answering.
+  };
+
+  // Steps 2 to 4. `survey` is the latest, before and after.
+  absl::StatusOr<std::string> Confirm(Question& question, Survey& survey);
+  // Step 2. Adds the leaves that came before its own to `earlier`. Returns why not, or nothing.
+  absl::StatusOr<std::string> Announce(const Question& question, const Survey& survey,
+                                       std::vector<wire::Leave>& earlier);
+  absl::StatusOr<wire::Message> Tell(const Address& way, const wire::StatusRequest& request) const;
+
+  const std::string addresses_;
+  const net::Identity identity_;
+  const Duration patience_;
+  const bool reserves_;
+  wire::Leave leave_;
+  std::set<Address> told_;  // The ways to the servers that may have it.
+};
+
+}  // namespace kvtarn::launch
