@@ -125,14 +125,14 @@ absl::Status Explain(AdminFlags& flags) {
   return pieces_up.size() >= object.data_pieces ? absl::OkStatus() : absl::NotFoundError("");
 }
 
-// Whether the metadata servers agree with a node that says that it is empty. They must also have heard that
-// it is draining: if it were stopped before its next heartbeat, it would be taken for a failure.
+// Whether the metadata servers agree with a node that says that it is empty. Its heartbeats must have told
+// them so too: if it were stopped before the next one, it would be taken for a failure.
 bool IsEmptyInTheIndex(const AdminFlags& flags) {
   const absl::StatusOr<Survey> survey = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
   if (!survey.ok() || survey->shards == 0 || survey->unserved_shards() + survey->rebuilding_shards > 0)
     return false;
   const auto unaware = [&](const wire::NodeStatus& node) {
-    return node.name() == flags.name && node.up() && !node.draining();
+    return node.name() == flags.name && node.up() && (!node.draining() || node.stats().replicas() > 0);
   };
   const auto lists_it = [&](const wire::MetaStatus::Shard& shard) {
     return std::ranges::count(shard.draining_holders(), flags.name) > 0;

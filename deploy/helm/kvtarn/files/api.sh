@@ -10,8 +10,8 @@ api() {
   case $KUBERNETES_SERVICE_HOST in *:*) host="[$KUBERNETES_SERVICE_HOST]" ;; *) host=$KUBERNETES_SERVICE_HOST ;; esac
   # The token goes through a pipe, and so stays out of process listings.
   printf 'Authorization: Bearer %s\n' "$(cat $account/token)" |
-    curl --silent --show-error --fail --retry 5 --max-time 30 --cacert $account/ca.crt --header @- \
-      --get --request "$method" "$@" "https://$host:$KUBERNETES_SERVICE_PORT/api/v1/$path"
+    curl --silent --show-error --fail --retry 5 --retry-all-errors --max-time 30 \
+      --cacert $account/ca.crt --header @- --get --request "$method" "$@" "https://$host:$KUBERNETES_SERVICE_PORT/api/v1/$path"
 }
 
 # pods METHOD LABEL_SELECTOR FIELD_SELECTOR
@@ -20,11 +20,17 @@ pods() {
     --data-urlencode "labelSelector=$2" --data-urlencode "fieldSelector=$3"
 }
 
+# no_pods LABEL_SELECTOR FIELD_SELECTOR
+# Succeeds only if Kubernetes says so. jq's own exit status will not do, since it is 0 when there is no input.
+no_pods() {
+  [ "$(pods GET "$1" "$2" | jq '.items == []')" = true ]
+}
+
 # await_no_pods LABEL_SELECTOR FIELD_SELECTOR
 # Fails if some are left after ten minutes.
 await_no_pods() {
   for _ in $(seq 600); do
-    if pods GET "$1" "$2" | jq --exit-status '.items == []' >/dev/null; then return; fi
+    if no_pods "$1" "$2"; then return; fi
     sleep 1
   done
   return 1

@@ -31,7 +31,7 @@ spec:
             - -c
             - |
               . /scripts/api.sh
-              if pods GET "$STALE_NODES" "" | jq --exit-status '.items == []' >/dev/null; then exit; fi
+              if no_pods "$STALE_NODES" ""; then exit; fi
               await_no_pods "$JANITORS,kvtarn/digest!={{ $digest }}" "" && await_no_pods "$JANITORS" status.phase=Pending ||
                 echo "Some machines do not have the image yet. Going on without waiting for them."
               exec kvtarn roll --nodes-only --run '. /scripts/api.sh; replace_pod "$1" "$STALE_NODES"'

@@ -110,6 +110,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (arrived || node.address != heartbeat.address()) SetAddress(*id, heartbeat.address());
   SetRack(node, heartbeat.rack());
   node.back_within = BoundedRestart(heartbeat.back_within_us());
+  node.said_it_restarts = node.restarting();
   node.replace_now = false;
   node.draining = heartbeat.draining();
   node.retired = node.gone_by_hearsay = false;
@@ -161,13 +162,16 @@ Duration Fleet::BoundedRestart(uint64_t micros) const {
 
 void Fleet::ListAwaited(wire::Message& message) const {
   for (const Node& node : nodes_) {
-    const bool lost = node.presence == Node::Presence::kGone && !node.retired && MayHoldReplicas(node);
-    const Duration left = (lost ? timing_.grace + kRemembered : node.back_within) - node.silence;
+    const bool drained = !node.reachable() && !MayHoldReplicas(node);
+    const bool remembered = (drained || node.presence == Node::Presence::kGone) && !node.retired;
+    const Duration left = (remembered ? timing_.grace + kRemembered : node.back_within) - node.silence;
     if (node.name.empty() || left <= 0s) continue;
     wire::AwaitedNode& report = *message.add_awaited_nodes();
     report.set_name(node.name);
     report.set_rack(node.rack);
-    lost ? report.set_remembered_for_us(ToMicros(left)) : report.set_back_within_us(ToMicros(left));
+    report.set_drained(drained);
+    report.set_incarnation(Raw(node.incarnation));
+    remembered ? report.set_remembered_for_us(ToMicros(left)) : report.set_back_within_us(ToMicros(left));
   }
 }
 
@@ -180,13 +184,19 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
     node.rack = report.rack();
     node.presence = Node::Presence::kGone;
     node.gone_by_hearsay = true;
+    node.draining = report.drained();
     node.silence =
         timing_.grace + kRemembered - std::min<Duration>(FromMicros(report.remembered_for_us()), kRemembered);
   }
-  if (!id || report.back_within_us() == 0) return;
+  if (!id) return;
   Node& node = (*this)[*id];
+  // An empty session of the node's may have come before the report.
+  if (report.drained() && node.incarnation == Incarnation{}) node.draining = true;
+  if (report.back_within_us() == 0 || node.retired || node.presence != Node::Presence::kAbsent) return;
+  // A report of another incarnation is from a server that has missed the node's return.
+  if (node.incarnation != Incarnation{} && node.incarnation != Incarnation{report.incarnation()}) return;
   // The first report stands, and so does whatever has since ended the wait.
-  if (node.rack_id != 0 || node.retired || node.presence != Node::Presence::kAbsent) return;
+  if (std::exchange(node.said_it_restarts, true)) return;
   KVTARN_REACHED("restart_heard_of_through_a_peer");
   SetRack(node, report.rack());
   node.back_within = node.silence + BoundedRestart(report.back_within_us());

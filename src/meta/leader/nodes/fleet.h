@@ -70,7 +70,8 @@ struct alignas(64) Node {
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;
-  uint64_t host = 0;  // The Message.sender_host of its heartbeats.
+  bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
+  uint64_t host = 0;              // The Message.sender_host of its heartbeats.
 };
 
 class Fleet {
@@ -102,9 +103,9 @@ class Fleet {
   // heard.
   bool Retire(const std::string& name);
 
-  // A server that starts while nodes are restarting or lost has missed their last heartbeats, so the others
-  // tell it. It believes only the first report of each node, so they cannot keep renewing each other's
-  // memories.
+  // A server that starts while nodes are restarting, lost or drained has missed their last heartbeats, and so
+  // may one that was cut off. So the others tell it. It believes only the first report of each node, so they
+  // cannot keep renewing each other's memories.
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
 
