@@ -1,4 +1,5 @@
 // explain, drain, retire and recover: looking after a pool.
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
@@ -157,7 +158,7 @@ absl::StatusOr<wire::NodeStatus> OrderDrain(const AdminFlags& flags, const Addre
     KVTARN_TRY(answer.status());
     if (const std::string& name = answer->node_status().name(); name != flags.name) {
       return absl::FailedPreconditionError(
-          absl::StrCat("its address, ", address, ", is now that of '", name,
+          absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
                        "'. If it is gone for good, use `kvtarn retire --dead`"));
     }
   }

@@ -16,6 +16,7 @@ spec:
     rules:
       - action: FailJob
         onExitCodes: {containerName: roll, operator: In, values: [3]}
+        onPodConditions: []  # The schema of Kubernetes 1.27 wants both.
   template:
     metadata:
       labels: {{- include "kvtarn.labels" $roll | nindent 8 }}
