@@ -269,6 +269,8 @@ absl::Status Retire(AdminFlags& flags) {
   const auto server = std::ranges::find(survey->meta, flags.name, &Survey::Meta::name);
   if (server != survey->meta.end()) {
     KVTARN_TRY(RetireMeta(flags, *survey, *server));
+    if (std::ranges::count(survey->nodes, flags.name, &wire::NodeStatus::name) > 0)
+      absl::PrintF("That was the metadata server. To retire the node of that name too, run this again.\n");
   } else {
     KVTARN_TRY(flags.dead ? RetireDeadNode(flags, *survey) : Drain(flags, *survey));
   }

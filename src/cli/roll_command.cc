@@ -53,13 +53,14 @@ std::vector<Group> Groups(const Survey& survey) {
   return groups;
 }
 
-Names Serving(const Survey& survey) {
+// A node and a metadata server may have the same name, as on a machine that runs both.
+Names Serving(const Survey& survey, const std::string& role) {
   Names names;
   for (const Survey::Meta& server : survey.meta) {
-    if (server.up) names.insert(server.name);
+    if (role == "meta" && server.up) names.insert(server.name);
   }
   for (const wire::NodeStatus& node : survey.nodes) {
-    if (node.up() && node.unattached_shards() == 0) names.insert(node.name());
+    if (role == "node" && node.up() && node.unattached_shards() == 0) names.insert(node.name());
   }
   return names;
 }
@@ -147,7 +148,7 @@ absl::Status RestartSome(const RollFlags& flags, Group& group) {
   // A release that cannot start must stop the roll at its first rack.
   KVTARN_TRY(Await(flags, [&](const Survey& survey) {
                Names missing = batch.names;
-               for (const std::string& name : Serving(survey)) missing.erase(name);
+               for (const std::string& name : Serving(survey, batch.role)) missing.erase(name);
                return missing.empty() ? "" : absl::StrJoin(missing, ", ") + " did not come back";
              }).status());
   gate.Release();  // The command may have found nothing to restart.
@@ -162,6 +163,11 @@ absl::Status Roll(RollFlags& flags) {
   });
   KVTARN_TRY(first.status());
 
+  if (!flags.nodes_only && first->meta.size() == 1) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(launch::kOnlyMetaServer, " Restart it yourself, and add --nodes-only."));
+  }
+
   Names down;
   for (const wire::NodeStatus& node : first->nodes) {
     if (!node.up()) down.insert(node.name());
@@ -169,7 +175,8 @@ absl::Status Roll(RollFlags& flags) {
   size_t restarted = 0;
   for (Group& group : Groups(*first)) {
     if (flags.nodes_only && group.role != "node") continue;
-    std::erase_if(group.names, [&](const std::string& name) { return down.contains(name); });
+    std::erase_if(group.names,
+                  [&](const std::string& name) { return group.role == "node" && down.contains(name); });
     restarted += group.names.size();
     while (!group.names.empty()) KVTARN_TRY(RestartSome(flags, group));
   }

@@ -69,6 +69,7 @@ std::string ToJson(const Survey& survey) {
                {"unchecked_replicas", survey.unchecked_replicas()},
                {"shards", survey.shards},
                {"problems", Problems(survey)},
+               {"remarks", Remarks(survey)},
                {"meta", Json::array()},
                {"nodes", Json::array()}};
   for (const Survey::Meta& server : survey.meta) {
@@ -163,7 +164,7 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     objection = gate.Ask(names);
     KVTARN_TRY(objection.status());
-    if (objection->empty() || Now() >= give_up_at) break;
+    if (objection->empty() || *objection == launch::kOnlyMetaServer || Now() >= give_up_at) break;
   }
   if (flags.json) {
     const Json json = {{"may_restart", objection->empty()}, {"objection", *objection}};
@@ -205,6 +206,7 @@ absl::Status ShowStatus(StatusFlags& flags) {
   }
   absl::PrintF("%s%s", Headline(*survey), Releases(*survey));
   for (const std::string& problem : Problems(*survey)) absl::PrintF("  ! %s\n", problem);
+  for (const std::string& remark : Remarks(*survey)) absl::PrintF("  - %s\n", remark);
   absl::PrintF("\n%s", MetaTable(*survey));
   if (!survey->nodes.empty()) absl::PrintF("\n%s", NodeTable(*survey, flags.all));
   return survey->ready() ? absl::OkStatus() : absl::UnavailableError("");

@@ -20,12 +20,15 @@ constexpr Duration kSurveyPause = 100ms;
 // Waiting for one silent node makes the answers of all the others old. Beyond this they are asked again.
 constexpr Duration kOldestAnswer = 1s;
 
+// A node may have the same name. No name has a space in it.
+std::string NameInLeave(const Survey::Meta& server) { return "meta " + server.name; }
+
 template <typename Leaves>
 void AddOnLeave(const Survey& survey, const Leaves& leaves, Names& names) {
   std::set<std::pair<std::string, uint64_t>> lives;
   for (const wire::Leave& leave : leaves) lives.insert(leave.servers().begin(), leave.servers().end());
   for (const Survey::Meta& server : survey.meta) {
-    if (lives.contains({server.name, server.status.incarnation()})) names.insert(server.name);
+    if (lives.contains({NameInLeave(server), server.status.incarnation()})) names.insert(server.name);
   }
   for (const wire::NodeStatus& node : survey.nodes) {
     if (lives.contains({node.name(), node.incarnation()})) names.insert(node.name());
@@ -82,7 +85,7 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names) {
   for (const Survey::Meta& server : survey->meta) {
     if (!names.contains(server.name)) continue;
     question.of_meta = true;
-    (*leave_.mutable_servers())[server.name] = server.status.incarnation();
+    (*leave_.mutable_servers())[NameInLeave(server)] = server.status.incarnation();
   }
   for (const wire::NodeStatus& node : survey->nodes) {
     if (!names.contains(node.name()) && !names.contains(node.rack())) continue;

@@ -95,6 +95,14 @@ def test_a_metadata_server_may_not_restart_from_the_moment_that_etcd_hangs(pool)
         assert not may_restart(pool, "meta-a")
 
 
+def test_the_only_metadata_server_may_never_restart(make_pool):
+    pool = make_pool(meta=1)
+    assert may_restart(pool, "store-a", "--wait=60s")
+    assert not may_restart(pool, "meta-a", "--wait=1h")
+    result = pool.run("roll", "--run", "true", code=None)
+    assert result.returncode != 0 and not result.stdout and "--nodes-only" in result.stderr
+
+
 def test_a_roll_does_not_begin_while_a_rack_is_down(racks):
     """The pool holds nothing, so the gate allows the next rack as it would after a repair."""
     racks.end(signal.SIGINT, "r0-a", "r0-b")

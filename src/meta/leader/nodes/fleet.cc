@@ -179,7 +179,9 @@ void Fleet::ListAwaited(wire::Message& message) const {
 
 void Fleet::HearOf(const wire::AwaitedNode& report) {
   if (!IsServerName(report.name()) || !IsLabel(report.rack())) return;
-  const std::optional<NodeId> id = Find(report.name());
+  std::optional<NodeId> id = Find(report.name());
+  // By the time that this server leads a shard, those that heard the node may have restarted too.
+  if (!id && report.back_within_us() > 0 && by_name_.size() < kMaxNodes) id = Add(report.name());
   if (!id && report.remembered_for_us() > 0 && by_name_.size() < kMaxNodes) {
     KVTARN_REACHED("loss_heard_of_through_a_peer");
     Node& node = (*this)[Add(report.name())];
