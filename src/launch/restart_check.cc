@@ -109,7 +109,6 @@ std::string ObjectionForMeta(const Survey& survey, const Findings& findings,
                              const std::vector<const Survey::Meta*>& leaving) {
   if (leaving.empty()) return "";
   if (leaving.size() > 1) return "Metadata servers must restart one at a time.";
-  if (survey.meta.size() == 1) return kOnlyMetaServer;
   for (const Survey::Meta& server : survey.meta) {
     if (&server == leaving.front()) continue;
     const std::string doubt = DoubtAbout(server, findings, *leaving.front());

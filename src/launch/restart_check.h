@@ -8,10 +8,6 @@
 
 namespace kvtarn::launch {
 
-// The one objection that waiting cannot end.
-inline constexpr char kOnlyMetaServer[] =
-    "The pool has only one metadata server, so nothing can be read while it is away.";
-
 // What the gate has found out beyond a survey (restart_gate.h). All are names.
 struct Findings {
   std::set<std::string> on_leave;  // Servers that another asker may be about to restart.

@@ -78,6 +78,8 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names) {
   absl::StatusOr<std::string> objection = ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey)});
   if (!objection.ok() || !objection->empty()) return objection;
 
+  if (survey->meta.size() == 1 && names.contains(survey->meta.front().name)) return kOnlyMetaServer;
+
   Question question{names};
   told_.clear();
   leave_.Clear();

@@ -21,6 +21,10 @@
 
 namespace kvtarn::launch {
 
+// The one objection that waiting cannot end.
+inline constexpr char kOnlyMetaServer[] =
+    "The pool has only one metadata server, so nothing can be read while it is away.";
+
 // Of the servers in the survey, those that some asker has been allowed to restart, and that have yet to.
 std::set<std::string> OnLeave(const Survey& survey);
 

@@ -63,6 +63,17 @@ def test_every_drive_fills(drives):
     assert drives.pool.total("ssd_used_bytes") > 0.95 * 192 * MIB
 
 
+def test_a_node_with_an_empty_drive_among_full_ones_says_that_it_has_room(drives):
+    """Placement gives more to a node that reports no age, and less to one whose age is low."""
+    save(drives.client, "more", 800, SIZE)
+    assert drives.pool.total("eviction_age_us") > 0
+    drives.stop()
+    shutil.rmtree(drives.folders[1])
+    drives.start(drives.folders)
+    assert drives.pool.total("ssd_used_bytes") > 0.6 * 192 * MIB
+    assert drives.pool.total("eviction_age_us") == 0
+
+
 @pytest.mark.parametrize("fate", ["wiped", "gone"])
 def test_a_drive_lost_while_its_node_was_down_costs_only_its_share(drives, fate):
     share = drives.held_by(1)

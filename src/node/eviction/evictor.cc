@@ -134,9 +134,7 @@ void Evictor::Tick(Instant now, bool await_demotions) {
 }
 
 uint64_t Evictor::ReportedAge(Instant now, uint64_t used_bytes, uint64_t capacity_bytes) const {
-  // Large objects leave gaps that come and go, so those do not count as room.
-  const bool full = used_bytes > capacity_bytes - capacity_bytes / 8;
-  return full ? std::max<uint64_t>(1, ToMicros(Age(now))) : 0;
+  return CountsAsFull(used_bytes, capacity_bytes) ? std::max<uint64_t>(1, ToMicros(Age(now))) : 0;
 }
 
 bool Evictor::BeingCopied(const Replica& replica) const {

@@ -24,6 +24,11 @@ struct Shortfall {
 // `headroom_bytes` is how far eviction is to run ahead of the writers.
 Shortfall ShortfallOf(uint64_t free_bytes, uint64_t waiting_bytes, uint64_t headroom_bytes);
 
+// Large objects leave gaps that come and go, so those do not count as room.
+inline bool CountsAsFull(uint64_t used_bytes, uint64_t capacity_bytes) {
+  return used_bytes > capacity_bytes - capacity_bytes / 8;
+}
+
 // Each published replica is in one of three places: in the recency order, proposed, or set aside for a while.
 // So a replica that cannot go, because it is leased or its leader is silent, never holds up the next.
 class Evictor {

@@ -303,12 +303,28 @@ uint32_t SsdTier::CountProbing() const {
   return std::ranges::count_if(drives_, &SsdStore::probing, &Drive::store);
 }
 
+// A drive that has room reports zero, which is not an age. In the mean it would make the node seem to evict
+// early, so that placement would pass over the very nodes that have room.
+uint64_t SsdTier::ReportedAge(Instant now) const {
+  uint64_t used_bytes = 0, capacity_bytes = 0, ages_us = 0, full_drives = 0;
+  for (const Drive& drive : drives_) {
+    if (!drive.store.takes_writes()) continue;
+    const uint64_t used = table_.drive(drive.id).bytes, capacity = table_.CapacityOf(drive.id);
+    const uint64_t age_us = drive.evictor.ReportedAge(now, used, capacity);
+    used_bytes += used;
+    capacity_bytes += capacity;
+    ages_us += age_us;
+    full_drives += age_us > 0;
+  }
+  // A demotion goes to a drive that has room, so the node is full only if its drives are on the whole.
+  return full_drives > 0 && CountsAsFull(used_bytes, capacity_bytes) ? ages_us / full_drives : 0;
+}
+
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   stats.set_ssd_ailing(Ailing());
   stats.set_ssd_demotions_skipped(demotions_skipped_);
   stats.set_ssd_bytes_written(bytes_written_);
   stats.set_ssd_repairs_wait(RepairsWait(now));
-  uint64_t writable = 0, ages_us = 0;
   for (const Drive& drive : drives_) {
     const SsdStore& store = drive.store;
     const ReplicaTable::Drive& held = table_.drive(drive.id);
@@ -327,13 +343,10 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_used_bytes(stats.ssd_used_bytes() + held.bytes);
     stats.set_unchecked_replicas(stats.unchecked_replicas() + store.unchecked_replicas());
     stats.set_unchecked_bytes(stats.unchecked_bytes() + held.unchecked_bytes);
-    if (!store.takes_writes()) continue;
-    ++writable;
-    ages_us += drive.evictor.ReportedAge(now, held.bytes, table_.CapacityOf(drive.id));
   }
   // An object leaves the node from an SSD, unless all of them lag: then it should be sent no more than it
   // must.
-  if (writable > 0) stats.set_eviction_age_us((ages_us + writable - 1) / writable);
+  if (takes_writes()) stats.set_eviction_age_us(ReportedAge(now));
 }
 
 WriteBudget SsdTier::Budget(DriveId drive, Instant now) const {

@@ -115,6 +115,8 @@ class SsdTier {
   bool Busy(int times) const;
   wire::Eviction::Demotion Affordable(const Replica& replica, Instant now) const;
   wire::Eviction::Demotion InTime(const Replica& replica, wire::Eviction::Demotion wish) const;
+  // For NodeStats::eviction_age_us.
+  uint64_t ReportedAge(Instant now) const;
   WriteBudget Budget(DriveId drive, Instant now) const;
 
   ReplicaTable& table_;
