@@ -25,7 +25,7 @@ TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
     return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
   };
   const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
-  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) / drives : 0};
+  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0};
 }
 
 Pin::~Pin() {
@@ -44,11 +44,12 @@ Pieces Pin::bytes(uint64_t offset, uint64_t length) const& {
   return Slice(whole, offset, length);
 }
 
-ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits)
-    : memory_(memory),
+ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint64_t secret)
+    : hasher_(secret),
+      memory_(memory),
       allocator_(memory.size(), limits.granule_bytes),
       drives_(limits.drives),
-      replicas_per_drive_(limits.replicas_per_drive) {
+      spare_ssd_replicas_(limits.ssd_replicas) {
   KVTARN_CHECK(limits.drives <= kMaxDrives);
 }
 
@@ -61,13 +62,13 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, 
   slot->object = object;
   slot->tier = tier;
   slot->drive = drive;
-  by_shard_[ShardIndexOf(object.key)].emplace(object.key.high, id);
+  by_shard_[ShardIndexOf(object.key)].emplace(hasher_(object.key), id);
   return slot.get();
 }
 
 bool ReplicaTable::Reserve(Replica& replica) {
   KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
-  if (replica.tier == wire::SSD && drive(replica.drive).replicas >= replicas_per_drive_) return false;
+  if (replica.tier == wire::SSD && spare_ssd_replicas_ == 0) return false;
   auto extents = SpaceOf(replica).Allocate(replica.object.piece_bytes());
   if (!extents) return false;
   CountOnSsd(replica, 1);
@@ -117,7 +118,7 @@ void ReplicaTable::Erase(Replica& replica) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
   }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
-  by_shard_[ShardIndexOf(replica.object.key)].erase({replica.object.key.high, replica.id});
+  by_shard_[ShardIndexOf(replica.object.key)].erase({hasher_(replica.object.key), replica.id});
   replicas_.erase(ReplicaId{replica.id});
 }
 
@@ -128,8 +129,7 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
   if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
-      (on_ssd && drives_[Raw(drive)].replicas >= replicas_per_drive_) || replicas_.contains(id) ||
-      !space.Claim(extents)) {
+      (on_ssd && spare_ssd_replicas_ == 0) || replicas_.contains(id) || !space.Claim(extents)) {
     return nullptr;
   }
   Replica& replica = *Add(id, object, tier, drive);
@@ -167,14 +167,17 @@ void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
   if (replica.tier != wire::SSD) return;
   Drive& drive = drives_[Raw(replica.drive)];
   drive.replicas += count;
+  spare_ssd_replicas_ -= count;
   drive.bytes += count * drive.space.Footprint(replica.object.piece_bytes());
 }
 
+// Each drive evicts to keep a share of its own capacity free. So when the records run short, the drive that
+// has the most gives way, until they are even.
 uint64_t ReplicaTable::CapacityOf(DriveId id) const {
   const Drive& of = drive(id);
-  if (of.replicas < replicas_per_drive_ / 2 + 1) return of.space.capacity_bytes();
-  return std::min(of.space.capacity_bytes(),
-                  std::max(of.bytes, of.bytes / of.replicas * replicas_per_drive_));
+  const uint64_t most = of.replicas + spare_ssd_replicas_;
+  if (of.replicas < most / 2 + 1) return of.space.capacity_bytes();
+  return std::min(of.space.capacity_bytes(), std::max(of.bytes, of.bytes / of.replicas * most));
 }
 
 const Replica* ReplicaTable::FindEvenIfPinned(ReplicaId id) const {
@@ -230,8 +233,8 @@ std::vector<Replica*> ReplicaTable::InShard(ShardId shard, Position from, std::o
 std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth cutoff) const {
   std::vector<ReplicaId> ids;
   const ShardIndex& index = by_shard_[ShardIndexOf(key)];
-  for (auto it = index.lower_bound({key.high, ReplicaId{}}); it != index.end() && it->first == key.high;
-       ++it) {
+  const uint64_t hash = hasher_(key);
+  for (auto it = index.lower_bound({hash, ReplicaId{}}); it != index.end() && it->first == hash; ++it) {
     const Object& object = replicas_.at(it->second)->object;
     if (object.key == key && object.birth() < cutoff) ids.push_back(it->second);
   }
@@ -241,7 +244,7 @@ std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth cutoff) co
 void ReplicaTable::SetShardCount(uint32_t shard_count) {
   by_shard_.assign(shard_count, {});
   for (const auto& [id, replica] : replicas_)
-    by_shard_[ShardIndexOf(replica->object.key)].emplace(replica->object.key.high, id);
+    by_shard_[ShardIndexOf(replica->object.key)].emplace(hasher_(replica->object.key), id);
 }
 
 }  // namespace kvtarn::node
