@@ -39,7 +39,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     if (shards_) shards_->HearOfAwaitedNode(report);
   }
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
-  if (message.has_status_request()) *outbox().To(from).mutable_meta_status() = Status(now);
+  if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
   if (!shards_) return;
   if (message.pool() != 0 && PoolId{message.pool()} != record().id) {
     *outbox().To(from).mutable_map() = map();
@@ -62,6 +62,12 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
   if (message.has_retire()) Retire(now, from, message.retire());
+}
+
+void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request) {
+  if (request.has_leave()) leaves_.Receive(now, request.leave());
+  if (request.probe()) replicator_.ProbeEtcd();
+  *outbox().To(from).mutable_meta_status() = Status(now);
 }
 
 // That is usual for a moment after each swap. It lasts only if etcd has lost the version that the node has
@@ -145,6 +151,7 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   wire::MetaStatus status;
   status.set_release(KVTARN_VERSION);
   replicator_.FillStatus(status);
+  leaves_.Report(now, status);
   if (shards_) shards_->FillStatus(now, status);
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
   (*status.mutable_counters())["detoured_callers"] = std::ranges::count_if(

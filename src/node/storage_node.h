@@ -88,6 +88,10 @@ class StorageNode final : public Actor {
   bool MustStay();
 
   void SetDraining(bool draining);
+  // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
+  // answer.
+  void ProbeDrives() { ssd_.Probe(); }
+  const std::string& name() const { return config_.name; }
   wire::NodeStatus Status(Instant now) const;
   // A session stays open however long its leader is silent. But a silent server is pinged, so this tells.
   bool HearsEveryLeader(Instant now) const;

@@ -11,13 +11,19 @@ metadata:
   namespace: {{ quote .Release.Namespace }}
   labels: {{- include "kvtarn.labels" $roll | nindent 4 }}
 spec:
+  # A roll that has stopped is not tried again, since each try could take down more nodes. One whose pod was lost is.
+  podFailurePolicy:
+    rules:
+      - action: FailJob
+        onExitCodes: {containerName: roll, operator: In, values: [3]}
+        onPodConditions: []  # The schema of Kubernetes 1.27 wants both.
   template:
     metadata:
       labels: {{- include "kvtarn.labels" $roll | nindent 8 }}
     spec:
       {{- include "kvtarn.pod" . | nindent 6 }}
       serviceAccountName: {{ $name }}
-      restartPolicy: OnFailure
+      restartPolicy: Never
       containers:
         - name: roll
           {{- include "kvtarn.container" . | nindent 10 }}
@@ -26,7 +32,7 @@ spec:
             - -c
             - |
               . /scripts/api.sh
-              if pods GET "$STALE_NODES" "" | jq --exit-status '.items == []' >/dev/null; then exit; fi
+              if no_pods "$STALE_NODES" ""; then exit; fi
               await_no_pods "$JANITORS,kvtarn/digest!={{ $digest }}" "" && await_no_pods "$JANITORS" status.phase=Pending ||
                 echo "Some machines do not have the image yet. Going on without waiting for them."
               exec kvtarn roll --nodes-only --run '. /scripts/api.sh; replace_pod "$1" "$STALE_NODES"'
