@@ -79,31 +79,45 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 
 - [`kvtarn add` returned before the server had joined](bug-add-returns-early.md)
 - [Adding a drive erased part of the first](bug-added-drive-drops-replicas.md)
+- [No alert fired with every node gone](bug-alerts-silent.md)
 - [One reader's overlapping buffers made the pool drop objects for everybody](bug-alias.md)
 - [An exception from a signal's handler could leave coroutines waiting for ever](bug-async-wake-interrupted.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
 - [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
+- [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)
 - [A forked child's client could move to another pool](bug-child-changes-pool.md)
+- [One tenant held all the claims of a shard](bug-claim-hog.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
 - [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
+- [A node that restarted in mid-drain was called empty](bug-drain-after-crash.md)
+- [A piece of a lost object kept a drain from ending](bug-drain-fragment.md)
+- [A copy of a hot chunk kept a drain from ending](bug-drain-hot-copy.md)
 - [A drain evicted objects beside an empty node](bug-drain-ignores-room.md)
+- [Retiring a node that was gone emptied the one that had its address](bug-drain-wrong-node.md)
+- [A node that had been drained and stopped made the next roll evict a full pool](bug-drained-ends-wait.md)
 - [A drive that changed nodes put two pieces on one](bug-drive-changes-node.md)
+- [An etcd at its quota was taken for a healthy one](bug-etcd-full.md)
 - [The metadata servers did not trust etcd's new authority](bug-etcd-new-authority.md)
 - [An older etcd disk had the nodes free every newer object](bug-etcd-rollback.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
 - [A C++ program with a client in a global crashed at exit](bug-exit-with-global-client.md)
 - [Under torchrun, the ranks fell out of step](bug-external-launcher.md)
+- [A step that failed was saved all the same](bug-failed-step-is-saved.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
+- [The gate said yes just after another node had failed](bug-gate-at-once.md)
+- [The gate said yes while another node's SSD hung](bug-gate-hung-ssd.md)
+- [The gate let the only metadata server that the nodes could reach restart](bug-gate-last-way-in.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
+- [Two askers were both told yes for different racks](bug-gate-two-askers.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
@@ -117,14 +131,21 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
+- [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
+- [vLLM could not pause while a hit was being loaded](bug-pause-during-load.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](bug-planted-pool-file.md)
+- [Nodes with several drives were starved, so the fault suite's pools barely filled](bug-pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
+- [A server that scheduled by priority saved state that it had never computed](bug-priority-poisons-pool.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
+- [A tenant took its objects out of its quota for good](bug-quota-lost-names.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
+- [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)
+- [A read-only token took a metadata server's memory](bug-reader-takes-memory.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
 - [A node with no metadata server stayed ready](bug-readyz-stale.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
@@ -136,12 +157,17 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
+- [A revoked token stayed in force](bug-revoked-token-holds-on.md)
+- [A roll of a full pool evicted 1.8% of it](bug-roll-evicts.md)
+- [Each try of a roll took down another rack](bug-roll-retried.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
+- [A roll took a metadata server for the node of the same name](bug-roll-shared-name.md)
 - [Keys that shared a hash froze every node](bug-same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](bug-same-hash-stalls-metadata.md)
 - [An engine in its caller's process could not sleep after a save](bug-sleep-after-save.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](bug-slow-link-starves.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](bug-slow-roll.md)
+- [A wrong exit status, and a URL taken for an address](bug-small-refusals.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
 - [A login could still be passed on within one machine](bug-squatter-one-machine.md)
 - [An unfinished request held an SSD's buffer for ever](bug-ssd-buffer-hog.md)
@@ -150,6 +176,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
+- [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
