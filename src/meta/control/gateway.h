@@ -36,6 +36,9 @@ class Gateway {
   // Whether some member has a pool's record on its own disk. That takes no quorum.
   bool HasHeldPool(Duration timeout);
 
+  // Whether etcd has raised its alarm for lack of space, which stays until an operator disarms it.
+  absl::StatusOr<bool> IsFull(Duration timeout);
+
  private:
   class Race;
 

@@ -13,15 +13,21 @@ namespace kvtarn::node {
 
 // How much space is wanted, beyond what is free.
 struct Shortfall {
-  uint64_t needed_bytes = 0;  // Writers are waiting for it.
-  uint64_t ahead_bytes = 0;   // It would restore the headroom...
-  uint64_t ahead_limit = 0;   // ...which is not worth freeing more than this for.
+  uint64_t needed_bytes = 0;         // Writers are waiting for it.
+  uint64_t ahead_bytes = 0;          // It would restore the headroom...
+  uint64_t ahead_limit = 0;          // ...which is not worth freeing more than this for.
+  uint64_t ahead_room = UINT64_MAX;  // Nor more than the next tier has room for.
   size_t most_proposals = 4096;
   bool await_demotions = true;  // Otherwise they do not count toward what is needed.
 };
 
 // `headroom_bytes` is how far eviction is to run ahead of the writers.
 Shortfall ShortfallOf(uint64_t free_bytes, uint64_t waiting_bytes, uint64_t headroom_bytes);
+
+// Large objects leave gaps that come and go, so those do not count as room.
+inline bool CountsAsFull(uint64_t used_bytes, uint64_t capacity_bytes) {
+  return used_bytes > capacity_bytes - capacity_bytes / 8;
+}
 
 // Each published replica is in one of three places: in the recency order, proposed, or set aside for a while.
 // So a replica that cannot go, because it is leased or its leader is silent, never holds up the next.
@@ -56,6 +62,8 @@ class Evictor {
   // demoted.
   void Tick(Instant now, bool await_demotions = true);
 
+  // The next to go, if there is one.
+  Replica* Coldest() const { return recency_.Coldest(); }
   // How long the next replica to go has been idle.
   Duration Age(Instant now) const { return recency_.Age(now); }
   // The same for NodeStats::eviction_age_us, in a tier that is so full.

@@ -36,6 +36,7 @@ SsdTier::SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evicto
       policy_(policy),
       timing_(timing),
       promoter_(table, sessions, timing),
+      inflow_(DemotionHeadroom(table.memory().capacity_bytes()), timing),
       pace_(timing) {
   for (Disk* disk : disks) {
     drives_.emplace_back(table, sessions, static_cast<DriveId>(drives_.size()), *disk, policy, timing,
@@ -114,6 +115,25 @@ uint64_t SsdTier::DemotionWindow() const {
   return std::min(table_.memory().capacity_bytes() / 4, kMostDemotionBytes);
 }
 
+uint64_t SsdTier::RoomForDemotions() const {
+  if (inflow_.flowing()) return UINT64_MAX;
+  uint64_t most = 0;
+  for (const Drive& drive : drives_) {
+    const uint64_t room = drive.store.takes_writes() ? RoomOn(drive.id) : 0;
+    most = std::max(most, room - std::min(room, table_.CapacityOf(drive.id) / kFreeShare / 2));
+  }
+  return most;
+}
+
+// With no inflow, what a promotion takes may not come back. So the rest of the headroom is kept for Puts.
+uint64_t SsdTier::RoomForPromotions() const {
+  const auto has_room = [&](const Drive& drive) { return drive.store.takes_writes() && !IsFull(drive.id); };
+  if (inflow_.flowing() || std::ranges::any_of(drives_, has_room)) return UINT64_MAX;
+  const ExtentAllocator& memory = table_.memory();
+  const uint64_t kept = DemotionHeadroom(memory.capacity_bytes()) - MostBorrowed(memory.capacity_bytes());
+  return memory.free_bytes() - std::min(memory.free_bytes(), kept);
+}
+
 wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now) const {
   if (replica.withdrawn) return wire::Eviction::NONE;
   if (Ailing() || replica.damaged) return wire::Eviction::UNABLE;
@@ -142,16 +162,8 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   return reservation;
 }
 
-bool SsdTier::RepairsWait(Instant now) const {
-  return std::ranges::any_of(drives_, [&](const Drive& drive) {
-    return drive.store.takes_writes() && !Budget(drive.id, now).Lends(now);
-  });
-}
-
-bool SsdTier::TakesRepair(uint64_t size_bytes, Instant now) const {
+bool SsdTier::TakesRepair(uint64_t size_bytes) const {
   const ExtentAllocator& memory = table_.memory();
-  if (RepairsWait(now))
-    return memory.free_bytes() >= memory.Footprint(size_bytes) + DemotionHeadroom(memory.capacity_bytes());
   return !Ailing() || memory.free_bytes() >= memory.Footprint(size_bytes) + memory.capacity_bytes() / 16;
 }
 
@@ -179,6 +191,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
     return;
   }
 
+  if (source == nullptr) inflow_.Arrived(table_.memory().Footprint(replica.object.piece_bytes()), now);
   memory_evictor_.Published(replica, now);
   if (replica.cold && DriveFor(replica.object)) memory_evictor_.Shun(replica);
   if (source != nullptr) GiveUp(*source, now);
@@ -242,7 +255,9 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
   return !sibling && store(replica.drive).read_queue().Sheds(FromMicros(read.waited_us()));
 }
 
-Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits) {
+Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool writers_wait) {
+  if (writers_wait) inflow_.Press(now);
+  inflow_.Poll(now);
   Instant next = kNever;
   for (Drive& drive : drives_) {
     next = std::min(next, drive.store.Poll(now));
@@ -251,11 +266,12 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits) {
     // Replicas that have been dropped count as room, which they will be once their entries are erased.
     const uint64_t capacity = table_.CapacityOf(drive.id);
     const uint64_t room = RoomOn(drive.id);
-    const uint64_t headroom = draining ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
+    const uint64_t headroom =
+        draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
     next = std::min(
         next, drive.evictor.Poll(now, ShortfallOf(room, drive.reservation_queue.waiting_bytes(), headroom)));
   }
-  promoter_.Poll(now, usable() && !draining && !routine_waits);
+  promoter_.Poll(now, usable() && !draining && !routine_waits, RoomForPromotions());
   return next;
 }
 
@@ -269,12 +285,37 @@ void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
   }
 }
 
+void SsdTier::Probe() {
+  for (Drive& drive : drives_) {
+    if (Replica* replica = drive.evictor.Coldest()) drive.store.Probe(*replica);
+  }
+}
+
+uint32_t SsdTier::CountProbing() const {
+  return std::ranges::count_if(drives_, &SsdStore::probing, &Drive::store);
+}
+
+// A drive that has room reports zero, which is not an age. In the mean it would make the node seem to evict
+// early, so that placement would pass over the very nodes that have room.
+uint64_t SsdTier::ReportedAge(Instant now) const {
+  uint64_t used_bytes = 0, capacity_bytes = 0, ages_us = 0, full_drives = 0;
+  for (const Drive& drive : drives_) {
+    if (!drive.store.takes_writes()) continue;
+    const uint64_t used = table_.drive(drive.id).bytes, capacity = table_.CapacityOf(drive.id);
+    const uint64_t age_us = drive.evictor.ReportedAge(now, used, capacity);
+    used_bytes += used;
+    capacity_bytes += capacity;
+    ages_us += age_us;
+    full_drives += age_us > 0;
+  }
+  // A demotion goes to a drive that has room, so the node is full only if its drives are on the whole.
+  return full_drives > 0 && CountsAsFull(used_bytes, capacity_bytes) ? ages_us / full_drives : 0;
+}
+
 void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
   stats.set_ssd_ailing(Ailing());
   stats.set_ssd_demotions_skipped(demotions_skipped_);
   stats.set_ssd_bytes_written(bytes_written_);
-  stats.set_ssd_repairs_wait(RepairsWait(now));
-  uint64_t writable = 0, ages_us = 0;
   for (const Drive& drive : drives_) {
     const SsdStore& store = drive.store;
     const ReplicaTable::Drive& held = table_.drive(drive.id);
@@ -293,13 +334,10 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_used_bytes(stats.ssd_used_bytes() + held.bytes);
     stats.set_unchecked_replicas(stats.unchecked_replicas() + store.unchecked_replicas());
     stats.set_unchecked_bytes(stats.unchecked_bytes() + held.unchecked_bytes);
-    if (!store.takes_writes()) continue;
-    ++writable;
-    ages_us += drive.evictor.ReportedAge(now, held.bytes, table_.CapacityOf(drive.id));
   }
   // An object leaves the node from an SSD, unless all of them lag: then it should be sent no more than it
   // must.
-  if (writable > 0) stats.set_eviction_age_us((ages_us + writable - 1) / writable);
+  if (takes_writes()) stats.set_eviction_age_us(ReportedAge(now));
 }
 
 WriteBudget SsdTier::Budget(DriveId drive, Instant now) const {

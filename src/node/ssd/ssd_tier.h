@@ -13,6 +13,7 @@
 
 #include "node/eviction/evictor.h"
 #include "node/replicas/reservation_queue.h"
+#include "node/ssd/inflow.h"
 #include "node/ssd/promoter.h"
 #include "node/ssd/ssd_store.h"
 #include "node/ssd/write_budget.h"
@@ -49,12 +50,15 @@ class SsdTier {
   uint64_t DemotionWindow() const;
   // How much of the memory's headroom need not be restored yet (promoter.h).
   uint64_t borrowed_bytes() const { return promoter_.borrowed_bytes(); }
+  // How much may be demoted before a writer needs its space. Unless new replicas are coming in, that is only
+  // what a drive can take without evicting (inflow.h).
+  uint64_t RoomForDemotions() const;
   // Whether Puts must not wait for demotions (write_pace.h).
   bool behind() const { return pace_.behind(); }
 
   // With an ailing disk, what leaves memory is a loss to be repaired. So a repair must not push anything out,
-  // or repairs would never end. Nor may it while the budget lends no more.
-  bool TakesRepair(uint64_t size_bytes, Instant now) const;
+  // or repairs would never end.
+  bool TakesRepair(uint64_t size_bytes) const;
   // What enters memory decides who pays for what has to leave it: the budget's bucket, or a loan.
   void RepairArrives(uint64_t size_bytes, Instant now);
   void RepairFailed(uint64_t size_bytes);
@@ -71,9 +75,13 @@ class SsdTier {
 
   // Returns when to call again.
   // While `routine_waits` it asks for no promotion, and lets its headroom shrink a little.
-  Instant Poll(Instant now, bool draining, bool routine_waits);
+  Instant Poll(Instant now, bool draining, bool routine_waits, bool writers_wait);
   // `writers` is the queue for space in memory.
   void Tick(Instant now, const ReservationQueue& writers);
+
+  // As SsdStore::Probe, for each drive that holds something.
+  void Probe();
+  uint32_t CountProbing() const;
 
   void FillStats(Instant now, wire::NodeStats& stats) const;
 
@@ -94,17 +102,19 @@ class SsdTier {
   uint64_t RoomOn(DriveId drive) const { return table_.CapacityOf(drive) - table_.drive(drive).bytes; }
   // Whether what is in memory could make the drive evict.
   bool IsFull(DriveId drive) const;
+  // How much of the memory promotions may take just now.
+  uint64_t RoomForPromotions() const;
   bool Any(bool (SsdStore::*is)() const) const;
   // Whether there are drives, and none takes writes, through a fault of their own.
   bool Ailing() const;
-  // Whether drives take writes, and one of them has lent all that it may.
-  bool RepairsWait(Instant now) const;
   // The drive to which the object would be demoted just now, if any would take it.
   std::optional<DriveId> DriveFor(const Object& object) const;
   // Whether the demotions under way come to this many times what the disk can do promptly.
   bool Busy(int times) const;
   wire::Eviction::Demotion Affordable(const Replica& replica, Instant now) const;
   wire::Eviction::Demotion InTime(const Replica& replica, wire::Eviction::Demotion wish) const;
+  // For NodeStats::eviction_age_us.
+  uint64_t ReportedAge(Instant now) const;
   WriteBudget Budget(DriveId drive, Instant now) const;
 
   ReplicaTable& table_;
@@ -113,6 +123,7 @@ class SsdTier {
   Timing timing_;
   std::deque<Drive> drives_;
   Promoter promoter_;
+  Inflow inflow_;
   WritePace pace_;
   uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
   // Eviction is not exact, so while only repairs arrive they answer for all of it.
