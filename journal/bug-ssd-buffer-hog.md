@@ -8,6 +8,8 @@ review of 3cd7f4d found it.
 **Fix.** An answer with payload is kept back only for a plain read that has arrived whole. A reader that takes its answers very
 slowly still holds buffers meanwhile.
 
+That is still open: `tests/bugs/ssd_buffer_hog_unread.py` stops others' reads from SSD in that way.
+
 **Test.** `tests/bugs/ssd_buffer_hog.py`.
 
 **Cost.** At times one more system call for a batch of small reads. Not measured.

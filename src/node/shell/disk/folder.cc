@@ -120,11 +120,11 @@ absl::Status CheckOneOwner(const std::vector<Folder>& folders) {
   for (const Folder& one : folders) {
     for (const Folder& other : folders) {
       if (one.owner().empty() || one.owner() >= other.owner() || one.pool() != other.pool()) continue;
-      return absl::FailedPreconditionError(
-          absl::StrFormat("the folder %s was last used by the node %s, and %s by %s; have two mounts changed "
-                          "places? Give each "
-                          "node its own folders, or empty one of these to discard what it holds",
-                          one.path().string(), one.owner(), other.path().string(), other.owner()));
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the folder %s was last used by the node %s, and %s by %s; have two mounts changed places? "
+          "Give each node its own folders. If that is one node under two names, delete the file `node` in "
+          "each",
+          one.path().string(), one.owner(), other.path().string(), other.owner()));
     }
   }
   return absl::OkStatus();
