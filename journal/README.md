@@ -82,6 +82,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [No alert fired with every node gone](bug-alerts-silent.md)
 - [One reader's overlapping buffers made the pool drop objects for everybody](bug-alias.md)
 - [An exception from a signal's handler could leave coroutines waiting for ever](bug-async-wake-interrupted.md)
+- [A test's attack began only by chance](bug-attack-never-began.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
 - [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
@@ -112,6 +113,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
+- [A full file system failed its SSD at the first start after an upgrade](bug-full-drive-fails-upgrade.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
 - [The gate said yes just after another node had failed](bug-gate-at-once.md)
 - [The gate said yes while another node's SSD hung](bug-gate-hung-ssd.md)
