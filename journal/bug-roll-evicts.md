@@ -15,6 +15,6 @@ That first run's evidence is gone, so this is the likely cause of it and not a p
 only what a drive has room for, and promotions take at most half of the headroom. Replicas under 64 KiB count once they add up to 1 MiB.
 
 **The test.** `test_a_large_replica_that_promotions_push_out_of_memory_evicts_nothing` makes a replica of 3 MiB the next to leave memory, and then only reads. Before,
-one node lost 5 objects with one drive and 11 with two. Now it loses none.
+one node lost 5 objects with one drive and 11 with two. Now it loses none. Five runs of `rolled` since, with fresh seeds, each evicted under 1 MB in the roll.
 
 **The cost.** A full node that gets no Puts may have only half of its headroom when the next comes. If it is tiny, it may stop promoting until then. The effect on speed was not measured.

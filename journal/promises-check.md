@@ -334,13 +334,16 @@ may now take 90 s. The third did not, since no promise bounds it. It has been le
 
 ## Still open
 
-- **A roll evicted 1.8% of a full pool, where 1% is allowed.** `rolled`, at 6300f09, while the engines' tests also ran. It lost 12 MB of 712 in two bursts of eight or nine objects, each within a second of a
-  stopped rack being called absent. So we suspect the promotion of the parity that readers then turn to. The cause is **not known, and nothing was changed.** We first suspected 4b3b7fd, which leaves a pool less slack.
-  But three runs of 30 s with its gain evicted 3, 2 and 1 MB, and three without it 3, 5 and 1.
+- **A roll evicted 1.8% of a full pool** at 6300f09, where 1% is allowed. [A cause that fits](bug-roll-evicts.md) has since been forced and fixed.
 - **One restore ended 1.054 s late** on an overloaded machine, which is (e) above. Its cause is not known. In that second, two of the process's four
   workers began no call at all, where each begins about thirty a second. That points to the machine, but the recorder noted no stall, so the run stands as failed.
+  One thing that the recorder cannot see is a single thread that is held up, as by the write of its own record between noting the time and making the call. That is a guess, and the
+  checker is unchanged. In nine later runs on four busy cores, no call ended more than 95 ms late.
+- **One restore said "unavailable" after 1.8 s** in `ssd`, with seed 285028105, at 3cd7f4d and a load average of 260. One metadata server was stopping, another had just woken, and etcd took up to 0.5 s for
+  a request. The cause is **not known.** The same seed passed in one later run, which proves little, since a seed does not fix the timing.
 - **One pool of the last run was never 95% full,** as the checker demands: `ssd`, with seed 70860137, reached 94.9%. It broke no promise.
-  [The causes](eviction-policy.md#why-a-tiny-pool-with-ssds-does-not-fill) were found later.
+  [The causes](eviction-policy.md#why-a-tiny-pool-with-ssds-does-not-fill) were found later, and then [one more](bug-pool-does-not-fill.md). After that, `ssd` was that full in 36 readings
+  of 90. `memory` has the thinnest margin: 8 readings of 55, and a peak of 96.5%. Each is one run.
 - On a very busy machine, a node has taken 1.5 s to find its way round to a metadata server, where a second is the design. The cause is
   not known. Since c03f09f, lookups wait for such a node and do not fail.
 - The runs of c03f09f were made by the author of that fix, with the independent recorder and checker unchanged. The runs with a quota, and
