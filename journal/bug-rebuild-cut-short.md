@@ -4,12 +4,11 @@ After a pause of its leader, saved keys missed, and 119 second Puts were told `s
 
 **Cause.** The grace period was a deadline on the clock, which only a running leader pushed back. A failover that took long, or rounds that were stuck, did the same.
 
-**Fix.** The period is an amount of listening, and ends by an entry in the log (`meta/leader/nodes/rebuild.h`). A successor goes on with what was left. While no node
-at all is heard, it runs at a tenth of the speed. If it ends with a known node still to report, keys that the shard lacks stay `unavailable`.
+**Fix.** The period is an amount of listening, and ends by an entry in the log (`meta/leader/nodes/rebuild.h`). A successor goes on with what was left.
 
 A server that has just started does not know of nodes that it has never heard. Telling it would take a list of the nodes in etcd, which was not tried.
 
 **Tests.** `tests/bugs/rebuild_cut_short.py`, `LateNodeTest`, and the deliberate bug `rebuild_ends_by_the_clock`.
 
-**Cost.** Puts wait for up to 120 s in a pool whose nodes are all silent, and for up to 12 s after the first is heard. Four log entries a second for each shard
+**Cost.** Four log entries a second for each shard
 that is being rebuilt. Release 0.2.0 logs no end, so its heir repeats the period.

@@ -7,4 +7,6 @@ With one empty node restarting every two seconds, the whole pool refused Puts fo
 **Fix.** A node is waited for only until it has given one whole inventory, and only a page that it has not given before is progress. So a rebuild
 ends 13.5 s of listening after the last new page at the latest. See [the bug that pulled the other way](bug-rebuild-cut-short.md).
 
-**Tests.** `tests/bugs/rebuild_endless.py`, and `ANodeThatKeepsRestartingDoesNotKeepARebuildOpen`. **Cost.** None.
+**Tests.** `tests/bugs/rebuild_endless.py`, and `ANodeThatKeepsRestartingDoesNotKeepARebuildOpen`.
+
+**Cost.** A node that is known and silent is now waited for too, which can add 1.5 s to a rebuild.

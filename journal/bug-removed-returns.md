@@ -5,7 +5,8 @@ Of 60 objects whose Remove was confirmed, 20 came back with a node that had been
 **Cause.** The shard barred only the replicas that it listed. It had already dropped those of a node that it had given up.
 
 **Fix.** Every Remove logs its key and cutoff, and no object from before that is adopted (`meta/leader/removal/bars.h`). This holds for any length of absence, through
-failovers, and for an SSD or kept memory that was rolled back. A bar is never dropped. Beyond 4,096 the oldest is widened to its namespace.
+failovers, and for an SSD or kept memory that was rolled back. Beyond 4,096 a bar is dropped,
+but [only if no known node has missed it](bug-removes-destroy-returning.md).
 
 **What is left.** Bars are lost with the last copy of their shard. `tests/bugs/removed_returns.py rebuild` shows a key returning then. These were weighed, and not built:
 
@@ -19,5 +20,4 @@ failovers, and for an SSD or kept memory that was rolled back. A bar is never dr
 **Tests.** `tests/bugs/removed_returns.py`, and `AbsentHolderTest`. The simulator and the fault suite now excuse a return only after a rebuild. The deliberate bug
 `condemned_copy_published` has gone, since it needed a removed object to be adopted again.
 
-**Cost.** One log entry for each Remove, and by estimate under 1.5 MB for each shard once it has seen 4,096. After that many, a namespace's older objects that were given up as
-lost are not taken back. Speed was not measured.
+**Cost.** One log entry for each Remove, and by estimate 1 MB for each shard once it has seen 4,096. Speed was not measured.

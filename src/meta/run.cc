@@ -21,7 +21,7 @@ namespace {
 constexpr Duration kEtcdPatience = 15s;
 
 // Once any member has shown that it holds a pool, --etcd is right, and a quorum is waited for however long it
-// takes. Returns Cancelled if told to stop meanwhile.
+// takes. So it is while a member is there but silent. Returns Cancelled if told to stop meanwhile.
 absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration)>& await_stop) {
   Gateway gateway(etcd);
   const Instant began = Now();
@@ -29,7 +29,7 @@ absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration
     const absl::Status status = gateway.Glance(1s).status();
     if (status.ok()) return status;
     holds_pool = holds_pool || gateway.HasHeldPool(1s);
-    if (!holds_pool && Now() - began > kEtcdPatience) {
+    if (!holds_pool && Now() - began > kEtcdPatience && !gateway.HasSilentMember(1s)) {
       return absl::UnavailableError(
           absl::StrCat("cannot reach etcd (", status.message(), "); start it, or correct --etcd"));
     }

@@ -25,10 +25,12 @@ assert client.remove("key")  # An eviction that the node misses does as well.
 assert client.put("key", second).value == "stored"
 
 meta, late = pool.names("meta")[0], [name for name in pool.names("node") if name != early]
+late.remove(max(set(late) - pool.holders_of("key")))  # The pool is never without a node.
 pool.pause(*late)
 pool.kill(meta)
 pool.start("restart", meta)
 time.sleep(2 if "control" in sys.argv else 15)
+print(pool.status()["problems"])
 pool.resume(early)
 time.sleep(2)
 pool.resume(*late)

@@ -216,15 +216,23 @@ class KeyCheck:
 
     def _displaced(self, witness: Call, call: Call) -> bool:
         """Whether what the witness saw made way for a piece of a later Put, whose node had been away."""
-        puts = [put for put, result in self._key.puts.values() if result in ("stored", "unknown")]
-        seen_began = self._put_began.get(id(witness), min((put.begin for put in puts), default=math.inf))
+        stored = {store.object: store.time for store in reversed(self._key.stores)}
+        unknown = [put for put, result in self._key.puts.values() if result == "unknown"]
+
+        def has_successor(drop) -> bool:
+            since, rivals = stored.get(drop.object), unknown
+            if since is None:  # No leader called it stored, so it is of one of those Puts itself.
+                own = min(unknown, key=lambda put: put.begin, default=None)
+                since, rivals = own.begin if own else math.inf, [put for put in unknown if put is not own]
+            later = [time for name, time in stored.items() if name != drop.object and time > since]
+            later += [put.begin for put in rivals if put.end + self._skew > since]
+            return any(time < drop.time and self._outages.nodes_out(time, drop.time) for time in later)
+
         return any(
-            self._outages.nodes_out(put.begin, drop.time)
+            has_successor(drop)
             for drop in self._key.drops
             if drop.reason == "superseded" and not drop.node
             if witness.begin - self._skew <= drop.time <= call.end + self._skew
-            for put in puts
-            if put.begin != seen_began and seen_began - self._skew < put.end and put.begin < drop.time
         )
 
     def _misses(self) -> Iterator[Violation]:

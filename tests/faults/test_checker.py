@@ -245,9 +245,11 @@ ALLOWED = {
     .fault("upgrade", 40, 41, "meta-a")
     .hit(30),
     "a late piece of a younger object displaces an older": given_up_twice()
-    .drop(60, "superseded", None)
+    .drop(60, "superseded", None, write=1)
     .miss(61),
-    "a younger object returns long after the older": given_up_twice().drop(60, "superseded", None).hit(61, 2),
+    "a younger object returns long after the older": given_up_twice()
+    .drop(60, "superseded", None, write=1)
+    .hit(61, 2),
     "back from a node that the leader could not hear": Story()
     .fault("cut", 1, 3, "meta-a")
     .call("remove", 3, True)
@@ -530,6 +532,16 @@ FORBIDDEN = {
     "back from an old disk": (
         "removed",
         Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").hit(9),
+    ),
+    "the latest object is superseded after a lookup": (
+        "saved",
+        Story()
+        .evict(1)
+        .put(2, 2)
+        .fault("pause", 3, 4, "store-c")
+        .call("lookup", 15, True)
+        .drop(20, "superseded", None)
+        .miss(21),
     ),
     "superseded with no later put": (
         "saved",

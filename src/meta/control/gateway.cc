@@ -181,6 +181,21 @@ bool Gateway::HasHeldPool(Duration timeout) {
   return answer.ok() && !ValueIn(json::parse(*answer, nullptr, false), "").value_or("").empty();
 }
 
+bool Gateway::HasSilentMember(Duration timeout) const {
+  const std::string body = json{{"key", Base64(kPoolKey)}}.dump();
+  const auto perform = [&](const std::string& url, bool connect_only) {
+    const Attempt attempt(url, tls_dir_, "/v3/kv/range", body);
+    curl_easy_setopt(attempt.easy(), CURLOPT_TIMEOUT_MS, ToMillis(timeout));
+    curl_easy_setopt(attempt.easy(), CURLOPT_CONNECT_ONLY, long{connect_only});
+    return curl_easy_perform(attempt.easy());
+  };
+  return std::ranges::any_of(urls_, [&](const std::string& url) {
+    const std::string without_tls = url.starts_with("https:") ? "http" + url.substr(5) : url;
+    return perform(without_tls, /*connect_only=*/true) == CURLE_OK &&
+           perform(url, /*connect_only=*/false) == CURLE_OPERATION_TIMEDOUT;
+  });
+}
+
 absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string_view desired,
                                           Duration timeout, std::string_view path) {
   // It compares values, which never repeat, and not revisions, which do once etcd has been restored.

@@ -35,6 +35,9 @@ class Gateway {
                                    std::string_view path = kPoolKey);
   // Whether some member has a pool's record on its own disk. That takes no quorum.
   bool HasHeldPool(Duration timeout);
+  // Whether some member takes connections, and leaves a request unanswered for so long. One that starts
+  // without a quorum does.
+  bool HasSilentMember(Duration timeout) const;
 
   // Whether etcd has raised its alarm for lack of space, which stays until an operator disarms it.
   absl::StatusOr<bool> IsFull(Duration timeout);

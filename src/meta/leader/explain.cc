@@ -36,8 +36,7 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
         FormatDuration(leader.leadership.now() - departure->at),
         departure->cause == Cause::kOverQuota ? ", because its tenant was over its quota" : "");
   }
-  if (leader.rebuild.MayLackObjects())
-    return "Its shard is being rebuilt, and no node has offered it so far.";
+  if (leader.leadership.rebuilding()) return "Its shard is being rebuilt, and no node has offered it so far.";
   return "It was never published, or it went longer ago than its leader remembers.";
 }
 

@@ -51,8 +51,8 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
-  Withdrawals withdrawals{leadership, sessions};
   Bars bars{leadership};
+  Withdrawals withdrawals{leadership, sessions, bars};
   Rebuild rebuild{leadership, sessions};
   Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};

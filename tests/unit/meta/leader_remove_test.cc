@@ -125,12 +125,19 @@ TEST_F(AbsentHolderTest, IsBoundByARemoveWhoeverLeadsAndHoweverLateItReturns) {
   EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
 }
 
-TEST_F(AbsentHolderTest, IsStillBoundAfterMoreRemovesThanAShardCanKeepApart) {
-  ASSERT_TRUE(Remove(1));
-  for (uint64_t key = 0; key < Bars::kMostOfEachWidth + 10; ++key) Remove(100 + key);
-  FailOver();
+TEST_F(AbsentHolderTest, StaysBoundAndLosesNothingElseHoweverManyRemovesItMisses) {
+  const auto confirmed = [&](uint64_t key) {
+    const bool at_once = Remove(key);
+    Pass(5ms);
+    return std::exchange(heard_["remover"], {}).dones_size() > 0 || at_once;
+  };
+  ASSERT_TRUE(confirmed(1));
+  for (uint64_t key = 1; key < Bars::kMost; ++key) ASSERT_TRUE(confirmed(100 + key)) << key;
+  EXPECT_FALSE(confirmed(3));
   Return();
   EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+  EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
+  EXPECT_TRUE(confirmed(3));
 }
 
 TEST_F(RemoveTest, SparesALaterPutThatIsGivenUpAndReturns) {

@@ -140,26 +140,19 @@ TEST_F(LateNodeTest, ARebuildCountsNoTimeInWhichItsRoundsWereStuck) {
   ExpectStillRebuilding();
 }
 
-TEST_F(LateNodeTest, ARebuildIsSlowWhileNoNodeIsHeardButEnds) {
-  Rebuild();
-  Pass(8 * timing_.grace);
-  ExpectStillRebuilding();
-  Pass(2 * timing_.grace);
-  EXPECT_FALSE(Status().leads(0).rebuilding());
-}
-
-TEST_F(LateNodeTest, AKeyIsNoMissWhileANodeThatIsHeardHasYetToReport) {
+TEST_F(LateNodeTest, ANodeThatIsHeardAndNeverReportsIsWaitedForOnlySoLong) {
   AddNodes({"prompt"});
   nodes_["late"].silent = false;
   nodes_["late"].pages = 0;
   Rebuild();
-  Pass(2 * timing_.grace);
+  Pass(timing_.grace + timing_.node_absent / 2);
+  ExpectStillRebuilding();
+  Pass(timing_.node_absent);
   Put(2, 1);
-  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
+  EXPECT_EQ(Lookup(3).outcome(), LookupAnswer::MISS);
   nodes_["late"].pages = 1;
   Pass(1s);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::HIT);
-  EXPECT_EQ(Lookup(3).outcome(), LookupAnswer::MISS);
 }
 
 TEST_F(LeaderTest, ANodeThatKeepsRestartingDoesNotKeepARebuildOpen) {
@@ -186,7 +179,6 @@ TEST_F(LeaderTest, ObjectsOfAGenerationThatEtcdHasLostAreKeptUntilThePoolIsRecov
   Pass(5 * timing_.grace);
   EXPECT_TRUE(Holds(saved[0]));
   EXPECT_TRUE(leader_->SeesLostHistory(now_));
-  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
 }
 
 TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {

@@ -116,8 +116,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   };
   const auto& tombstones = leadership_.index().tombstones();
   const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
-  const bool listed_object = record && record->object == object;
-  if (tombstone.stays == Tombstone::Until::kFreed || (!listed_object && bars_.Covers(object))) {
+  if (tombstone.stays == Tombstone::Until::kFreed || bars_.Covers(object)) {
     KVTARN_REACHED("offered_replica_was_removed");
     return refuse(Cause::kRemoved);
   }

@@ -12,7 +12,7 @@ Rebuild::Rebuild(Leadership& leadership, const Sessions& sessions) : leadership_
 }
 
 void Rebuild::NotePage(NodeId node, uint32_t page, bool last) {
-  if (!MayLackObjects()) return;
+  if (!leadership_.rebuilding()) return;
   const uint32_t given = last ? kWhole : page + 1;
   uint32_t& most = pages_[node];
   if (given <= most) return;
@@ -27,15 +27,20 @@ bool Rebuild::Owes(NodeId id) const {
          (given == pages_.end() || given->second != kWhole);
 }
 
+bool Rebuild::AnyOwes() const {
+  for (uint32_t i = 0; i < leadership_.fleet().size(); ++i) {
+    if (Owes(NodeId{i})) return true;
+  }
+  return false;
+}
+
 // A server that is running polls its leaders at each of the fleet's ticks, so a longer gap is a pause.
 void Rebuild::CountTime() {
   const Duration gap = leadership_.now() - std::exchange(counted_at_, leadership_.now());
-  Duration listened = KVTARN_MUTANT("rebuild_ends_by_the_clock")
-                          ? gap
-                          : std::min<Duration>(gap, leadership_.timing().node_heartbeat);
+  const Duration listened = KVTARN_MUTANT("rebuild_ends_by_the_clock")
+                                ? gap
+                                : std::min<Duration>(gap, leadership_.timing().node_heartbeat);
   if (leadership_.shared_state().log.Stuck(leadership_.shard())) return;
-  const Fleet& fleet = leadership_.fleet();
-  if (fleet.heard() == 0 && fleet.KnowsWhoIsAbsent()) listened /= 10;
   left_ -= std::min(left_, listened);
   // Otherwise it is not asking for any.
   if (leadership_.Admits(Leadership::Priority::kBackground)) fruitless_ += listened;
@@ -43,21 +48,13 @@ void Rebuild::CountTime() {
 
 Instant Rebuild::Poll() {
   const Instant now = leadership_.now();
-  if (!leadership_.rebuilding()) {
-    std::erase_if(stragglers_, [&](NodeId node) { return !Owes(node) || now >= stragglers_until_; });
-    return kNever;
-  }
+  if (!leadership_.rebuilding()) return kNever;
   CountTime();
   const Timing& timing = leadership_.timing();
   const Fleet& fleet = leadership_.fleet();
   if (left_ == 0s && fleet.KnowsWhoIsAbsent()) {
-    const bool waits = fruitless_ < timing.node_absent + timing.grace;
-    std::vector<NodeId> owing;
-    for (uint32_t i = 0; i < fleet.size() && (!waits || owing.empty()); ++i) {
-      if (Owes(NodeId{i})) owing.push_back(NodeId{i});
-    }
-    if (!waits || owing.empty()) {
-      End(std::move(owing));
+    if (fruitless_ >= timing.node_absent + timing.grace || !AnyOwes()) {
+      leadership_.Commit(SetGrace{kLongAgo});
       return now;
     }
     KVTARN_REACHED("rebuild_prolonged");
@@ -68,12 +65,6 @@ Instant Rebuild::Poll() {
     leadership_.Commit(SetGrace{now + std::max(left_, 2 * timing.node_heartbeat)});
   }
   return left_ > 0s ? now + std::max<Duration>(left_, 1ms) : kNever;
-}
-
-void Rebuild::End(std::vector<NodeId> owing) {
-  leadership_.Commit(SetGrace{kLongAgo});
-  stragglers_ = std::move(owing);
-  stragglers_until_ = leadership_.now() + leadership_.timing().longest_restart;
 }
 
 }  // namespace kvtarn::meta

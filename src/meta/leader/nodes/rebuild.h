@@ -7,8 +7,7 @@
 //     after that, such as restarting, counts for nothing, and nor does a page that it has given before.
 //
 // Time counts only while a leader could take an inventory: not while it is paused, its rounds are stuck, or
-// the shard has none. While the leader hears no node at all, it counts for a tenth. So the end is an entry in
-// the log, and a successor goes on with what was left.
+// the shard has none. So the end is an entry in the log, and a successor goes on with what was left.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,18 +22,14 @@ class Rebuild {
 
   void NotePage(NodeId node, uint32_t page, bool last);
 
-  // Whether a key that the index lacks may be on a node that has yet to report. For those that still owed
-  // their inventories at the end, that outlasts the grace period, by Timing::longest_restart at most.
-  bool MayLackObjects() const { return leadership_.rebuilding() || !stragglers_.empty(); }
-
   Instant Poll();
 
  private:
   static constexpr uint32_t kWhole = UINT32_MAX;
 
   bool Owes(NodeId node) const;
+  bool AnyOwes() const;
   void CountTime();
-  void End(std::vector<NodeId> owing);
 
   Leadership& leadership_;
   absl::flat_hash_map<NodeId, uint32_t> pages_;  // The most that each has given of one inventory, or kWhole.
@@ -42,8 +37,6 @@ class Rebuild {
   Duration fruitless_{};  // Since the last new page.
   Instant counted_at_ = leadership_.now();
   Instant logged_at_ = leadership_.now();
-  std::vector<NodeId> stragglers_;
-  Instant stragglers_until_{};
 };
 
 }  // namespace kvtarn::meta

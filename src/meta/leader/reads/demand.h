@@ -14,8 +14,6 @@ struct Demand {
   // Counts a reader that is about to read. Returns whether it should be sent through relays.
   bool Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
              std::optional<NodeId> readers_node);
-  // Whether there is anything left to remember.
-  bool IsLive(Instant now) const { return busy_until > now || (overlapping > 1 && group_busy_until > now); }
 
   ObjectId object;
   Instant busy_until =

@@ -24,11 +24,8 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
   if (answer.locations(0).local() && !object.has_parity()) return;
 
   auto found = hot_.find(object.id);
-  Demand& demand = found != hot_.end() ? found->second.demand : demands_[object.key.low % demands_.size()];
-  if (demand.object != object.id) {
-    if (demand.IsLive(now)) return;
-    demand = {.object = object.id};
-  }
+  Demand& demand = found != hot_.end() ? found->second.demand : demands_[object.key];
+  if (demand.object != object.id) demand = {.object = object.id};
   if (!object.has_parity()) Alternate(demand, record, answer);
   // The readers of a branch that has broken come back together, however long after the crowd began.
   const bool turned_back = request.failed_relay() != 0;

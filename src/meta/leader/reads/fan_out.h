@@ -16,6 +16,7 @@
 
 #include "meta/leader/reads/demand.h"
 #include "meta/leader/reads/tree_plan.h"
+#include "meta/leader/recent.h"
 
 namespace kvtarn::meta {
 
@@ -82,8 +83,7 @@ class FanOut {
 
   Leadership& leadership_;
   Sessions& sessions_;
-  // Objects without a tree share these. One keeps its place only while it is busy.
-  std::array<Demand, 512> demands_{};
+  Recent<Key, Demand> demands_{896};  // Of the objects without a tree.
   absl::btree_map<ObjectId, HotObject> hot_;
   Instant next_sweep_{};
 };

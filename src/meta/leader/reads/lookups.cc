@@ -89,7 +89,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   answer.set_tag(request.tag());
   Activity& activity = leadership.namespaces().ActivityOf(key.name_space);
 
-  if (!record && !leader.rebuild.MayLackObjects()) {
+  if (!record && !leadership.rebuilding()) {
     const bool writing = leader.claims.Live(key) != nullptr;
     ++(writing ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
     ++(writing ? activity.misses_writing : activity.misses_unknown);
@@ -97,9 +97,8 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   }
   if (!record || candidates.size() < record->object.data_pieces) {
     KVTARN_REACHED("lookup_unavailable");
-    const bool rebuilding = !record || leadership.rebuilding();
-    ++(rebuilding ? counters.lookup_misses_rebuilding : counters.lookup_misses_absent);
-    ++(rebuilding ? activity.misses_rebuilding : activity.misses_absent);
+    ++(leadership.rebuilding() ? counters.lookup_misses_rebuilding : counters.lookup_misses_absent);
+    ++(leadership.rebuilding() ? activity.misses_rebuilding : activity.misses_absent);
     return answer.set_outcome(wire::LookupAnswer::UNAVAILABLE);
   }
 

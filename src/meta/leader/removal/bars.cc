@@ -7,72 +7,62 @@
 namespace kvtarn::meta {
 namespace {
 
-// In place of a node's name, a bar's tombstone has a zero byte, its width, and its cutoff.
-constexpr size_t kWidthAt = 1;
-constexpr size_t kCutoffAt = 2;
-constexpr size_t kNameBytes = kCutoffAt + sizeof(Birth);
+// In place of a node's name, a bar's tombstone has a zero byte and its cutoff.
+constexpr size_t kNameBytes = 1 + sizeof(Birth);
+
+// A digest, so that no client can aim its bar at the tombstone of another's.
+ReplicaId IdOf(const Key& key) {
+  return ReplicaId{Raw(HashNamespace({reinterpret_cast<const char*>(&key), sizeof key}))};
+}
 
 }  // namespace
 
 Bars::Bars(Leadership& leadership) : leadership_(leadership) {
+  std::vector<std::pair<Birth, Key>> inherited;
   for (const auto& [id, tombstone] : leadership.index().tombstones()) {
     if (!IsBar(tombstone)) continue;
     Birth cutoff;
-    std::memcpy(static_cast<void*>(&cutoff), &tombstone.node[kCutoffAt], sizeof cutoff);
-    Enter(static_cast<Width>(tombstone.node[kWidthAt]), tombstone.key, cutoff);
+    std::memcpy(static_cast<void*>(&cutoff), &tombstone.node[1], sizeof cutoff);
+    inherited.emplace_back(cutoff, tombstone.key);
   }
+  std::ranges::sort(inherited);
+  for (const auto& [cutoff, key] : inherited) Renumber(key, bars_[key] = {.cutoff = cutoff});
 }
 
 bool Bars::IsBar(const Tombstone& tombstone) {
-  const std::string& name = tombstone.node;
-  return name.size() == kNameBytes && name[0] == '\0' && static_cast<uint8_t>(name[kWidthAt]) < kWidths;
+  return tombstone.node.size() == kNameBytes && tombstone.node[0] == '\0';
 }
 
 bool Bars::Covers(const Object& object) const {
   if (KVTARN_MUTANT("adopted_while_withdrawn") || KVTARN_MUTANT("removal_forgotten_with_node")) return false;
-  return std::ranges::any_of(std::array{kKey, kNamespace, kShard}, [&](Width width) {
-    const auto& cutoffs = tables_[width].cutoffs;
-    if (cutoffs.empty()) return false;
-    const auto bar = cutoffs.find(Widened(object.key, width));
-    return bar != cutoffs.end() && object.birth() < bar->second;
-  });
+  const auto bar = bars_.find(object.key);
+  return bar != bars_.end() && object.birth() < bar->second.cutoff;
 }
 
-Key Bars::Widened(const Key& key, Width width) {
-  return width == kKey ? key : Key{.name_space = width == kNamespace ? key.name_space : NamespaceId{}};
+void Bars::Renumber(const Key& key, Bar& bar) {
+  by_number_.erase(std::exchange(bar.number, ++last_number_));
+  by_number_[bar.number] = key;
 }
 
-// A digest, so that no client can aim its bar at the tombstone of another's.
-ReplicaId Bars::IdOf(Width width, const Key& key) {
-  const std::array<uint64_t, 4> words{width, Raw(key.name_space), key.high, key.low};
-  return ReplicaId{Raw(HashNamespace({reinterpret_cast<const char*>(words.data()), sizeof words}))};
-}
-
-bool Bars::Enter(Width width, const Key& key, Birth cutoff) {
-  Table& table = tables_[width];
-  const auto [bar, added] = table.cutoffs.try_emplace(key, cutoff);
-  if (!added && bar->second >= cutoff) return false;
-  table.by_age.erase({std::exchange(bar->second, cutoff), key});
-  table.by_age.emplace(cutoff, key);
-  return true;
-}
-
-void Bars::Raise(Width width, const Key& key, Birth cutoff) {
-  if (!Enter(width, key, cutoff)) return;
+bool Bars::Add(const Key& key, Birth cutoff) {
+  // Dropping two for each one added catches up after a node's absence.
+  for (int i = 0; i < 2 && bars_.size() >= kKept && by_number_.begin()->first <= paid_through_; ++i) {
+    const Key oldest = by_number_.begin()->second;
+    if (oldest == key) break;
+    by_number_.erase(by_number_.begin());
+    bars_.erase(oldest);
+    leadership_.Commit(EraseTombstone{IdOf(oldest)});
+  }
+  if (bars_.size() >= kMost && !bars_.contains(key)) return false;
+  const auto [entry, added] = bars_.try_emplace(key);
+  Renumber(key, entry->second);
+  if (!added && entry->second.cutoff >= cutoff) return true;
+  entry->second.cutoff = cutoff;
   std::string name(kNameBytes, '\0');
-  name[kWidthAt] = static_cast<char>(width);
-  std::memcpy(&name[kCutoffAt], &cutoff, sizeof cutoff);
-  leadership_.Commit(SetTombstone{IdOf(width, key),
-                                  {.key = key, .stays = Tombstone::Until::kFreed, .node = std::move(name)}});
-
-  Table& table = tables_[width];
-  if (width == kShard || table.cutoffs.size() <= kMostOfEachWidth) return;
-  const auto [oldest_cutoff, oldest] = *table.by_age.begin();
-  table.by_age.erase(table.by_age.begin());
-  table.cutoffs.erase(oldest);
-  const auto wider = static_cast<Width>(width + 1);
-  Raise(wider, Widened(oldest, wider), oldest_cutoff);
-  leadership_.Commit(EraseTombstone{IdOf(width, oldest)});
+  std::memcpy(&name[1], &cutoff, sizeof cutoff);
+  leadership_.Commit(
+      SetTombstone{IdOf(key), {.key = key, .stays = Tombstone::Until::kFreed, .node = std::move(name)}});
+  return true;
 }
 
 }  // namespace kvtarn::meta

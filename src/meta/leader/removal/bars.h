@@ -2,11 +2,9 @@
 // absent, or whose SSD or kept memory has gone back to an earlier state. Whenever such a node offers an
 // object that was born before a Remove of its key, it is refused.
 //
-// A *bar* is a key and its latest cutoff. Nothing says when the last node that could offer the key has been
-// heard, so no bar is ever dropped. To bound them, the oldest is widened: to its whole namespace, and at last
-// to the whole shard. A wide bar also refuses objects that were never removed. But those are older than
-// thousands of Removes, and have been given up as lost, since an object that the index still lists is never
-// refused.
+// A *bar* is a key and its latest cutoff. It is *paid* once every node that the leader knows of has answered
+// a withdrawal that began after it, and so has had its inventory checked. Beyond kKept the oldest bar is
+// dropped, but only if it is paid. At kMost there is no room for another, and its Remove is not confirmed.
 //
 // Bars are in the log, so they outlast failovers, but not a rebuild. Each travels as the tombstone of a
 // replica that does not exist, since a backup of release 0.2.0 can read no new kind of entry.
@@ -15,39 +13,40 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
-
 #include "meta/leader/leadership.h"
 
 namespace kvtarn::meta {
 
 class Bars {
  public:
-  static constexpr size_t kMostOfEachWidth = 4'096;
+  static constexpr size_t kKept = 4'096;
+  static constexpr size_t kMost = 4 * kKept;
 
   explicit Bars(Leadership& leadership);
 
   static bool IsBar(const Tombstone& tombstone);
 
-  void Add(const Key& key, Birth cutoff) { Raise(kKey, key, cutoff); }
+  // Returns false if there is no room. A bar that is asked for again is unpaid again.
+  bool Add(const Key& key, Birth cutoff);
   bool Covers(const Object& object) const;
 
+  // Bars are numbered as they are added. A new leader takes none of those that it inherits for paid.
+  uint64_t last_number() const { return last_number_; }
+  void PaidThrough(uint64_t number) { paid_through_ = number; }
+
  private:
-  enum Width : uint8_t { kKey, kNamespace, kShard, kWidths };
-  // The parts of a key that a width ignores are zero.
-  struct Table {
-    absl::flat_hash_map<Key, Birth> cutoffs;
-    absl::btree_set<std::pair<Birth, Key>> by_age;
+  struct Bar {
+    Birth cutoff;
+    uint64_t number = 0;
   };
 
-  static Key Widened(const Key& key, Width width);
-  static ReplicaId IdOf(Width width, const Key& key);
-  // Returns whether that is news.
-  bool Enter(Width width, const Key& key, Birth cutoff);
-  void Raise(Width width, const Key& key, Birth cutoff);
+  void Renumber(const Key& key, Bar& bar);
 
   Leadership& leadership_;
-  std::array<Table, kWidths> tables_;
+  absl::flat_hash_map<Key, Bar> bars_;
+  absl::btree_map<uint64_t, Key> by_number_;
+  uint64_t last_number_ = 0;
+  uint64_t paid_through_ = 0;
 };
 
 }  // namespace kvtarn::meta

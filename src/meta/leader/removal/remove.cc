@@ -45,7 +45,8 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
     KVTARN_REACHED("remove_ends_claim");
     leader.claims.EndUnpublished(key);
   }
-  leader.bars.Add(key, cutoff);
+  if (!leader.bars.Add(key, cutoff))
+    return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   leader.withdrawals.Await(key, cutoff, caller);
 }
 

@@ -53,7 +53,7 @@ size_t Withdrawals::Ask(NodeId node) {
 }
 
 void Withdrawals::BeginBatch() {
-  batch_ = Batch{.id = leadership_.shared_state().random.Next()};
+  batch_ = Batch{.id = leadership_.shared_state().random.Next(), .last_bar = bars_.last_number()};
   for (auto& [name, awaited] : awaited_) {
     awaited.in_batch = true;
     batch_->names.push_back(name);
@@ -63,6 +63,7 @@ void Withdrawals::BeginBatch() {
 
 Instant Withdrawals::Poll() {
   if (batch_ && IsComplete()) {
+    if (NobodyMissedIt()) bars_.PaidThrough(batch_->last_bar);
     absl::erase_if(awaited_, [&](const auto& entry) {
       const bool done = entry.second.in_batch || KVTARN_MUTANT("remove_confirmed_by_earlier_batch");
       if (done) leadership_.Answer<wire::Done>(entry.second.remover);
@@ -90,6 +91,17 @@ void Withdrawals::GiveUpAbandoned() {
 bool Withdrawals::Owes(NodeId node) const {
   const bool answered = Raw(node) < batch_->answered.size() && batch_->answered[Raw(node)];
   return !answered && leadership_.fleet()[node].present();
+}
+
+// A node that has been retired, or drained until it was empty, is not expected back.
+bool Withdrawals::NobodyMissedIt() const {
+  const Fleet& fleet = leadership_.fleet();
+  for (uint32_t i = 0; i < fleet.size(); ++i) {
+    const Node& node = fleet[NodeId{i}];
+    const bool left = node.name.empty() || node.retired || (node.draining && node.stats.replicas() == 0);
+    if (!left && (i >= batch_->answered.size() || !batch_->answered[i])) return false;
+  }
+  return true;
 }
 
 bool Withdrawals::IsComplete() {

@@ -15,12 +15,14 @@
 #include <vector>
 
 #include "meta/leader/nodes/sessions.h"
+#include "meta/leader/removal/bars.h"
 
 namespace kvtarn::meta {
 
 class Withdrawals {
  public:
-  Withdrawals(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
+  Withdrawals(Leadership& leadership, Sessions& sessions, Bars& bars)
+      : leadership_(leadership), sessions_(sessions), bars_(bars) {}
 
   // The index must hold no object of the key from before `cutoff`, and bar any from being adopted. `remover`
   // gets Done, if it goes on asking.
@@ -45,6 +47,7 @@ class Withdrawals {
   };
   struct Batch {
     uint64_t id;
+    uint64_t last_bar;  // When it began.
     std::vector<Name> names;
     std::vector<bool> answered;  // By node.
     uint32_t laggard = 0;        // Where the search for a node that owes its answer goes on.
@@ -55,10 +58,12 @@ class Withdrawals {
   void BeginBatch();
   bool Owes(NodeId node) const;
   bool IsComplete();
+  bool NobodyMissedIt() const;
   void GiveUpAbandoned();
 
   Leadership& leadership_;
   Sessions& sessions_;
+  Bars& bars_;
   absl::btree_map<Name, Awaited> awaited_;
   std::optional<Batch> batch_;     // While there is one, some Remove is in it.
   Instant next_give_up_ = kNever;  // No later than any of theirs.
