@@ -137,6 +137,7 @@ TEST_F(AbsentHolderTest, StaysBoundAndLosesNothingElseHoweverManyRemovesItMisses
   Return();
   EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
   EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
+  confirmed(3);  // A client repeats itself.
   EXPECT_TRUE(confirmed(3));
 }
 

@@ -45,8 +45,11 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
     KVTARN_REACHED("remove_ends_claim");
     leader.claims.EndUnpublished(key);
   }
-  if (!leader.bars.Add(key, cutoff))
+  if (!leader.bars.Add(key, cutoff)) {
+    // Only a withdrawal that every node answers can make room. This one takes nothing, and is for nobody.
+    leader.withdrawals.Await(key, Birth{}, Caller{});
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
+  }
   leader.withdrawals.Await(key, cutoff, caller);
 }
 

@@ -19,8 +19,10 @@ constexpr int kResendsOfPatience = 12;
 }  // namespace
 
 void Withdrawals::Await(const Key& key, Birth cutoff, const Caller& remover) {
-  if (awaited_.size() >= kMaxAwaited && !awaited_.contains({key, cutoff}))
+  if (awaited_.size() >= kMaxAwaited && !awaited_.contains({key, cutoff})) {
+    if (remover.peer.empty()) return;
     return Defer(leadership_.shared_state().outbox, remover.peer, remover.tag, wire::Deferral::OVERLOADED);
+  }
   Awaited& awaited = awaited_[{key, cutoff}];
   awaited.remover = remover;
   awaited.give_up_at = leadership_.now() + kResendsOfPatience * leadership_.timing().resend;
@@ -66,7 +68,7 @@ Instant Withdrawals::Poll() {
     if (NobodyMissedIt()) bars_.PaidThrough(batch_->last_bar);
     absl::erase_if(awaited_, [&](const auto& entry) {
       const bool done = entry.second.in_batch || KVTARN_MUTANT("remove_confirmed_by_earlier_batch");
-      if (done) leadership_.Answer<wire::Done>(entry.second.remover);
+      if (done && !entry.second.remover.peer.empty()) leadership_.Answer<wire::Done>(entry.second.remover);
       KVTARN_INVARIANT(!HoldsEarlier(leadership_.index(), entry.first.first, entry.first.second));
       return done;
     });
