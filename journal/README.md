@@ -121,6 +121,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
 - [Two askers were both told yes for different racks](bug-gate-two-askers.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
+- [A tenant could test guesses at a prompt that was being read](bug-guess-by-demand.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
@@ -154,6 +155,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)
 - [Removed objects came back with an absent node](bug-removed-returns.md)
+- [Removes of other keys freed objects whose nodes came back](bug-removes-destroy-returning.md)
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
@@ -177,8 +179,10 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
+- [A server gave up on an etcd member that had just started](bug-start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
+- [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
