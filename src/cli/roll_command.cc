@@ -129,7 +129,7 @@ std::string ChooseBatch(const Survey& survey, const Group& group, launch::Restar
     objection = text(launch::ObjectionToRestart(survey, batch, findings));
     if (!objection.empty()) batch.erase(name);
   }
-  return batch.empty() ? objection : text(gate.Ask(batch));
+  return batch.empty() ? objection : text(gate.Ask(batch, /*nodes_only=*/group.role == "node"));
 }
 
 // Restarts as many of the group as the pool can spare, at least one, and takes them out of it.

@@ -35,6 +35,7 @@ struct StatusFlags {
   bool all = false;
   Duration patience = 1s;
   std::string may_restart;
+  bool of_node = false;  // It is known to be a node's name, whoever else has it.
   Duration wait{};
 };
 
@@ -162,7 +163,7 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   absl::StatusOr<std::string> objection;
   launch::RestartGate gate(flags.pool.address, flags.pool.identity(), flags.patience, !flags.no_reserve);
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
-    objection = gate.Ask(names);
+    objection = gate.Ask(names, flags.of_node);
     KVTARN_TRY(objection.status());
     if (objection->empty() || *objection == launch::kOnlyMetaServer || Now() >= give_up_at) break;
   }
@@ -185,6 +186,7 @@ absl::Status AskAboutServer(const std::string& config_file, StatusFlags& flags) 
   flags.may_restart = settings["name"].empty() ? HostName() : settings["name"];
   flags.pool.tls_dir = settings["tls-dir"];
   // A node's file lists metadata servers. A metadata server is asked itself.
+  flags.of_node = !settings["address"].empty();
   for (const char* key : {"address", "advertise", "listen"}) {
     if (flags.pool.address.empty()) flags.pool.address = settings[key];
   }
@@ -231,6 +233,7 @@ void AddStatusCommand(Command& kvtarn) {
                     "Only say whether these servers or racks may restart now; exits 3 for no", "NAME[,...]",
                     "", [&flags](const std::string& names) {
                       flags.may_restart = names;
+                      flags.of_node = false;
                       return names.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
                     }});
   status.AddCustom({"--may-restart-config", "The same for the server that has this --config, in its pool",

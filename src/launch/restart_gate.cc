@@ -35,7 +35,17 @@ void AddOnLeave(const Survey& survey, const Leaves& leaves, Names& names) {
   }
 }
 
-// What has not moved on between two surveys. Release 0.2.0 gives zeros, and is taken at its word.
+// A server keeps leaves only in its memory, so these would be forgotten if it restarted.
+Names OnLeaveOnlyAt(const Survey::Meta& keeper, const Survey& survey) {
+  Names names, elsewhere;
+  for (const Survey::Meta& server : survey.meta)
+    AddOnLeave(survey, server.status.leaves(), &server == &keeper ? names : elsewhere);
+  for (const std::string& name : elsewhere) names.erase(name);
+  return names;
+}
+
+// What has not moved on between two surveys. A metadata server of release 0.2.0 gives zeros, and is taken at
+// its word.
 Findings FindStale(const Survey& before, const Survey& after, bool needs_etcd) {
   Findings findings;
   for (const Survey::Meta& server : after.meta) {
@@ -72,20 +82,21 @@ Names OnLeave(const Survey& survey) {
   return names;
 }
 
-absl::StatusOr<std::string> RestartGate::Ask(const Names& names) {
+absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only) {
   absl::StatusOr<Survey> survey = SurveyMeta(addresses_, identity_, patience_);
   KVTARN_TRY(survey.status());
   absl::StatusOr<std::string> objection = ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey)});
   if (!objection.ok() || !objection->empty()) return objection;
-
-  if (survey->meta.size() == 1 && names.contains(survey->meta.front().name)) return kOnlyMetaServer;
 
   Question question{names};
   told_.clear();
   leave_.Clear();
   leave_.set_id(FreshSeed());
   for (const Survey::Meta& server : survey->meta) {
-    if (!names.contains(server.name)) continue;
+    if (nodes_only || !names.contains(server.name)) continue;
+    if (survey->meta.size() == 1) return kOnlyMetaServer;
+    if (const Names forgotten = OnLeaveOnlyAt(server, *survey); !std::ranges::includes(names, forgotten))
+      return absl::StrCat(server.name, " alone knows of a restart that has just been allowed.");
     question.of_meta = true;
     (*leave_.mutable_servers())[NameInLeave(server)] = server.status.incarnation();
   }

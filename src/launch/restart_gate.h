@@ -39,8 +39,9 @@ class RestartGate {
         patience_(patience),
         reserves_(reserves) {}
 
-  // As ObjectionToRestart. It also fails as TakeSurvey does.
-  absl::StatusOr<std::string> Ask(const Names& names);
+  // As ObjectionToRestart. It also fails as TakeSurvey does. A name stands for every server that has it,
+  // but with `nodes_only` a metadata server of that name is to keep running.
+  absl::StatusOr<std::string> Ask(const Names& names, bool nodes_only);
   // Takes back the leave of the last yes.
   void Release();
 

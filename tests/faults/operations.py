@@ -279,7 +279,8 @@ class Operator:
                 )
 
             # The auditor looks only once a second, and a Clear may have come by then.
-            self._client.note(fill=share(*nodes), all_up=all(node["up"] for node in nodes.values()))
+            if nodes:  # A status that failed is no reading.
+                self._client.note(fill=share(*nodes), all_up=all(node["up"] for node in nodes.values()))
             return min(share(*nodes), *(max(map(share, rack)) for rack in self._racks()))
 
         return wait_until(lambda: (least := fill()) >= FULL and least, "a full pool", PATIENCE_S)

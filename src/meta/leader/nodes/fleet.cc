@@ -119,6 +119,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.published_bytes = 0;
   node.unhurried = heartbeat.unhurried();
   node.stamp = heartbeat.stamp();
+  ++node.heartbeats;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
   node.stats = heartbeat.stats();
   node.link_bytes_per_s = LinkRateOf(node.stats);
@@ -341,7 +342,7 @@ void Fleet::Report(wire::MetaStatus& status) const {
     out.set_draining(node.draining);
     out.set_slow(node.slow);
     out.set_incarnation(Raw(node.incarnation));
-    out.set_heartbeat_stamp(node.stamp);
+    out.set_heartbeat_stamp(node.heartbeats);
     if (node.restarting())
       out.set_back_within_us(ToMicros(std::max<Duration>(node.back_within - node.silence, 1us)));
     out.set_unattached_shards(node.unattached_shards);
