@@ -93,6 +93,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
+- [A fix for quotas cost honest tenants their objects, and was undone](bug-crowded-name-loses-objects.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
 - [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
 - [A node that restarted in mid-drain was called empty](bug-drain-after-crash.md)
@@ -118,6 +119,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [The gate said yes just after another node had failed](bug-gate-at-once.md)
 - [The gate said yes while another node's SSD hung](bug-gate-hung-ssd.md)
 - [The gate let the only metadata server that the nodes could reach restart](bug-gate-last-way-in.md)
+- [The gate took nodes of release 0.2.0 at their word](bug-gate-old-nodes.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
 - [Two askers were both told yes for different racks](bug-gate-two-askers.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
@@ -127,6 +129,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
 - [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
+- [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
@@ -137,14 +140,15 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
+- [The node that had the name of a pool's only metadata server could not be rolled](bug-only-meta-shares-name.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
 - [vLLM could not pause while a hit was being loaded](bug-pause-during-load.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](bug-planted-pool-file.md)
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](bug-pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
 - [A server that scheduled by priority saved state that it had never computed](bug-priority-poisons-pool.md)
+- [One tenant could hold every inbound turn of a link](bug-put-turn-starve.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
-- [A tenant took its objects out of its quota for good](bug-quota-lost-names.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)
@@ -185,6 +189,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
+- [A token that may only read could still stop its own tenant's restores](bug-turn-starve-owner.md)
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [Waking vLLM 0.36 killed it](bug-wake-up.md)

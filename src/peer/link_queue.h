@@ -15,8 +15,8 @@
 // Restores have all the turns that they want. Puts and repairs, which nobody waits for, have those that
 // restores leave, and at least a tenth of the link.
 //
-// A reader says for itself when it is due, and ends its own turns. So a *tenant*, whose token is narrow, gets
-// no more than half of the turns while anybody else is waiting.
+// A reader says for itself when it is due, and ends its own turns. So a *tenant*, which here is all who have
+// one narrow token, gets no more than half of the turns while anybody else is waiting.
 //
 // A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
 // waiting. That is the whole defence against a peer that is slow or paused, and against another process on

@@ -2,10 +2,11 @@
 sits on its turns.
 
 Passes if the victim's restores are whole, and within 10 times their normal wait (medians).
-turn_starve [OVERDUE_S=3600]; with 0 it only sits on its turns.
+With `0` it only sits on its turns. With `two` it has two tokens.
 """
 
 import collections
+import itertools
 import multiprocessing
 import select
 import sys
@@ -15,12 +16,13 @@ from harness import KIB, MIB, payload, save
 from lib import TOKEN, NodeMessage, Raw, judge_restores, key_of, new_pool, tenant, time_restores
 from verdict import verdict
 
-SHARED, SIZE, overdue_s = "shared/prompt", 128 * KIB, int(sys.argv[1]) if sys.argv[1:] else 3600
+SHARED, SIZE, overdue_s = "shared/prompt", 128 * KIB, 0 if "0" in sys.argv else 3600
 pool = new_pool(nodes=6, memory="256MiB", token=TOKEN)
 victim, keys = tenant(pool, "chat", timeout=5), [f"c{i}" for i in range(8)]
 victim.publish(keys, [payload(key, 4 * MIB) for key in keys])
 save(pool.client(namespace=SHARED), "p", 1, MIB)
 token, key = pool.token("--read=shared/*"), key_of("p-0", SHARED)
+tokens = [token, pool.token(f"--read={SHARED}")] if "two" in sys.argv else [token]
 locations = Raw(pool.address, token, SHARED).locations([key])[0]
 
 
@@ -32,8 +34,8 @@ def ask(line, *receipt):
 def attack():
     """On each node, 20 connections, of which 12 at any time owe a receipt."""
     poll, lines, owing = select.epoll(), {}, collections.defaultdict(collections.deque)
-    for where in list(locations) * 20:
-        line = Raw(where.node, token, SHARED, NodeMessage)
+    for where, its_token in itertools.product(list(locations) * 20, tokens):
+        line = Raw(where.node, its_token, SHARED, NodeMessage)
         line.where, lines[line.socket.fileno()] = where, line
         poll.register(line.socket, select.EPOLLIN)
         ask(line)
@@ -45,7 +47,7 @@ def attack():
                 continue
             line._receive_exactly(SIZE)
             (queue := owing[line.where.node]).append(line)
-            if len(queue) > 12:
+            if len(queue) > 12 * len(tokens):
                 ask(queue.popleft(), NodeMessage(receipt={}))
 
 

@@ -18,8 +18,6 @@ constexpr Duration kPausePerListed = 20us;
 
 constexpr Duration kFindingTakes = 1s;
 constexpr Duration kFindAgainAfter = 2s;
-// Time for clients to connect to a server that has restarted, and for another server to save the name.
-constexpr Duration kDisownAfter = 3s;
 constexpr Duration kSaveAgainAfter = 10min;
 
 void AddActivity(const Activity& activity, wire::Usage& usage) {
@@ -72,15 +70,6 @@ void Namespaces::Found(NamespaceId id, const std::string& name) {
   if (nameless_.contains(id)) SetName(*Find(id), name);
 }
 
-void Namespaces::CrowdedOut(Instant now, NamespaceId id) {
-  if (!nameless_.contains(id) || quotas_.empty()) return;
-  Instant& since = Find(id)->crowded_out_at;
-  since = std::min(since, now);
-  if (now < since + kDisownAfter) return;
-  disowned_.insert(id);
-  ++disownings_;  // Each time, since more of its objects may have come with another shard.
-}
-
 void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   if (name_space.tenant != nullptr) return;
   FollowClears();
@@ -94,7 +83,6 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
     if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared);
   }
   if (nameless_.erase(name_space.id) == 0) return;
-  disowned_.erase(name_space.id);
   ++name_space.tenant->with_objects;
   unsaved_.insert(name_space.id);
   names_found_cleared_ += name_space.by_prefix.cleared_before != Generation{};
@@ -203,7 +191,6 @@ void Namespaces::Add(NamespaceId id, Generation generation, const Holdings& hold
   auto& held = name_space.held;
   if (held.empty() && name_space.tenant == nullptr) {
     nameless_.insert(id);
-    name_space.crowded_out_at = kNever;
     next_find_ = {};
   } else if (held.empty()) {
     ++name_space.tenant->with_objects;
@@ -226,7 +213,6 @@ void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings&
   if (!held.empty()) return;
   if (name_space.tenant != nullptr) --name_space.tenant->with_objects;
   nameless_.erase(id);
-  disowned_.erase(id);
   unsaved_.erase(id);
   NoteIfIdle(name_space);
 }

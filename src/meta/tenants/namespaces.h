@@ -6,10 +6,6 @@
 // namespace can hold objects while its name is unknown. Its objects then belong to no tenant, and a Clear of
 // a prefix does not reach them. That is safe, because nobody can read them either until a client of that
 // namespace connects, and the name is learned, and the Clear applied, before its first request is looked at.
-//
-// But no quota counts them. So in a pool with quotas, the objects of a namespace whose name etcd has had no
-// room for are *disowned* after a few seconds without a client, and evicted. Or a tenant could leave its
-// quota behind by making up names.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -63,16 +59,13 @@ class Namespaces {
   // Each is given again from time to time for as long as it applies, so none need succeed.
   Errands TakeErrands(Instant now);
   void Found(NamespaceId id, const std::string& name);
-  // It is not in etcd, and others have filled its place there.
-  void CrowdedOut(Instant now, NamespaceId id);
-  bool IsDisowned(NamespaceId id) const { return !disowned_.empty() && disowned_.contains(id); }
 
   // ---- Clears, of the namespace itself or of any prefix of its name ----
 
   Generation CurrentGeneration(NamespaceId id);
   bool IsCleared(NamespaceId id, Generation generation);
-  // Grows whenever the answer to that, or to IsDisowned, may have changed.
-  uint64_t clears_version() const { return log_.generations_version() + names_found_cleared_ + disownings_; }
+  // Grows whenever the answer to that may have changed.
+  uint64_t clears_version() const { return log_.generations_version() + names_found_cleared_; }
 
   // ---- Claims ----
 
@@ -117,8 +110,6 @@ class Namespaces {
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
     Generations by_prefix;  // The greatest of all the cleared prefixes of its name.
     Activity activity;
-    Instant crowded_out_at =
-        kNever;  // When that was first heard, since it last came to hold nameless objects.
     uint32_t connections = 0;
     bool listed_idle = false;
   };
@@ -140,7 +131,6 @@ class Namespaces {
   absl::node_hash_map<NamespaceId, Namespace> all_;
   absl::btree_map<std::string, Namespace*, std::less<>> by_name_;
   absl::btree_set<NamespaceId> nameless_;  // Each holds objects.
-  absl::btree_set<NamespaceId> disowned_;  // Some of those.
   std::map<std::string, Tenant, std::less<>> tenants_;
   absl::flat_hash_map<Address, Namespace*> clients_;
   // Those that have come to have no client and no object, the earliest first. They are kept for a while,
@@ -151,7 +141,6 @@ class Namespaces {
   ClearedPrefixes prefixes_;  // As last applied.
   uint64_t followed_version_ = 0;
   uint64_t names_found_cleared_ = 0;
-  uint64_t disownings_ = 0;
 
   absl::btree_set<NamespaceId> unsaved_;
   Instant next_find_{};  // Zero if a namespace has become nameless since the last errands.

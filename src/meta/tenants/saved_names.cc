@@ -4,7 +4,6 @@
 
 #include "base/key.h"
 #include "base/namespaces.h"
-#include "kvtarn/limits.h"
 #include "meta/control/stored.pb.h"
 #include "net/clock.h"
 
@@ -22,8 +21,6 @@ constexpr Duration kCallTimeout = 500ms;
 
 uint32_t KeyOf(NamespaceId id) { return Raw(id) % kKeys; }
 
-size_t SizeOf(const std::string& name) { return name.size() + 3; }
-
 // A value that is not ours counts as empty.
 std::vector<std::string> NamesIn(const std::string& value) {
   stored::Names stored;
@@ -39,18 +36,19 @@ std::string WithNames(const std::string& value, const absl::btree_set<std::strin
   for (const std::string& name : all) added.erase(name);
   all.insert(all.end(), added.begin(), added.end());
 
+  const auto size_of = [](const std::string& name) { return name.size() + 3; };
   absl::btree_map<std::string, size_t> taken;
   size_t total = 0;
   for (const std::string& name : all) {
-    taken[std::string(TenantOf(name))] += SizeOf(name);
-    total += SizeOf(name);
+    taken[std::string(TenantOf(name))] += size_of(name);
+    total += size_of(name);
   }
   while (total > kMaxValueBytes) {
     auto& [tenant, bytes] =
         *std::ranges::max_element(taken, {}, [](const auto& each) { return each.second; });
     const auto earliest = std::ranges::find(all, tenant, TenantOf);
-    bytes -= SizeOf(*earliest);
-    total -= SizeOf(*earliest);
+    bytes -= size_of(*earliest);
+    total -= size_of(*earliest);
     all.erase(earliest);
   }
   stored::Names stored;
@@ -74,7 +72,6 @@ void SavedNames::Serve(Instant now, Namespaces& namespaces) {
   const Namespaces::Errands errands = namespaces.TakeErrands(now);
   const std::lock_guard lock(mutex_);
   for (const std::string& name : std::exchange(found_, {})) namespaces.Found(HashNamespace(name), name);
-  for (const NamespaceId id : std::exchange(crowded_out_, {})) namespaces.CrowdedOut(now, id);
   for (const std::string& name : errands.save) {
     auto& save = waiting_[KeyOf(HashNamespace(name))].save;
     if (save.size() < kMaxWaiting) save.insert(name);
@@ -108,18 +105,10 @@ absl::StatusOr<size_t> SavedNames::Run(uint32_t key, const Errands& errands) {
   const std::string path = absl::StrCat("kvtarn/names/", key);
   absl::StatusOr<std::string> value = gateway_.Glance(kCallTimeout, path);
   if (!value.ok()) return value.status();
-  absl::btree_set<NamespaceId> missing = errands.find;
-  size_t taken = 0;
   for (const std::string& name : NamesIn(*value)) {
-    taken += SizeOf(name);
-    if (missing.erase(HashNamespace(name)) == 0) continue;
+    if (!errands.find.contains(HashNamespace(name))) continue;
     const std::lock_guard lock(mutex_);
     found_.push_back(name);
-  }
-  // A key that has once dropped a name stays within one name of being full.
-  if (taken + SizeOf(std::string(kMaxKeyBytes, ' ')) > kMaxValueBytes) {
-    const std::lock_guard lock(mutex_);
-    crowded_out_.insert(crowded_out_.end(), missing.begin(), missing.end());
   }
   if (errands.save.empty()) return 0;
 

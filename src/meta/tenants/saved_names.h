@@ -2,8 +2,7 @@
 //
 // No promise rests on them (namespaces.h says why), so they are not in the pool's record, where every
 // failover would have to carry them. They are spread over 64 keys by their digests, and each key is bounded.
-// A name is its own proof, since its digest is the namespace's id, and so what is stale does no harm. What is
-// crowded out costs its namespace its objects at most.
+// A name is its own proof, since its digest is the namespace's id, and so what is stale or lost does no harm.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -47,7 +46,6 @@ class SavedNames {
   std::condition_variable_any changed_;
   absl::btree_map<uint32_t, Errands> waiting_;  // By key.
   std::vector<std::string> found_;
-  std::vector<NamespaceId> crowded_out_;
   std::jthread thread_;
 };
 

@@ -68,29 +68,6 @@ TEST(Patterns, CoverNamesAndNarrowerPatterns) {
   EXPECT_FALSE(Covers("chat/a", "chat/a*"));
 }
 
-TEST_F(NamespacesTest, ObjectsWhoseNameWasCrowdedOutAreDisownedOnlyInAPoolWithQuotasAndUntilAClientComes) {
-  const NamespaceId id = HashNamespace("chat/model");
-  namespaces_.Add(id, Generation{0}, kOne);
-  namespaces_.CrowdedOut(now_ - 2min, id);
-  namespaces_.CrowdedOut(now_ - 1min, id);
-  EXPECT_FALSE(namespaces_.IsDisowned(id));
-
-  PoolRecord record;
-  record.quotas["chat/*"] = 1 << 30;
-  record.quotas_changed_in = 1;
-  namespaces_.FollowQuotas(record, Incarnation{1});
-  const uint64_t version = namespaces_.clears_version();
-  namespaces_.CrowdedOut(now_, id);
-  EXPECT_FALSE(namespaces_.IsDisowned(id));
-  namespaces_.CrowdedOut(now_ + 4s, id);
-  EXPECT_TRUE(namespaces_.IsDisowned(id));
-  EXPECT_GT(namespaces_.clears_version(), version);
-
-  Connect("chat/model");
-  namespaces_.CrowdedOut(now_ + 6s, id);
-  EXPECT_FALSE(namespaces_.IsDisowned(id));
-}
-
 TEST_F(NamespacesTest, AClearOfAPrefixReachesANamespaceAsSoonAsItsNameIsKnown) {
   const NamespaceId id = HashNamespace("chat/model");
   ClearPrefix("chat/*");

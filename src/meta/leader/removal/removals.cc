@@ -58,15 +58,13 @@ std::optional<Record> Removals::Find(const Key& key) {
 
 bool Removals::IsTidy(const Record& record) const {
   const auto lost = [&](const Replica& replica) { return sessions_.IsEnded(replica.slot); };
-  return std::ranges::none_of(record.replicas, lost) && !leadership_.IsCleared(record.object) &&
-         !leadership_.namespaces().IsDisowned(record.object.key.name_space);
+  return std::ranges::none_of(record.replicas, lost) && !leadership_.IsCleared(record.object);
 }
 
 bool Removals::Tidy(Record& record) {
   if (IsTidy(record)) return true;
   Drop(record, Cause::kLost, [&](const Replica& replica) { return sessions_.IsEnded(replica.slot); });
   if (leadership_.IsCleared(record.object)) DropAll(record, Cause::kCleared);
-  if (leadership_.namespaces().IsDisowned(record.object.key.name_space)) DropAll(record, Cause::kOverQuota);
   return !record.replicas.empty();
 }
 

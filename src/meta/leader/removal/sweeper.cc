@@ -47,9 +47,7 @@ void Sweeper::Step() {
 uint64_t Sweeper::ClearedRecords() const {
   uint64_t records = 0;
   leadership_.index().records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
-    if (leadership_.namespaces().IsCleared(name.name_space, name.generation) ||
-        leadership_.namespaces().IsDisowned(name.name_space))
-      records += holdings.objects;
+    if (leadership_.namespaces().IsCleared(name.name_space, name.generation)) records += holdings.objects;
   });
   return records;
 }
