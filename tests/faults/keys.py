@@ -219,13 +219,18 @@ class KeyCheck:
         stored = {store.object: store.time for store in reversed(self._key.stores)}
         unknown = [put for put, result in self._key.puts.values() if result == "unknown"]
 
+        def was_vacant(name: str, since: float, until: float) -> bool:
+            """A Put can have landed only while the key seemed not to hold that object."""
+            gone = any(not d.node and d.object == name and d.time <= until for d in self._key.drops)
+            return until > since and bool(gone or self._outages.rebuilding(since, until))
+
         def has_successor(drop) -> bool:
             since, rivals = stored.get(drop.object), unknown
             if since is None:  # No leader called it stored, so it is of one of those Puts itself.
                 own = min(unknown, key=lambda put: put.begin, default=None)
                 since, rivals = own.begin if own else math.inf, [put for put in unknown if put is not own]
             later = [time for name, time in stored.items() if name != drop.object and time > since]
-            later += [put.begin for put in rivals if put.end + self._skew > since]
+            later += [put.begin for put in rivals if was_vacant(drop.object, since, put.end + self._skew)]
             return any(time < drop.time and self._outages.nodes_out(time, drop.time) for time in later)
 
         return any(

@@ -543,6 +543,16 @@ FORBIDDEN = {
         .drop(20, "superseded", None)
         .miss(21),
     ),
+    "superseded after an unknown put that cannot have landed": (
+        "saved",
+        Story()
+        .evict(1)
+        .put(2, 2)
+        .put(5, 3, "unknown")
+        .fault("pause", 6, 7, "store-c")
+        .drop(20, "superseded", None, write=2)
+        .miss(21),
+    ),
     "superseded with no later put": (
         "saved",
         Story().fault("pause", 1, 2, "store-a").drop(20, "superseded", None).miss(21),
