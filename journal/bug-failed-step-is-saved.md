@@ -12,4 +12,4 @@ tolerance, which goes on after a failure, is refused.
 
 **Cost.** An engine whose caller catches the exception and goes on saves nothing until it restarts.
 
-**What is left.** A rank knows only of its own failure. If its peers' collectives were to pair with those of its next step and return, they would save nonsense. That has not been seen or tried.
+**What is left.** A rank knows only of its own failure. Its peers then [saved nonsense](bug-failed-stage-is-saved.md), and so did [LMCache](bug-lmcache-failed-step.md).

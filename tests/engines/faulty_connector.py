@@ -2,6 +2,7 @@
 
 some loads fail   of each four restores, the first rank misses the end of one, and the last cancels another
 loads wait        the next restore writes "a load waits" there, and begins once that has been changed
+a step fails      see failing_step.py
 """
 
 import itertools
@@ -9,6 +10,7 @@ import os
 import time
 from pathlib import Path
 
+import failing_step  # noqa: F401
 from kvtarn.engines._cache import Cache
 from kvtarn.engines.vllm import KvtarnConnector
 from vllm.distributed import get_tp_group

@@ -6,9 +6,12 @@ import tempfile
 
 from harness import PATIENCE_S
 
+GUARD = {"kv_connector": "GuardedLMCacheConnector", "kv_connector_module_path": "kvtarn.engines.lmcache_vllm"}
+GUARDED = f"--kv-transfer-config '{json.dumps(GUARD)}'"
+
 
 def kvtarn_adapter(
-    pool, revision: str = "test", timeout: float = PATIENCE_S, engine: str = "vllm serve model"
+    pool, revision: str = "test", timeout: float = PATIENCE_S, engine: str = f"vllm serve model {GUARDED}"
 ) -> dict:
     settings = {"address": pool.address, "revision": revision, "engine": engine}
     return {

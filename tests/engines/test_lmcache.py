@@ -11,7 +11,7 @@ import tiny_models
 import torch
 from harness import all_paused, all_stopped, wait_until
 from kvtarn.engines.lmcache import KvtarnConnector
-from l2_bench import bench, kvtarn_adapter
+from l2_bench import GUARDED, bench, kvtarn_adapter
 from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
 from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
@@ -84,7 +84,10 @@ def test_a_partial_hit_is_reported_key_by_key(new_adapter):
     assert writer.store(keys, stored), "keys that exist count as stored"
     assert reader.load(keys[:1], objects(1, SIZE * 2)) == [False]
     assert new_adapter("other weights").lookup(keys) == [False] * 4
-    assert new_adapter("partial", engine="vllm 0.32.0 --max-model-len 2048").lookup(keys) == [False] * 4
+    assert (
+        new_adapter("partial", engine=f"vllm 0.32.0 --max-model-len 2048 {GUARDED}").lookup(keys)
+        == [False] * 4
+    )
 
 
 def test_keys_cover_the_model_the_rank_the_group_the_salt_and_the_tokens(new_adapter):
@@ -146,6 +149,7 @@ def test_keys_from_a_hash_that_can_collide_never_reach_the_pool(new_adapter, sha
         ("vllm.LLM('m', distributed_executor_backend='external_launcher')", "ranks in step"),
         ("vllm serve m --scheduler-cls mine.Scheduler", "not been tested"),
         ("vllm serve m --scheduling-policy priority", "with priorities"),
+        ("vllm 0.32.0 serve sglang/m", "a step that has failed"),
         ("production", "the whole command line"),
     ],
 )
@@ -157,7 +161,7 @@ def test_an_engine_whose_state_the_keys_may_not_name_is_refused(new_adapter, eng
 def test_flags_that_only_look_unsafe_are_accepted(new_adapter):
     flags = "--no-enable-lora --runner generate --mm-processor-cache-gb 0.5"
     flags += " --compilation-config {} --config-format hf --distributed-executor-backend mp"
-    new_adapter("accepted", engine=f"VLLM_X=1 vllm 0.36.0 serve org/merged--enable-lora {flags}")
+    new_adapter("accepted", engine=f"VLLM_X=1 vllm 0.36.0 serve org/merged--enable-lora {flags} {GUARDED}")
 
 
 def test_the_namespace_covers_all_of_lmcaches_settings_but_the_harmless(shared_pool, monkeypatch):

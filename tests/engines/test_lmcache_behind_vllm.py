@@ -5,13 +5,18 @@ import json
 import os
 import signal
 import subprocess
+import time
+from unittest import mock
 
 import pytest
 import requests
 import restore_prefix as example
 import tiny_models
+import vllm
 from harness import free_address, wait_until
-from l2_bench import kvtarn_adapter
+from kvtarn.engines.lmcache_vllm import GuardedLMCacheConnector
+from l2_bench import GUARD, kvtarn_adapter
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm_server import AS_ON_A_GPU, CHUNK, Server, agree, new_prompt, running
 
 
@@ -42,8 +47,7 @@ class LMCacheServer(contextlib.AbstractContextManager):
 
     def connector(self) -> dict:
         return {
-            "kv_connector": "LMCacheMPConnector",
-            "kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector",
+            **GUARD,
             "kv_role": "kv_both",
             "kv_connector_extra_config": {
                 "lmcache.mp.host": "tcp://127.0.0.1",
@@ -153,3 +157,76 @@ def test_a_prefix_lm_shares_nothing(tmp_path, shared_pool):
         wait_until(lambda: 'wait_seconds_count{call="save"}' in caches[0].metrics(), "LMCache has offered it")
         answer = second.ask(other)
         assert agree(answer, second.ask(other, cache_salt="computed afresh")) and answer.cached_tokens == 0
+
+
+def test_a_step_that_fails_is_not_stored(tmp_path, make_pool):
+    """vLLM 0.32 ends such a step for the connector, and LMCache's server outlives the engine."""
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    (fault := tmp_path / "fault").write_text("")
+    with contextlib.ExitStack() as stack:
+        cache = stack.enter_context(LMCacheServer(tmp_path / "lmcache.log", kvtarn_adapter(pool)))
+        wait_until(lambda: cache.metrics() is not None, "LMCache is up", timeout=300)
+        settings = cache.connector() | {"kv_connector_module_path": "faulty_lmcache"}
+        server = Server(model, tmp_path / "vllm.log", settings, "--dtype=float32", FAULT=str(fault))
+        stack.enter_context(running(server))
+        server.ask(new_prompt(2 * CHUNK + 9, "sound"))
+        wait_until(lambda: pool.status()["objects"] == 2, "the sound step is saved")
+        fault.write_text("a step fails")
+        with pytest.raises((AssertionError, OSError)):
+            server.ask(new_prompt(2 * CHUNK + 9, "fails"))
+        assert fault.read_text() == "a step has failed"
+        time.sleep(3)  # For a save that should not have begun.
+        assert pool.status()["objects"] == 2
+
+
+@pytest.mark.parametrize(
+    ("option", "reason"),
+    [("pipeline_parallel_size", "cannot run a pipeline"), ("tensor_parallel_size", "--no-async-scheduling")],
+)
+def test_workers_that_could_store_one_anothers_failed_step_are_refused(option, reason, tmp_path):
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    with mock.patch.dict(os.environ):  # vLLM sets variables as it goes.
+        config = vllm.EngineArgs(model=str(model), max_model_len=2048, **{option: 2}).create_engine_config()
+    config.scheduler_config.async_scheduling = True  # As on a GPU.
+    with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
+        GuardedLMCacheConnector(config, KVConnectorRole.SCHEDULER)
+
+
+class WrongAnswerError(Exception):
+    """The only way in which the next test is expected to fail."""
+
+
+@pytest.mark.xfail(raises=WrongAnswerError, strict=True, reason="the adapter knows only what `engine` says")
+@pytest.mark.parametrize("unseen", ["flag", "weights"])
+def test_an_engine_that_differs_from_its_description_shares_nothing(unseen, tmp_path, make_pool):
+    """The first server has a flag that `engine` leaves out, or weights that were replaced as it ran."""
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    other_weights = tiny_models.save(tiny_models.build("llama", seed=1), tmp_path / "other")
+    flags = [['--hf-overrides={"rms_norm_eps": 0.5}'] if unseen == "flag" else [], []]
+    with contextlib.ExitStack() as stack:
+        caches = [
+            stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", kvtarn_adapter(pool)))
+            for n in range(2)
+        ]
+        wait_until(lambda: all(cache.metrics() is not None for cache in caches), "LMCache is up", timeout=300)
+        servers = [
+            Server(
+                model,
+                tmp_path / f"vllm{n}.log",
+                cache.connector(),
+                "--dtype=float32",
+                *flags[n],
+                **AS_ON_A_GPU,
+            )
+            for n, cache in enumerate(caches)
+        ]
+        first, second = stack.enter_context(running(*servers))
+        if unseen == "weights":
+            first.post(
+                "/collective_rpc", method="reload_weights", kwargs={"weights_path": str(other_weights)}
+            )
+
+        first.ask(prompt := new_prompt(2 * CHUNK + 9, unseen))
+        wait_until(lambda: pool.status()["objects"] == 2, "the prompt is in the pool")
+        if not agree(second.ask(prompt), second.ask(prompt, cache_salt="computed afresh")):
+            raise WrongAnswerError

@@ -7,11 +7,15 @@ import os
 import subprocess
 import sys
 from dataclasses import dataclass
+from unittest import mock
 
 import pytest
+import test_vllm_models
 import tiny_models
 import vllm
 from harness import free_address
+from kvtarn.engines.vllm import _reuse
+from kvtarn.engines.vllm._settings import check_supported
 from vllm_server import AS_ON_A_GPU, ENVIRONMENT, Server, agree, connector, new_prompt, running
 
 IS_OLD = vllm.__version__.startswith("0.32.")
@@ -72,6 +76,46 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
             restored = ours.ask(prompt)
             assert restored.cached_tokens == 1024 and agree(restored, plain.ask(prompt))
         assert ours.metric("external_prefix_cache_hits_total") == 4 * 1024
+
+
+# The kinds of layer beside attention, each with the model in tiny_models.py on which answers are compared.
+COMPARED = {"MAMBA2": "granitemoehybrid", "GDN_ATTN": "qwen3_next", "MultiHeadLatentAttention": "deepseek_v2"}
+NOT_COMPARED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="accepted, and never run")
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        pytest.param(
+            kind, marks=[NOT_COMPARED] if kind in ("MAMBA1", "LINEAR", "DeepseekV32IndexerCache") else []
+        )
+        for kind in (*_reuse._RECURRENT_KINDS, *_reuse._OTHER_CAUSAL_LAYERS)
+    ],
+)
+def test_each_kind_of_layer_that_is_accepted_has_been_compared(kind):
+    """LINEAR is MiniMax's linear attention."""
+    assert COMPARED.get(kind) in {case.model for case in (*CASES.values(), *test_vllm_models.CASES.values())}
+
+
+@NOT_COMPARED
+def test_a_draft_model_is_refused_or_has_been_compared(tmp_path):
+    model = str(tiny_models.save(tiny_models.build("llama"), tmp_path / "model"))
+    draft = {"method": "draft_model", "model": model, "num_speculative_tokens": 3}
+    transfer = vllm.config.KVTransferConfig(**connector("127.0.0.1:1"))
+    arguments = vllm.EngineArgs(
+        model=model, max_model_len=2048, enforce_eager=True, kv_transfer_config=transfer
+    )
+    with mock.patch.dict(os.environ):  # vLLM sets variables as it goes.
+        config = arguments.create_engine_config()
+        config.speculative_config = vllm.config.SpeculativeConfig(
+            **draft, target_model_config=config.model_config, target_parallel_config=config.parallel_config
+        )
+    try:
+        _reuse.check_model(config, [])
+        check_supported(config, [])
+    except ValueError:
+        return
+    assert any("draft_model" in flag for case in CASES.values() for flag in case.flags)
 
 
 def test_one_rank_in_the_schedulers_process_shares_with_two(tmp_path, shared_pool):

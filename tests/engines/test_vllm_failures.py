@@ -1,10 +1,13 @@
 """What goes wrong in one engine must not reach the others, and what the pool refuses must not stop it."""
 
+import time
 from unittest import mock
 
 import pytest
 import stress
 import tiny_models
+import vllm
+from harness import wait_until
 from stepped_engine import SteppedEngine
 from vllm.model_executor.layers.attention import Attention
 from vllm_server import AS_ON_A_GPU, CHUNK, Server, connector, new_prompt, running
@@ -27,6 +30,37 @@ def test_neither_a_step_that_fails_nor_the_next_is_saved(tmp_path, shared_pool):
             engine.finish(name)
         engine.finish(name)
         assert shared_pool.status()["objects"] == before
+
+
+@pytest.mark.parametrize("wait_for_saves", [False, True])
+def test_no_stage_saves_a_step_that_another_has_failed(wait_for_saves, tmp_path, make_pool):
+    """The first stage sends nothing for the step that it fails. The second takes the next one's activations
+    for it, which have the same shape here, and meets no error."""
+    pool, folder = (
+        make_pool(meta=1, nodes=2),
+        tiny_models.save(tiny_models.build("llama"), tmp_path / "model"),
+    )
+    settings = connector(pool.address, "faulty_connector", wait_for_saves=wait_for_saves, staging_mib=64)
+    (fault := tmp_path / "fault").write_text("")
+    flags = ("--dtype=float32", "--pipeline-parallel-size=2", f"--max-num-batched-tokens={CHUNK}")
+    variables = {"FAULT": str(fault), "VLLM_CPU_SIM_MULTI_NUMA": "0"}
+    with running(Server(folder, tmp_path / "log", settings, *flags, **variables)) as (server,):
+        if vllm.__version__.startswith(
+            "0.32."
+        ):  # On a CPU it skips the warm-up that makes a stage's buffers.
+            server.post("/collective_rpc", method="execute_dummy_batch")
+        server.ask(new_prompt(2 * CHUNK, "sound"), max_tokens=1)
+        objects = 2 * 2 * 2  # Chunks, stages and heads.
+        if not wait_for_saves:
+            wait_until(lambda: pool.status()["objects"] == objects, "the sound steps are saved")
+        assert pool.status()["objects"] == objects
+
+        fault.write_text("a step fails")
+        with pytest.raises((AssertionError, OSError)):
+            server.ask(new_prompt(2 * CHUNK, "fails"), max_tokens=1)
+        assert fault.read_text() == "a step has failed"
+        time.sleep(3)  # For a save that should not have begun.
+        assert pool.status()["objects"] == objects
 
 
 def test_a_server_whose_token_may_only_read_goes_on_answering(tmp_path, make_pool):

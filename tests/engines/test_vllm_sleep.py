@@ -5,12 +5,17 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 import requests
 import stress
 import tiny_models
+import vllm
 from harness import wait_until
+from kvtarn.engines._mover import Loader
+from stepped_engine import SteppedEngine
+from vllm.v1.request import RequestStatus
 from vllm_server import AS_ON_A_GPU, CHUNK, ENVIRONMENT, Server, connector, new_prompt, running
 
 
@@ -62,6 +67,45 @@ def test_a_pause_that_keeps_its_requests_succeeds_in_mid_load(model, tmp_path, s
                 server.post(go)
             stress.check(model, prompt, reply.result())
         server.forget()  # No block is left behind.
+
+
+@pytest.mark.skipif(
+    not vllm.__version__.startswith("0.32."), reason="Mamba-2 needs the kernels of its version"
+)
+def test_a_reset_succeeds_while_a_loaded_request_finds_no_room_in_a_step(tmp_path, shared_pool):
+    """As in a pause that keeps its requests. With recurrent layers, a step takes a whole block or nothing."""
+    folder = tiny_models.save(tiny_models.build("granitemoehybrid"), tmp_path / "model")
+    settings = connector(shared_pool.address, wait_for_saves=True, staging_mib=64)
+    with SteppedEngine(folder, settings, block_size=CHUNK, max_num_batched_tokens=CHUNK) as engine:
+        prompt = new_prompt(4 * CHUNK + 9, "no room")
+        engine.ask(prompt[: 2 * CHUNK + 9])
+        engine.forget()
+        engine.finish(decoding := engine.add(new_prompt(9, "decodes"), max_tokens=2000))
+        name = engine.add(prompt)
+        *_, request = engine.scheduler.requests.values()
+        while not (request.status == RequestStatus.WAITING and request.num_computed_tokens > 0):
+            assert not request.is_finished()
+            engine.step()
+        assert engine.core.reset_prefix_cache(reset_running_requests=True)
+        engine.abort(decoding)
+        token = engine.finish(name).token
+        engine.forget()  # No block is left behind.
+        assert engine.ask(prompt).token == token
+
+
+@pytest.mark.xfail(raises=RuntimeError, strict=True, reason="only a pause waits for the loads in flight")
+def test_a_reset_of_running_requests_succeeds_in_mid_load(model, tmp_path, shared_pool):
+    folder = tiny_models.save(model, tmp_path / "model")
+    with SteppedEngine(folder, connector(shared_pool.address, wait_for_saves=True, staging_mib=64)) as engine:
+        engine.ask(prompt := new_prompt(4 * CHUNK + 9, "reset"))
+        engine.forget()
+        engine.add(prompt)
+        *_, request = engine.scheduler.requests.values()
+        with mock.patch.object(Loader, "take_results", return_value=[]):  # However fast the load is.
+            while request.status != RequestStatus.WAITING_FOR_REMOTE_KVS:
+                assert not request.is_finished()
+                engine.step()
+        assert engine.core.reset_prefix_cache(reset_running_requests=True)
 
 
 SLEEPER = """

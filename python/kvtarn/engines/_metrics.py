@@ -30,6 +30,12 @@ class Tally:
         with self._lock:
             self._observations.setdefault(f"{series}:{label}", []).append(amount)
 
+    def add_all(self, observations: Observations) -> None:
+        """What was taken from another."""
+        for key, amounts in observations.items():
+            for amount in amounts:
+                self.add(*key.split(":", 1), amount)
+
     def take(self) -> Observations:
         with self._lock:
             taken, self._observations = self._observations, {}

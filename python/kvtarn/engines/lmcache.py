@@ -122,6 +122,13 @@ class LMCacheSettings(Settings):
                 is_safe = name in _SAFE_VALUES and re.fullmatch(_SAFE_VALUES[name], value)
                 if (name.startswith(given) if flag else name == given) and not is_safe:
                     raise ValueError(f"kvtarn cannot reuse the prefixes of an engine with --{name}: {reason}")
+        named = re.search(r"\b(vllm|sglang)\b", self.engine, re.IGNORECASE)
+        if not (named and named[1].lower() == "sglang") and "GuardedLMCacheConnector" not in self.engine:
+            raise ValueError(
+                "kvtarn: LMCache's own connector for vLLM stores the state of a step that has failed. In "
+                '--kv-transfer-config, and so in engine, give "kv_connector": "GuardedLMCacheConnector" and '
+                '"kv_connector_module_path": "kvtarn.engines.lmcache_vllm"'
+            )
 
 
 @dataclasses.dataclass

@@ -15,16 +15,19 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks
 from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.engine.core import EngineCore
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from kvtarn.engines._cache import Cache
+from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Observations, Series, Tally
 from kvtarn.engines.vllm import _combined
 from kvtarn.engines.vllm._layout import Layout, groups_of
 from kvtarn.engines.vllm._plan import Plan, Report, Share
 from kvtarn.engines.vllm._planner import Planner
+from kvtarn.engines.vllm._remote import RemoteWorkers
 from kvtarn.engines.vllm._resets import watch_resets
 from kvtarn.engines.vllm._reuse import check_model
 from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
@@ -65,6 +68,8 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         if self._planner is not None:
             return
         watch_resets()
+        # vLLM gives a connector no way to call the workers. It is the engine's core that makes this call.
+        self._remote = RemoteWorkers(held_by_callers(EngineCore)[0].model_executor)
         shares = [share for _, share in sorted(metadata.items())]
         manager, config = self._kv_cache_manager, self._kv_transfer_config
         layout = Layout(
@@ -102,14 +107,22 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             connector_output.finished_recving or set(),
             self._vllm_config.parallel_config.pipeline_parallel_size,
         )
+        finished = self._planner.take_finished_step()
+        if self._planner.awaits_saves():
+            # They are asked outright, since with speculation a step's report is made before the step ends.
+            finished = self._remote.finished_step()
+            for observations in self._remote.publish(finished, self._planner.take_awaited(finished)):
+                self._tally.add_all(observations)
+        elif finished:
+            self._remote.publish(finished, set())
 
     def has_pending_push_work(self) -> bool:
         """Keeps an idle engine stepping, and a pause waiting, until the workers have let go of every
         block."""
         return self._planner.holds_blocks()
 
-    def free_blocks_of_saves(self, before: int) -> None:
-        self._planner.free_blocks_of_saves(before)
+    def free_blocks_of_saves(self) -> None:
+        self._planner.free_blocks_of_saves(before=self._remote.let_go_of_blocks())
 
     def loaded_and_waiting(self) -> list[Request]:
         return self._planner.loaded_and_waiting()
@@ -167,8 +180,15 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     def build_connector_worker_meta(self) -> Report | None:
         return self._worker.take_report()
 
-    def let_go_of_blocks(self) -> int:
-        return self._worker.let_go_of_blocks()
+    def finished_step(self) -> int:
+        return self._worker.steps.finished
+
+    def publish(self, finished: int, awaited: set[str]) -> Observations:
+        self._worker.publish(finished, awaited)
+        return self._tally.take() if awaited else {}
+
+    def let_go_of_blocks(self, finished: int) -> int:
+        return self._worker.let_go_of_blocks(finished)
 
     # Metrics, from both halves.
 

@@ -54,7 +54,10 @@ class Plan(KVConnectorMetadata):
     saves: list[PlannedSave] = field(default_factory=list)
     # Its number among the steps that compute tokens, from 1. Or 0 if it computes none.
     step: int = 0
-    # The requests whose saves must have ended before the step does.
+    # There is one worker, which may publish as soon as it has finished the step. Several wait to be told.
+    is_alone: bool = False
+    has_failed: bool = False  # An earlier step, in some worker.
+    # The requests whose saves must have ended before the step's output goes out.
     awaited: set[str] = field(default_factory=set)
     # The engine is short of blocks, so saves must not wait in theirs.
     short_of_blocks: bool = False
@@ -67,15 +70,20 @@ class Report(KVConnectorWorkerMetadata):
 
     # For each save, how many workers have let go of its blocks.
     released: Counter[int] = field(default_factory=Counter)
+    # For each step that has saves, how many workers have finished it, and every step before it.
+    finished: Counter[int] = field(default_factory=Counter)
     # For each load: the seconds for each byte, and whether the load was too slow to finish.
     load_speeds: list[tuple[float, bool]] = field(default_factory=list)
     step_times: list[tuple[Prefill, float]] = field(default_factory=list)
     weights_changed: bool = False
+    has_failed: bool = False
 
     def aggregate(self, other: "Report") -> "Report":
         return Report(
             self.released + other.released,
+            self.finished + other.finished,
             self.load_speeds + other.load_speeds,
             self.step_times + other.step_times,
             self.weights_changed or other.weights_changed,
+            self.has_failed or other.has_failed,
         )

@@ -87,6 +87,10 @@ class Planner:
         self._save_numbers, self._step_numbers = itertools.count(), itertools.count(1)
         self._held: dict[int, list[int]] = {}  # The blocks of each save that some worker has yet to copy.
         self._released: Counter[int] = Counter()
+        # With several workers: how many have finished each step, and the requests that await its saves.
+        self._finished: Counter[int] = Counter()
+        self._awaited: dict[int, set[str]] = {}
+        self._has_failed = False
 
     def receive(self, request: Request) -> None:
         """For a new request, before vLLM looks in its own cache."""
@@ -251,6 +255,7 @@ class Planner:
     def plan_step(self, step: SchedulerOutput) -> Plan:
         plan = Plan(self._cache.namespace, self._new_loads)
         self._new_loads = []
+        plan.is_alone, plan.has_failed = self._workers == 1, self._has_failed
         plan.step = next(self._step_numbers) if step.num_scheduled_tokens else 0
         tokens = context = 0
         for name, scheduled in step.num_scheduled_tokens.items():
@@ -263,6 +268,8 @@ class Planner:
                     plan.saves += self._save(self._visits[name], first + scheduled, step)
                 if self._settings.wait_for_saves and first + scheduled >= request.num_prompt_tokens:
                     plan.awaited.add(name)
+        if plan.awaited and not plan.is_alone:
+            self._awaited[plan.step] = plan.awaited
         # A shorter step is mostly overhead, which a hit does not save.
         if tokens >= min(self._layout.chunk_tokens, 256):
             plan.prefill = Prefill(tokens, context / tokens)
@@ -324,18 +331,22 @@ class Planner:
         return bool(self._held or self._loading)
 
     def loaded_and_waiting(self) -> list[Request]:
-        """The requests whose loads have ended, and that vLLM has yet to take up again."""
+        """The requests whose loads have ended, and that hold their blocks while they wait for a step."""
+        waiting = RequestStatus.WAITING_FOR_REMOTE_KVS, RequestStatus.WAITING, RequestStatus.PREEMPTED
         return [
             visit.request
             for name, visit in self._visits.items()
             if visit.loaded
             and name not in self._loading
-            and visit.request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+            and visit.request.status in waiting
+            and (visit.request.status == waiting[0] or visit.request.num_computed_tokens > 0)
         ]
 
     def hear(self, report: Report, loaded: set[str], stages: int) -> None:
         if report.weights_changed:
             _weights.note_change()
+        self._has_failed |= report.has_failed
+        self._finished += report.finished
         for name in loaded:
             self._loading.pop(name, None)
         for speed in report.load_speeds:
@@ -347,6 +358,19 @@ class Planner:
             self._released[number] += report.released[number]
             if self._released[number] == self._workers:
                 self._free(number)
+
+    def take_finished_step(self) -> int:
+        """The last step with saves that every worker has now reported as finished, or 0 if none is new."""
+        last = max((step for step, workers in self._finished.items() if workers == self._workers), default=0)
+        self._finished = Counter({step: workers for step, workers in self._finished.items() if step > last})
+        return last
+
+    def awaits_saves(self) -> bool:
+        return bool(self._awaited) and not self._has_failed
+
+    def take_awaited(self, finished: int) -> set[str]:
+        steps = [step for step in self._awaited if step <= finished]
+        return {request for step in steps for request in self._awaited.pop(step)}
 
     def free_blocks_of_saves(self, before: int) -> None:
         """Every worker has let go of the saves with lower numbers, though it may not have reported that."""

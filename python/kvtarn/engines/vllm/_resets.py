@@ -8,9 +8,8 @@ connector of a reset only after it has refused, so its own method is wrapped, to
 import functools
 from typing import Any
 
-from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.v1.engine.core import EngineCore
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 from kvtarn.engines.vllm._combined import ours_in
 
@@ -26,7 +25,7 @@ def watch_resets() -> None:
     ) -> bool:
         if (connector := ours_in(core.scheduler.connector)) is not None:
             if connector.has_pending_push_work():
-                connector.free_blocks_of_saves(before=min(core.model_executor.collective_rpc(_let_go)))
+                connector.free_blocks_of_saves()
             for request in connector.loaded_and_waiting() if reset_running_requests else ():
                 _discard_load(core.scheduler, request)
         return reset(core, reset_running_requests, reset_connector)
@@ -39,8 +38,6 @@ def _discard_load(scheduler: Any, request: Request) -> None:
     a load that failed altogether, and will be computed."""
     scheduler.kv_cache_manager.free(request)
     request.num_computed_tokens = 0
-    scheduler.failed_recving_kv_req_ids.add(request.request_id)
-
-
-def _let_go(_worker: Any) -> int:
-    return ours_in(get_kv_transfer_group()).let_go_of_blocks()
+    # Otherwise vLLM has taken it up already, and then found no room for it in a step.
+    if request.status == RequestStatus.WAITING_FOR_REMOTE_KVS:
+        scheduler.failed_recving_kv_req_ids.add(request.request_id)

@@ -3,7 +3,6 @@
 import collections
 import platform
 import struct
-import sys
 from typing import Any
 
 import torch
@@ -13,12 +12,13 @@ from vllm.platforms import current_platform
 
 from kvtarn import MAX_OBJECT_BYTES
 from kvtarn.engines import _identity, _weights
-from kvtarn.engines._cache import Cache, log
+from kvtarn.engines._cache import Cache
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
+from kvtarn.engines._steps import Steps
 from kvtarn.engines.vllm._layout import Group, Keeps, chunk_tokens, refuse
-from kvtarn.engines.vllm._plan import Plan, Prefill, Report, Share
+from kvtarn.engines.vllm._plan import Plan, PlannedSave, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
 from kvtarn.engines.vllm._settings import VllmSettings
 from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
@@ -101,9 +101,9 @@ class Worker:
         self._nothing_to_load: set[str] = set()
         self._saving: list[tuple[str, Save]] = []
         self._next_save = 0  # They come in the order of their numbers.
-        self._last_step = 0
-        self._has_failed = False
-        self._earlier_error: BaseException | None = None  # That the engine's caller is handling.
+        self.steps = Steps()
+        # Saves that wait in their blocks until every worker has finished their step, whose number is first.
+        self._unconfirmed: collections.deque[tuple[int, PlannedSave, Mark]] = collections.deque()
         self._step_began: Mark | None = None
         self._timed_steps: collections.deque[tuple[Prefill, Mark, Mark]] = collections.deque()
 
@@ -112,7 +112,10 @@ class Worker:
             self._cache = Cache(self._settings, plan.namespace)
             self._loader = Loader(self._cache, self._rings[0], self._tally, self._settings.timeout)
             self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
-        self._earlier_error = sys.exception()
+        self.steps.begin()
+        if plan.has_failed:
+            self.steps.note_failure()
+            self._drop_unconfirmed()
         for load in plan.loads:
             if chunks := [chunk for chunk in load.chunks if self._groups[chunk.group]]:
                 self._loader.start(Load(load.request, chunks, Mark(self._device), load.recompute_s))
@@ -122,38 +125,51 @@ class Worker:
 
     def end_step(self, plan: Plan) -> None:
         """The step's work has been queued on the device, and may not have run yet."""
-        self._check_step(plan)
+        self.steps.end(plan.step)
         if plan.saves or plan.prefill:
             computed = Mark(self._device)
         if plan.prefill:
             self._timed_steps.append((plan.prefill, self._step_began, computed))
-        for planned in plan.saves:
-            chunks = [] if self._has_failed else list(filter(self._is_ours, planned.chunks))
-            save = Save(planned.number, chunks, planned.prefix, computed)
-            self._saver.start(save)
-            self._saving.append((planned.request, save))
-            self._next_save = planned.number + 1
+        self._unconfirmed += [(plan.step, planned, computed) for planned in plan.saves]
+        if self.steps.has_failed:
+            self._drop_unconfirmed()
+        elif plan.saves and not plan.is_alone:
+            self._report.finished[plan.step] += 1
         if plan.short_of_blocks:
             self._saver.drop_what_finds_no_room()
+        if plan.is_alone:
+            self.publish(self.steps.finished, plan.awaited)
+
+    def publish(self, finished: int, awaited: set[str]) -> None:
+        """Starts the saves of the steps that every worker has finished, and waits for some requests' saves.
+
+        A worker that failed a step goes on to the next one that was queued. The others take what it then
+        sends for the failed step's activations, and meet no error. So to have finished a step proves nothing.
+        """
+        while self._unconfirmed and self._unconfirmed[0][0] <= finished:
+            self._start_next_save(is_sound=True)
         for request, save in self._saving:
-            if request in plan.awaited:
+            if request in awaited:
                 self._saver.wait_for(save)
         self._saving = [(request, save) for request, save in self._saving if not save.ended.is_set()]
 
-    def _check_step(self, plan: Plan) -> None:
-        """A step that failed has left nonsense in blocks that count as computed, and later steps build on it.
+    def _drop_unconfirmed(self) -> None:
+        while self._unconfirmed:
+            self._start_next_save(is_sound=False)
 
-        Some of vLLM's runners end such a step all the same, with the exception on its way. The others never
-        end it, and may go on to the next one that was queued.
-        """
-        has_failed = sys.exception() is not self._earlier_error or plan.step > self._last_step + 1
-        self._last_step = max(self._last_step, plan.step)
-        if has_failed and not self._has_failed:
-            self._has_failed = True
-            log.error("kvtarn: a step has failed, so this worker saves nothing until it restarts")
+    def _start_next_save(self, *, is_sound: bool) -> None:
+        """One with no chunks only lets go of its blocks."""
+        _, planned, computed = self._unconfirmed.popleft()
+        chunks = list(filter(self._is_ours, planned.chunks)) if is_sound else []
+        save = Save(planned.number, chunks, planned.prefix, computed)
+        self._saver.start(save)
+        self._saving.append((planned.request, save))
+        self._next_save = planned.number + 1
 
-    def let_go_of_blocks(self) -> int:
+    def let_go_of_blocks(self, finished: int) -> int:
         """Copies or drops the rest of each save, with no wait for the pool. Gives the next one's number."""
+        self.publish(finished, set())
+        self._drop_unconfirmed()
         for _, save in self._saving:
             self._saver.drop_what_finds_no_room()
             self._saver.wait_until_copied(save)
@@ -186,7 +202,7 @@ class Worker:
 
     def take_report(self) -> Report | None:
         report, self._report = self._report, Report()
-        report.weights_changed = _weights.have_changed()
+        report.weights_changed, report.has_failed = _weights.have_changed(), self.steps.has_failed
         report.released.update(save.number for save in (self._saver.take_results() if self._cache else ()))
         while self._timed_steps and self._timed_steps[0][2].reached():
             prefill, began, ended = self._timed_steps.popleft()

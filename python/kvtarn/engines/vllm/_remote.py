@@ -1,0 +1,41 @@
+"""The scheduler's calls to the workers between steps. Each waits behind the steps that are queued.
+
+A later step's plan would not do: an engine that runs in its caller's process takes no step after its last
+answer, and an answer that awaits its saves goes out with the step that computed them.
+"""
+
+from typing import Any
+
+from vllm import envs
+from vllm.distributed.kv_transfer import get_kv_transfer_group
+
+from kvtarn.engines._metrics import Observations
+from kvtarn.engines.vllm._combined import ours_in
+
+
+class RemoteWorkers:
+    def __init__(self, executor: Any) -> None:
+        self._executor = executor
+
+    def finished_step(self) -> int:
+        """The last that every worker has finished, with none failed before it."""
+        return min(self._call("finished_step"))
+
+    def publish(self, finished: int, awaited: set[str]) -> list[Observations]:
+        """Unless some request awaits its saves, this returns at once, and the queue of steps stays full.
+        If one does, it gives the workers' metrics, which then go out with the answer."""
+        observations = self._call("publish", finished, awaited, non_block=not awaited)
+        return observations if awaited else []
+
+    def let_go_of_blocks(self) -> int:
+        """Gives the number of the first save of which some worker has not let go."""
+        return min(self._call("let_go_of_blocks", self.finished_step()))
+
+    def _call(self, method: str, *arguments: Any, non_block: bool = False) -> Any:
+        # A worker whose peer has failed may wait for ever. A call that does not block is read only later.
+        timeout = None if non_block else envs.VLLM_EXECUTE_MODEL_TIMEOUT_SECONDS
+        return self._executor.collective_rpc(_in_worker, timeout, (method, *arguments), non_block=non_block)
+
+
+def _in_worker(_worker: Any, method: str, *arguments: Any) -> Any:
+    return getattr(ours_in(get_kv_transfer_group()), method)(*arguments)
