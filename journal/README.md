@@ -109,6 +109,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
 - [A C++ program with a client in a global crashed at exit](bug-exit-with-global-client.md)
 - [Under torchrun, the ranks fell out of step](bug-external-launcher.md)
+- [When one stage failed a step, the next saved nonsense](bug-failed-stage-is-saved.md)
 - [A step that failed was saved all the same](bug-failed-step-is-saved.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
@@ -132,6 +133,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
+- [Behind LMCache, a step that failed was saved](bug-lmcache-failed-step.md)
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
@@ -142,6 +144,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](bug-only-meta-shares-name.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
+- [A pause failed while a loaded request waited for room in a step](bug-pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](bug-pause-during-load.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](bug-planted-pool-file.md)
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](bug-pool-does-not-fill.md)
