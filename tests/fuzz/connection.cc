@@ -128,6 +128,7 @@ class LoneNode {
     net::Spawn(io_, Collect(peer, answers));
     for (; !io_.stopped(); node_.outbox().Take()) {
       io_.run_for(500us);
+      disk_.Finish(Now());  // A request for the node's status can have it probe the disk.
       node_.Poll(Now());
     }
     node_.With(CheckNothingIsHeld);
