@@ -7,7 +7,7 @@
 **Cause.** [The limit of half of the turns](bug-turn-starve.md) was for the namespace's tenant, and so the reader shared its half with the
 owner.
 
-**Fix.** The limit is for each token. Two tokens together can still hold every turn.
+**Fix.** The limit is for each token too. (At first it was for the token alone, which [was a mistake](bug-turn-starve-one-tenant.md).)
 
 **Test.** `tests/bugs/turn_starve_owner.py`.
 

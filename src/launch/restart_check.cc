@@ -122,7 +122,7 @@ std::string ObjectionForMeta(const Survey& survey, const Findings& findings,
 }  // namespace
 
 absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::set<std::string>& names,
-                                               const Findings& findings) {
+                                               const Findings& findings, bool nodes_only) {
   // Until then the lists of servers may be incomplete too.
   if (survey.shards == 0) return "No metadata server answers with a map of the pool.";
   if (const uint32_t shards = survey.unserved_shards() + survey.rebuilding_shards; shards > 0) {
@@ -143,7 +143,7 @@ absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::
   }
   std::vector<const Survey::Meta*> meta;
   for (const Survey::Meta& server : survey.meta) {
-    if (is_named(server.name)) meta.push_back(&server);
+    if (!nodes_only && is_named(server.name)) meta.push_back(&server);
   }
   if (!unknown.empty()) {
     return absl::InvalidArgumentError(

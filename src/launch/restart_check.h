@@ -19,8 +19,9 @@ struct Findings {
 
 // Why not, as a sentence; or empty if they may. Each name is a node's, a metadata server's or a rack's, and
 // one that is none of these is InvalidArgument. A no from a SurveyMeta is final. A yes is not, since the
-// metadata servers notice only a moment later that something has failed: ask RestartGate.
+// metadata servers notice only a moment later that something has failed: ask RestartGate. With `nodes_only`,
+// no name is a metadata server's.
 absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::set<std::string>& names,
-                                               const Findings& findings = {});
+                                               const Findings& findings = {}, bool nodes_only = false);
 
 }  // namespace kvtarn::launch

@@ -85,10 +85,11 @@ Names OnLeave(const Survey& survey) {
 absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only) {
   absl::StatusOr<Survey> survey = SurveyMeta(addresses_, identity_, patience_);
   KVTARN_TRY(survey.status());
-  absl::StatusOr<std::string> objection = ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey)});
+  absl::StatusOr<std::string> objection =
+      ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey)}, nodes_only);
   if (!objection.ok() || !objection->empty()) return objection;
 
-  Question question{names};
+  Question question{names, nodes_only};
   told_.clear();
   leave_.Clear();
   leave_.set_id(FreshSeed());
@@ -136,7 +137,8 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
     if (!waits || Now() >= give_up_at) break;
   }
   AddOnLeave(survey, earlier, findings.on_leave);
-  absl::StatusOr<std::string> objection = ObjectionToRestart(survey, question.names, findings);
+  absl::StatusOr<std::string> objection =
+      ObjectionToRestart(survey, question.names, findings, question.nodes_only);
   if (!objection.ok() || !objection->empty() || !question.of_nodes) return objection;
 
   Survey asked = survey;
@@ -148,7 +150,7 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
   for (const wire::NodeStatus& node : asked.nodes) {
     if (node.drives_probing() > 0) question.silent.insert(node.name());
   }
-  return ObjectionToRestart(asked, question.names, findings);
+  return ObjectionToRestart(asked, question.names, findings, question.nodes_only);
 }
 
 absl::StatusOr<std::string> RestartGate::Announce(const Question& question, const Survey& survey,
@@ -174,7 +176,8 @@ absl::StatusOr<std::string> RestartGate::Announce(const Question& question, cons
     // too.
     Findings findings;
     AddOnLeave(survey, earlier, findings.on_leave);
-    absl::StatusOr<std::string> objection = ObjectionToRestart(survey, question.names, findings);
+    absl::StatusOr<std::string> objection =
+        ObjectionToRestart(survey, question.names, findings, question.nodes_only);
     if (!objection.ok() || !objection->empty()) return objection;
   }
   return "";

@@ -49,6 +49,7 @@ class RestartGate {
   // What a yes has to rest on, for one Ask.
   struct Question {
     const Names& names;
+    bool nodes_only;
     bool of_meta = false;
     bool of_nodes = false;
     Names silent;  // Nodes that have kept it waiting once, and now count as not answering.

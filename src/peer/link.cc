@@ -56,12 +56,13 @@ uint64_t Link::ProvenBytesPerSecond(bool same_host) {
   return sent > 0 && inbound.recent_bytes_per_s() > 0 ? std::max(sent, inbound.proven_bytes_per_s()) : sent;
 }
 
-Pace::Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal, uint64_t tenant)
+Pace::Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal,
+           LinkQueue::Party party)
     : path_(path),
       stream_(stream),
       signal_(signal),
       place_(
-          path.queue, priority, [signal]() mutable { signal.Raise(); }, tenant) {}
+          path.queue, priority, [signal]() mutable { signal.Raise(); }, party) {}
 
 net::Task<bool> Pace::NextTurn(Instant until, uint64_t bytes) {
   // In line first, or the turn that ends here would go to somebody further back.

@@ -62,7 +62,7 @@ class Pace {
  public:
   // Raise `signal` after aborting `stream`, to end a wait at once.
   Pace(Link::Path path, Priority priority, const net::Stream& stream, net::Signal signal,
-       uint64_t tenant = 0);
+       LinkQueue::Party party = {});
   ~Pace() { EndTurn(); }
 
   // When a restore is due, or when background work began.

@@ -96,10 +96,10 @@ void LinkQueue::Place::Join(Instant now, Instant time, uint64_t wanted_bytes) {
   const Instant due = priority_ == Priority::kBackground && has_had_turn_ ? queue_.now_ - kHeadStart : time;
   Line& line = queue_.lines_[Index(priority_)];
   const bool moves = rank_ && line.erase(*rank_) > 0;
-  auto& by_tenant = queue_.by_tenant_[Index(priority_)];
-  if (moves) by_tenant.erase({tenant_, *rank_});
+  auto& by_token = queue_.by_token_[Index(priority_)];
+  if (moves) by_token.erase({party_.token, *rank_});
   const auto entry = line.emplace(rank_.emplace(due, ++queue_.last_id_), this).first;
-  by_tenant.emplace(std::pair(tenant_, *rank_), this);
+  by_token.emplace(std::pair(party_.token, *rank_), this);
   const Place* before = entry == line.begin() ? nullptr : std::prev(entry)->second;
   bytes_ahead_ = before == nullptr ? 0 : before->bytes_ahead_ + before->wanted_bytes_;
   if (moves) queue_.Changed();
@@ -109,7 +109,7 @@ void LinkQueue::Place::Leave(Instant now) {
   if (!rank_) return;
   const std::lock_guard lock(queue_.mutex_);
   queue_.Advance(now);
-  queue_.by_tenant_[Index(priority_)].erase({tenant_, *rank_});
+  queue_.by_token_[Index(priority_)].erase({party_.token, *rank_});
   queue_.lines_[Index(priority_)].erase(*std::exchange(rank_, std::nullopt));
   queue_.waiting_bytes_ -= std::exchange(wanted_bytes_, 0);
   queue_.Changed();
@@ -140,7 +140,7 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   std::optional<Turn> turn;
   const Instant room_at = first ? RoomAt(place, others) : kNever;
   if (room_at <= now_) {
-    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_, place.tenant_});
+    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_, place.party_});
     others_booked_until_ = {others.traffic[0].booked_until, others.traffic[1].booked_until};
     ++unended_turns_;
     place.has_had_turn_ = true;
@@ -158,24 +158,25 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   return turn;
 }
 
-bool LinkQueue::HasItsShare(const Place& place) const {
+bool LinkQueue::HasItsShare(const Place& place, uint64_t Party::*whose) const {
   const auto its = [&](const OpenTurn& turn) {
-    return turn.tenant == place.tenant_ && turn.priority == place.priority_;
+    return turn.party.*whose == place.party_.*whose && turn.priority == place.priority_;
   };
-  return place.tenant_ != 0 && std::ranges::count_if(turns_, its) >= MostTurns(place.priority_) / 2;
+  return place.party_.*whose != 0 && std::ranges::count_if(turns_, its) >= MostTurns(place.priority_) / 2;
 }
 
 LinkQueue::Place& LinkQueue::First(Priority priority) const {
-  Place& head = *lines_[Index(priority)].begin()->second;
-  if (!HasItsShare(head)) return head;
-  Place* first = nullptr;
-  const auto& places = by_tenant_[Index(priority)];
+  const auto standing = [&](const Place* place) {
+    return std::tuple(HasItsShare(*place, &Party::tenant), HasItsShare(*place, &Party::token), place->rank_);
+  };
+  Place* first = lines_[Index(priority)].begin()->second;
+  if (!HasItsShare(*first, &Party::tenant) && !HasItsShare(*first, &Party::token)) return *first;
+  const auto& places = by_token_[Index(priority)];
   for (auto it = places.begin(); it != places.end();
        it = places.upper_bound({it->first.first, {kNever, UINT64_MAX}})) {
-    Place* each = it->second;
-    if (!HasItsShare(*each) && (first == nullptr || each->rank_ < first->rank_)) first = each;
+    if (standing(it->second) < standing(first)) first = it->second;
   }
-  return first != nullptr ? *first : head;
+  return *first;
 }
 
 Instant LinkQueue::RoomAt(const Place& place, const Others& others) const {
@@ -191,10 +192,14 @@ Instant LinkQueue::RoomAt(const Place& place, const Others& others) const {
   }
   const uint32_t most = MostTurns(place.priority_);
   // What another tenant has beyond its half keeps nobody waiting, since it may be sitting on those turns.
+  // Within a tenant, the same goes for another token.
   for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
-    if (turn->tenant == 0 || turn->tenant == place.tenant_ || turn->priority != place.priority_) continue;
+    const Party& holder = turn->party;
+    if (holder.token == 0 || holder.token == place.party_.token || turn->priority != place.priority_)
+      continue;
+    const auto whose = holder.tenant == place.party_.tenant ? &Party::token : &Party::tenant;
     const auto alike = [&](const OpenTurn& other) {
-      return other.tenant == turn->tenant && other.priority == turn->priority;
+      return other.party.*whose == holder.*whose && other.priority == turn->priority;
     };
     if (std::count_if(turns_.begin(), turn, alike) >= most / 2) --turns;
   }

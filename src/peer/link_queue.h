@@ -15,8 +15,8 @@
 // Restores have all the turns that they want. Puts and repairs, which nobody waits for, have those that
 // restores leave, and at least a tenth of the link.
 //
-// A reader says for itself when it is due, and ends its own turns. So a *tenant*, which here is all who have
-// one narrow token, gets no more than half of the turns while anybody else is waiting.
+// A reader says for itself when it is due, and ends its own turns. So a tenant gets no more than half of
+// the turns while anybody else is waiting, and nor does one of its narrow tokens while another is.
 //
 // A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
 // waiting. That is the whole defence against a peer that is slow or paused, and against another process on
@@ -108,13 +108,18 @@ class LinkQueue {
     Instant began_at_;
   };
 
+  // Whose a transfer is. Both are zero for one who is trusted.
+  struct Party {
+    uint64_t tenant;
+    uint64_t token;
+  };
+
   // One restore's, or one background transfer's, place in the line.
   class Place {
    public:
     // `wake` says that Take may now succeed. It is called from any thread, and must not call into the queue.
-    // `tenant` is zero for one who is trusted.
-    Place(LinkQueue& queue, Priority priority, std::function<void()> wake, uint64_t tenant = 0)
-        : queue_(queue), priority_(priority), tenant_(tenant), wake_(std::move(wake)) {}
+    Place(LinkQueue& queue, Priority priority, std::function<void()> wake, Party party = {})
+        : queue_(queue), priority_(priority), party_(party), wake_(std::move(wake)) {}
     Place(const Place&) = delete;
     ~Place() { Leave(Instant::min()); }
 
@@ -141,7 +146,7 @@ class LinkQueue {
 
     LinkQueue& queue_;
     const Priority priority_;
-    const uint64_t tenant_;
+    const Party party_;
     const std::function<void()> wake_;
     std::optional<Rank> rank_;  // While in line.
     Instant time_;
@@ -194,7 +199,7 @@ class LinkQueue {
     Priority priority;
     Instant lapses_at;
     Instant booked_until;
-    uint64_t tenant;
+    Party party;
   };
   // What the other processes' notices add up to.
   struct Others {
@@ -217,7 +222,7 @@ class LinkQueue {
   std::optional<Turn> Take(Instant now, Place& place);
   // Who is to have the next turn. Somebody must be in that line.
   Place& First(Priority priority) const;
-  bool HasItsShare(const Place& place) const;
+  bool HasItsShare(const Place& place, uint64_t Party::*whose) const;
   void Book(OpenTurn& turn, uint64_t bytes);
   // When bookings will leave room for the place's next turn; kNever if open turns must end or lapse first.
   Instant RoomAt(const Place& place, const Others& others) const;
@@ -241,8 +246,8 @@ class LinkQueue {
   mutable std::mutex mutex_;
   Instant now_{};
   std::array<Line, 2> lines_;  // By priority.
-  // The same places, with each tenant's together.
-  std::array<absl::btree_map<std::pair<uint64_t, Place::Rank>, Place*>, 2> by_tenant_;
+  // The same places, with each token's together.
+  std::array<absl::btree_map<std::pair<uint64_t, Place::Rank>, Place*>, 2> by_token_;
   std::vector<OpenTurn> turns_;  // That have neither ended nor lapsed.
   Instant no_restore_waited_at_{};
   std::vector<SeenNotice> seen_;

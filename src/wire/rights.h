@@ -24,6 +24,8 @@ class Rights {
   NamespaceId name_space() const { return name_space_; }
   // Of that namespace. Empty if the peer named none, or a pattern; then a narrow token can touch no key.
   const std::string& name() const { return name_; }
+  // The same for all of one tenant's peers. Zero if the peer's token is not narrow.
+  uint64_t tenant_id() const { return unlimited() ? 0 : tenant_digest_ | 1; }
   // The same for all who have one narrow token. Zero for the pool's own.
   uint64_t token_id() const { return unlimited() ? 0 : std::hash<std::string>()(scope_.ToText()) | 1; }
   // Whether the token behind these rights is no longer among the pool's.

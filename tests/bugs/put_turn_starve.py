@@ -57,10 +57,12 @@ def attack():
 
 WAIT = NodeMessage().write_answer.DESCRIPTOR.fields_by_name["status"].enum_type.values_by_name["WAIT"].number
 normal = time_puts("a")
+attacker = multiprocessing.get_context("fork").Process(target=attack, daemon=True)
 if "control" not in sys.argv:
-    multiprocessing.get_context("fork").Process(target=attack, daemon=True).start()
+    attacker.start()
 time.sleep(1)
 attacked = time_puts("b")
+assert attacker.is_alive() or "control" in sys.argv, "the attacker gave up"
 print("problems:", pool.status()["problems"], "the quota shows:", quota(pool))
 shown = set(attacked[1]) != {"stored"} or attacked[0] > 10 * normal[0]
 verdict(shown, f"the victim's median Put went from {normal[0]:.0f} to {attacked[0]:.0f} ms, {attacked[1]}")

@@ -2,11 +2,10 @@
 sits on its turns.
 
 Passes if the victim's restores are whole, and within 10 times their normal wait (medians).
-With `0` it only sits on its turns. With `two` it has two tokens.
+With `0` it only sits on its turns. With `two` it has two tokens of one tenant, and with `tenants` of two.
 """
 
 import collections
-import itertools
 import multiprocessing
 import select
 import sys
@@ -20,23 +19,31 @@ SHARED, SIZE, overdue_s = "shared/prompt", 128 * KIB, 0 if "0" in sys.argv else 
 pool = new_pool(nodes=6, memory="256MiB", token=TOKEN)
 victim, keys = tenant(pool, "chat", timeout=5), [f"c{i}" for i in range(8)]
 victim.publish(keys, [payload(key, 4 * MIB) for key in keys])
-save(pool.client(namespace=SHARED), "p", 1, MIB)
-token, key = pool.token("--read=shared/*"), key_of("p-0", SHARED)
-tokens = [token, pool.token(f"--read={SHARED}")] if "two" in sys.argv else [token]
-locations = Raw(pool.address, token, SHARED).locations([key])[0]
+readers = [(SHARED, pool.token("--read=shared/*"))]  # Each has a namespace and a token.
+if "two" in sys.argv:
+    readers.append((SHARED, pool.token("--write=shared/*")))
+if "tenants" in sys.argv:
+    readers.append(("other/prompt", pool.token("--read=other/*")))
+for name in {name for name, _ in readers}:
+    save(pool.client(namespace=name), "p", 1, MIB)
+targets = []
+for name, token in readers:
+    locations = Raw(pool.address, token, name).locations([key_of("p-0", name)])[0]
+    targets += [(name, token, where) for where in locations]
 
 
 def ask(line, *receipt):
-    read = dict(key=key, replica=line.where.replica, length=SIZE, due_us=-overdue_s * 10**6)
+    read = dict(key=line.key, replica=line.where.replica, length=SIZE, due_us=-overdue_s * 10**6)
     line.put(*receipt, NodeMessage(read=read))
 
 
 def attack():
-    """On each node, 20 connections, of which 12 at any time owe a receipt."""
+    """For each reader and node, 20 connections, of which 12 at any time owe a receipt."""
     poll, lines, owing = select.epoll(), {}, collections.defaultdict(collections.deque)
-    for where, its_token in itertools.product(list(locations) * 20, tokens):
-        line = Raw(where.node, its_token, SHARED, NodeMessage)
-        line.where, lines[line.socket.fileno()] = where, line
+    for name, token, where in targets * 20:
+        line = Raw(where.node, token, name, NodeMessage)
+        line.where, line.key, lines[line.socket.fileno()] = where, key_of("p-0", name), line
+        line.token = token
         poll.register(line.socket, select.EPOLLIN)
         ask(line)
     while True:
@@ -46,8 +53,8 @@ def attack():
                 ask(line)
                 continue
             line._receive_exactly(SIZE)
-            (queue := owing[line.where.node]).append(line)
-            if len(queue) > 12 * len(tokens):
+            (queue := owing[line.where.node, line.token]).append(line)
+            if len(queue) > 12:
                 ask(queue.popleft(), NodeMessage(receipt={}))
 
 

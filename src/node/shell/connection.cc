@@ -171,7 +171,7 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
 
   if (!sending_) {
     sending_ = std::make_unique<Pace>(path, request.background() ? Priority::kBackground : Priority::kRestore,
-                                      *stream_, signal_, token_id_);
+                                      *stream_, signal_, party_);
   }
 
   const bool had_turn = sending_->has_turn();
@@ -297,7 +297,7 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
     if (!sent) co_return false;
   }
   // Space that is reserved is lost to the cache, so the wait for a turn comes first.
-  Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_, token_id_);
+  Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_, party_);
   if (request.in_steps()) {
     pace.SetPlace(Ago(began, request.waited_us()));
     const bool sound = co_await AwaitTurn(

@@ -90,7 +90,7 @@ class Connection {
   const net::Identity& identity_;
   std::shared_ptr<net::Stream> stream_;
   const Rights rights_;
-  const uint64_t token_id_ = rights_.token_id();
+  const LinkQueue::Party party_{.tenant = rights_.tenant_id(), .token = rights_.token_id()};
   net::Signal signal_;
   std::atomic<bool> idle_ = false;
   SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.

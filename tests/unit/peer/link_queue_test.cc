@@ -20,9 +20,9 @@ const Instant kStart = Instant() + 1h;
 
 // A transfer that wants every turn it can get.
 struct Greedy {
-  Greedy(LinkQueue& queue, Priority priority, Instant due, uint64_t tenant = 0)
+  Greedy(LinkQueue& queue, Priority priority, Instant due, LinkQueue::Party party = {})
       : place(
-            queue, priority, [this] { ++wakes; }, tenant),
+            queue, priority, [this] { ++wakes; }, party),
         time(due) {}
 
   // Returns how many it got.
@@ -47,8 +47,8 @@ struct Greedy {
 
 TEST(LinkQueue, GivesATenantEveryTurnButOnlyHalfWhileOthersWait) {
   LinkQueue queue(nullptr, kRate);
-  Greedy liar(queue, Priority::kRestore, kStart - 1h, /*tenant=*/1);
-  Greedy victim(queue, Priority::kRestore, kStart + 1s, /*tenant=*/2);
+  Greedy liar(queue, Priority::kRestore, kStart - 1h, {.tenant = 1, .token = 1});
+  Greedy victim(queue, Priority::kRestore, kStart + 1s, {.tenant = 2, .token = 2});
   EXPECT_EQ(liar.TakeAll(kStart), LinkQueue::kRestoreTurns);
   EXPECT_EQ(victim.TakeAll(kStart), LinkQueue::kRestoreTurns / 2);
   for (uint32_t i = 0; i < LinkQueue::kRestoreTurns / 2; ++i) liar.EndOne(kStart);
@@ -60,12 +60,22 @@ TEST(LinkQueue, GivesATenantEveryTurnButOnlyHalfWhileOthersWait) {
   EXPECT_EQ(liar.TakeAll(kStart), 1u);
 }
 
+TEST(LinkQueue, GivesATenantsTokensHalfBetweenThemAndSharesThatOut) {
+  LinkQueue queue(nullptr, kRate);
+  Greedy one(queue, Priority::kRestore, kStart - 2h, {.tenant = 1, .token = 1});
+  Greedy other(queue, Priority::kRestore, kStart - 1h, {.tenant = 1, .token = 2});
+  Greedy victim(queue, Priority::kRestore, kStart + 1s, {.tenant = 2, .token = 3});
+  EXPECT_EQ(one.TakeAll(kStart), LinkQueue::kRestoreTurns);
+  EXPECT_EQ(other.TakeAll(kStart), LinkQueue::kRestoreTurns / 2);
+  EXPECT_EQ(victim.TakeAll(kStart), LinkQueue::kRestoreTurns / 2);
+}
+
 TEST(LinkQueue, WakesATenantThatHasBecomeFirstBecauseItsTurnsLapsed) {
   LinkQueue queue(nullptr, kRate);
-  Greedy holder(queue, Priority::kRestore, kStart, /*tenant=*/1);
+  Greedy holder(queue, Priority::kRestore, kStart, {.tenant = 1, .token = 1});
   holder.TakeAll(kStart);
   holder.place.Leave(kStart);
-  Greedy sleeper(queue, Priority::kRestore, kStart, /*tenant=*/1);
+  Greedy sleeper(queue, Priority::kRestore, kStart, {.tenant = 1, .token = 1});
   Greedy other(queue, Priority::kRestore, kStart + 1s);
   other.TakeAll(kStart);
   sleeper.place.Join(kStart, kStart);
