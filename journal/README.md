@@ -65,6 +65,7 @@ If you read only three, read the first of each of the first three tables.
 
 | File | The question |
 |---|---|
+| [flaky-tests](flaky-tests.md) | Which tests failed by chance, and why? |
 | [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
 | [engines-first-token](engines-first-token.md) | How does state get from the pool into a GPU's blocks without holding the engine up, and when is it better recomputed? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
@@ -140,6 +141,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
 - [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)
+- [A node with a metadata server's name could not restart while another such server was down](bug-namesake-node-meta-down.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](bug-only-meta-shares-name.md)
@@ -192,9 +194,15 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
+- [One tenant with two tokens could stop another's restores](bug-turn-starve-one-tenant.md)
 - [A token that may only read could still stop its own tenant's restores](bug-turn-starve-owner.md)
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
+- [One user got the answer about another's image](bug-vllm-counted-images.md)
+- [An embedding server with mean pooling died at its first hit](bug-vllm-mean-pooling.md)
+- [Under MultiConnector the first request killed the server](bug-vllm-multi-connector.md)
+- [A model whose attention is not causal was accepted, and answered wrongly](bug-vllm-not-causal.md)
+- [A retrained LoRA adapter got the old one's state](bug-vllm-retrained-adapter.md)
 - [Waking vLLM 0.36 killed it](bug-wake-up.md)
 - [Ranks with different heads were taken for copies](bug-window-heads.md)
 - [A key's earlier object won over the saved one](bug-younger-freed.md)

@@ -384,9 +384,7 @@ no cluster test used a token.
   namespace. A tiny Phi-3 served at lengths 1,024 and 2,048 shared state, and gave other tokens than it computes. The namespace was a
   list of what we knew to matter; it is now everything but what we know not to ([engine-adapters.md](engine-adapters.md)). *Found by*
   reading vLLM. *Missed by* the tests, whose two servers always had the same flags.
-- **Under `MultiConnector` the first request killed the server,** since vLLM looks a connector up by its name to pass on its metrics, and ours was in
-  no registry. And the check of the failure policy read the connector's own copy of the configuration, so it passed when the scheduler would fail requests. The
-  connector now registers its name, and checks the server's own configuration. *Found by* trying it. *Missed by* the tests, which had one connector.
+- **[Under `MultiConnector` the first request killed the server.](bug-vllm-multi-connector.md)** *Missed by* the tests, which had one connector.
 - **One server emptied the fleet's cache.** vLLM resets its connector on `/sleep` and `/pause`, and SGLang clears its backend on a
   change of role; both cleared the shared namespace. With the pool down, `/pause` failed. The adapters now decline. *Missed by* a test
   that asserted the clear.
@@ -412,12 +410,8 @@ no cluster test used a token.
   vLLM's hashes to cover the rest. [engine-adapters.md](engine-adapters.md#what-a-request-or-a-model-brings) has the rule that replaced that.
   *Found by* reading vLLM, and then running each on real servers. *Missed by* the engines suite, which sent only text to causal models that generate,
   and had no test of most of the refusals that the guide listed. Each is now in `test_vllm_reuse.py`.
-  - With `--no-enable-prefix-caching --mm-processor-cache-gb 0`, vLLM names images by a counter. One user got the answer about another's image.
-    Such a server is now refused.
-  - A LoRA adapter that was retrained under the same path got the old one's state. Requests with an adapter no longer use the pool.
-  - vLLM 0.36 dropped the attribute by which 0.32 marks attention that is not causal, and the guard read its absence as false. A prefix LM was
-    accepted, and answered wrongly. The guard now goes by the layers' classes, and no check has a default for an attribute that is gone.
-  - An embedding server with `MEAN` pooling died at its first hit. It is now refused.
+  Each has a file: [images](bug-vllm-counted-images.md), [adapters](bug-vllm-retrained-adapter.md),
+  [attention that is not causal](bug-vllm-not-causal.md) and [mean pooling](bug-vllm-mean-pooling.md).
 - **A server whose weights were replaced in place restored the old weights' state, and saved the new weights' for the whole fleet.** Only vLLM's
   weight transfer and SGLang's `weight_version` were guarded, and neither `reload_weights` nor SGLang's updates need those. *Found by* reading both
   engines. *Missed by* a test that changed the version and no weights.
