@@ -96,6 +96,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
 - [A fix for quotas cost honest tenants their objects, and was undone](bug-crowded-name-loses-objects.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
+- [A pipeline of eight stages hung on long prompts](bug-deep-pipeline-hangs.md)
 - [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
 - [A node that restarted in mid-drain was called empty](bug-drain-after-crash.md)
 - [A piece of a lost object kept a drain from ending](bug-drain-fragment.md)
@@ -143,6 +144,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)
 - [A node with a metadata server's name could not restart while another such server was down](bug-namesake-node-meta-down.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
+- [vLLM's own flags for LMCache silently took the guard away](bug-offloading-flags-drop-guard.md)
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](bug-only-meta-shares-name.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
@@ -195,7 +197,9 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
 - [One tenant with two tokens could stop another's restores](bug-turn-starve-one-tenant.md)
+- [A reading token could stop its tenant's owner while another tenant kept the link busy](bug-turn-starve-owner-busy.md)
 - [A token that may only read could still stop its own tenant's restores](bug-turn-starve-owner.md)
+- [One token for two tenants could hold every turn of a link](bug-turn-starve-wide-token.md)
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [One user got the answer about another's image](bug-vllm-counted-images.md)

@@ -12,4 +12,4 @@ every turn, and so can two tokens against a third of their own tenant.
 
 **Test.** `tests/bugs/turn_starve.py two`. With `tenants` it shows what is left.
 
-**Cost.** Nothing that is known.
+**Cost.** It left [two smaller holes](bug-turn-starve-owner-busy.md), since closed.

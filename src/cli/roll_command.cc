@@ -123,13 +123,14 @@ std::string ChooseBatch(const Survey& survey, const Group& group, launch::Restar
   std::string objection = ObjectionToRoll(survey);
   if (!objection.empty()) return objection;
   const launch::Findings findings = {.on_leave = launch::OnLeave(survey)};
+  const bool nodes_only = group.role == "node";
   batch.clear();
   for (const std::string& name : group.names) {
     batch.insert(name);
-    objection = text(launch::ObjectionToRestart(survey, batch, findings));
+    objection = text(launch::ObjectionToRestart(survey, batch, findings, nodes_only));
     if (!objection.empty()) batch.erase(name);
   }
-  return batch.empty() ? objection : text(gate.Ask(batch, /*nodes_only=*/group.role == "node"));
+  return batch.empty() ? objection : text(gate.Ask(batch, nodes_only));
 }
 
 // Restarts as many of the group as the pool can spare, at least one, and takes them out of it.

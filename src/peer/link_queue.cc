@@ -158,24 +158,33 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   return turn;
 }
 
-bool LinkQueue::HasItsShare(const Place& place, uint64_t Party::*whose) const {
+uint32_t LinkQueue::TurnsHeld(const Place& place, uint64_t Party::*whose) const {
   const auto its = [&](const OpenTurn& turn) {
     return turn.party.*whose == place.party_.*whose && turn.priority == place.priority_;
   };
-  return place.party_.*whose != 0 && std::ranges::count_if(turns_, its) >= MostTurns(place.priority_) / 2;
+  return place.party_.*whose == 0 ? 0 : std::ranges::count_if(turns_, its);
 }
 
 LinkQueue::Place& LinkQueue::First(Priority priority) const {
-  const auto standing = [&](const Place* place) {
-    return std::tuple(HasItsShare(*place, &Party::tenant), HasItsShare(*place, &Party::token), place->rank_);
-  };
   Place* first = lines_[Index(priority)].begin()->second;
-  if (!HasItsShare(*first, &Party::tenant) && !HasItsShare(*first, &Party::token)) return *first;
-  const auto& places = by_token_[Index(priority)];
-  for (auto it = places.begin(); it != places.end();
-       it = places.upper_bound({it->first.first, {kNever, UINT64_MAX}})) {
-    if (standing(it->second) < standing(first)) first = it->second;
-  }
+  if (first->party_.token == 0) return *first;
+  const auto prefer_least = [&](const auto& standing) {
+    const auto& places = by_token_[Index(priority)];
+    for (auto it = places.begin(); it != places.end();
+         it = places.upper_bound({it->first.first, {kNever, UINT64_MAX}})) {
+      if (standing(*it->second) < standing(*first)) first = it->second;
+    }
+  };
+  const uint32_t half = MostTurns(priority) / 2;
+  prefer_least([&](const Place& each) {
+    return std::tuple(TurnsHeld(each, &Party::tenant) >= half, TurnsHeld(each, &Party::token) >= half,
+                      each.rank_);
+  });
+  // That was the tenant. One of its tokens alone could fill its half, so the one that holds least goes first.
+  const uint64_t tenant = first->party_.tenant;
+  prefer_least([&](const Place& each) {
+    return std::tuple(each.party_.tenant != tenant, TurnsHeld(each, &Party::token), each.rank_);
+  });
   return *first;
 }
 
@@ -192,16 +201,18 @@ Instant LinkQueue::RoomAt(const Place& place, const Others& others) const {
   }
   const uint32_t most = MostTurns(place.priority_);
   // What another tenant has beyond its half keeps nobody waiting, since it may be sitting on those turns.
-  // Within a tenant, the same goes for another token.
+  // The same goes for another token.
   for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
     const Party& holder = turn->party;
     if (holder.token == 0 || holder.token == place.party_.token || turn->priority != place.priority_)
       continue;
-    const auto whose = holder.tenant == place.party_.tenant ? &Party::token : &Party::tenant;
-    const auto alike = [&](const OpenTurn& other) {
-      return other.party.*whose == holder.*whose && other.priority == turn->priority;
+    const auto beyond_half = [&](uint64_t Party::*whose) {
+      const auto alike = [&](const OpenTurn& other) {
+        return other.party.*whose == holder.*whose && other.priority == turn->priority;
+      };
+      return holder.*whose != place.party_.*whose && std::count_if(turns_.begin(), turn, alike) >= most / 2;
     };
-    if (std::count_if(turns_.begin(), turn, alike) >= most / 2) --turns;
+    if (beyond_half(&Party::tenant) || beyond_half(&Party::token)) --turns;
   }
   return turns < most ? booked_until - Window() * most / kRestoreTurns : kNever;
 }

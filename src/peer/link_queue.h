@@ -222,7 +222,7 @@ class LinkQueue {
   std::optional<Turn> Take(Instant now, Place& place);
   // Who is to have the next turn. Somebody must be in that line.
   Place& First(Priority priority) const;
-  bool HasItsShare(const Place& place, uint64_t Party::*whose) const;
+  uint32_t TurnsHeld(const Place& place, uint64_t Party::*whose) const;
   void Book(OpenTurn& turn, uint64_t bytes);
   // When bookings will leave room for the place's next turn; kNever if open turns must end or lapse first.
   Instant RoomAt(const Place& place, const Others& others) const;

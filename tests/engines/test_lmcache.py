@@ -1,6 +1,7 @@
 """The connector inside LMCache's own L2 adapter, and under its own benchmark."""
 
 import contextlib
+import importlib
 import json
 import select
 import uuid
@@ -141,6 +142,7 @@ def test_keys_from_a_hash_that_can_collide_never_reach_the_pool(new_adapter, sha
         ("vllm 0.36.0\nmodel: m\nenable-lora: true", "LoRA"),
         ("vllm serve m $ARGS", "cannot be seen"),
         ('vllm serve m --hf-overrides {"is_causal":false}', "causal"),
+        ("vllm serve m --kv-offloading-backend=lmcache --kv-offloading-size=1", "another connector"),
         ("vllm serve m --enable-sleep-mode", "weights may change"),
         ("sglang serve m --enable-memory-saver", "weights may change"),
         ("vllm serve m --enable-return-routed-experts", "each token chose"),
@@ -156,6 +158,11 @@ def test_keys_from_a_hash_that_can_collide_never_reach_the_pool(new_adapter, sha
 def test_an_engine_whose_state_the_keys_may_not_name_is_refused(new_adapter, engine, reason):
     with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
         new_adapter("refused", engine=engine)
+
+
+def test_the_guards_module_does_not_offer_the_unguarded_connector():
+    """With --kv-offloading-size, vLLM looks in the module that was given for a connector of this name."""
+    assert not hasattr(importlib.import_module("kvtarn.engines.lmcache_vllm"), "LMCacheMPConnector")
 
 
 def test_flags_that_only_look_unsafe_are_accepted(new_adapter):

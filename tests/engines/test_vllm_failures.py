@@ -1,6 +1,7 @@
 """What goes wrong in one engine must not reach the others, and what the pool refuses must not stop it."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -61,6 +62,27 @@ def test_no_stage_saves_a_step_that_another_has_failed(wait_for_saves, tmp_path,
         assert fault.read_text() == "a step has failed"
         time.sleep(3)  # For a save that should not have begun.
         assert pool.status()["objects"] == objects
+
+
+def test_a_deep_pipeline_answers_long_prompts_and_saves_them(tmp_path, make_pool):
+    """With a call to publish for each step in flight, eight stages would overfill vLLM's queues."""
+    pool, stages, chunks = make_pool(meta=1, nodes=3), 8, 15
+    folder = tiny_models.save(tiny_models.build("llama", num_hidden_layers=stages), tmp_path / "model")
+    flags = ["--dtype=float32", f"--pipeline-parallel-size={stages}"]
+    flags += [f"--max-num-batched-tokens={CHUNK}", "--max-model-len=4096"]
+    server = Server(
+        folder, tmp_path / "log", connector(pool.address, staging_mib=64), *flags, VLLM_CPU_SIM_MULTI_NUMA="0"
+    )
+    with ThreadPoolExecutor() as threads, running(server):
+        if vllm.__version__.startswith("0.32."):  # As above.
+            server.post("/collective_rpc", method="execute_dummy_batch")
+        calls = [
+            threads.submit(server.ask, new_prompt(chunks * CHUNK + 9, n), max_tokens=1) for n in range(3)
+        ]
+        for call in calls:
+            call.result(timeout=120)
+        objects = len(calls) * chunks * stages * 2  # There are two heads.
+        wait_until(lambda: pool.status()["objects"] == objects, "every chunk is saved")
 
 
 def test_a_server_whose_token_may_only_read_goes_on_answering(tmp_path, make_pool):

@@ -39,6 +39,7 @@ _UNSAFE_FLAGS = {
     "lora-paths": _ADAPTERS,
     "enable-prompt-embeds": "LMCache's keys do not cover a prompt's embeddings",
     "mm-processor-cache-gb": "vLLM may then name images by a counter",
+    "kv-offloading-size": "vLLM then puts another connector in place of the guarded one",
     "runner": _POOLING,
     "convert": _POOLING,
     "pooler-config": _POOLING,

@@ -6,12 +6,13 @@ LMCache's own stores a failed step's blocks too, and its server outlives the eng
 import itertools
 from typing import Any
 
-from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+# Not the class itself: --kv-offloading-size makes vLLM look here for that name, and it must not find it.
+from lmcache.integration.vllm import lmcache_mp_connector
 
 from kvtarn.engines._steps import Steps
 
 
-class GuardedLMCacheConnector(LMCacheMPConnector):
+class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any = None) -> None:
         # A worker sees only its own failures, and its peers may take its next step for the failed one.
         parallel = vllm_config.parallel_config

@@ -70,6 +70,18 @@ TEST(LinkQueue, GivesATenantsTokensHalfBetweenThemAndSharesThatOut) {
   EXPECT_EQ(victim.TakeAll(kStart), LinkQueue::kRestoreTurns / 2);
 }
 
+TEST(LinkQueue, GivesATokenThatSpansTwoTenantsOnlyHalf) {
+  LinkQueue queue(nullptr, kRate);
+  Greedy one(queue, Priority::kRestore, kStart - 2h, {.tenant = 1, .token = 1});
+  EXPECT_EQ(one.TakeAll(kStart), LinkQueue::kRestoreTurns);
+  one.place.Leave(kStart);
+  for (uint32_t i = 0; i < LinkQueue::kRestoreTurns / 2; ++i) one.EndOne(kStart);
+  Greedy other(queue, Priority::kRestore, kStart - 1h, {.tenant = 2, .token = 1});
+  EXPECT_EQ(other.TakeAll(kStart), LinkQueue::kRestoreTurns / 2);
+  Greedy victim(queue, Priority::kRestore, kStart + 1s, {.tenant = 3, .token = 2});
+  EXPECT_EQ(victim.TakeAll(kStart), LinkQueue::kRestoreTurns / 2);
+}
+
 TEST(LinkQueue, WakesATenantThatHasBecomeFirstBecauseItsTurnsLapsed) {
   LinkQueue queue(nullptr, kRate);
   Greedy holder(queue, Priority::kRestore, kStart, {.tenant = 1, .token = 1});

@@ -69,7 +69,10 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             return
         watch_resets()
         # vLLM gives a connector no way to call the workers. It is the engine's core that makes this call.
-        self._remote = RemoteWorkers(held_by_callers(EngineCore)[0].model_executor)
+        self._remote = RemoteWorkers(
+            held_by_callers(EngineCore)[0].model_executor,
+            self._vllm_config.parallel_config.pipeline_parallel_size,
+        )
         shares = [share for _, share in sorted(metadata.items())]
         manager, config = self._kv_cache_manager, self._kv_transfer_config
         layout = Layout(
@@ -113,7 +116,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             finished = self._remote.finished_step()
             for observations in self._remote.publish(finished, self._planner.take_awaited(finished)):
                 self._tally.add_all(observations)
-        elif finished:
+        else:
             self._remote.publish(finished, set())
 
     def has_pending_push_work(self) -> bool:

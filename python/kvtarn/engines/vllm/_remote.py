@@ -4,6 +4,7 @@ A later step's plan would not do: an engine that runs in its caller's process ta
 answer, and an answer that awaits its saves goes out with the step that computed them.
 """
 
+from concurrent.futures import Future
 from typing import Any
 
 from vllm import envs
@@ -12,10 +13,17 @@ from vllm.distributed.kv_transfer import get_kv_transfer_group
 from kvtarn.engines._metrics import Observations
 from kvtarn.engines.vllm._combined import ours_in
 
+# The scheduler reads no reply while it sends. So with more calls unread than vLLM's queues to and from a
+# worker hold between them, both ends would wait for ever. Each step in flight is two calls.
+_MOST_UNREAD_CALLS = 20
+
 
 class RemoteWorkers:
-    def __init__(self, executor: Any) -> None:
+    def __init__(self, executor: Any, stages: int) -> None:
         self._executor = executor
+        self._most_unread = max(1, _MOST_UNREAD_CALLS - 2 * stages)
+        self._unread: list[Future] = []
+        self._untold = 0  # A finished step of which the workers have yet to hear.
 
     def finished_step(self) -> int:
         """The last that every worker has finished, with none failed before it."""
@@ -23,9 +31,17 @@ class RemoteWorkers:
 
     def publish(self, finished: int, awaited: set[str]) -> list[Observations]:
         """Unless some request awaits its saves, this returns at once, and the queue of steps stays full.
-        If one does, it gives the workers' metrics, which then go out with the answer."""
-        observations = self._call("publish", finished, awaited, non_block=not awaited)
-        return observations if awaited else []
+        If one does, it gives the workers' metrics, which then go out with the answer. Call it after every
+        step, with 0 if no more have finished, since in a deep pipeline it may put the call off."""
+        finished, self._untold = max(finished, self._untold), 0
+        if awaited:
+            return self._call("publish", finished, awaited)
+        self._unread = [call for call in self._unread if not call.done()]
+        if len(self._unread) >= self._most_unread:
+            self._untold = finished
+        elif finished:
+            self._unread.append(self._call("publish", finished, awaited, non_block=True))
+        return []
 
     def let_go_of_blocks(self) -> int:
         """Gives the number of the first save of which some worker has not let go."""
