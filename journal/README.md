@@ -201,6 +201,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A token that may only read could still stop its own tenant's restores](bug-turn-starve-owner.md)
 - [One token for two tenants could hold every turn of a link](bug-turn-starve-wide-token.md)
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
+- [Two nodes of one server could leave their link idle](bug-turn-two-nodes-idle.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [One user got the answer about another's image](bug-vllm-counted-images.md)
 - [An embedding server with mean pooling died at its first hit](bug-vllm-mean-pooling.md)

@@ -11,4 +11,5 @@ makes two for each stage itself. With ours there were 24, so the scheduler waite
 
 **Test.** `test_a_deep_pipeline_answers_long_prompts_and_saves_them` in `tests/engines/test_vllm_failures.py`.
 
-**Cost.** With seven stages or more, a save can begin some steps later.
+**Cost.** With seven stages or more, a save can begin some steps later. By reading, if such an engine runs in its caller's process,
+the last saves may wait until it is next used.

@@ -299,7 +299,7 @@ void LinkQueue::Post() {
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
     const Line& line = lines_[Index(priority)];
     notice.traffic[Index(priority)] = {TurnsOf(priority), LowMicros(BookedUntil(priority)),
-                                       line.empty() ? kNever : line.begin()->first.first};
+                                       line.empty() ? kNever : First(priority).rank_->first};
   }
   board_->Post(notice);
 }

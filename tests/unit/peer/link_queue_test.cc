@@ -243,6 +243,28 @@ struct Board : NoticeBoard {
   uint64_t reads = 0;
 };
 
+TEST(LinkQueue, TwoNodesOfOneServerDoNotGiveWayToEachOther) {
+  struct Paired : NoticeBoard {
+    void Post(const LinkNotice& notice) override { own = notice; }
+    std::vector<LinkNotice> Read() override { return {other->own}; }
+
+    LinkNotice own;
+    Paired* other = nullptr;
+  } one, other;
+  one.other = &other, other.other = &one;
+  LinkQueue here(&one, kRate), there(&other, kRate);
+  // Once the earliest holds a turn, the latest is first on its node. The other node's is due between them.
+  Greedy earliest(here, Priority::kRestore, kStart + 10ms, {.tenant = 1, .token = 1});
+  Greedy between(there, Priority::kRestore, kStart + 20ms, {.tenant = 1, .token = 2});
+  Greedy latest(here, Priority::kRestore, kStart + 30ms, {.tenant = 1, .token = 2});
+  size_t turns = 0;
+  for (Greedy* each : {&earliest, &between, &latest}) each->place.Join(kStart, each->time, 100 << 20);
+  for (Instant now = kStart; now < kStart + 10ms; now += 1ms) {
+    for (Greedy* each : {&earliest, &between, &latest}) turns += each->TakeAll(now);
+  }
+  EXPECT_EQ(turns, LinkQueue::kRestoreTurns);
+}
+
 // Each waiter wants one turn, and looks when it is woken or when it was told to, as a node's connections do.
 TEST(LinkQueue, ANodesWorkForEachReadDoesNotGrowWithItsLine) {
   constexpr size_t kWaiters = 2000;

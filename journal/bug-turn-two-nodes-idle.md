@@ -1,0 +1,14 @@
+# Two nodes of one server could leave their link idle
+
+**How it showed.** On a simulated clock, two nodes with honest readers of one tenant took 34 turns in 500 ms, where there was room for 256.
+
+**Found by** a tester of the fixes for tenants.
+
+**Cause.** A node told the others when the head of its line was due. Since [turns are shared by token](bug-turn-starve-owner-busy.md),
+another may go first, and it is that one's time that the node compares with theirs. So each node gave way to the other.
+
+**Fix.** A node gives the due time of whoever goes first.
+
+**Test.** `TwoNodesOfOneServerDoNotGiveWayToEachOther` in `tests/unit/peer/link_queue_test.cc`.
+
+**Cost.** Nothing that is known.
