@@ -7,8 +7,11 @@
 **Cause.** A node told the others when the head of its line was due. Since [turns are shared by token](bug-turn-starve-owner-busy.md),
 another may go first, and it is that one's time that the node compares with theirs. So each node gave way to the other.
 
-**Fix.** A node gives the due time of whoever goes first.
+**Fix.** A node compares the head of its line with the heads of the others' lines. Whose turn it then is within the node is its own affair.
 
-**Test.** `TwoNodesOfOneServerDoNotGiveWayToEachOther` in `tests/unit/peer/link_queue_test.cc`.
+The first fix had a node give the due time of whoever goes first, and the same tester found that this starves a restore. A late restore that
+was first on its node gave way to another node, and held up the earliest behind it: 1 GB took 5.3 s on a simulated clock, against 1.4 s.
+
+**Test.** `TwoNodesOfOneServerDoNotGiveWayToEachOther` and `TheEarliestRestoreOfAServerHasAQuarterOfItsLinkWhoeverElseWaits`, in `tests/unit/peer/link_queue_test.cc`.
 
 **Cost.** Nothing that is known.

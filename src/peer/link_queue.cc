@@ -135,7 +135,7 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
 
   Others others = ReadOthers(due);
   if (now_ >= place.gives_way_until_ && TurnsOf(priority) == 0) others = {};
-  const bool first = first_here && due <= others.traffic[Index(priority)].first_due;
+  const bool first = first_here && FirstDue(priority) <= others.traffic[Index(priority)].first_due;
 
   std::optional<Turn> turn;
   const Instant room_at = first ? RoomAt(place, others) : kNever;
@@ -163,6 +163,11 @@ uint32_t LinkQueue::TurnsHeld(const Place& place, uint64_t Party::*whose) const 
     return turn.party.*whose == place.party_.*whose && turn.priority == place.priority_;
   };
   return place.party_.*whose == 0 ? 0 : std::ranges::count_if(turns_, its);
+}
+
+Instant LinkQueue::FirstDue(Priority priority) const {
+  const Line& line = lines_[Index(priority)];
+  return line.empty() ? kNever : line.begin()->first.first;
 }
 
 LinkQueue::Place& LinkQueue::First(Priority priority) const {
@@ -297,9 +302,8 @@ void LinkQueue::Post() {
                     .measured_at = rate_.measured_at(),
                     .bytes_per_s = rate_.bytes_per_s()};
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
-    const Line& line = lines_[Index(priority)];
     notice.traffic[Index(priority)] = {TurnsOf(priority), LowMicros(BookedUntil(priority)),
-                                       line.empty() ? kNever : First(priority).rank_->first};
+                                       FirstDue(priority)};
   }
   board_->Post(notice);
 }

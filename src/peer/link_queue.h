@@ -220,7 +220,9 @@ class LinkQueue {
 
   // All of these need the mutex.
   std::optional<Turn> Take(Instant now, Place& place);
-  // Who is to have the next turn. Somebody must be in that line.
+  // Of a server's processes, the one for which this is earliest has the next turn.
+  Instant FirstDue(Priority priority) const;
+  // Who in this process is to have its next turn. Somebody must be in that line.
   Place& First(Priority priority) const;
   uint32_t TurnsHeld(const Place& place, uint64_t Party::*whose) const;
   void Book(OpenTurn& turn, uint64_t bytes);

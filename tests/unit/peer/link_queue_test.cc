@@ -243,14 +243,17 @@ struct Board : NoticeBoard {
   uint64_t reads = 0;
 };
 
-TEST(LinkQueue, TwoNodesOfOneServerDoNotGiveWayToEachOther) {
-  struct Paired : NoticeBoard {
-    void Post(const LinkNotice& notice) override { own = notice; }
-    std::vector<LinkNotice> Read() override { return {other->own}; }
+// One of two processes that see each other's notices at once.
+struct Paired : NoticeBoard {
+  void Post(const LinkNotice& notice) override { own = notice; }
+  std::vector<LinkNotice> Read() override { return {other->own}; }
 
-    LinkNotice own;
-    Paired* other = nullptr;
-  } one, other;
+  LinkNotice own;
+  Paired* other = nullptr;
+};
+
+TEST(LinkQueue, TwoNodesOfOneServerDoNotGiveWayToEachOther) {
+  Paired one, other;
   one.other = &other, other.other = &one;
   LinkQueue here(&one, kRate), there(&other, kRate);
   // Once the earliest holds a turn, the latest is first on its node. The other node's is due between them.
@@ -263,6 +266,37 @@ TEST(LinkQueue, TwoNodesOfOneServerDoNotGiveWayToEachOther) {
     for (Greedy* each : {&earliest, &between, &latest}) turns += each->TakeAll(now);
   }
   EXPECT_EQ(turns, LinkQueue::kRestoreTurns);
+}
+
+// Three restores that always want more, in every arrangement over two nodes, two tenants and three tokens.
+// The link ends its oldest turn every 2 ms. The least that is due to one is half of its tenant's half.
+TEST(LinkQueue, TheEarliestRestoreOfAServerHasAQuarterOfItsLinkWhoeverElseWaits) {
+  constexpr std::array<LinkQueue::Party, 4> kParties{{{0, 0}, {1, 1}, {1, 2}, {2, 3}}};
+  constexpr size_t kSteps = 240;
+  for (size_t arrangement = 0; arrangement < 8 * 8 * 8; ++arrangement) {
+    Paired one, other;
+    one.other = &other, other.other = &one;
+    std::array<LinkQueue, 2> nodes{LinkQueue(&one, kRate), LinkQueue(&other, kRate)};
+    std::deque<Greedy> restores;
+    for (size_t i = 0, rest = arrangement; i < 3; ++i, rest /= 8)
+      restores.emplace_back(nodes[rest % 2], Priority::kRestore, kStart + i * 10ms, kParties[rest % 8 / 2]);
+    for (Greedy& each : restores) each.place.Join(kStart, each.time, 100 << 20);
+
+    std::deque<Greedy*> open;
+    size_t earliest_steps = 0;
+    Instant now = kStart;
+    for (size_t step = 0; step < kSteps; ++step) {
+      for (size_t look = 0; look < 3 * LinkQueue::kRestoreTurns; ++look) {
+        Greedy& each = restores[2 - look % 3];
+        open.insert(open.end(), each.TakeAll(now), &each);
+      }
+      ASSERT_GE(open.size(), LinkQueue::kRestoreTurns) << "arrangement " << arrangement;
+      earliest_steps += open.front() == &restores.front();
+      open.front()->EndOne(now += 2ms);
+      open.pop_front();
+    }
+    EXPECT_GE(earliest_steps, kSteps / 4) << "arrangement " << arrangement;
+  }
 }
 
 // Each waiter wants one turn, and looks when it is woken or when it was told to, as a node's connections do.
