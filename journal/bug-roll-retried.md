@@ -7,8 +7,7 @@
 **The fix.** A roll waits, and in the end fails, while every node of some labelled rack is down and not drained. That does not cover a rack that came back in part, or nodes with no label. So the chart's Job also fails
 for good when the roll exits with 3. That setting was checked against Kubernetes' schemas, and never on a real cluster.
 
-**Still open** for nodes with no label: `tests/bugs/roll_retried_unlabelled.py`. To refuse a roll while any such node is down would let one dead
-machine hold up every upgrade, and the pool keeps no record of which nodes a roll has stopped.
+[Nodes with no label](bug-roll-retried-unlabelled.md) were dealt with later.
 
 **The tests.** `tests/bugs/roll_retried.py`, and `test_a_roll_does_not_begin_while_a_rack_is_down`.
 

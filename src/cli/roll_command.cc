@@ -101,18 +101,27 @@ absl::Status RunCommand(const RollFlags& flags, const Group& batch) {
                         : absl::AbortedError("the command failed for " + absl::StrJoin(failed, ", "));
 }
 
-// A rack that is wholly down may be what an earlier roll left behind. Once its replicas have been repaired
-// the gate would allow the next, so a release that cannot start would take one more rack with every try.
+// Once what an earlier roll left down has been repaired, the gate would allow the next rack, so a release
+// that cannot start would take one more with every try. Metadata servers that have restarted since, or are of
+// release 0.2.0, know of no earlier roll, so a rack that is wholly down counts too.
 std::string ObjectionToRoll(const Survey& survey) {
+  Names left_by_rolls;
+  for (const Survey::Meta& server : survey.meta)
+    left_by_rolls.insert(server.status.left_by_rolls().begin(), server.status.left_by_rolls().end());
   std::map<std::string, bool> is_up;
+  Names left_down;
   for (const wire::NodeStatus& node : survey.nodes) {
-    if (!node.rack().empty() && !node.draining()) is_up[node.rack()] |= node.up();
+    if (node.draining()) continue;
+    if (!node.rack().empty()) is_up[node.rack()] |= node.up();
+    if (!node.up() && left_by_rolls.contains(node.name())) left_down.insert(node.name());
   }
   for (const auto& [rack, up] : is_up) {
     if (!up)
       return absl::StrCat("rack ", rack, " is down. Bring it back, or `kvtarn retire --dead` its nodes");
   }
-  return "";
+  if (left_down.empty()) return "";
+  return absl::StrCat("an earlier roll left ", absl::StrJoin(left_down, ", "),
+                      " down. Bring each back, or `kvtarn retire --dead` it");
 }
 
 // Fills `batch` with as many of the group as the pool can spare. If that is none, it returns why.
@@ -136,7 +145,7 @@ std::string ChooseBatch(const Survey& survey, const Group& group, launch::Restar
 // Restarts as many of the group as the pool can spare, at least one, and takes them out of it.
 absl::Status RestartSome(const RollFlags& flags, Group& group) {
   Group batch = {group.role};
-  launch::RestartGate gate(flags.pool.address, flags.pool.identity());
+  launch::RestartGate gate(flags.pool.address, flags.pool.identity(), launch::RestartGate::Asker::kRoll);
   KVTARN_TRY(Await(flags, [&](const Survey& survey) {
                return ChooseBatch(survey, group, gate, batch.names);
              }).status());
@@ -196,7 +205,7 @@ void AddRollCommand(Command& kvtarn) {
       "not return before the old process has ended. For example:\n"
       "  kvtarn roll --address ... --run 'ssh -n \"$1\" sudo systemctl restart \"kvtarn-$2\"'\n"
       "The roll stops if a command fails or a server does not come back, and does not go on while a rack is "
-      "down.");
+      "down,\nor a node that an earlier roll stopped.");
   auto& flags = roll.Keep<RollFlags>();
   AddPoolFlags(roll, flags.pool);
   roll.Add("--run", flags.command, "What restarts one server").Shown("COMMAND").Required();

@@ -161,7 +161,9 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
   const Instant give_up_at = Now() + flags.wait;
   absl::StatusOr<std::string> objection;
-  launch::RestartGate gate(flags.pool.address, flags.pool.identity(), flags.patience, !flags.no_reserve);
+  using Asker = launch::RestartGate::Asker;
+  launch::RestartGate gate(flags.pool.address, flags.pool.identity(),
+                           flags.no_reserve ? Asker::kOnlooker : Asker::kRestarter, flags.patience);
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     objection = gate.Ask(names, flags.of_node);
     KVTARN_TRY(objection.status());

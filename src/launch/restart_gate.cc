@@ -93,6 +93,7 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only
   told_.clear();
   leave_.Clear();
   leave_.set_id(FreshSeed());
+  leave_.set_of_roll(asker_ == Asker::kRoll);
   for (const Survey::Meta& server : survey->meta) {
     if (nodes_only || !names.contains(server.name)) continue;
     if (survey->meta.size() == 1) return kOnlyMetaServer;
@@ -155,13 +156,14 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
 
 absl::StatusOr<std::string> RestartGate::Announce(const Question& question, const Survey& survey,
                                                   std::vector<wire::Leave>& earlier) {
+  const bool reserves = asker_ != Asker::kOnlooker;
   wire::StatusRequest request;
   request.set_probe(question.of_meta);
-  if (reserves_) *request.mutable_leave() = leave_;
+  if (reserves) *request.mutable_leave() = leave_;
   for (const Survey::Meta& server : survey.meta) {
     if (!server.up) continue;
     const Address way = WayTo(server, survey);
-    if (reserves_) told_.insert(way);
+    if (reserves) told_.insert(way);
     const absl::StatusOr<wire::Message> answer = Tell(way, request);
     if (!answer.ok() || !answer->has_meta_status())
       return absl::StrCat(server.name, " has stopped answering.");
@@ -169,7 +171,7 @@ absl::StatusOr<std::string> RestartGate::Announce(const Question& question, cons
     const wire::MetaStatus& status = answer->meta_status();
     const auto own = std::ranges::find(status.leaves(), leave_.id(), &wire::Leave::id);
     const bool keeps_leaves = status.incarnation() != 0;  // Release 0.2.0 does not.
-    if (reserves_ && keeps_leaves && own == status.leaves().end()) return "Too many are asking at once.";
+    if (reserves && keeps_leaves && own == status.leaves().end()) return "Too many are asking at once.";
     earlier.insert(earlier.end(), status.leaves().begin(), own);
 
     // The loser of a race must stop here. At the next server it might be ahead, and make the winner give way

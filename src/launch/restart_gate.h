@@ -32,12 +32,18 @@ class RestartGate {
  public:
   using Names = std::set<std::string>;
 
-  // `patience` is as for TakeSurvey. Unless it `reserves`, it leaves no word, and so holds up nobody.
-  RestartGate(std::string addresses, net::Identity identity, Duration patience = 1s, bool reserves = true)
+  enum class Asker {
+    kOnlooker,  // Leaves no word, and so holds up nobody.
+    kRestarter,
+    kRoll,  // Also calls Release when the servers are back. Until then they count as left down by a roll.
+  };
+
+  // `patience` is as for TakeSurvey.
+  RestartGate(std::string addresses, net::Identity identity, Asker asker, Duration patience = 1s)
       : addresses_(std::move(addresses)),
         identity_(std::move(identity)),
-        patience_(patience),
-        reserves_(reserves) {}
+        asker_(asker),
+        patience_(patience) {}
 
   // As ObjectionToRestart. It also fails as TakeSurvey does. A name stands for every server that has it,
   // but with `nodes_only` a metadata server of that name is to keep running.
@@ -64,8 +70,8 @@ class RestartGate {
 
   const std::string addresses_;
   const net::Identity identity_;
+  const Asker asker_;
   const Duration patience_;
-  const bool reserves_;
   wire::Leave leave_;
   std::set<Address> told_;  // The ways to the servers that may have it.
 };

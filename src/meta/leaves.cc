@@ -7,6 +7,8 @@ namespace {
 
 // Time for the asker to stop its servers, and for the pool to notice. From then on their absence says no.
 constexpr Duration kTerm = 10s;
+// A roll's leave is remembered for longer than a node that is gone.
+constexpr Duration kRollsRemembered = 2h;
 // Enough for every node of the largest pool to ask at once.
 constexpr size_t kMostBytes = 1 << 20;
 
@@ -15,21 +17,32 @@ constexpr size_t kMostBytes = 1 << 20;
 void Leaves::Receive(Instant now, const wire::Leave& leave) {
   const auto same = [&](const Entry& entry) { return entry.leave.id() == leave.id(); };
   std::erase_if(entries_, [&](const Entry& entry) {
-    return entry.until <= now || (same(entry) && leave.servers().empty());
+    return entry.until + (entry.leave.of_roll() ? kRollsRemembered : 0s) <= now ||
+           (same(entry) && leave.servers().empty());
   });
   if (leave.servers().empty()) return;
   if (const auto known = std::ranges::find_if(entries_, same); known != entries_.end()) {
-    known->until = now + kTerm;
-    return;
+    if (now < known->until) {
+      known->until = now + kTerm;
+      return;
+    }
+    entries_.erase(known);  // It has lost its place.
   }
   size_t bytes = leave.ByteSizeLong();
   for (const Entry& entry : entries_) bytes += entry.leave.ByteSizeLong();
+  // Those that have lapsed make room, the earliest first.
+  for (auto entry = entries_.begin(); entry != entries_.end() && bytes > kMostBytes;) {
+    if (entry->until <= now) bytes -= entry->leave.ByteSizeLong();
+    entry = entry->until <= now ? entries_.erase(entry) : std::next(entry);
+  }
   if (bytes <= kMostBytes) entries_.push_back({leave, now + kTerm});
 }
 
 void Leaves::Report(Instant now, wire::MetaStatus& status) const {
   for (const Entry& entry : entries_) {
     if (now < entry.until) *status.add_leaves() = entry.leave;
+    if (!entry.leave.of_roll() || now >= entry.until + kRollsRemembered) continue;
+    for (const auto& [name, incarnation] : entry.leave.servers()) status.add_left_by_rolls(name);
   }
 }
 

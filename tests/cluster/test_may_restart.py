@@ -115,6 +115,20 @@ def test_a_roll_does_not_begin_while_a_rack_is_down(racks):
     assert "Restarted 4 servers" in racks.pool.run("roll", "--nodes-only", "--run", "true").stdout
 
 
+def test_a_roll_waits_for_a_node_that_an_earlier_roll_stopped_but_not_for_one_that_died(racks):
+    def roll(command, *flags):
+        return racks.pool.run("roll", "--nodes-only", "--run", command, *flags, code=None)
+
+    assert "the command failed for r0-a" in roll('test "$1" != r0-a').stderr
+    racks.end(signal.SIGINT, "r0-a", "r2-b")
+    assert may_restart(racks.pool, "r1", "--wait=60s", "--no-reserve")
+    result = roll("true", "--timeout=5s")
+    assert (result.returncode, result.stdout) == (3, "") and "an earlier roll left r0-a down" in result.stderr
+
+    racks.pool.run("retire", "r0-a", "--dead")
+    assert "Restarted 4 servers" in roll("true").stdout
+
+
 def test_after_a_crash_the_answer_is_no_until_the_repair_is_done(make_pool):
     pool = make_pool(node_flag=["--max-rate=8MiB"])  # So that the repair takes a while.
     client = pool.client()
