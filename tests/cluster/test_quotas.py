@@ -25,11 +25,13 @@ def await_limit(pool: Pool, limit: int) -> None:
     )
 
 
+@pytest.mark.parametrize("meta", [1, 3])
 @pytest.mark.parametrize(("object_bytes", "prompt_chunks", "writers"), [(4 * MIB, 1, 1), (MIB, 8, 4)])
 def test_a_tenant_that_writes_three_poolfuls_costs_another_nothing(
-    make_pool, object_bytes, prompt_chunks, writers
+    make_pool, object_bytes, prompt_chunks, writers, meta
 ):
-    pool = make_pool(nodes=6, memory="128MiB", token=TOKEN)
+    """With one metadata server nothing fails over, so every count must be exact however busy the machine is."""
+    pool = make_pool(meta=meta, nodes=6, memory="128MiB", token=TOKEN)
     capacity = 6 * 128 * MIB
     limit = capacity // 4
     assert pool.run("quota", "chat/*", limit).stdout == "'chat/*' may take 192 MiB, and takes 0 B\n"
@@ -50,7 +52,7 @@ def test_a_tenant_that_writes_three_poolfuls_costs_another_nothing(
     with ThreadPoolExecutor(writers) as threads:
         results = [result for each in threads.map(flood, range(writers)) for result in each]
     # A failover costs each Put under way its claim, and the old leader may have counted an eviction in vain.
-    disturbed = (pool.failovers() - failovers) * writers * prompt_chunks
+    disturbed = (pool.failovers() - failovers) * writers * prompt_chunks if meta > 1 else 0
     assert len(results) == 3 * capacity // object_bytes and "exists" not in results
     assert len(results) - results.count("stored") <= min(disturbed, len(results) // 10)
     assert not missing(neighbour, kept)
