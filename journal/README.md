@@ -174,6 +174,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
 - [A revoked token stayed in force](bug-revoked-token-holds-on.md)
 - [A roll of a full pool evicted 1.8% of it](bug-roll-evicts.md)
+- [Each try of a roll took down one more node that had no rack label](bug-roll-retried-unlabelled.md)
 - [Each try of a roll took down another rack](bug-roll-retried.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
 - [A roll took a metadata server for the node of the same name](bug-roll-shared-name.md)
@@ -185,8 +186,10 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A wrong exit status, and a URL taken for an address](bug-small-refusals.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
 - [A login could still be passed on within one machine](bug-squatter-one-machine.md)
+- [A reader that took no answers held all of an SSD's buffers](bug-ssd-buffer-hog-unread.md)
 - [An unfinished request held an SSD's buffer for ever](bug-ssd-buffer-hog.md)
 - [One flush without space left an SSD full until a restart](bug-ssd-full-for-good.md)
+- [Readers in line for an SSD gave up](bug-ssd-line-taken-for-death.md)
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)

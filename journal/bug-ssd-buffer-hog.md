@@ -8,7 +8,7 @@ review of 3cd7f4d found it.
 **Fix.** An answer with payload is kept back only for a plain read that has arrived whole. A reader that takes its answers very
 slowly still holds buffers meanwhile.
 
-That is still open: `tests/bugs/ssd_buffer_hog_unread.py` stops others' reads from SSD in that way.
+That has [a fix of its own](bug-ssd-buffer-hog-unread.md).
 
 **Test.** `tests/bugs/ssd_buffer_hog.py`.
 

@@ -10,7 +10,6 @@ once it has its turn. Always taking the turn first would have left the link idle
 
 **Test.** `tests/bugs/ssd_readers_deadlock.py`: all 400 got their objects, in 7 s.
 
-**What is left.** Once, with every core busy, 30 of the 400 gave up. The likely cause, not confirmed, is that a read still ends after 2 s
-without a buffer, even while others get on. So the case is listed as open at times.
+That was not the whole cure: see [the line for the buffers](bug-ssd-line-taken-for-death.md), whose fix replaced this count of buffers.
 
 **Cost.** When many reads wait for the link, the start of each may be read from the disk twice. Not measured.

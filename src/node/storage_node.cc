@@ -264,7 +264,8 @@ Instant StorageNode::Poll(Instant now) {
   return next;
 }
 
-std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake) {
+std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake,
+                                               Reader reader) {
   const Key key = FromWire(request.key());
   if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);
   if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
@@ -293,11 +294,11 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
     }
     replica->depth = request.depth();
     EvictorOf(*replica).Used(*replica, now);
-    if (ssd_.Sheds(*replica, request)) return RefuseRead(wire::BEHIND);
+    if (ssd_.Sheds(*replica, request, reader)) return RefuseRead(wire::BEHIND);
   }
   if (replica->tier == wire::MEMORY)
     return ReadMemory(Pin(table_, *replica), request.offset(), request.length());
-  return ssd_.store(replica->drive).Read(*replica, request.offset(), request.length(), wake);
+  return ssd_.store(replica->drive).Read(*replica, request.offset(), request.length(), wake, reader);
 }
 
 std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,

@@ -55,7 +55,7 @@ class StorageNode final : public Actor {
   }
 
   // Never null. A refusal is the status of its first slice.
-  std::unique_ptr<Reading> OpenRead(Instant now, const wire::Read& request, Wake wake);
+  std::unique_ptr<Reading> OpenRead(Instant now, const wire::Read& request, Wake wake, Reader reader = {});
   // For a read that will be opened later. If it is of a fan-out copy, that is fetched and kept while the
   // result lives.
   std::unique_ptr<Reading> Announce(Instant now, const wire::Read& request) {

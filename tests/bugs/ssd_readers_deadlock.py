@@ -7,17 +7,38 @@ waiters hold all 96, the reads that do have a turn cannot get their next buffer.
 timeout.
 
 Passes if every Get returns its object; a mere timeout is no verdict.
-ssd_readers_deadlock [memory]; from memory is the control.
+With `memory` they read from memory, which is the control. With `slow` the disk reads 100 MB/s, so the line for
+its buffers is seconds long, and a reader must not take that for a dead node.
 """
 
+import os
+import subprocess
 import sys
+import tempfile
 import time
 
 from harness import MIB, payload
 from lib import new_pool
 from verdict import verdict
 
-READERS, memory = 400, "2GiB" if sys.argv[1:] else "64MiB"
+# Without io_uring a node reads with eight threads.
+SLOW_DRIVE = r"""
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int io_uring_queue_init(unsigned entries, void* ring, unsigned flags) { return -ENOSYS; }
+ssize_t pread(int fd, void* to, size_t n, off_t at) { return usleep(n * 8 / 100), syscall(SYS_pread64, fd, to, n, at); }
+"""
+
+if "slow" in sys.argv:
+    library = f"{tempfile.mkdtemp()}/drive.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_DRIVE, text=True, check=True
+    )
+    os.environ["LD_PRELOAD"] = library
+
+READERS, memory = 400, "2GiB" if "memory" in sys.argv else "64MiB"
 pool = new_pool(nodes=1, replicas=1, memory=memory, ssd="2GiB", node_flag=["--max-rate=300MB"])
 writer, data, keys = pool.client(), payload("chunk", 4 * MIB), [f"k{i}" for i in range(READERS + 20)]
 assert all(writer.put(key, data).value == "stored" for key in keys)

@@ -12,6 +12,14 @@ namespace kvtarn::node {
 // Says that a Reading may have more. It is called from inside the logic, so it must not call back into it.
 using Wake = std::function<void()>;
 
+// Who asks for a read. Both are zero for one who is trusted.
+struct Reader {
+  auto operator<=>(const Reader&) const = default;
+
+  uint64_t tenant = 0;
+  uint64_t token = 0;
+};
+
 // One range of one replica. It pins whatever it has handed out, until the next call or its destruction.
 class Reading {
  public:
@@ -23,6 +31,7 @@ class Reading {
     Checksum payload_sum;        // Of the whole object. Set with the first bytes.
     bool lendable = false;       // The bytes are the whole range, in memory that Expose can make safe.
     bool awaits_source = false;  // There are none yet because this node is itself waiting for them.
+    bool in_line = false;        // Or because other reads are ahead. That happens only before the first byte.
   };
 
   virtual ~Reading() = default;

@@ -164,7 +164,7 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
   if (request.takes_steps()) request.set_length(path.queue.StepOf(asked_bytes));
   Reading::Slice slice;
   SharedNode::Held<Reading> reading = node_.With([&](StorageNode& node, Instant now) {
-    auto opened = node.OpenRead(now, request, [this] { signal_.Raise(); });
+    auto opened = node.OpenRead(now, request, [this] { signal_.Raise(); }, {party_.tenant, party_.token});
     slice = opened->Next(now);
     return node_.Hold(std::move(opened));
   });
@@ -176,7 +176,8 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
 
   const bool had_turn = sending_->has_turn();
   uint64_t queued_bytes = 0;
-  Instant remind_at = began;
+  // A reader in line for the SSD is told so only after a while. Until then silence makes it try another node.
+  Instant remind_at = slice.awaits_source ? began : began + 2 * Timing().node_heartbeat;
   while (slice.status == wire::OK) {
     if (!slice.bytes.empty() && queued_bytes == 0) {
       // Only now, since a turn that waited for the disk would be lost to the link.
@@ -210,10 +211,10 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
         co_return true;
       }
     }
-    const bool reminds = slice.awaits_source && request.takes_reminders();
+    const bool reminds = (slice.awaits_source || slice.in_line) && request.takes_reminders();
     if (reminds && Now() >= remind_at) {
       wire::NodeMessage reminder = ReadAnswerFor({.status = wire::WAIT});
-      reminder.mutable_read_answer()->set_awaits_source(true);
+      reminder.mutable_read_answer()->set_awaits_source(slice.awaits_source);
       Queue(reminder);
       remind_at = Now() + Timing().node_heartbeat;
     }

@@ -12,32 +12,34 @@ constexpr int kBehindTerms = 10;
 
 }  // namespace
 
-void ReadQueue::Join(Instant now, uint64_t bytes_left) {
+void ReadQueue::Join(Instant now, Awaits what, uint64_t bytes_left) {
   CountBusyTime(now);
-  ++reads_;
-  bytes_ += bytes_left;
+  all_ = {all_.reads + 1, all_.bytes + bytes_left};
+  if (what == Awaits::kDisk) for_disk_ = {for_disk_.reads + 1, for_disk_.bytes + bytes_left};
 }
 
-void ReadQueue::Leave(Instant now, uint64_t bytes_left) {
+void ReadQueue::Leave(Instant now, Awaits what, uint64_t bytes_left) {
   CountBusyTime(now);
-  --reads_;
-  bytes_ -= bytes_left;
+  all_ = {all_.reads - 1, all_.bytes - bytes_left};
+  if (what == Awaits::kDisk) for_disk_ = {for_disk_.reads - 1, for_disk_.bytes - bytes_left};
 }
 
 void ReadQueue::CountBusyTime(Instant now) {
   if (now < counted_until_) return;
-  if (reads_ > 0) busy_s_ += ToSeconds(std::min(now - counted_until_, timing_.resend));
+  if (for_disk_.reads > 0) busy_s_ += ToSeconds(std::min(now - counted_until_, timing_.resend));
   counted_until_ = now;
 }
 
-bool ReadQueue::LongerThan(Duration limit) const {
-  return static_cast<double>(bytes_) * busy_s_ > ToSeconds(limit) * delivered_bytes_;
+bool ReadQueue::LongerThan(const Waiting& waiting, Duration limit) const {
+  return static_cast<double>(waiting.bytes) * busy_s_ > ToSeconds(limit) * delivered_bytes_;
 }
 
-bool ReadQueue::Sheds(Duration waited) {
-  if (!behind() || reads_ == 0 || (reads_ < kMostReads && !LongerThan(patience() - waited))) return false;
+bool ReadQueue::Sheds(Duration waited, bool has_place) {
+  const Waiting& ahead = has_place ? for_disk_ : all_;
+  if (!behind() || ahead.reads == 0) return false;
+  if (ahead.reads < kMostReads && !LongerThan(ahead, patience() - waited)) return false;
   ++reads_shed_;
-  if (reads_ > kLoneReads) behind_for_ = kBehindTerms * timing_.claim_term;
+  if (ahead.reads > kLoneReads) behind_for_ = kBehindTerms * timing_.claim_term;
   return true;
 }
 
@@ -50,7 +52,8 @@ void ReadQueue::Tick(Instant now) {
   }
 
   behind_for_ = std::max(Duration::zero(), behind_for_ - passed);
-  const bool is_long = reads_ > 2 * kMostReads || (reads_ > kLoneReads && LongerThan(patience()));
+  const bool is_long =
+      all_.reads > 2 * kMostReads || (all_.reads > kLoneReads && LongerThan(all_, patience()));
   long_for_ = is_long ? long_for_ + passed : std::max(Duration::zero(), long_for_ - passed);
   if (long_for_ < timing_.claim_term / 2) return;
   if (!behind()) KVTARN_LOG(kWarn, "SSD cannot keep up with the restores; some will stop short");

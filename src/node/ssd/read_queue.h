@@ -17,27 +17,35 @@ class ReadQueue {
 
   explicit ReadQueue(const Timing& timing) : timing_(timing) {}
 
-  // A read with this much still to send begins, or ceases, to wait for the disk. One that waits for its
-  // reader is not in the queue.
-  void Join(Instant now, uint64_t bytes_left);
-  void Leave(Instant now, uint64_t bytes_left);
+  enum class Awaits { kDisk, kPlace };  // See read_places.h.
+
+  // A read with this much still to send begins, or ceases, to wait. One that waits for its reader is not in
+  // the queue.
+  void Join(Instant now, Awaits what, uint64_t bytes_left);
+  void Leave(Instant now, Awaits what, uint64_t bytes_left);
   void Delivered(uint64_t bytes) { delivered_bytes_ += static_cast<double>(bytes); }
 
-  // Whether to refuse an optional read, whose restore has been going for `waited`. Counts it if so.
-  bool Sheds(Duration waited);
+  // Whether to refuse an optional read, whose restore has been going for `waited`. Counts it if so. One for
+  // which there is a place passes those who wait for one.
+  bool Sheds(Duration waited, bool has_place);
   void Tick(Instant now);
 
   bool behind() const { return behind_for_ > Duration::zero(); }
   uint64_t reads_shed() const { return reads_shed_; }
 
  private:
+  struct Waiting {
+    size_t reads = 0;
+    uint64_t bytes = 0;
+  };
+
   Duration patience() const { return 2 * timing_.resend; }
   void CountBusyTime(Instant now);
-  bool LongerThan(Duration limit) const;
+  bool LongerThan(const Waiting& waiting, Duration limit) const;
 
   Timing timing_;
-  size_t reads_ = 0;
-  uint64_t bytes_ = 0;
+  Waiting all_;
+  Waiting for_disk_;
 
   // The disk's pace is the ratio of these two, which fade together.
   double delivered_bytes_ = 0;

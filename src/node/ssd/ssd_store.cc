@@ -13,28 +13,38 @@ constexpr int kMostChecks = 2;  // At once.
 
 class SsdStore::SsdReading final : public Reading {
  public:
-  SsdReading(SsdStore& store, Replica& replica, uint64_t offset, uint64_t length, const Wake& wake)
+  SsdReading(SsdStore& store, Replica& replica, uint64_t offset, uint64_t length, const Wake& wake,
+             Reader reader)
       : store_(store),
         name_(store.reads_opened_++),
+        reader_(reader),
         pin_(store.table_, replica),
         read_(store.disk_.Read(replica.id, replica.extents, offset, length, wake)),
         bytes_left_(length) {
     store_.readers_.emplace(name_, wake);
   }
   ~SsdReading() override {
-    if (waiting_since_ != kNever) store_.read_queue_.Leave(waiting_since_, bytes_left_);
+    StopWaiting(waiting_since_);
     store_.readers_.erase(name_);
+    store_.places_.Leave(name_, reader_);
   }
 
   Slice Next(Instant now) override {
+    if (!store_.places_.Take(name_, reader_, store_.readers_.at(name_))) {
+      Await(now, Awaits::kPlace);
+      // A line that moves is waited in, however long it is.
+      const bool moves = now - std::max(waiting_since_, store_.delivered_at_) < store_.timing_.write_stall;
+      return moves ? Slice{.in_line = true} : Slice{wire::BUSY};
+    }
     const absl::StatusOr<std::span<const std::byte>> bytes = read_->Next();
     if (bytes.ok() && !bytes->empty()) {
-      if (std::exchange(waiting_since_, kNever) != kNever) store_.read_queue_.Leave(now, bytes_left_);
+      StopWaiting(now);
       store_.read_queue_.Delivered(bytes->size());
+      store_.delivered_at_ = now;
       bytes_left_ -= last_bytes_ = bytes->size();
       return {.bytes = {*bytes}, .payload_sum = pin_.replica().payload_sum};
     }
-    if (waiting_since_ == kNever) store_.read_queue_.Join(waiting_since_ = now, bytes_left_);
+    Await(now, Awaits::kDisk);
     if (bytes.ok() && now - waiting_since_ < store_.timing_.write_stall) return {};
     if (absl::IsResourceExhausted(bytes.status())) return {wire::BUSY};
     // The recheck condemns the replica, or the whole disk, so that the key does not stay unreadable.
@@ -44,19 +54,33 @@ class SsdStore::SsdReading final : public Reading {
   }
 
   bool SetAside() override {
-    if (!read_->SetAside()) return false;
+    if (store_.places_.Idle(name_) || !read_->SetAside()) return false;
+    store_.places_.Leave(name_, reader_);
     bytes_left_ += std::exchange(last_bytes_, 0);
     return true;
   }
 
  private:
+  using Awaits = ReadQueue::Awaits;
+
+  void Await(Instant now, Awaits what) {
+    if (awaits_ == what) return;
+    StopWaiting(now);
+    store_.read_queue_.Join(waiting_since_ = now, awaits_.emplace(what), bytes_left_);
+  }
+  void StopWaiting(Instant now) {
+    if (awaits_) store_.read_queue_.Leave(now, *std::exchange(awaits_, std::nullopt), bytes_left_);
+  }
+
   SsdStore& store_;
   uint64_t name_;
+  Reader reader_;
   Pin pin_;
   std::unique_ptr<DiskRead> read_;
   uint64_t bytes_left_;
   uint64_t last_bytes_ = 0;
-  Instant waiting_since_ = kNever;
+  std::optional<Awaits> awaits_;
+  Instant waiting_since_;
 };
 
 SsdStore::SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing& timing,
@@ -152,10 +176,10 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   }
 }
 
-std::unique_ptr<Reading> SsdStore::Read(Replica& replica, uint64_t offset, uint64_t length,
-                                        const Wake& wake) {
+std::unique_ptr<Reading> SsdStore::Read(Replica& replica, uint64_t offset, uint64_t length, const Wake& wake,
+                                        Reader reader) {
   scrubber_.NoteOtherWork();
-  return std::make_unique<SsdReading>(*this, replica, offset, length, wake);
+  return std::make_unique<SsdReading>(*this, replica, offset, length, wake, reader);
 }
 
 void SsdStore::Recheck(ReplicaId id) {

@@ -12,6 +12,7 @@
 #include "node/replicas/reading.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
+#include "node/ssd/read_places.h"
 #include "node/ssd/read_queue.h"
 #include "node/ssd/scrubber.h"
 
@@ -56,14 +57,16 @@ class SsdStore {
   size_t CountStranded() const;
   Duration longest_wait() const { return health_.longest_wait(); }
   uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
-  ReadQueue& read_queue() { return read_queue_; }
+  // As ReadQueue::Sheds.
+  bool Sheds(Duration waited, Reader reader) { return read_queue_.Sheds(waited, places_.HasRoomFor(reader)); }
   const ReadQueue& read_queue() const { return read_queue_; }
 
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.
   void Copy(Replica& from, Replica& to, Copied copied);
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
-  std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, const Wake& wake);
+  std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, const Wake& wake,
+                                Reader reader);
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
   // Reads it back, only to show that the drive answers. It does nothing while an earlier probe is under way.
@@ -119,6 +122,8 @@ class SsdStore {
   std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
   DiskHealth health_;
   ReadQueue read_queue_;
+  ReadPlaces places_;
+  Instant delivered_at_{};  // When any read last got bytes.
   Scrubber scrubber_;
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;

@@ -1,13 +1,14 @@
 #include "node/shell/disk/file_disk.h"
 
 #include "base/log.h"
+#include "node/ssd/read_places.h"
 
 namespace kvtarn::node {
 namespace {
 
 // 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
 constexpr size_t kServingBuffers = 96;
-constexpr size_t kReservedBuffers = 12;
+constexpr size_t kReservedBuffers = ReadPlaces::kPlaces;
 constexpr size_t kBuffersPerThread = 4;
 constexpr int kThreads = 4;
 

@@ -70,18 +70,6 @@ bool Staging::HasSpare() {
   return free_.size() > reserve_;
 }
 
-bool Staging::BeginIdling(size_t buffers) {
-  std::lock_guard lock(mutex_);
-  if (idling_ + buffers > slots_.size() / 2) return false;
-  idling_ += buffers;
-  return true;
-}
-
-void Staging::EndIdling(size_t buffers) {
-  std::lock_guard lock(mutex_);
-  idling_ -= buffers;
-}
-
 void Staging::SetLabel(const Buffer& buffer, const Label& label, Instant now) {
   std::lock_guard lock(mutex_);
   if (const auto other = labelled_.find(label); other != labelled_.end()) Unlabel(*other->second);

@@ -68,10 +68,6 @@ class Staging : public std::enable_shared_from_this<Staging> {
   // For working ahead. Null if only the reserve is left, so that a few slow readers cannot hold everything.
   Buffer TakeSpare();
   bool HasSpare();
-  // For one who means to keep so many buffers while it waits for others. False if all such would then have
-  // more than half, since those whom they wait for need buffers too.
-  bool BeginIdling(size_t buffers);
-  void EndIdling(size_t buffers);
 
   // The caller is about to read this into its buffer, and will call Filled.
   void SetLabel(const Buffer& buffer, const Label& label, Instant now);
@@ -92,7 +88,6 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::vector<Slot> slots_;
   std::mutex mutex_;
   std::list<Slot*> free_;  // Those without a label, and then the others, the longest free first.
-  size_t idling_ = 0;
   std::map<Label, Slot*> labelled_;
   std::deque<std::weak_ptr<Receiver>> waiting_;
 };

@@ -82,13 +82,11 @@ ReadAhead::ReadAhead(Segments& segments, Staging& own, Staging& shared, ReplicaI
 }
 
 ReadAhead::~ReadAhead() {
-  EndIdling();
   std::lock_guard lock(mailbox_->mutex);
   mailbox_->wake = nullptr;
 }
 
 absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
-  EndIdling();
   current_ = {};
   if (flights_.empty() && !LaunchFirst()) return absl::ResourceExhaustedError("too many are reading the SSD");
   if (flights_.empty()) return std::span<const std::byte>();
@@ -107,18 +105,9 @@ absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
 
 // The buffers keep their labels, so the bytes may well be found again without the disk.
 bool ReadAhead::SetAside() {
-  EndIdling();
-  if (own_.BeginIdling(1 + flights_.size())) {
-    idling_ = 1 + flights_.size();
-    return false;
-  }
   next_ -= std::exchange(current_, {}).bytes.size();
   for (const Flight& flight : std::exchange(flights_, {})) next_ -= flight.bytes.size();
   return true;
-}
-
-void ReadAhead::EndIdling() {
-  if (idling_ > 0) own_.EndIdling(std::exchange(idling_, 0));
 }
 
 bool ReadAhead::LaunchFirst() {

@@ -31,7 +31,6 @@ class ReadAhead final : public DiskRead {
   // Returns whether it has a buffer or a place in the queue for one.
   bool LaunchFirst();
   void LaunchAhead();
-  void EndIdling();
   // Returns whether somebody else has read the next bytes, or is reading them.
   bool Join();
   void Launch(Staging::Buffer buffer);
@@ -48,7 +47,6 @@ class ReadAhead final : public DiskRead {
   std::shared_ptr<Staging::Receiver> place_in_queue_;
   std::deque<Flight> flights_;
   Flight current_;
-  size_t idling_ = 0;  // Its buffers that Staging counts so.
 };
 
 // These two block, and have `buffers` to themselves. They return DataLoss unless the payload matches the

@@ -149,6 +149,23 @@ TEST_F(SsdTest, ADemotionIsDurableBeforeItIsSealedAndPublishedBeforeItsSourceGoe
   EXPECT_TRUE(Serves(101));
 }
 
+TEST_F(SsdTest, AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot) {
+  PutOnSsd(1);
+  std::deque<std::unique_ptr<Reading>> readings;
+  for (size_t i = 0; i < ReadPlaces::kPlaces + 12; ++i) {
+    readings.push_back(OpenReplica(101));
+    EXPECT_EQ(readings.back()->Next(now_).in_line, i >= ReadPlaces::kPlaces);
+  }
+  for (int second = 0; second < 10; ++second) {
+    Pass(1s);
+    readings.pop_front();
+    EXPECT_TRUE(AllAre(readings[ReadPlaces::kPlaces - 1]->Next(now_).bytes, 1));
+    EXPECT_TRUE(readings.back()->Next(now_).in_line);
+  }
+  Pass(2s);
+  EXPECT_EQ(readings.back()->Next(now_).status, wire::BUSY);
+}
+
 TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
   PutOnSsd(1);
   PutOnSsd(2);
