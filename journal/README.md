@@ -90,12 +90,14 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)
 - [A forked child's client could move to another pool](bug-child-changes-pool.md)
 - [One tenant held all the claims of a shard](bug-claim-hog.md)
+- [A Clear that was confirmed after etcd had lost writes was undone by the recovery](bug-clear-while-etcd-behind.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
 - [A fix for quotas cost honest tenants their objects, and was undone](bug-crowded-name-loses-objects.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
+- [A node that started with a dead drive had most of the pool evicted](bug-dead-drive-empties-pool.md)
 - [A pipeline of eight stages hung on long prompts](bug-deep-pipeline-hangs.md)
 - [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
 - [A node that restarted in mid-drain was called empty](bug-drain-after-crash.md)
@@ -178,6 +180,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Each try of a roll took down another rack](bug-roll-retried.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
 - [A roll took a metadata server for the node of the same name](bug-roll-shared-name.md)
+- [Damage on one node's SSD evicted whole objects](bug-rot-evicts-object.md)
 - [Keys that shared a hash froze every node](bug-same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](bug-same-hash-stalls-metadata.md)
 - [An engine in its caller's process could not sleep after a save](bug-sleep-after-save.md)

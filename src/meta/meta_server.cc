@@ -49,7 +49,11 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
   if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
-  if (nodes_pool == record().id && message.heartbeat().map_version() > record().version) NoteNodeAhead(now);
+  if (nodes_pool == record().id) {
+    const wire::Heartbeat& heartbeat = message.heartbeat();
+    replicator_.clears().NoteVersion(std::max(heartbeat.map_version(), heartbeat.newest_generation()));
+    if (heartbeat.map_version() > record().version) NoteNodeAhead(now);
+  }
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request()) {
     // Every client that waits for an answer asks, so this is cheap just when the server is behind.
@@ -136,6 +140,7 @@ Instant MetaServer::Poll(Instant now) {
                {"version", record().version});
   }
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
+  replicator_.clears().set_nodes_have_reported(shards_ && shards_->NodesHaveReported(now));
   return std::min(index_wakes, replicator_.Flush(now));
 }
 

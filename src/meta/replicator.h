@@ -39,6 +39,7 @@ class Replicator {
   void ProbeEtcd() { probe_wanted_ = true; }
 
   void set_nodes_heard(uint32_t count) { peers_.set_nodes_heard(count); }
+  Clears& clears() { return clears_; }
 
   // A turn ends with Advance, then the index's own work, then Flush, which returns when to end another.
   void Advance(Instant now);

@@ -317,6 +317,15 @@ uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
 
 bool Shards::SeesLostHistory(Instant now) const { return now < shared_state_->lost_history_until; }
 
+bool Shards::NodesHaveReported(Instant now) {
+  first_asked_at_ = std::min(first_asked_at_, now);
+  const auto is_rebuilt = [](const auto& leader) { return leader && !leader->leadership.rebuilding(); };
+  has_led_outside_rebuild_ = has_led_outside_rebuild_ || std::ranges::any_of(leaders_, is_rebuilt);
+  const bool has_looked_on =
+      shared_state_->shards_led == 0 && now - first_asked_at_ > shared_state_->timing.grace;
+  return (has_led_outside_rebuild_ || has_looked_on) && !SeesLostHistory(now);
+}
+
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
 bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }

@@ -56,6 +56,8 @@ class Shards : public Replicated {
   uint32_t nodes_heard() const;
   // Whether some node is kept waiting, because its objects are from a history that etcd has lost.
   bool SeesLostHistory(Instant now) const;
+  // Whether the nodes have had a rebuild's time to tell this server what they hold, and etcd accounts for it.
+  bool NodesHaveReported(Instant now);
   Namespaces& namespaces();
   // Stops reporting a node that has died. Returns false if it is still heard.
   bool RetireNode(const std::string& name);
@@ -93,6 +95,8 @@ class Shards : public Replicated {
   uint32_t last_chores_ = 0;     // The shard whose turn it last was.
   uint32_t last_asked_ = 0;      // The node that was last sent withdrawals.
   Instant next_news_of_nodes_ = Instant::min();
+  Instant first_asked_at_ = kNever;  // For NodesHaveReported.
+  bool has_led_outside_rebuild_ = false;
   TimeBudget chore_budget_;
 };
 

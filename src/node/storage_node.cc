@@ -25,7 +25,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       relays_(table_, sessions_, reservation_queue_, unlisted_, mover, outbox(), config_.timing),
       evictor_(table_, sessions_, config_.timing,
                [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
-      ssd_(table_, sessions_, evictor_, disks, config_.ssd, config_.timing,
+      ssd_(table_, sessions_, evictor_, disks, config_.drives_failed_at_start, config_.ssd, config_.timing,
            {.checked = std::bind_front(&StorageNode::Rechecked, this),
             .lost = std::bind_front(&StorageNode::Free, this),
             .failed = std::bind_front(&StorageNode::DriveFailed, this)}),
@@ -373,6 +373,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_rack(config_.rack);
   heartbeat.set_pool(Raw(pool_));
   heartbeat.set_map_version(leaders_.map().version());
+  heartbeat.set_newest_generation(Raw(table_.newest_restored()));
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
   heartbeat.set_back_within_us(ToMicros(back_within_));

@@ -101,6 +101,7 @@ void Clears::Plan(PoolRecord& next) {
     if (request.recorded_by != 0 || request.refused || IsPaused(request)) continue;
     // Either this server is behind, or the client has made its cutoff up.
     if (Raw(request.cutoff) > next.version) continue;
+    if (request.first && (!nodes_have_reported_ || newest_version_ > next.version)) continue;
     request.refused = !Apply(request, next);
     for_a_tenant |= request.narrow && !request.refused;
   }

@@ -24,6 +24,10 @@ namespace kvtarn::meta {
 // looks new to this server may be old, if its record is out of date, and objects of it may have been stored
 // before the call began. So each swap carries a nonce, and only the server's own nonce counts.
 //
+// If etcd has come back with an older disk, the nodes hold objects of generations that the record has yet to
+// reach, and a cutoff would miss them. So none is given until the record has reached every version that the
+// nodes know of. Every server restarts after such a loss, so the rebuild is when the nodes say so.
+//
 // A tenant's token is enough to clear, so a tenant must not be able to use up what Clears need:
 //   - Room in the record, and places among the requests that wait here. A tenant may take more of either only
 //     while it has less than a sixteenth of what is still free, so some is always left for the next.
@@ -41,6 +45,9 @@ class Clears {
   // Returns whether there is now something to plan. What is held back by a pause waits for the next plan, of
   // which there is one at every heartbeat.
   bool Receive(const Address& from, const wire::ClearNamespace& request);
+  // A node of this pool has seen this version of the record.
+  void NoteVersion(uint64_t version) { newest_version_ = std::max(newest_version_, version); }
+  void set_nodes_have_reported(bool have) { nodes_have_reported_ = have; }
   // Edits the record that is about to be proposed.
   void Plan(PoolRecord& next);
   // Answers each request that every shard's leader has heard of.
@@ -78,6 +85,8 @@ class Clears {
   Random& random_;
   Outbox& outbox_;
   std::vector<Request> waiting_;
+  uint64_t newest_version_ = 0;
+  bool nodes_have_reported_ = true;
   // Until when tenants' swaps would last, if each were followed by its pause.
   Duration paced_until_{};
 };

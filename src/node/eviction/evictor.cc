@@ -94,7 +94,7 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
     if (expected_bytes_ - slow_bytes >= shortfall.needed_bytes && !ahead) break;
 
     recency_.Remove(*replica);
-    if (!CanAskAbout(*replica) || BeingCopied(*replica)) {
+    if (!CanAskAbout(*replica) || BeingCopied(*replica) || OutlivesCounterpart(*replica)) {
       SetAside(*replica, now + timing_.resend);
       continue;
     }
@@ -123,6 +123,10 @@ void Evictor::Tick(Instant now, bool await_demotions) {
       if (!await_demotions) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
       continue;
     }
+    if (OutlivesCounterpart(replica)) {
+      expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
+      continue;
+    }
     const bool due = now - proposal.sent >= patience;
     if (due) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
     if (proposal.expected_bytes > 0 || !sessions_.IsOpen(replica.object.key)) continue;
@@ -142,6 +146,13 @@ bool Evictor::BeingCopied(const Replica& replica) const {
   return counterpart != nullptr && counterpart->state < ReplicaState::kPublished;
 }
 
+// It is then no spare, and cannot be demoted until the other has been freed. So its leader would take a
+// proposal for a wish to evict the whole object.
+bool Evictor::OutlivesCounterpart(const Replica& replica) const {
+  const Replica* counterpart = table_.Find(replica.counterpart);
+  return counterpart != nullptr && counterpart->damaged && !replica.damaged;
+}
+
 bool Evictor::CanAskAbout(const Replica& replica) const {
   return sessions_.IsOpen(replica.object.key) && !silent_.contains(sessions_.LeaderOf(replica.object.key));
 }
@@ -152,6 +163,7 @@ void Evictor::Propose(Replica& replica, Instant now) {
 }
 
 void Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
+  if (OutlivesCounterpart(replica)) return;
   proposal.sent = now;
   auto& eviction = sessions_.Tell(replica.object.key, &wire::Message::add_evictions);
   eviction.set_replica(Raw(replica.id));

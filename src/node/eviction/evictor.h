@@ -90,6 +90,7 @@ class Evictor {
   // Returns whether there was one.
   bool EndProposal(ReplicaId id);
   bool BeingCopied(const Replica& replica) const;
+  bool OutlivesCounterpart(const Replica& replica) const;
   bool CanAskAbout(const Replica& replica) const;
 
   ReplicaTable& table_;

@@ -145,6 +145,8 @@ class ReplicaTable {
   uint64_t CapacityOf(DriveId drive) const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   uint64_t size() const { return replicas_.size(); }
+  // Of all that Restore has taken.
+  Generation newest_restored() const { return newest_restored_; }
 
  private:
   friend class Pin;
@@ -169,6 +171,7 @@ class ReplicaTable {
   uint64_t reserved_bytes_ = 0;
   std::vector<Drive> drives_;
   uint64_t spare_ssd_replicas_;
+  Generation newest_restored_{};
 };
 
 }  // namespace kvtarn::node

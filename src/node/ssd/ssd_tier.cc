@@ -29,10 +29,11 @@ SsdTier::Drive::Drive(ReplicaTable& table, Sessions& sessions, DriveId drive_id,
       store(table, id, disk, timing, policy.scrub_period, RestoringInto(evictor, std::move(events))) {}
 
 SsdTier::SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor,
-                 std::span<Disk* const> disks, SsdPolicy policy, const Timing& timing,
+                 std::span<Disk* const> disks, uint32_t dead_drives, SsdPolicy policy, const Timing& timing,
                  const SsdStore::Events& events)
     : table_(table),
       memory_evictor_(memory_evictor),
+      dead_drives_(dead_drives),
       policy_(policy),
       timing_(timing),
       promoter_(table, sessions, timing),
@@ -53,7 +54,7 @@ bool SsdTier::Any(bool (SsdStore::*is)() const) const {
   return std::ranges::any_of(drives_, is, &Drive::store);
 }
 
-bool SsdTier::Ailing() const { return Any(&SsdStore::ailing) && !takes_writes(); }
+bool SsdTier::Ailing() const { return (dead_drives_ > 0 || Any(&SsdStore::ailing)) && !takes_writes(); }
 
 bool SsdTier::prompt() const {
   const auto stalls = [](const Drive& drive) { return drive.store.usable() && !drive.store.takes_writes(); };

@@ -24,9 +24,9 @@ namespace kvtarn::node {
 // With no drive, or none that has not failed, it holds nothing and admits nothing.
 class SsdTier {
  public:
-  // The tier fills in `events.restored`.
+  // The tier fills in `events.restored`. `dead_drives` had failed before they could become disks.
   SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor, std::span<Disk* const> disks,
-          SsdPolicy policy, const Timing& timing, const SsdStore::Events& events);
+          uint32_t dead_drives, SsdPolicy policy, const Timing& timing, const SsdStore::Events& events);
 
   void Open(PoolId pool, Standings standings);
   // Whether that is so of any drive.
@@ -119,6 +119,7 @@ class SsdTier {
 
   ReplicaTable& table_;
   Evictor& memory_evictor_;
+  uint32_t dead_drives_;
   SsdPolicy policy_;
   Timing timing_;
   std::deque<Drive> drives_;

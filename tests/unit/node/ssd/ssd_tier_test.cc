@@ -149,6 +149,32 @@ TEST_F(SsdTest, ADemotionIsDurableBeforeItIsSealedAndPublishedBeforeItsSourceGoe
   EXPECT_TRUE(Serves(101));
 }
 
+TEST_F(SsdTest, AReplicaWhoseSpareIsDamagedIsProposedOnlyOnceItCanBeDemotedAgain) {
+  for (uint64_t n = 1; n <= 4; ++n) Put(n);
+  const auto waiting = Begin(5);
+  OrderCopyOf(1, wire::SSD);
+  Crank();
+  RuleOn(101, wire::Verdict::PUBLISHED);
+  Fill({disk_.bytes}, 9);
+  RuleOn(101, wire::Verdict::RECHECK);
+  Crank();
+  TakeSent();
+  const auto proposals_of_it = [&] {
+    Pass(2s);
+    std::vector<wire::Eviction::Demotion> wishes;
+    const wire::Message sent = TakeSent();
+    for (const wire::Eviction& each : sent.evictions()) {
+      if (each.replica() == 1) wishes.push_back(each.demotion());
+    }
+    return wishes;
+  };
+  EXPECT_THAT(proposals_of_it(), IsEmpty());
+  RuleOn(101, wire::Verdict::FREE);
+  Crank();
+  EXPECT_THAT(proposals_of_it(),
+              testing::AllOf(testing::Not(IsEmpty()), testing::Each(wire::Eviction::WANTED)));
+}
+
 TEST_F(SsdTest, AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot) {
   PutOnSsd(1);
   std::deque<std::unique_ptr<Reading>> readings;
