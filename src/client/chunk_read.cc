@@ -49,10 +49,12 @@ void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
           &sources_.emplace_back(Source{location, &context_.nodes[location.node()], object_->PieceOf(id)});
     }
     source->listed = true;
+    source->node = &context_.nodes[location.node()];  // It may have restarted at another address.
     in_a_crowd_ |= location.relay();
     if (!location.relay()) source->lease_until = lease_until;
   }
   looked_since_failure_ = true;
+  if (!Readable()) GiveLastTries();
   Reconsider();
 }
 
@@ -258,6 +260,7 @@ void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result
     source.bytes_given += result.bytes;
     source.sum_given += result.sum;
     source.stored_sum = result.stored_sum;
+    for (Source& each : sources_) each.had_last_try = false;
   }
   Mark(range, 0, Block::kLanded);
   if (result.status == wire::OK) source.was_left = false;
@@ -278,11 +281,11 @@ void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) 
     LeaveRelay(source);
   } else if (status == wire::NO_REPLICA || status == wire::DAMAGED) {
     if (status == wire::NO_REPLICA) ++context_.counters.missing_replicas;
-    source.failures = kMaxFailures;
+    GiveUp(source);
     last_failure_ = status == wire::DAMAGED ? StopReason::kCorrupt : StopReason::kMiss;
     Complain(now, source, false);
   } else if (status == wire::BEHIND) {
-    source.failures = kMaxFailures;
+    GiveUp(source);
     last_failure_ = StopReason::kOverloaded;
   } else {
     if (now < source.rest_until) return;  // Ranges that fail together count once.
@@ -293,8 +296,21 @@ void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) 
   looked_since_failure_ = false;
 }
 
-void ChunkRead::LeaveRelay(Source& source) {
+void ChunkRead::GiveUp(Source& source) {
   source.failures = kMaxFailures;
+  source.at_fault = true;
+}
+
+// A node that was out of service earlier in the call may have restarted since, as in a roll.
+void ChunkRead::GiveLastTries() {
+  for (Source& source : sources_) {
+    if (source.listed && !source.usable() && !source.at_fault && !std::exchange(source.had_last_try, true))
+      source.failures = kMaxFailures - 1;
+  }
+}
+
+void ChunkRead::LeaveRelay(Source& source) {
+  GiveUp(source);
   ++context_.counters.relays_failed;
   if (failed_relay_ == ReplicaId{} && redirections_++ < kMaxRedirections)
     failed_relay_ = ReplicaId{source.location.replica()};
@@ -334,7 +350,7 @@ void ChunkRead::FindFault(Instant now) {
       continue;
     } else {
       Complain(now, source, false);
-      if (whole) source.failures = kMaxFailures;
+      if (whole) GiveUp(source);
     }
     suspected = true;
   }
@@ -342,7 +358,7 @@ void ChunkRead::FindFault(Instant now) {
   // Each replica is what its node says, yet together they are not the object. Either its writer was at fault,
   // or something else is writing to this buffer, and so to the pieces from which a range was rebuilt.
   Complain(now, *last_sound, true);
-  last_sound->failures = kMaxFailures;
+  GiveUp(*last_sound);
 }
 
 void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up) {

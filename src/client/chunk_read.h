@@ -99,6 +99,8 @@ class ChunkRead {
     bool listed = true;     // By the latest lookup.
     bool was_left = false;  // For being late, and it has delivered no range since.
     int failures = 0;
+    bool at_fault = false;      // It was given up for what it said or sent, and not for being out of service.
+    bool had_last_try = false;  // Since bytes last landed.
     Instant rest_until = Instant::min();
     // What it has sent toward the present sums, and what it says that all its bytes sum to.
     uint64_t bytes_given = 0;
@@ -120,6 +122,8 @@ class ChunkRead {
 
   void Begin(const Object& object);
   void Blame(Instant now, Source& source, wire::TransferStatus status);
+  void GiveUp(Source& source);
+  void GiveLastTries();
   void LeaveRelay(Source& source);
   void Verify(Instant now);
   void FindFault(Instant now);

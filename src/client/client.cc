@@ -2,6 +2,7 @@
 #include "kvtarn/client.h"
 
 #include <absl/strings/str_cat.h>
+#include <cxxabi.h>
 
 #include <future>
 
@@ -183,7 +184,9 @@ CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>
   request.buffers.emplace_back([allocate = std::move(allocate)](size_t size) {
     try {
       return Pieces{allocate(size)};
-    } catch (const std::exception&) {
+    } catch (const abi::__forced_unwind&) {
+      throw;  // The thread is being ended, as Python does to those that call it while it exits.
+    } catch (...) {
       return Pieces{};
     }
   });

@@ -63,6 +63,8 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
   if (IsFromAnotherPool(now, connection, message)) return;
   const Address from = routes_.Receive(connection, message);
   refusing_.erase(from);
+  // If the server that was asked is dead too, Routes pings the others.
+  if (std::exchange(wants_map_, false) && !message.has_map()) leaders_.Ask(from, outbox_);
   if (message.has_map() && leaders_.Learn(message.map())) {
     for (auto& [tag, pending_request] : open_) {
       if (EpochOf(pending_request->key) != pending_request->sent_in) CheckAt(tag, *pending_request, now);
@@ -146,8 +148,11 @@ void PendingRequests::NoteRefusal(Instant now, const Address& connection) {
   const std::optional<Address> server = routes_.Disconnected(connection);
   if (!server) return;
   const Address& peer = *server;
-  refusing_.try_emplace(peer, now);
-  if (!open_.empty()) leaders_.Doubt(peer);
+  const bool is_news = refusing_.try_emplace(peer, now).second;
+  // It may have been retired. So even an idle client asks, while it still knows a server that has not.
+  const bool asks = is_news && leaders_.shard_count() > 0 && leaders_.servers().size() > 1;
+  wants_map_ |= asks;
+  if (!open_.empty() || asks) leaders_.Doubt(peer);
   for (auto& [tag, pending_request] : open_) {
     if (pending_request->sent_to != peer) continue;
     pending_request->resend_at = now + random_.Jitter(timing_.resend / 10);

@@ -56,6 +56,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   }
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request()) {
+    have_map_from_here_.insert(from);
     // Every client that waits for an answer asks, so this is cheap just when the server is behind.
     wire::ShardMap& answer = *outbox().To(from).mutable_map();
     if (!HasMap(message.map_request().pool(), message.map_request().version(), record())) answer = map();
@@ -114,6 +115,7 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
   if (outcome()) return;
   replicator_.Disconnected(now, peer);
   detoured_at_.erase(peer);
+  have_map_from_here_.erase(peer);
   early_clients_.erase(peer);
   if (shards_) shards_->Disconnected(now, peer);
 }
@@ -148,6 +150,12 @@ Instant MetaServer::Poll(Instant now) {
 // it is sent the new one as soon as there is one.
 void MetaServer::Redirect() {
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
+  // An idle client may know of no server but this one, which is about to go for good.
+  if (const ServerRecord* self = news ? record().Server(replicator_.self()) : nullptr;
+      self && self->retiring) {
+    for (const Address& client : std::exchange(have_map_from_here_, {}))
+      *outbox().To(client).mutable_map() = map();
+  }
   if (!news && replicator_.BetweenLeaders()) return;
   for (const Address& client : shards_->TakeMisdirected()) *outbox().To(client).mutable_map() = map();
 }

@@ -55,6 +55,12 @@ void Leaders::Doubt(const Address& leader) {
   doubted_ = leader;
 }
 
+void Leaders::Ask(const Address& server, Outbox& outbox) const {
+  wire::MapRequest& request = *outbox.To(server).mutable_map_request();
+  request.set_pool(map_.pool());
+  request.set_version(map_.version());
+}
+
 Instant Leaders::Poll(Instant now, Outbox& outbox) {
   if (!in_doubt_) return kNever;
   if (now < next_ask_) return next_ask_;
@@ -62,11 +68,7 @@ Instant Leaders::Poll(Instant now, Outbox& outbox) {
 
   // Skipped and not erased, which would shift the rest, so that two dead servers could take turns for ever.
   if (!known_.empty() && known_[next_server_ % known_.size()] == doubted_) ++next_server_;
-  if (!known_.empty()) {
-    wire::MapRequest& request = *outbox.To(known_[next_server_++ % known_.size()]).mutable_map_request();
-    request.set_pool(map_.pool());
-    request.set_version(map_.version());
-  }
+  if (!known_.empty()) Ask(known_[next_server_++ % known_.size()], outbox);
 
   in_doubt_ = false;
   next_ask_ = now + random_.Jitter(timing_.resend * std::min(++asks_without_news_, 8) / 10);

@@ -39,6 +39,8 @@ class Leaders {
   void Doubt(const Address& leader);
   // Sends that request, at a pace that keeps a fleet from stampeding. Returns when to call again.
   Instant Poll(Instant now, Outbox& outbox);
+  // Asks this server for the map, at once.
+  void Ask(const Address& server, Outbox& outbox) const;
 
  private:
   std::vector<Address> seeds_;

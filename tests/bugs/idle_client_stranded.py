@@ -4,7 +4,7 @@ again.
 docs/operations.md says that running clients follow. But a client asks for the map only for a call, even when
 a server hangs up on it, so it knows none of the new servers. Every call then fails until its process is
 restarted.
-Passes if it reads everything. With `control`, it makes one call after each replacement.
+Passes if it reads everything. With `one`, the pool has only one metadata server at a time. With `control`, it makes one call after each replacement.
 """
 
 import sys
@@ -14,6 +14,9 @@ import racked
 from harness import run, start
 from verdict import verdict
 
+if "one" in sys.argv:
+    racked.METAS = {"m0": racked.METAS["m0"]}
+    racked.ADDRESS = racked.METAS["m0"]
 pool = racked.RackedPool(6, 0, "64MiB")
 keys = pool.store(20)
 time.sleep(5)

@@ -58,6 +58,7 @@ class RestoreCallTest : public testing::Test, private Mover {
   std::map<std::string, uint64_t> pace_;
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
   bool holders_absent_ = false;
+  std::set<std::string> stopped_;  // Nodes that are listed, but refuse connections.
   std::map<TransferId, Running> running_;
   int cancelled_ = 0;
   Counters counters_;
@@ -102,8 +103,13 @@ class RestoreCallTest : public testing::Test, private Mover {
     std::map<std::string, uint64_t> left = pace_;
     for (auto it = running_.begin(); it != running_.end();) {
       Running& running = it->second;
+      if (running.transfer.reads.empty()) {  // A probe of a node that has failed, which is left unanswered.
+        ++it;
+        continue;
+      }
       const wire::Read& read = running.transfer.reads.at(0).request;
       uint64_t& budget = left[running.transfer.node];
+      running.cancelled |= stopped_.contains(running.transfer.node);
       const uint64_t bytes =
           running.cancelled ? 0 : std::min<uint64_t>(budget, read.length() - running.moved);
       budget -= bytes;
@@ -156,6 +162,24 @@ TEST_F(RestoreCallTest, ComesBackToANodeThatPausedBrieflyWhenTheOtherHangs) {
   Pass(2s);
   ASSERT_TRUE(IsWhole(outcome.result));
   EXPECT_LE(outcome.took, 250ms);
+}
+
+TEST_F(RestoreCallTest, OutlastsTheRestartsOfAllItsHoldersOneAfterAnother) {
+  pace_ = {{"a", kMiB / 64}, {"b", kMiB / 64}};
+  const Outcome& outcome = Restore(128 * kMiB, 60s);
+  for (const char* node : {"a", "b", "a", "b"}) {
+    stopped_ = {node};
+    Pass(1s);
+  }
+  ASSERT_FALSE(outcome.result);
+  stopped_ = {};
+  Pass(10s);
+  EXPECT_TRUE(IsWhole(outcome.result));
+
+  stopped_ = {"a", "b"};
+  const Outcome& hopeless = Restore(kMiB, 60s);
+  Pass(1s);
+  EXPECT_EQ(hopeless.result.value().stopped_by, StopReason::kUnavailable);
 }
 
 TEST_F(RestoreCallTest, LeavesARelayWhosePaceWouldMissTheDeadline) {

@@ -1,0 +1,14 @@
+# An idle client lost the pool when its metadata servers were replaced
+
+**How it showed.** A client that made no call while the servers were replaced, one at a time and at new addresses, failed every later call.
+
+**Found by** the outside review of 3cd7f4d.
+
+**Cause.** A client asked for the map only when a call needed it.
+
+**Fix.** A server that is retired sends the map to the clients that have had it from there. And a client asks another server for the map when one
+hangs up on it, also while it is idle.
+
+**Test.** `tests/bugs/idle_client_stranded.py`, also with `one`.
+
+**Cost.** When a metadata server stops, each of its idle clients sends one small request. While all of them are down, an idle client pings them, as a busy one does.
