@@ -89,6 +89,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
 - [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)
 - [A forked child's client could move to another pool](bug-child-changes-pool.md)
+- [A token that made up tenants held all the claims of a shard](bug-claim-hog-tenants.md)
 - [One tenant held all the claims of a shard](bug-claim-hog.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
@@ -127,6 +128,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Two askers were both told yes for different racks](bug-gate-two-askers.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A tenant could test guesses at a prompt that was being read](bug-guess-by-demand.md)
+- [A tenant could count others' reads by what a shard forgot](bug-guess-by-forgetting.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)

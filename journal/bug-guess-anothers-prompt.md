@@ -5,7 +5,7 @@ A tenant with a token for its own namespaces found 5 of 5 secrets in another's p
 **Cause.** A leader counted each chunk's continuations under 28 bits of its key, without its namespace. A key of one's own with the bits
 of a guess then shared the count.
 
-**Fix.** The counts go by whole keys, and no two share a place (`meta/leader/recent.h`). Going through the other requests and tables found four cousins:
+**Fix.** The counts go by whole keys, and no two share a place (`meta/leader/advice.h`). Going through the other requests and tables found four cousins:
 
 - A prompt's group is made from its keys alone, and the demand on a group was kept by the group alone. It now goes by the namespace too.
 - So do fan-out's rosters. When there is no room for another, one is borrowed only from the same namespace.

@@ -8,13 +8,13 @@
 #include "base/timing.h"
 #include "meta/index/apply_queue.h"
 #include "meta/index/page_pool.h"
+#include "meta/leader/advice.h"
 #include "meta/leader/counters.h"
 #include "meta/leader/nodes/fleet.h"
 #include "meta/leader/nodes/reachability.h"
 #include "meta/leader/nodes/stragglers.h"
 #include "meta/leader/reads/holder_loads.h"
 #include "meta/leader/reads/tree_plan.h"
-#include "meta/leader/recent.h"
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
 #include "meta/tenants/namespaces.h"
@@ -65,7 +65,7 @@ struct SharedState {
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};
   // For Demand: until when the nodes of the groups that were read last would be busy sending them.
-  Recent<PromptId, Instant> group_demands{3584};
+  Advice<PromptId, Instant> group_demands{};
   uint32_t shards_led = 0;
   // When a Put for so many whole copies last found too few nodes or racks.
   absl::btree_map<uint32_t, Instant> unplaced{};

@@ -49,6 +49,10 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
   return same_server || (swamped && uneven);
 }
 
+bool Demand::IsSpent(Instant now) const {
+  return now >= std::max({busy_until, group_busy_until, last_read_at + kTolerableWait});
+}
+
 bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record) {
   const Instant now = shared_state.now;
   const auto visible = [&](const Replica& replica) { return sessions.IsVisible(replica.slot); };
@@ -74,7 +78,7 @@ bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, co
   if (shared_state.fleet.heard() <= width) return false;  // There is nowhere to spread to.
 
   const Instant now = shared_state.now;
-  Instant& until = shared_state.group_demands[{read.key.name_space, read.group}];
+  Instant& until = shared_state.group_demands.Of({read.key.name_space, read.group}, [&](const PromptId&, Instant busy) { return busy <= now; });
   const Node& node = sessions.NodeOf(record.replicas.front().slot);
   // This server sees only its own shards' share of the prompt's chunks.
   const Duration share = TimeToSend(shared_state.fleet, node, read) * read.data_pieces *

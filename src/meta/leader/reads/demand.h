@@ -14,6 +14,8 @@ struct Demand {
   // Counts a reader that is about to read. Returns whether it should be sent through relays.
   bool Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
              std::optional<NodeId> readers_node);
+  // Whether the next reader would be treated just as the first was.
+  bool IsSpent(Instant now) const;
 
   ObjectId object;
   Instant busy_until =

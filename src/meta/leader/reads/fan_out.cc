@@ -8,7 +8,6 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr size_t kMaxHotObjects = 4096;
 // A roster takes time and memory in proportion to the pool. With so many in each Timing::fan_out_idle, that
 // is a few hundredths of a server's time at 1,800 nodes.
 constexpr size_t kMostRosters = 256;
@@ -24,7 +23,8 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
   if (answer.locations(0).local() && !object.has_parity()) return;
 
   auto found = hot_.find(object.id);
-  Demand& demand = found != hot_.end() ? found->second.demand : demands_[object.key];
+  const auto spent = [&](const Key&, const Demand& other) { return other.IsSpent(now); };
+  Demand& demand = found != hot_.end() ? found->second.demand : demands_.Of(object.key, spent);
   if (demand.object != object.id) demand = {.object = object.id};
   if (!object.has_parity()) Alternate(demand, record, answer);
   // The readers of a branch that has broken come back together, however long after the crowd began.
@@ -36,11 +36,12 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
   const bool at_home = found != hot_.end() && std::ranges::any_of(found->second.trees, has_copy_at_home);
   if (!(crowded || at_home || (turned_back && found != hot_.end())) || !leadership_.shared_state().fan_out)
     return;
-  if (found == hot_.end() && hot_.size() >= kMaxHotObjects) return;
+  if (found == hot_.end() && !hot_shares_.HasPlaceFor(request.tenant())) return;
   const Roster& roster = RosterOf(object);
   if (found == hot_.end()) {
     KVTARN_REACHED("fan_out_began");
-    found = hot_.emplace(object.id, HotObject{std::exchange(demand, {})}).first;
+    found = hot_.emplace(object.id, HotObject{std::exchange(demand, {}), request.tenant()}).first;
+    hot_shares_.Take(request.tenant());
     found->second.trees.resize(object.piece_count());
   }
 
@@ -272,6 +273,7 @@ Instant FanOut::Poll() {
       absl::erase_if(tree.members, [&](const auto& member) { return now - member.second.used >= idle; });
       in_use |= !tree.members.empty();
     }
+    if (!in_use) hot_shares_.GiveBack(it->second.tenant);
     it = in_use ? std::next(it) : hot_.erase(it);
   }
   return next_sweep_ = now + idle / 8;

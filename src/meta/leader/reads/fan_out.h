@@ -14,9 +14,10 @@
 #include <array>
 #include <deque>
 
+#include "meta/leader/advice.h"
 #include "meta/leader/reads/demand.h"
 #include "meta/leader/reads/tree_plan.h"
-#include "meta/leader/recent.h"
+#include "meta/leader/shares.h"
 
 namespace kvtarn::meta {
 
@@ -51,6 +52,7 @@ class FanOut {
   };
   struct HotObject {
     Demand demand;
+    uint64_t tenant;  // Of the lookup that made it hot.
     absl::InlinedVector<Tree, 1> trees;  // By piece.
   };
   // One reader's way to one piece.
@@ -83,8 +85,9 @@ class FanOut {
 
   Leadership& leadership_;
   Sessions& sessions_;
-  Recent<Key, Demand> demands_{896};  // Of the objects without a tree.
+  Advice<Key, Demand> demands_;  // Of the objects without a tree.
   absl::btree_map<ObjectId, HotObject> hot_;
+  Shares hot_shares_{4096, 128};
   Instant next_sweep_{};
 };
 

@@ -6,10 +6,6 @@
 namespace kvtarn::meta {
 namespace {
 
-// A shard gives so many to whoever asks first. As many again are kept for tenants that hold only a few, since
-// a writer can choose the shard of its keys.
-constexpr size_t kMaxClaims = 32'768;
-constexpr size_t kFewClaims = 1'024;
 // Any more are told to wait, and learn the outcome when they ask again.
 constexpr size_t kMaxWaitersPerClaim = 4'096;
 constexpr size_t kMaxWaiters = 32'768;
@@ -59,7 +55,8 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
        .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
        .unreachable_nodes = NodesAt(leadership_.fleet(), request.unreachable_nodes()),
        .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
-       .heard_at = leadership_.now()});
+       .heard_at = leadership_.now(),
+       .token = request.token()});
 }
 
 void Claims::Decide(const Key& key, Writer writer, bool called_up) {
@@ -97,7 +94,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   if (quota != nullptr && !called_up && !leadership_.quotas().AdmitsAtOnce(leadership_.now(), *quota))
     return WaitForQuota(*quota, key, std::move(writer), in_line);
   const uint64_t tenant = leadership_.namespaces().TenantDigestOf(key.name_space);
-  if (!MayClaimMore(tenant)) return refuse(counters.claims_refused_placement);
+  if (!tenants_shares_.HasPlaceFor(tenant) || (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
+    return refuse(counters.claims_refused_placement);
   const GroupId group = writer.group != GroupId{}
                             ? writer.group
                             : static_cast<GroupId>(leadership_.shared_state().random.Next() | 1);
@@ -138,16 +136,11 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   }
   ++counters.claims_granted;
   LiveClaim& claim =
-      claims_[key] = {.ticket = std::move(ticket), .attempt = writer.attempt, .tenant = tenant};
-  ++claims_of_tenant_[tenant];
+      claims_[key] = {.ticket = std::move(ticket), .attempt = writer.attempt, .tenant = tenant, .token = writer.token};
+  tenants_shares_.Take(tenant);
+  tokens_shares_.Take(writer.token);
   CountOnNodes(claim, +1);
   Grant(claim, writer.caller);
-}
-
-bool Claims::MayClaimMore(uint64_t tenant) const {
-  if (claims_.size() < kMaxClaims) return true;
-  const auto held = claims_of_tenant_.find(tenant);
-  return claims_.size() < 2 * kMaxClaims && (held == claims_of_tenant_.end() || held->second < kFewClaims);
 }
 
 // A writer that finds no place in the line is considered whenever it asks again.
@@ -365,11 +358,12 @@ void Claims::EndPublished(const Key& key) {
 
 void Claims::End(const Key& key) {
   const auto ended = claims_.extract(key);
-  if (ended) CountOnNodes(ended.mapped(), -1);
-  if (ended && --claims_of_tenant_[ended.mapped().tenant] == 0)
-    claims_of_tenant_.erase(ended.mapped().tenant);
-  if (ended) leadership_.quotas().TicketEnded(ended.mapped().ticket.object.id);
-  if (!ended || ended.mapped().waiters.empty()) return;
+  if (!ended) return;
+  CountOnNodes(ended.mapped(), -1);
+  tenants_shares_.GiveBack(ended.mapped().tenant);
+  tokens_shares_.GiveBack(ended.mapped().token);
+  leadership_.quotas().TicketEnded(ended.mapped().ticket.object.id);
+  if (ended.mapped().waiters.empty()) return;
   waiters_ -= ended.mapped().waiters.size();
   std::vector<Writer> waiters;
   for (auto& [attempt, writer] : ended.mapped().waiters) {

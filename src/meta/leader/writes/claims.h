@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "meta/leader/removal/removals.h"
+#include "meta/leader/shares.h"
 #include "meta/leader/timers.h"
 
 namespace kvtarn::meta {
@@ -77,12 +78,14 @@ class Claims {
     std::vector<NodeId> unreachable_nodes;
     std::optional<Object> in_doubt;
     Instant heard_at;
+    uint64_t token;  // Zero for the pool's own.
   };
 
   struct LiveClaim {
     Ticket ticket;
     uint64_t attempt;
     uint64_t tenant;
+    uint64_t token;
     Instant lapses_at;
     absl::btree_map<uint64_t, Writer> waiters;  // By attempt.
   };
@@ -93,7 +96,6 @@ class Claims {
   void WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line);
   bool MayHaveBeenErased(const Key& key, const Object& ticket) const;
   void AnswerFromRecord(const Record& record, const Caller& caller);
-  bool MayClaimMore(uint64_t tenant) const;
   bool PutOff(const Caller& caller);
   void Wait(LiveClaim& claim, Writer writer);
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
@@ -110,7 +112,10 @@ class Claims {
   Sessions& sessions_;
   Removals& removals_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
-  absl::flat_hash_map<uint64_t, size_t> claims_of_tenant_;  // How many. None is zero.
+  // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up tenants,
+  // so a claim needs a place in both.
+  Shares tenants_shares_{32'768, 1'024};
+  Shares tokens_shares_ = tenants_shares_;
   bool closed_ = false;
   size_t waiters_ = 0;  // Of all the claims.
   Timers<Key> lapses_;

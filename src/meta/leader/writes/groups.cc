@@ -16,16 +16,22 @@ void Groups::Answer(const Address& from, const wire::GroupRequest& request) {
   answer.set_group(request.proposal());
 
   const Key key = FromWire(request.key());
-  const std::optional<Record> record = leadership_.index().Find(key);
-  const Ticket* ticket = claims_.Live(key);
-  if (!record && ticket == nullptr) return;
+  const std::optional<Object> object = ObjectOf(key);
+  if (!object) return;
 
   const auto proposal = static_cast<uint8_t>(request.proposal() >> 8);
-  Branches& branches = branches_[key];
+  Branches& branches = branches_.Of(key, [this](const Key& other, const Branches&) { return !ObjectOf(other); });
+  if (branches.object != object->id) branches = {.object = object->id};
   if (std::exchange(branches.last_proposal, proposal) != proposal || branches.count == 0)
     branches.count += branches.count <= kMostFollowers;
   if (branches.count > kMostFollowers) return KVTARN_REACHED("shared_chunk_not_followed");
-  answer.set_group(Raw(record ? record->object.group : ticket->object.group));
+  answer.set_group(Raw(object->group));
+}
+
+std::optional<Object> Groups::ObjectOf(const Key& key) const {
+  if (const std::optional<Record> record = leadership_.index().Find(key)) return record->object;
+  const Ticket* ticket = claims_.Live(key);
+  return ticket != nullptr ? std::optional(ticket->object) : std::nullopt;
 }
 
 }  // namespace kvtarn::meta

@@ -8,7 +8,7 @@
 // All this is advice. It needs no round and is in no log, and a new leader starts counting afresh.
 #pragma once
 
-#include "meta/leader/recent.h"
+#include "meta/leader/advice.h"
 #include "meta/leader/writes/claims.h"
 
 namespace kvtarn::meta {
@@ -21,13 +21,17 @@ class Groups {
 
  private:
   struct Branches {
+    ObjectId object{};
     uint8_t last_proposal = 0;  // A few bits of it, so that a repeat counts once.
     uint8_t count = 0;
   };
 
+  // The published object of the key, or else the one that is being written.
+  std::optional<Object> ObjectOf(const Key& key) const;
+
   Leadership& leadership_;
   const Claims& claims_;
-  Recent<Key, Branches> branches_{1792};  // A chunk that is continued often enough to matter keeps its place.
+  Advice<Key, Branches> branches_;  // Each is spent when its object has gone.
 };
 
 }  // namespace kvtarn::meta

@@ -1,0 +1,98 @@
+// What a shard's leader keeps its tenants from learning of each other, and from doing to each other.
+#include "meta/leader/advice.h"
+#include "meta/leader/shares.h"
+#include "unit/meta/leader_fixture.h"
+
+namespace kvtarn::meta {
+namespace {
+
+TEST(Advice, KeepsAllThatMattersAndLittleElse) {
+  Advice<uint64_t, int> advice;
+  const auto name = [](int i) { return static_cast<uint64_t>(i) * 0x9e3779b97f4a7c15; };
+  for (int now = 1; now < 50'000; ++now) {
+    const auto spent = [&](uint64_t, int added) { return added < now - 1000; };
+    advice.Of(name(now), spent) = now;
+    if (now > 1000) ASSERT_EQ(advice.Of(name(now - 1000), spent), now - 1000);
+    ASSERT_LT(advice.size(), 1600);
+  }
+}
+
+TEST(Shares, OneHolderCannotFeelAnotherAndTogetherTheyAreBounded) {
+  Shares shares(8, 2);
+  const auto take_all = [&](uint64_t holder) {
+    size_t taken = 0;
+    for (; shares.HasPlaceFor(holder); ++taken) shares.Take(holder);
+    return taken;
+  };
+  std::vector<size_t> taken;
+  for (uint64_t holder = 0; holder < 7; ++holder) taken.push_back(take_all(holder));
+  EXPECT_EQ(taken, (std::vector<size_t>{8, 8, 2, 2, 2, 2, 0}));
+  shares.GiveBack(0);
+  EXPECT_EQ(take_all(6), 1);
+}
+
+class TenantsTest : public LeaderTest {
+ protected:
+  NamespaceId Connect(const std::string& name) {
+    leader_->namespaces().Connected("client of " + name, HashNamespace(name), name);
+    return HashNamespace(name);
+  }
+
+  // How many are granted, of so many new claims.
+  int ClaimMany(const std::string& name, uint64_t token, int count) {
+    int granted = 0;
+    for (const NamespaceId id = Connect(name); count > 0; count -= 1024) {
+      wire::Message message;
+      for (int i = 0; i < std::min(count, 1024); ++i) {
+        wire::Claim& claim = *message.add_claims();
+        *claim.mutable_key() = KeyOf(++last_key_);
+        claim.mutable_key()->set_name_space(Raw(id));
+        claim.set_size_bytes(1);
+        claim.set_token(token);
+      }
+      const wire::Message reply = Send("writer", message);
+      for (const auto& answer : reply.claim_answers()) granted += answer.outcome() == wire::ClaimAnswer::GRANTED;
+    }
+    return granted;
+  }
+
+  uint64_t last_key_ = 0;
+};
+
+TEST_F(TenantsTest, HowOftenAChunkWasContinuedIsRememberedWhateverOthersDo) {
+  AddNodes({"a", "b"});
+  group_ = 7;
+  const auto follows = [&](uint64_t key, uint32_t branch) {
+    wire::Message message;
+    wire::GroupRequest& request = *message.add_group_requests();
+    *request.mutable_key() = KeyOf(key);
+    request.set_proposal(branch << 8);
+    return Send("writer", message).group_answers().at(0).group() == group_;
+  };
+  Put(0);
+  for (uint32_t branch = 1; branch <= 4; ++branch) EXPECT_EQ(follows(0, branch), branch <= 3);
+  for (uint64_t key = 1; key <= 4000; ++key) {
+    Put(key);
+    ASSERT_TRUE(follows(key, 1));
+  }
+  EXPECT_FALSE(follows(0, 5));
+
+  // Nor does it depend on them whether a count outlives its object.
+  ASSERT_TRUE(Remove(0));
+  Put(0);
+  EXPECT_TRUE(follows(0, 6));
+}
+
+TEST_F(TenantsTest, ATokenGetsAsManyClaimsWhateverAnotherHoldsAndHoweverManyTenantsItMakesUp) {
+  AddNodes({"a", "b"});
+  EXPECT_EQ(ClaimMany("chat/model", 1, 5), 5);
+  EXPECT_EQ(ClaimMany("team-0/model", 2, 33'000), 32'768);
+  EXPECT_EQ(ClaimMany("team-1/model", 2, 10), 0);
+  EXPECT_EQ(ClaimMany("team-0/model", 3, 10), 0);
+  EXPECT_EQ(ClaimMany("chat/model", 1, 2'000), 2'000);
+  Pass(2 * timing_.claim_term);
+  EXPECT_EQ(ClaimMany("team-1/model", 2, 10), 10);
+}
+
+}  // namespace
+}  // namespace kvtarn::meta
