@@ -20,14 +20,14 @@ struct Seats::Seat {
 };
 
 Seats::Seated Seats::Take(std::shared_ptr<Stream> stream, const std::string& narrow_token, size_t descriptors,
-                          size_t room) {
+                          size_t room, bool replaceable) {
   const auto seat = std::make_shared<Seat>();
   seat->seats = shared_from_this();
   seat->stream = std::move(stream);
   seat->narrow_token = narrow_token;
 
   const std::lock_guard lock(mutex_);
-  if (!MakeRoom(narrow_token, descriptors, room)) return {};
+  if (!MakeRoom(narrow_token, descriptors, room, replaceable)) return {};
   seat->id = ++last_id_;
   seat->descriptors = descriptors;
   descriptors_ += descriptors;
@@ -39,7 +39,7 @@ Seats::Seated Seats::Take(std::shared_ptr<Stream> stream, const std::string& nar
   return seated;
 }
 
-bool Seats::MakeRoom(const std::string& narrow_token, size_t descriptors, size_t room) {
+bool Seats::MakeRoom(const std::string& narrow_token, size_t descriptors, size_t room, bool replaceable) {
   const auto count = [](const auto& entry) { return entry.second.seats.size(); };
   const auto own = holders_.find(narrow_token);
   const size_t held = own == holders_.end() ? 0 : count(*own);
@@ -53,7 +53,7 @@ bool Seats::MakeRoom(const std::string& narrow_token, size_t descriptors, size_t
     const auto fullest = std::ranges::max_element(holders_, {}, count);
     const size_t most = fullest == holders_.end() ? 0 : count(*fullest);
     if (!narrow_token.empty() && most <= held + 1) return false;
-    if (most == 0) break;
+    if (most == 0) return !replaceable;
     Seat& newest = *fullest->second.seats.rbegin()->second;
     newest.stream->Abort();
     Vacate(newest);

@@ -1,5 +1,5 @@
 // Keeps the holders of a narrow token from taking all of a server's descriptors, or its memory, by connecting
-// again and again. The pool's own token is counted, and never refused.
+// again and again. The pool's own token comes before them all.
 #pragma once
 
 #include <atomic>
@@ -40,9 +40,10 @@ class Seats : public std::enable_shared_from_this<Seats> {
     std::shared_ptr<Buffered> buffered;  // Null for the pool's token.
   };
   // `narrow_token` is empty for the pool's. If all the connections would need more descriptors than `room`,
-  // the narrow token with the most loses its newest, which may be this one.
+  // the narrow token with the most loses its newest, which may be this one. When only the pool's token is left,
+  // it is refused if it is `replaceable`: the server needs a descriptor to find out that it has been replaced.
   Seated Take(std::shared_ptr<Stream> stream, const std::string& narrow_token, size_t descriptors,
-              size_t room);
+              size_t room, bool replaceable = false);
 
  private:
   struct Seat;
@@ -52,7 +53,7 @@ class Seats : public std::enable_shared_from_this<Seats> {
   };
 
   // Under the mutex. Returns whether the newcomer may stay.
-  bool MakeRoom(const std::string& narrow_token, size_t descriptors, size_t room);
+  bool MakeRoom(const std::string& narrow_token, size_t descriptors, size_t room, bool replaceable);
   void Vacate(Seat& seat);
 
   std::mutex mutex_;

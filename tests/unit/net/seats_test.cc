@@ -52,5 +52,16 @@ TEST_F(SeatsTest, OneTokenHasRoomForAWholeFleetAndNoEndlessMore) {
   EXPECT_FALSE(Take("other", 1 << 20).buffered->Excludes(64 << 10));
 }
 
+TEST_F(SeatsTest, APoolTokenThatCanBeReplacedLeavesTheServerItsOwnDescriptors) {
+  const auto take = [&] { return seats_->Take(std::make_shared<Stream>(io_), "", 1, 2, /*replaceable=*/true); };
+  const Seats::Seated narrow = Take("narrow", 2), first = take();
+  Seats::Seated second = take();
+  ASSERT_TRUE(first.stream && second.stream);
+  EXPECT_TRUE(narrow.stream->aborted());
+  EXPECT_EQ(take().stream, nullptr);
+  second = {};
+  EXPECT_NE(take().stream, nullptr);
+}
+
 }  // namespace
 }  // namespace kvtarn::net
