@@ -51,8 +51,13 @@ void Leadership::Commit(const Entry& entry) {
     if (record.leased_until > now() && !KVTARN_MUTANT("leased_space_not_charged"))
       ChargeUntil(record.leased_until, object.key, Charge::kLeaving, Raw(object.id), object.stored_bytes());
     namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(object));
-    if (Quota* quota = namespaces().QuotaOf(object.key.name_space))
-      quotas().Unfile(*quota, shard_, index_.records().Locate(object.key).value());
+    if (Quota* quota = namespaces().QuotaOf(object.key.name_space)) {
+      const RecordTable::Position position = index_.records().Locate(object.key).value();
+      if (quotas().IsFiled(*quota, shard_, position)) CountInSpread(*quota, record, -1);
+      quotas().Unfile(*quota, shard_, position);
+    }
+  } else if (const auto* set = std::get_if<SetRecord>(&entry)) {
+    MoveInSpread(set->record);
   }
   const uint64_t records = index_.records().size();
   racks_.Before(entry);
@@ -76,7 +81,21 @@ bool Leadership::FileUnderQuota(RecordTable::Position position, const Record& re
   Quota* quota = namespaces().QuotaOf(record.object.key.name_space);
   if (quota == nullptr || quota->ordered() || quotas().IsFiled(*quota, shard_, position)) return false;
   quotas().File(*quota, shard_, position, EvictableAt(record));
+  CountInSpread(*quota, record, +1);
   return true;
+}
+
+void Leadership::CountInSpread(Quota& quota, const Record& record, int sign) const {
+  for (const Replica& replica : record.replicas)
+    quota.spread.Count(shard_, index_.session(replica.slot).node, record.object, sign);
+}
+
+void Leadership::MoveInSpread(const Record& record) const {
+  Quota* quota = namespaces().QuotaOf(record.object.key.name_space);
+  const auto position = quota != nullptr ? index_.records().Locate(record.object.key) : std::nullopt;
+  if (!position || !quotas().IsFiled(*quota, shard_, *position)) return;
+  CountInSpread(*quota, index_.records().At(*position), -1);
+  CountInSpread(*quota, record, +1);
 }
 
 bool Leadership::Admits(Priority priority) const {

@@ -99,6 +99,11 @@ class Leadership {
   wire::Deferral::Reason TurnAway();
 
  private:
+  // Adds the record's replicas to the spread of its quota, or takes them off.
+  void CountInSpread(Quota& quota, const Record& record, int sign) const;
+  // Before a record is replaced.
+  void MoveInSpread(const Record& record) const;
+
   SharedState& shared_state_;
   Index& index_;
   ShardId shard_;

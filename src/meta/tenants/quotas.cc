@@ -17,6 +17,10 @@ constexpr Duration kHeardAfter = 2 * kReportEvery;
 // margin is at least so many granules.
 constexpr uint64_t kMarginDivisor = 32;
 constexpr uint64_t kLeastMarginGranules = 32;
+// A tenant's share of a node is so many times what it would have there if it lay evenly on the pool. But it is
+// at least this part of the node, so that the prompts of a small tenant in a large pool keep to their groups.
+constexpr double kMostUneven = 2;
+constexpr uint64_t kLeastShareDivisor = 256;
 // As many as one call can have. Any more learn of room only when they ask again.
 constexpr size_t kLongestLine = kMaxKeysPerCall;
 constexpr size_t kMostCalledUpPerTurn = 256;
@@ -106,7 +110,10 @@ void Quotas::StartLeading(ShardId shard) {
 void Quotas::StopLeading(ShardId shard) {
   led_.erase(shard);
   next_complete_report_ = {};
-  for (auto& [prefix, quota] : by_prefix_) quota.order.EraseShard(shard);
+  for (auto& [prefix, quota] : by_prefix_) {
+    quota.order.EraseShard(shard);
+    quota.spread.EraseShard(shard);
+  }
   filed_at_[Raw(shard)] = {};
   charges_.EndIf([&](const Charges::Item& item) { return item.shard == shard; });
 }
@@ -232,6 +239,13 @@ bool Quotas::JoinLine(Quota& quota, const Quota::Waiter& waiter) {
   if (quota.line.size() == 1) Changed(quota);
   crowded_.insert(quota.id);
   return true;
+}
+
+bool Quotas::IsWithinShareOf(const Quota& quota, const std::string& node, double node_bytes, double pool_bytes) const {
+  const uint64_t held = quota.spread.BytesOn(node);
+  if (held < ShareOf(static_cast<uint64_t>(std::min(node_bytes, 0x1p62)) / kLeastShareDivisor)) return true;
+  const uint64_t whole = std::max(ShareOf(quota.limit_bytes), quota.spread.bytes());
+  return static_cast<double>(held) * pool_bytes <= kMostUneven * static_cast<double>(whole) * node_bytes;
 }
 
 bool Quotas::HasRoomForCopy(Instant now, const Quota& quota, uint64_t bytes) const {

@@ -35,6 +35,7 @@
 #include "meta/tenants/charges.h"
 #include "meta/tenants/eviction_order.h"
 #include "meta/tenants/peer_usage.h"
+#include "meta/tenants/spread.h"
 
 namespace kvtarn::meta {
 
@@ -53,6 +54,7 @@ struct Quota {
   Account account;
   uint64_t evictions = 0;  // Since this server started.
   EvictionOrder order;
+  Spread spread;  // Of the objects in that order, and of live tickets.
   std::deque<Waiter> line;
   // A token that cannot write must not make the quota evict. The demand that it adds may cause a fan-out copy
   // at anybody's lookup, so for as long as that demand counts, no copy is charged.
@@ -114,6 +116,8 @@ class Quotas {
   bool AdmitsAtOnce(Instant now, Quota& quota) const { return quota.line.empty() && HasRoom(now, quota); }
   // False if the line is too long.
   bool JoinLine(Quota& quota, const Quota::Waiter& waiter);
+  // Whether the tenant has less than its share of a node of that capacity, in a pool of that capacity.
+  bool IsWithinShareOf(const Quota& quota, const std::string& node, double node_bytes, double pool_bytes) const;
   // Fan-out copies get half of a quota at most, as they get half of a node. One that may not make the quota
   // evict must also fit in the room that is left.
   bool HasRoomForCopy(Instant now, const Quota& quota, uint64_t bytes) const;

@@ -168,8 +168,9 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
   leader_->Receive(now_, name, reply);
 }
 
-wire::Key LeaderTest::KeyOf(uint64_t key) {
+wire::Key LeaderTest::KeyOf(uint64_t key) const {
   wire::Key digest;
+  digest.set_name_space(Raw(name_space_));
   digest.set_low(key);
   return digest;
 }
@@ -208,6 +209,7 @@ wire::ClaimAnswer LeaderTest::Claim(uint64_t key, uint64_t writer, uint32_t repl
   claim.set_size_bytes(object_bytes_);
   claim.set_replicas(replicas);
   claim.set_group(group_);
+  claim.mutable_avoid_nodes()->Assign(avoided_.begin(), avoided_.end());
   claim.set_renewal(renewal);
   return *Send("writer-" + std::to_string(writer), message).claim_answers().rbegin();
 }

@@ -80,7 +80,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   }
   void SendFromNode(const std::string& node, wire::Message message);
 
-  static wire::Key KeyOf(uint64_t key);
+  wire::Key KeyOf(uint64_t key) const;
   bool Holds(const wire::Target& replica) {
     return nodes_[replica.node()].published.contains(replica.replica());
   }
@@ -88,7 +88,9 @@ class LeaderTest : public testing::Test, private ShardLog {
 
   Timing timing_;
   uint32_t object_bytes_ = 100;
+  NamespaceId name_space_{};  // Of every key.
   uint32_t group_ = 0;  // That claims name.
+  std::vector<std::string> avoided_;  // Likewise.
   Instant now_ = Instant{} + 100s;
   std::map<std::string, PlayedNode> nodes_;
   std::map<Address, wire::Message> heard_;  // By clients, and not yet returned by Send.

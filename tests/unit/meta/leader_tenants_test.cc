@@ -1,4 +1,5 @@
 // What a shard's leader keeps its tenants from learning of each other, and from doing to each other.
+#include "meta/control/record.h"
 #include "meta/leader/advice.h"
 #include "meta/leader/shares.h"
 #include "unit/meta/leader_fixture.h"
@@ -56,6 +57,11 @@ class TenantsTest : public LeaderTest {
     return granted;
   }
 
+  void SetQuota(const std::string& pattern, uint64_t limit_bytes) {
+    leader_->FollowQuotas({.version = 1, .quotas = {{pattern, limit_bytes}}, .quotas_changed_in = 1}, {});
+    Pass(1s);
+  }
+
   uint64_t last_key_ = 0;
 };
 
@@ -92,6 +98,67 @@ TEST_F(TenantsTest, ATokenGetsAsManyClaimsWhateverAnotherHoldsAndHoweverManyTena
   EXPECT_EQ(ClaimMany("chat/model", 1, 2'000), 2'000);
   Pass(2 * timing_.claim_term);
   EXPECT_EQ(ClaimMany("team-1/model", 2, 10), 10);
+}
+
+class FullPoolTest : public TenantsTest {
+ protected:
+  static constexpr int kShare = 2 * 60 / 6 + 1;  // In objects, with the one that crosses the line.
+
+  FullPoolTest() {
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) nodes_[name].eviction_age = 1min;
+    object_bytes_ = 4 << 20;
+    Join();
+  }
+  void Join() {
+    name_space_ = Connect("evil/model");
+    SetQuota("evil/*", uint64_t{60} * object_bytes_);
+  }
+  // Returns how many more it could store on node "a".
+  int Aim() {
+    avoided_ = {"b", "c", "d", "e", "f"};
+    int stored = 0;
+    for (; stored < 60; ++stored) {
+      const wire::ClaimAnswer ticket = Claim(++last_key_, 1, 1);
+      if (ticket.outcome() != wire::ClaimAnswer::GRANTED) break;
+      Publish(Write(ticket));
+    }
+    return stored;
+  }
+};
+
+TEST_F(FullPoolTest, ATenantThatAvoidsAllNodesButOneGetsOnlyItsShareOfThat) {
+  EXPECT_EQ(Aim(), kShare);
+  FailOver();
+  Join();
+  EXPECT_EQ(Aim(), 0);
+  ASSERT_TRUE(Remove(1) && Remove(2));
+  EXPECT_EQ(Aim(), 2);
+}
+
+TEST_F(FullPoolTest, SoDoesOneThatKeepsOnlyTheTicketsThatNameIt) {
+  int kept = 0;
+  for (uint64_t key = 1; key < 1000; ++key) {
+    const wire::ClaimAnswer ticket = Claim(key, 1, 1);
+    ASSERT_EQ(ticket.outcome(), wire::ClaimAnswer::GRANTED);
+    if (ticket.targets(0).node() == "a") {
+      if (++kept % 2 == 0) Publish(Write(ticket));  // The others stay live.
+      continue;
+    }
+    wire::Message message;
+    wire::Abandon& abandon = *message.add_abandons();
+    *abandon.mutable_key() = KeyOf(key);
+    abandon.set_attempt(1);
+    Send("writer", message);
+  }
+  EXPECT_EQ(kept, kShare);
+}
+
+TEST_F(FullPoolTest, ATenantThatCannotReachTwoNodesIsNeverRefused) {
+  avoided_ = {"e", "f"};
+  for (uint64_t key = 0; key < 300; ++key) {
+    Put(key, 2);
+    Pass(20ms);
+  }
 }
 
 }  // namespace

@@ -248,9 +248,12 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
 
   size_t expected = 0;
   ptrdiff_t roomy_less_full = 0;
+  capacity_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
-    if (node.takes_replicas()) roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
+    if (!node.takes_replicas()) continue;
+    roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
+    capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;
   FindUsualLink();

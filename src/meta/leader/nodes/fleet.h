@@ -147,6 +147,8 @@ class Fleet {
 
   // As of the last tick, over half of the nodes that take replicas were not yet evicting.
   bool most_have_room() const { return most_have_room_; }
+  // And what they can hold together.
+  double capacity_bytes() const { return capacity_bytes_; }
 
   // As of the last tick, the median of the present nodes' links, of those that are known. Zero if none is.
   uint64_t usual_link_bytes_per_s() const { return usual_link_bytes_per_s_; }
@@ -188,6 +190,7 @@ class Fleet {
   uint64_t usual_link_bytes_per_s_ = 0;
   uint64_t version_ = 0;
   uint64_t racks_version_ = 0;
+  double capacity_bytes_ = 0;
   bool has_racks_ = false;
   bool hurried_ = false;
   bool most_have_room_ = true;

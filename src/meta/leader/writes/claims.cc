@@ -96,33 +96,43 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   const uint64_t tenant = leadership_.namespaces().TenantDigestOf(key.name_space);
   if (!tenants_shares_.HasPlaceFor(tenant) || (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
     return refuse(counters.claims_refused_placement);
-  const GroupId group = writer.group != GroupId{}
-                            ? writer.group
-                            : static_cast<GroupId>(leadership_.shared_state().random.Next() | 1);
+  const auto any_group = [&] { return static_cast<GroupId>(leadership_.shared_state().random.Next() | 1); };
+  GroupId group = writer.group != GroupId{} ? writer.group : any_group();
 
   // A quota is for the whole pool, but it is a node that evicts. A long prompt goes to one group, and a
   // writer can name nodes to avoid, so a tenant could fill a few nodes at others' cost and still be within
-  // its quota. So while the pool has room, its Puts go where the room is. If there is none to be had, only a
-  // writer that has ruled out no node may evict.
+  // its quota. So while the pool has room, its Puts go where the room is. When it has none, they go
+  // where the tenant has less than its share. If neither is to be had, only a writer that has ruled out no node
+  // may evict.
   std::optional<Placement::Layout> layout = Place(writer, group, [](NodeId) { return true; });
   const auto has_room = [&](NodeId node) {
     return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/false);
   };
+  const auto as_good_among = [&](Placement::Filter nodes, GroupId in) {
+    std::optional<Placement::Layout> other = Place(writer, in, nodes);
+    return other && other->data_pieces >= layout->data_pieces ? other : std::nullopt;
+  };
+  const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
   if (layout && quota != nullptr && leadership_.fleet().most_have_room() &&
       !std::ranges::all_of(layout->nodes, has_room) && !KVTARN_MUTANT("quota_fills_one_group")) {
-    const auto as_good_among = [&](Placement::Filter nodes) {
-      std::optional<Placement::Layout> other = Place(writer, group, nodes);
-      return other && other->data_pieces >= layout->data_pieces ? other : std::nullopt;
-    };
-    if (std::optional<Placement::Layout> roomy = as_good_among(has_room)) {
+    if (std::optional<Placement::Layout> roomy = as_good_among(has_room, group)) {
       layout = std::move(roomy);
     } else if (as_good_among(
-                   [&](NodeId node) { return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/true); })) {
+                   [&](NodeId node) { return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/true); }, group)) {
       Answer(writer.caller, wire::ClaimAnswer::WAIT);  // The next heartbeats will tell.
       return;
-    } else if (!writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty()) {
+    } else if (rules_out) {
       return refuse(counters.claims_refused_placement);
     }
+  }
+  const auto may_take = [&](NodeId node) { return MayTake(node, writer, *quota); };
+  if (layout && quota != nullptr && !std::ranges::all_of(layout->nodes, may_take) &&
+      !KVTARN_MUTANT("quota_fills_one_group")) {
+    std::optional<Placement::Layout> fair = as_good_among(may_take, group);
+    // In a large pool, a group reaches only some of the nodes.
+    if (const GroupId other = any_group(); !fair && (fair = as_good_among(may_take, other))) group = other;
+    if (!fair && rules_out) return refuse(counters.claims_refused_placement);
+    if (fair) layout = std::move(fair);
   }
   if (!layout) {
     leadership_.shared_state().unplaced[writer.replicas] = leadership_.now();
@@ -139,6 +149,9 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
       claims_[key] = {.ticket = std::move(ticket), .attempt = writer.attempt, .tenant = tenant, .token = writer.token};
   tenants_shares_.Take(tenant);
   tokens_shares_.Take(writer.token);
+  if (quota != nullptr) {
+    for (const NodeId node : layout->nodes) claim.spread_on.push_back(leadership_.fleet()[node].name);
+  }
   CountOnNodes(claim, +1);
   Grant(claim, writer.caller);
 }
@@ -220,6 +233,16 @@ void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
     // A node that has been forgotten meanwhile has lost its count.
     claimed = sign > 0 ? claimed + bytes : claimed - std::min(claimed, bytes);
   }
+  if (Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space)) {
+    for (const std::string& node : claim.spread_on)
+      quota->spread.Count(leadership_.shard(), node, claim.ticket.object, sign);
+  }
+}
+
+bool Claims::MayTake(NodeId id, const Writer& writer, const Quota& quota) const {
+  const Node& node = leadership_.fleet()[id];
+  return HasRoom(id, writer.size_bytes, /*after_heartbeat=*/false) ||
+         leadership_.quotas().IsWithinShareOf(quota, node.name, node.capacity_bytes(), leadership_.fleet().capacity_bytes());
 }
 
 // Whether the node could take so much without evicting, on top of what its last heartbeat does not show. The

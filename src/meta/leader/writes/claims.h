@@ -86,6 +86,8 @@ class Claims {
     uint64_t attempt;
     uint64_t tenant;
     uint64_t token;
+    // The names of its targets, if it was under a quota when it was granted. A node may be forgotten meanwhile.
+    std::vector<std::string> spread_on;
     Instant lapses_at;
     absl::btree_map<uint64_t, Writer> waiters;  // By attempt.
   };
@@ -101,7 +103,9 @@ class Claims {
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
   Ticket Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout);
   bool HasRoom(NodeId node, uint64_t bytes, bool after_heartbeat) const;
-  // Adds the claim's replicas to its nodes' claimed_bytes, or takes them off.
+  // Whether the writer's replica would evict nothing there, or no more than its quota entitles it to.
+  bool MayTake(NodeId node, const Writer& writer, const Quota& quota) const;
+  // Adds the claim's replicas to its nodes' claimed_bytes and its quota's spread, or takes them off.
   void CountOnNodes(const LiveClaim& claim, int sign);
   void Grant(LiveClaim& claim, const Caller& caller);
   wire::ClaimAnswer& Answer(const Caller& caller, wire::ClaimAnswer::Outcome outcome);
