@@ -66,6 +66,10 @@ class StorageNode final : public Actor {
   // A writer whose token is `narrow` is not trusted to use its ticket once, and in time.
   std::unique_ptr<Reservation> BeginWrite(Instant now, const wire::Write& request, ReservationEvents events,
                                           bool narrow = false);
+  // Says whose a write is, and so whose the other replicas of its namespace are (replicas/owners.h).
+  void NoteOwner(const Reservation& write, uint64_t tenant, std::string_view name_space) {
+    table_.owners().Learn(write.replica().object.key.name_space, tenant, name_space);
+  }
   // Seals the replica if the bytes that arrived, which sum to `received_sum`, are those that were sent.
   wire::WriteAnswer FinishWrite(std::unique_ptr<Reservation> reservation, const Checksum& received_sum,
                                 const wire::WriteEnd& end);

@@ -63,6 +63,7 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, 
   slot->tier = tier;
   slot->drive = drive;
   by_shard_[ShardIndexOf(object.key)].emplace(hasher_(object.key), id);
+  owners_.AddReplica(object.key.name_space);
   return slot.get();
 }
 
@@ -119,6 +120,7 @@ void ReplicaTable::Erase(Replica& replica) {
   }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   by_shard_[ShardIndexOf(replica.object.key)].erase({hasher_(replica.object.key), replica.id});
+  owners_.EraseReplica(replica.object.key.name_space);
   replicas_.erase(ReplicaId{replica.id});
 }
 

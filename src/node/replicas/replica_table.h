@@ -26,6 +26,7 @@
 
 #include "base/key_hasher.h"
 #include "base/pieces.h"
+#include "node/replicas/owners.h"
 #include "node/replicas/replica.h"
 
 namespace kvtarn::node {
@@ -145,6 +146,8 @@ class ReplicaTable {
   uint64_t CapacityOf(DriveId drive) const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   uint64_t size() const { return replicas_.size(); }
+  Owners& owners() { return owners_; }
+  const Owners::Owner& OwnerOf(const Replica& replica) const { return owners_.Of(replica.object.key.name_space); }
 
  private:
   friend class Pin;
@@ -166,6 +169,7 @@ class ReplicaTable {
   ExtentAllocator allocator_;
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
   std::vector<ShardIndex> by_shard_{1};
+  Owners owners_;
   uint64_t reserved_bytes_ = 0;
   std::vector<Drive> drives_;
   uint64_t spare_ssd_replicas_;

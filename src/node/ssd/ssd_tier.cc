@@ -142,21 +142,23 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
   const std::optional<DriveId> drive = DriveFor(replica.object);
   if (!drive) return wire::Eviction::NONE;
   const WriteBudget budget = Budget(*drive, now);
-  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
+  const uint64_t tenant = table_.OwnerOf(replica).tenant;
+  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now, tenant)) return wire::Eviction::WANTED;
   KVTARN_REACHED("demotion_not_admitted");
-  return budget.CanFollow(now) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
+  return budget.CanFollow(now, tenant) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
 }
 
 std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Replica& source) {
   const Object& object = source.object;
   const std::optional<DriveId> chosen = DriveFor(object);
-  if (!chosen || !(source.displaced || Budget(*chosen, now).CanFollow(now))) return nullptr;
+  const uint64_t tenant = table_.OwnerOf(source).tenant;
+  if (!chosen || !(source.displaced || Budget(*chosen, now).CanFollow(now, tenant))) return nullptr;
   Drive& drive = drives_[Raw(*chosen)];
   auto reservation = drive.reservation_queue.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
   const uint64_t bytes = table_.drive(drive.id).space.Footprint(object.piece_bytes());
   drive.budget = Budget(drive.id, now);
-  source.displaced ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now);
+  source.displaced ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now, tenant);
   bytes_written_ += bytes;
   memory_evictor_.Demoting(source);
   return reservation;

@@ -1,5 +1,6 @@
 #include "node/ssd/write_budget.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace kvtarn::node {
@@ -25,22 +26,49 @@ WriteBudget::WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now)
       bytes_per_s_(policy.drive_writes_per_day * static_cast<double>(capacity_bytes) / ToSeconds(24h)),
       balance_at_(now) {}
 
-bool WriteBudget::Admits(uint32_t depth, bool was_read, Instant now) const {
-  const double level = Level(now);
+bool WriteBudget::Admits(uint32_t depth, bool was_read, Instant now, uint64_t tenant) const {
+  if (!CanFollow(now, tenant)) return false;
+  const double level = std::max(Level(now), OwnLevel(now, tenant));
   return level > 0 && (admission_ == Admission::kFirstCome || IsLikely(depth, was_read, level));
+}
+
+bool WriteBudget::CanFollow(Instant now, uint64_t tenant) const {
+  return Level(now) > (tenant == 0 || OwnLevel(now, tenant) > 0 ? -1 : -0.5);
+}
+
+double WriteBudget::OwnLevel(Instant now, uint64_t tenant) const {
+  const auto own = std::ranges::find(spenders_, tenant, &Spender::tenant);
+  if (own == spenders_.end()) return 1;
+  // Each has since been credited with an equal part of the rise, or more.
+  return std::min(1.0, 1 - own->owed * static_cast<double>(spenders_.size()) + Level(now) - balance_.level);
 }
 
 bool WriteBudget::IsAmple(Instant now) const { return Level(now) >= kUnreadCeiling; }
 
-void WriteBudget::Spend(uint64_t bytes, Instant now) {
+void WriteBudget::Settle(Instant now) {
+  double credit = Level(now) - balance_.level;
   balance_ = At(now);
   balance_at_ = now;
-  balance_.level -= static_cast<double>(bytes) / bucket_bytes_;
+  std::ranges::stable_sort(spenders_, {}, &Spender::owed);
+  for (size_t i = 0; i < spenders_.size(); ++i) {
+    const double part = std::min(spenders_[i].owed, credit / static_cast<double>(spenders_.size() - i));
+    spenders_[i].owed -= part;
+    credit -= part;
+  }
+  std::erase_if(spenders_, [&](const Spender& each) { return each.owed <= 0 || balance_.level >= 1; });
+}
+
+void WriteBudget::Spend(uint64_t bytes, Instant now, uint64_t tenant) {
+  Settle(now);
+  const double buckets = static_cast<double>(bytes) / bucket_bytes_;
+  balance_.level -= buckets;
+  auto own = std::ranges::find(spenders_, tenant, &Spender::tenant);
+  if (own == spenders_.end()) own = spenders_.insert(own, {tenant, 0});
+  own->owed += buckets;
 }
 
 void WriteBudget::Borrow(uint64_t bytes, Instant now) {
-  balance_ = At(now);
-  balance_at_ = now;
+  Settle(now);
   balance_.loan += static_cast<double>(bytes) / bucket_bytes_;
 }
 

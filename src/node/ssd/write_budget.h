@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 
@@ -33,18 +34,23 @@ bool IsLikely(uint32_t depth, bool was_read, double level);
 // A repair brings bytes at the speed of a link, which no bucket could pay for, and what it pushes out of
 // memory has been saved. So that is written on loan. Half of the allowance then goes to pay the loan back,
 // and so does whatever the bucket has no room for.
+//
+// Tenants share it. What each has spent is remembered until the allowance has made it good, and the allowance
+// goes equally to all that owe any. A tenant is judged by its own equal part of the bucket if that is fuller than
+// the whole, so one that has spent little is admitted although another has emptied it. That runs into debt, which
+// the heavy spender then has to wait out. Tenant zero is everybody who is not known to have a narrow token.
 class WriteBudget {
  public:
   WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now);
 
   // For a replica that is about to leave memory, and is the chunk at `depth` in its prompt.
-  bool Admits(uint32_t depth, bool was_read, Instant now) const;
+  bool Admits(uint32_t depth, bool was_read, Instant now, uint64_t tenant = 0) const;
   // Whether to follow another node that has admitted the object: a no would waste that node's write. This
-  // may run into debt, by one bucket at most.
-  bool CanFollow(Instant now) const { return Level(now) > -1; }
+  // may run into debt, by one bucket at most. Half of that is kept from a tenant that has spent its part.
+  bool CanFollow(Instant now, uint64_t tenant = 0) const;
   // Whether it is so full that nothing is being turned away.
   bool IsAmple(Instant now) const;
-  void Spend(uint64_t bytes, Instant now);
+  void Spend(uint64_t bytes, Instant now, uint64_t tenant = 0);
   void Borrow(uint64_t bytes, Instant now);
   uint64_t LoanBytes(Instant now) const { return static_cast<uint64_t>(At(now).loan * bucket_bytes_); }
 
@@ -54,7 +60,14 @@ class WriteBudget {
     double level = 1;  // One when full, zero when empty.
     double loan = 0;
   };
+  struct Spender {
+    uint64_t tenant;
+    double owed;
+  };
   Balance At(Instant now) const;
+  void Settle(Instant now);
+  // The level of the tenant's part of the bucket.
+  double OwnLevel(Instant now, uint64_t tenant) const;
   double Level(Instant now) const { return At(now).level; }
 
   Admission admission_;
@@ -62,6 +75,7 @@ class WriteBudget {
   double bytes_per_s_;
   Balance balance_;
   Instant balance_at_;
+  std::vector<Spender> spenders_;  // As of then. Together they owe what the bucket lacks.
 };
 
 }  // namespace kvtarn::node

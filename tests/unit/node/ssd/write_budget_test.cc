@@ -68,5 +68,25 @@ TEST(WriteBudget, GrowsChoosierAsItEmpties) {
   }
 }
 
+TEST(WriteBudget, ATenantThatSpendsAllItCanLeavesAnotherItsHalfAndTheTotalAsItWas) {
+  constexpr uint64_t kHog = 1, kOther = 3, kObject = kBucket / 1000;
+  // The other wants a quarter of the allowance, and then twice all of it.
+  for (const auto& [wanted, gets] : {std::pair(0.25, 0.25), {2.0, 0.5}}) {
+    WriteBudget budget({1, Admission::kLikeliest}, kCapacity, kStart);
+    double hogs = 0, others = 0, offered = 0;
+    for (Instant now = kStart; now < kStart + 240h; now += 10s) {
+      for (; budget.CanFollow(now, kHog); hogs += kObject) budget.Spend(kObject, now, kHog);
+      for (; offered < wanted * kCapacity * ToSeconds(now - kStart) / ToSeconds(24h); offered += kObject) {
+        if (!budget.Admits(0, true, now, kOther)) continue;
+        budget.Spend(kObject, now, kOther);
+        others += kObject;
+      }
+    }
+    EXPECT_NEAR(others / kCapacity / 10, gets, 0.01);
+    EXPECT_LE(hogs + others, 10 * kCapacity + 2 * kBucket + kObject);
+    EXPECT_GE(hogs + others, 10 * kCapacity);
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::node
