@@ -9,7 +9,7 @@ another tenant had made up names. This was never released.
 The attempted fix evicted objects whose name was missing from a full key of etcd. But another tenant can crowd out, or delay, an honest
 one's name. Nor did it close the hole, since a name that is merely late was still nobody's after a crash.
 
-**Fix.** The eviction is gone, so that bug is open again. A real fix must keep each object's tenant where it cannot be lost: in the shard's
+**Fix.** The eviction is gone, which opened that bug again. [Its real fix](bug-quota-lost-names.md) keeps each name where it cannot be lost: in the shard's
 log, and on the nodes.
 
 **Test.** `tests/bugs/crowded_name_loses_objects.py`.

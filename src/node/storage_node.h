@@ -68,7 +68,7 @@ class StorageNode final : public Actor {
                                           bool narrow = false);
   // Says whose a write is, and so whose the other replicas of its namespace are (replicas/owners.h).
   void NoteOwner(const Reservation& write, uint64_t tenant, std::string_view name_space) {
-    table_.owners().Learn(write.replica().object.key.name_space, tenant, name_space);
+    table_.owners().Learn(write.replica().object.key.name_space, name_space, tenant);
   }
   // Seals the replica if the bytes that arrived, which sum to `received_sum`, are those that were sent.
   wire::WriteAnswer FinishWrite(std::unique_ptr<Reservation> reservation, const Checksum& received_sum,

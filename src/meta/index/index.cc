@@ -4,7 +4,7 @@ namespace kvtarn::meta {
 namespace {
 
 // A snapshot's cursor is a phase in its top two bits, and a position within that phase.
-enum Phase : uint64_t { kSessions, kTombstones, kRecords };
+enum Phase : uint64_t { kSessions, kTombstones, kRecords, kNames };
 constexpr int kPhaseShift = 62;
 constexpr uint32_t kItemsPerPart = 512;
 
@@ -49,12 +49,22 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
     position = 0;
   }
 
-  for (; position < records_.end() && room > 0; ++position, --room) {
-    const auto row = static_cast<RecordTable::Position>(position);
-    if (records_.Holds(row)) Encode(now, SetRecord{records_.At(row)}, entries);
+  if (cursor >> kPhaseShift <= kRecords) {
+    for (; position < records_.end() && room > 0; ++position, --room) {
+      const auto row = static_cast<RecordTable::Position>(position);
+      if (records_.Holds(row)) Encode(now, SetRecord{records_.At(row)}, entries);
+    }
+    cursor = CursorAt(kRecords, position);
+    if (position < records_.end()) return true;
+    position = 0;
   }
-  cursor = CursorAt(kRecords, position);
-  return position < records_.end();
+
+  // Last, since a copy keeps no name for which it has no record yet. The position is as for tombstones.
+  auto name = names_.lower_bound(NamespaceId{position << 2});
+  for (; name != names_.end() && room > 0; ++name, --room) Encode(now, SetName(name->first, name->second), entries);
+  if (name == names_.end()) return false;
+  cursor = CursorAt(kNames, Raw(name->first) >> 2);
+  return true;
 }
 
 void Index::Do(Instant now, const Lease& entry) {
@@ -86,6 +96,7 @@ void Index::Do(Instant, const EraseRecord& entry) {
   if (!position) return;
   Uncount(*position);
   records_.Erase(*position);
+  if (!records_.spaces().Has(entry.key.name_space)) names_.erase(entry.key.name_space);
 }
 
 void Index::Do(Instant, const SetSession& entry) {
@@ -94,6 +105,11 @@ void Index::Do(Instant, const SetSession& entry) {
 }
 
 void Index::Do(Instant now, const SetTombstone& entry) {
+  if (IsName(entry)) {
+    const NamespaceId id = entry.tombstone.key.name_space;
+    if (records_.spaces().Has(id)) names_[id] = entry.tombstone.node;
+    return;
+  }
   ExpireTombstones(now);
   Tombstone& tombstone = tombstones_[entry.replica];
   fading_.erase({tombstone.leased_until, entry.replica});

@@ -2,6 +2,7 @@
 // times on this server's clock.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -49,6 +50,9 @@ class Index {
   // In an order that differs from process to process.
   const absl::flat_hash_map<ReplicaId, Tombstone>& tombstones() const { return tombstones_; }
 
+  // Of the namespaces that have records here, as far as a leader has known them.
+  const absl::btree_map<NamespaceId, std::string>& names() const { return names_; }
+
   // Nothing until a leader has logged it.
   std::optional<Instant> grace_until() const { return grace_until_; }
   // What was left of the grace period when this copy last heard of it. Zero if it has ended.
@@ -79,6 +83,7 @@ class Index {
   std::vector<uint32_t> records_at_;
   absl::flat_hash_map<ReplicaId, Tombstone> tombstones_;
   absl::btree_set<std::pair<Instant, ReplicaId>> fading_;  // The tombstones that are not condemned.
+  absl::btree_map<NamespaceId, std::string> names_;
   std::optional<Instant> grace_until_;
   Duration grace_left_{};
   Birth cutoff_;

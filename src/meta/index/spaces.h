@@ -58,6 +58,11 @@ class Spaces {
     unused_.push_back(number);
   }
 
+  bool Has(NamespaceId id) const {
+    const auto first = numbers_.lower_bound({id, {}, {}});
+    return first != numbers_.end() && first->first.name_space == id;
+  }
+
   // Calls `visit` with the name and the holdings of each.
   template <typename Visit>
   void ForEach(Visit visit) const {

@@ -22,6 +22,7 @@ Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, E
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Add(name.name_space, name.generation, holdings);
   });
+  for (const auto& [id, name] : index.names()) namespaces().Found(id, name);
   // A copy with no SetGrace entry was inherited from a leader that died before its first round. That leader
   // may have been rebuilding, so this one must.
   if (succession == Succession::kInherited && index.grace_until()) return;
@@ -69,6 +70,13 @@ void Leadership::Commit(const Entry& entry) {
     if (!quotas().empty()) FileUnderQuota(index_.records().Locate(record.object.key).value(), record);
   }
   shared_state_.log.Append(shard_, encoded_);
+  if (const auto* set = std::get_if<SetRecord>(&entry)) LogName(set->record.object.key.name_space);
+}
+
+void Leadership::LogName(NamespaceId id) {
+  if (index_.names().contains(id)) return;
+  const std::string_view name = namespaces().NameOf(id);
+  if (!name.empty() && index_.records().spaces().Has(id)) Commit(SetName(id, std::string(name)));
 }
 
 // A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not

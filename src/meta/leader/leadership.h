@@ -64,6 +64,9 @@ class Leadership {
   // Applies the entry to this copy and logs it for the others.
   void Commit(const Entry& entry);
 
+  // Logs the name of a namespace that has records here, if this server knows it and the index does not.
+  void LogName(NamespaceId id);
+
   // An item to fill in. It is sent after the next round, or never.
   template <typename Item>
   Item& Say(const Address& peer) {

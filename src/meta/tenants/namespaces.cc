@@ -70,6 +70,11 @@ void Namespaces::Found(NamespaceId id, const std::string& name) {
   if (nameless_.contains(id)) SetName(*Find(id), name);
 }
 
+std::string_view Namespaces::NameOf(NamespaceId id) {
+  const Namespace* name_space = Find(id);
+  return name_space == nullptr ? std::string_view() : name_space->name;
+}
+
 void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   if (name_space.tenant != nullptr) return;
   FollowClears();

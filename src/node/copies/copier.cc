@@ -42,6 +42,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
     auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()), Urgency::kRepair, {});
     if (!reservation) return nullptr;
     reservation->replica().cold = order.source().tier() == wire::SSD;
+    table_.owners().Learn(reservation->replica().object.key.name_space, order.name_space());
     ssd_.RepairArrives(PieceBytesOf(order.object()), now);
     return reservation;
   }

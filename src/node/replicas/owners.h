@@ -1,5 +1,8 @@
 // Whose a node's replicas are. A key has only a digest of its namespace, so the node learns the rest from the
 // connection of a writer with a narrow token, and keeps it for as long as it has a replica in that namespace.
+//
+// The name is for a leader that rebuilds its index, and must know under which quota each object is. So it also
+// comes with a repair, and is kept in the SSD's catalogue and the memory image.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -7,15 +10,15 @@
 #include <string>
 #include <string_view>
 
-#include "base/ids.h"
+#include "base/key.h"
 
 namespace kvtarn::node {
 
 class Owners {
  public:
   struct Owner {
-    uint64_t tenant = 0;  // Rights::tenant_id. Zero, and the name empty, if it is not known.
-    std::string name;     // Of the namespace.
+    uint64_t tenant = 0;  // Rights::tenant_id. Zero if it is not known.
+    std::string name;     // Of the namespace. Empty likewise.
   };
 
   void AddReplica(NamespaceId id) { ++entries_[id].replicas; }
@@ -24,8 +27,10 @@ class Owners {
   }
 
   // These two are for a namespace that has a replica here.
-  void Learn(NamespaceId id, uint64_t tenant, std::string_view name) {
-    if (Owner& owner = entries_.at(id).owner; owner.tenant == 0) owner = {tenant, std::string(name)};
+  void Learn(NamespaceId id, std::string_view name, uint64_t tenant = 0) {
+    Owner& owner = entries_.at(id).owner;
+    if (owner.name.empty() && !name.empty() && HashNamespace(name) == id) owner.name = name;
+    if (owner.tenant == 0) owner.tenant = tenant;
   }
   const Owner& Of(NamespaceId id) const { return entries_.at(id).owner; }
 

@@ -17,6 +17,7 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
 
   std::vector<KeptReplica> kept;
   kept.reserve(keep.size());
+  absl::btree_set<NamespaceId> named;
   for (const Replica* replica : keep) {
     kept.push_back({.entry = {replica->id, replica->object, replica->payload_sum, replica->extents},
                     .counterpart = replica->counterpart,
@@ -24,6 +25,8 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
                     .depth = replica->depth,
                     .merit = replica->merit,
                     .was_read = replica->was_read});
+    // With the first of its replicas, so that any head of the list has all the names that it needs.
+    if (named.insert(replica->object.key.name_space).second) kept.back().entry.name_space = table.OwnerOf(*replica).name;
   }
   return kept;
 }
@@ -48,6 +51,7 @@ void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor
         table.Restore(wire::MEMORY, entry.replica, entry.object, entry.payload_sum, entry.extents);
     if (replica == nullptr) continue;
     KVTARN_REACHED("memory_taken_up");
+    table.owners().Learn(entry.object.key.name_space, entry.name_space);
     replica->counterpart = kept->counterpart;
     replica->depth = kept->depth;
     replica->merit = std::min(kept->merit, Recency::kMostMerit);

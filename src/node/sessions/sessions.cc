@@ -66,8 +66,11 @@ void Sessions::SendPage(ShardId id, uint32_t page) {
   FillScope(id, inventory.mutable_scope());
   inventory.set_page(page);
   inventory.set_last(!end);
+  absl::btree_set<NamespaceId> named;
   for (const Replica* replica : table_.InShard(id, *begin, end)) {
     if (replica->state != ReplicaState::kPublished || replica->withdrawn) continue;
+    const std::string& name = table_.OwnerOf(*replica).name;
+    if (!name.empty() && named.insert(replica->object.key.name_space).second) inventory.add_names(name);
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);

@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "node/replicas/replica.h"
@@ -22,6 +23,7 @@ struct CatalogueEntry {
   Object object;
   Checksum payload_sum;
   Extents extents;
+  std::string name_space = {};  // The name of the object's, or empty (replicas/owners.h).
 };
 
 struct DiskContents {

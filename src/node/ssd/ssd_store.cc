@@ -98,6 +98,7 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     if (same == nullptr || !same->IsOn(drive_)) Erase(entry.replica);
     return;
   }
+  table_.owners().Learn(entry.object.key.name_space, entry.name_space);
   replica->last_used = replica->rank = restoring_.used -= 1us;
   if (const auto kept = restoring_.standings->find(replica->id); kept != restoring_.standings->end()) {
     replica->last_used = restoring_.began - kept->second.idle;
@@ -144,7 +145,7 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents}, AsConst(in_memory.bytes(0, size)),
+    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name}, AsConst(in_memory.bytes(0, size)),
                 std::move(done));
   } else {
     disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),

@@ -100,6 +100,20 @@ TEST_F(TenantsTest, ATokenGetsAsManyClaimsWhateverAnotherHoldsAndHoweverManyTena
   EXPECT_EQ(ClaimMany("team-1/model", 2, 10), 10);
 }
 
+TEST_F(TenantsTest, AQuotaStillCoversInheritedObjectsWhoseNamesOnlyTheFirstLeaderHeard) {
+  AddNodes({"a", "b"});
+  constexpr int kNames = 1200;  // Several parts of a snapshot.
+  for (int i = 0; i < kNames; ++i) {
+    name_space_ = Connect("evil/" + std::to_string(i));
+    Put(i);
+  }
+  for (const char* learned_from : {"the log", "a snapshot"}) {
+    FailOver();
+    SetQuota("evil/*", 1 << 30);
+    EXPECT_EQ(Status().quotas(0).used_bytes(), kNames * 2 * GranuleBytes()) << learned_from;
+  }
+}
+
 class FullPoolTest : public TenantsTest {
  protected:
   static constexpr int kShare = 2 * 60 / 6 + 1;  // In objects, with the one that crosses the line.

@@ -159,6 +159,9 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_tier(ToWire(ticket.tier));
   order.set_purpose(ticket.purpose);
   order.set_protects(ticket.protects);
+  Namespaces& namespaces = leadership_.namespaces();
+  if (ticket.purpose == wire::CopyOrder::REPAIR && namespaces.QuotaOf(object.key.name_space) != nullptr)
+    order.set_name_space(std::string(namespaces.NameOf(object.key.name_space)));
 }
 
 void CopyTickets::Renew(const Name& name) {

@@ -47,7 +47,7 @@ void Inventories::Unattached(NodeId node) {
 
 void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto taking = std::ranges::find(taking_, sessions_.IdOf(from), &Taking::session);
-  if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
+  if (taking == taking_.end() || taking->page != page.page() || std::max(page.replicas_size(), page.names_size()) > kMaxReplicasPerPage)
     return;
   // Such an object can be neither adopted, since a Clear might miss it, nor freed. So the node waits, with
   // all that it holds, for the pool to be recovered.
@@ -65,6 +65,11 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
       prefetcher.Add(leadership_.index().records(), FromWire(page.replicas(i).object().key()));
     prefetcher.Finish();
     for (int i = begin; i < end; ++i) Adopt(from, page.replicas(i));
+  }
+  for (const std::string& name : page.names()) {
+    const NamespaceId id = HashNamespace(name);
+    leadership_.namespaces().Found(id, name);
+    leadership_.LogName(id);
   }
 
   if (!page.last()) {

@@ -36,7 +36,10 @@ void Sweeper::Step() {
     }
     if (!records.Holds(cursor_)) continue;
     Record record = records.At(cursor_);
-    filings += leadership_.FileUnderQuota(cursor_, record);
+    if (leadership_.FileUnderQuota(cursor_, record)) {
+      ++filings;
+      leadership_.LogName(record.object.key.name_space);  // It may have been learned since the record was.
+    }
     if (removals_.IsTidy(record)) continue;
     KVTARN_REACHED("record_swept");
     removals_.Tidy(record);

@@ -110,6 +110,7 @@ absl::Status MakePrivate(const std::filesystem::path& folder) {
 void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
   ToWire(entry.object, row->mutable_object());
   ToWire(entry.payload_sum, row->mutable_payload_sum());
+  if (!entry.name_space.empty()) row->set_name_space(entry.name_space);
   for (const Extent& extent : entry.extents) {
     row->add_extents(extent.offset);
     row->add_extents(extent.length);
@@ -118,6 +119,7 @@ void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
 
 CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
   CatalogueEntry entry{replica, FromWire(row.object()), FromWire(row.payload_sum())};
+  entry.name_space = row.name_space();
   for (int i = 0; i + 1 < row.extents_size(); i += 2) {
     entry.extents.push_back({row.extents(i), row.extents(i + 1)});
   }
