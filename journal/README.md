@@ -160,6 +160,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [In a nearly full pool, a tenant could aim its whole quota at one node](bug-quota-aimed-full.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
 - [A tenant could take its objects out of its quota](bug-quota-lost-names.md)
+- [A quota evicts a prompt from its head](bug-quota-order.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)

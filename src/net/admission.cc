@@ -120,7 +120,7 @@ class Admission::Impl {
     const size_t descriptors = hello.forward_to().empty() ? 1 : 2;
     Seats::Seated seated = seats_->Take(std::move(stream), rights->unlimited() ? "" : rights->Token(),
                                         descriptors, RoomForCallers(MostDescriptors()),
- /*replaceable=*/!identity_.token_file.empty());
+                                        /*replaceable=*/!identity_.token_file.empty());
     if (!seated.stream) co_return;
     seated.stream->MoveTo(destination_);
     asio::post(destination_, std::bind_front(admitted_, Caller{std::move(seated.stream), std::move(hello),

@@ -40,8 +40,9 @@ class Seats : public std::enable_shared_from_this<Seats> {
     std::shared_ptr<Buffered> buffered;  // Null for the pool's token.
   };
   // `narrow_token` is empty for the pool's. If all the connections would need more descriptors than `room`,
-  // the narrow token with the most loses its newest, which may be this one. When only the pool's token is left,
-  // it is refused if it is `replaceable`: the server needs a descriptor to find out that it has been replaced.
+  // the narrow token with the most loses its newest, which may be this one. When only the pool's token is
+  // left, it is refused if it is `replaceable`: the server needs a descriptor to find out that it has been
+  // replaced.
   Seated Take(std::shared_ptr<Stream> stream, const std::string& narrow_token, size_t descriptors,
               size_t room, bool replaceable = false);
 

@@ -56,8 +56,8 @@ struct SetCutoff {
   Birth birth;
 };
 
-// The name of a namespace, for as long as the shard has records in it. It is ignored if there are none. A leader
-// needs it to tell whose they are, and under which quota.
+// The name of a namespace, for as long as the shard has records in it. It is ignored if there are none. A
+// leader needs it to tell whose they are, and under which quota.
 //
 // It is logged as a tombstone that has already faded, and has no replica, so that release 0.2.0 reads it and
 // does nothing.
@@ -66,7 +66,8 @@ inline SetTombstone SetName(NamespaceId id, const std::string& name) {
 }
 inline bool IsName(const SetTombstone& entry) {
   return entry.replica == ReplicaId{} && !entry.tombstone.condemned() &&
-         entry.tombstone.leased_until == kLongAgo && HashNamespace(entry.tombstone.node) == entry.tombstone.key.name_space;
+         entry.tombstone.leased_until == kLongAgo &&
+         HashNamespace(entry.tombstone.node) == entry.tombstone.key.name_space;
 }
 
 using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,

@@ -61,7 +61,8 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
 
   // Last, since a copy keeps no name for which it has no record yet. The position is as for tombstones.
   auto name = names_.lower_bound(NamespaceId{position << 2});
-  for (; name != names_.end() && room > 0; ++name, --room) Encode(now, SetName(name->first, name->second), entries);
+  for (; name != names_.end() && room > 0; ++name, --room)
+    Encode(now, SetName(name->first, name->second), entries);
   if (name == names_.end()) return false;
   cursor = CursorAt(kNames, Raw(name->first) >> 2);
   return true;

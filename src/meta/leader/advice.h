@@ -15,8 +15,8 @@ namespace kvtarn::meta {
 template <typename Name, typename Value>
 class Advice {
  public:
-  // Value{} if there is none. The reference lasts until the next call. `spent` is given the name and the value
-  // of a few other entries.
+  // Value{} if there is none. The reference lasts until the next call. `spent` is given the name and the
+  // value of a few other entries.
   template <typename Spent>
   Value& Of(const Name& name, Spent spent) {
     if (const auto found = entries_.find(name); found != entries_.end()) return found->second;

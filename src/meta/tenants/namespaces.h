@@ -2,11 +2,11 @@
 // leads, how it has been used, and which of its generations have been cleared.
 //
 // Keys carry only a digest of their namespace's name. The name comes from the Hello of a client's connection,
-// or from the log of a shard that the server inherits. After a rebuild it comes from the nodes, and failing that
-// from the names that servers have saved in etcd (saved_names.h). So a
-// namespace can hold objects while its name is unknown. Its objects then belong to no tenant, and a Clear of
-// a prefix does not reach them. That is safe, because nobody can read them either until a client of that
-// namespace connects, and the name is learned, and the Clear applied, before its first request is looked at.
+// or from the log of a shard that the server inherits. After a rebuild it comes from the nodes, and failing
+// that from the names that servers have saved in etcd (saved_names.h). So a namespace can hold objects while
+// its name is unknown. Its objects then belong to no tenant, and a Clear of a prefix does not reach them.
+// That is safe, because nobody can read them either until a client of that namespace connects, and the name
+// is learned, and the Clear applied, before its first request is looked at.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -17,8 +17,9 @@ constexpr Duration kHeardAfter = 2 * kReportEvery;
 // margin is at least so many granules.
 constexpr uint64_t kMarginDivisor = 32;
 constexpr uint64_t kLeastMarginGranules = 32;
-// A tenant's share of a node is so many times what it would have there if it lay evenly on the pool. But it is
-// at least this part of the node, so that the prompts of a small tenant in a large pool keep to their groups.
+// A tenant's share of a node is so many times what it would have there if it lay evenly on the pool. But it
+// is at least this part of the node, so that the prompts of a small tenant in a large pool keep to their
+// groups.
 constexpr double kMostUneven = 2;
 constexpr uint64_t kLeastShareDivisor = 256;
 // As many as one call can have. Any more learn of room only when they ask again.
@@ -241,7 +242,8 @@ bool Quotas::JoinLine(Quota& quota, const Quota::Waiter& waiter) {
   return true;
 }
 
-bool Quotas::IsWithinShareOf(const Quota& quota, const std::string& node, double node_bytes, double pool_bytes) const {
+bool Quotas::IsWithinShareOf(const Quota& quota, const std::string& node, double node_bytes,
+                             double pool_bytes) const {
   const uint64_t held = quota.spread.BytesOn(node);
   if (held < ShareOf(static_cast<uint64_t>(std::min(node_bytes, 0x1p62)) / kLeastShareDivisor)) return true;
   const uint64_t whole = std::max(ShareOf(quota.limit_bytes), quota.spread.bytes());

@@ -117,7 +117,8 @@ class Quotas {
   // False if the line is too long.
   bool JoinLine(Quota& quota, const Quota::Waiter& waiter);
   // Whether the tenant has less than its share of a node of that capacity, in a pool of that capacity.
-  bool IsWithinShareOf(const Quota& quota, const std::string& node, double node_bytes, double pool_bytes) const;
+  bool IsWithinShareOf(const Quota& quota, const std::string& node, double node_bytes,
+                       double pool_bytes) const;
   // Fan-out copies get half of a quota at most, as they get half of a node. One that may not make the quota
   // evict must also fit in the room that is left.
   bool HasRoomForCopy(Instant now, const Quota& quota, uint64_t bytes) const;

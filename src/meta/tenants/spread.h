@@ -19,8 +19,8 @@ class Spread {
     return found == by_node_.end() ? 0 : found->second * GranuleBytes();
   }
 
-  // Adds one of the object's replicas, or takes it off if `sign` is negative. No count goes below zero, since a
-  // ticket may be older than the quota.
+  // Adds one of the object's replicas, or takes it off if `sign` is negative. No count goes below zero, since
+  // a ticket may be older than the quota.
   void Count(ShardId shard, const std::string& node, const Object& object, int sign) {
     const auto granules = static_cast<uint32_t>(ReplicaSpace(object.piece_bytes()) / GranuleBytes());
     const uint32_t digest = DigestOf(node);
@@ -41,8 +41,8 @@ class Spread {
   }
 
  private:
-  // By a digest of the node's name, which a session keeps even when its node has been forgotten. Two nodes that
-  // share one seem fuller than they are, which only steers Puts elsewhere. None is zero.
+  // By a digest of the node's name, which a session keeps even when its node has been forgotten. Two nodes
+  // that share one seem fuller than they are, which only steers Puts elsewhere. None is zero.
   using Granules = absl::flat_hash_map<uint32_t, uint32_t>;
 
   static uint32_t DigestOf(const std::string& node) {

@@ -147,7 +147,9 @@ class ReplicaTable {
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   uint64_t size() const { return replicas_.size(); }
   Owners& owners() { return owners_; }
-  const Owners::Owner& OwnerOf(const Replica& replica) const { return owners_.Of(replica.object.key.name_space); }
+  const Owners::Owner& OwnerOf(const Replica& replica) const {
+    return owners_.Of(replica.object.key.name_space);
+  }
 
  private:
   friend class Pin;

@@ -26,7 +26,8 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
                     .merit = replica->merit,
                     .was_read = replica->was_read});
     // With the first of its replicas, so that any head of the list has all the names that it needs.
-    if (named.insert(replica->object.key.name_space).second) kept.back().entry.name_space = table.OwnerOf(*replica).name;
+    if (named.insert(replica->object.key.name_space).second)
+      kept.back().entry.name_space = table.OwnerOf(*replica).name;
   }
   return kept;
 }

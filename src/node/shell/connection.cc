@@ -362,7 +362,8 @@ net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {
     room.reservation = node_.Hold(node.BeginWrite(
         now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }},
         /*narrow=*/!rights_.unlimited()));
-    if (room.reservation && !rights_.unlimited()) node.NoteOwner(*room.reservation, rights_.tenant_id(), rights_.name());
+    if (room.reservation && !rights_.unlimited())
+      node.NoteOwner(*room.reservation, rights_.tenant_id(), rights_.name());
     return waiting();
   });
   while (must_wait) {

@@ -145,8 +145,8 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name}, AsConst(in_memory.bytes(0, size)),
-                std::move(done));
+    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name},
+                AsConst(in_memory.bytes(0, size)), std::move(done));
   } else {
     disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
                std::move(done));

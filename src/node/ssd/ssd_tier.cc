@@ -143,7 +143,8 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
   if (!drive) return wire::Eviction::NONE;
   const WriteBudget budget = Budget(*drive, now);
   const uint64_t tenant = table_.OwnerOf(replica).tenant;
-  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now, tenant)) return wire::Eviction::WANTED;
+  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now, tenant))
+    return wire::Eviction::WANTED;
   KVTARN_REACHED("demotion_not_admitted");
   return budget.CanFollow(now, tenant) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
 }

@@ -36,9 +36,10 @@ bool IsLikely(uint32_t depth, bool was_read, double level);
 // and so does whatever the bucket has no room for.
 //
 // Tenants share it. What each has spent is remembered until the allowance has made it good, and the allowance
-// goes equally to all that owe any. A tenant is judged by its own equal part of the bucket if that is fuller than
-// the whole, so one that has spent little is admitted although another has emptied it. That runs into debt, which
-// the heavy spender then has to wait out. Tenant zero is everybody who is not known to have a narrow token.
+// goes equally to all that owe any. A tenant is judged by its own equal part of the bucket if that is fuller
+// than the whole, so one that has spent little is admitted although another has emptied it. That runs into
+// debt, which the heavy spender then has to wait out. Tenant zero is everybody who is not known to have a
+// narrow token.
 class WriteBudget {
  public:
   WriteBudget(SsdPolicy policy, uint64_t capacity_bytes, Instant now);

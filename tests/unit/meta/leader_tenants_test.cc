@@ -52,7 +52,8 @@ class TenantsTest : public LeaderTest {
         claim.set_token(token);
       }
       const wire::Message reply = Send("writer", message);
-      for (const auto& answer : reply.claim_answers()) granted += answer.outcome() == wire::ClaimAnswer::GRANTED;
+      for (const auto& answer : reply.claim_answers())
+        granted += answer.outcome() == wire::ClaimAnswer::GRANTED;
     }
     return granted;
   }

@@ -53,7 +53,9 @@ TEST_F(SeatsTest, OneTokenHasRoomForAWholeFleetAndNoEndlessMore) {
 }
 
 TEST_F(SeatsTest, APoolTokenThatCanBeReplacedLeavesTheServerItsOwnDescriptors) {
-  const auto take = [&] { return seats_->Take(std::make_shared<Stream>(io_), "", 1, 2, /*replaceable=*/true); };
+  const auto take = [&] {
+    return seats_->Take(std::make_shared<Stream>(io_), "", 1, 2, /*replaceable=*/true);
+  };
   const Seats::Seated narrow = Take("narrow", 2), first = take();
   Seats::Seated second = take();
   ASSERT_TRUE(first.stream && second.stream);

@@ -47,7 +47,8 @@ void Inventories::Unattached(NodeId node) {
 
 void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto taking = std::ranges::find(taking_, sessions_.IdOf(from), &Taking::session);
-  if (taking == taking_.end() || taking->page != page.page() || std::max(page.replicas_size(), page.names_size()) > kMaxReplicasPerPage)
+  if (taking == taking_.end() || taking->page != page.page() ||
+      std::max(page.replicas_size(), page.names_size()) > kMaxReplicasPerPage)
     return;
   // Such an object can be neither adopted, since a Clear might miss it, nor freed. So the node waits, with
   // all that it holds, for the pool to be recovered.
@@ -67,6 +68,7 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     for (int i = begin; i < end; ++i) Adopt(from, page.replicas(i));
   }
   for (const std::string& name : page.names()) {
+    if (name.size() > kMaxKeyBytes) continue;
     const NamespaceId id = HashNamespace(name);
     leadership_.namespaces().Found(id, name);
     leadership_.LogName(id);

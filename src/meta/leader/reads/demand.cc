@@ -78,7 +78,8 @@ bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, co
   if (shared_state.fleet.heard() <= width) return false;  // There is nowhere to spread to.
 
   const Instant now = shared_state.now;
-  Instant& until = shared_state.group_demands.Of({read.key.name_space, read.group}, [&](const PromptId&, Instant busy) { return busy <= now; });
+  Instant& until = shared_state.group_demands.Of({read.key.name_space, read.group},
+                                                 [&](const PromptId&, Instant busy) { return busy <= now; });
   const Node& node = sessions.NodeOf(record.replicas.front().slot);
   // This server sees only its own shards' share of the prompt's chunks.
   const Duration share = TimeToSend(shared_state.fleet, node, read) * read.data_pieces *

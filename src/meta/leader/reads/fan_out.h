@@ -52,7 +52,7 @@ class FanOut {
   };
   struct HotObject {
     Demand demand;
-    uint64_t tenant;  // Of the lookup that made it hot.
+    uint64_t tenant;                     // Of the lookup that made it hot.
     absl::InlinedVector<Tree, 1> trees;  // By piece.
   };
   // One reader's way to one piece.

@@ -94,7 +94,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   if (quota != nullptr && !called_up && !leadership_.quotas().AdmitsAtOnce(leadership_.now(), *quota))
     return WaitForQuota(*quota, key, std::move(writer), in_line);
   const uint64_t tenant = leadership_.namespaces().TenantDigestOf(key.name_space);
-  if (!tenants_shares_.HasPlaceFor(tenant) || (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
+  if (!tenants_shares_.HasPlaceFor(tenant) ||
+      (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
     return refuse(counters.claims_refused_placement);
   const auto any_group = [&] { return static_cast<GroupId>(leadership_.shared_state().random.Next() | 1); };
   GroupId group = writer.group != GroupId{} ? writer.group : any_group();
@@ -102,8 +103,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   // A quota is for the whole pool, but it is a node that evicts. A long prompt goes to one group, and a
   // writer can name nodes to avoid, so a tenant could fill a few nodes at others' cost and still be within
   // its quota. So while the pool has room, its Puts go where the room is. When it has none, they go
-  // where the tenant has less than its share. If neither is to be had, only a writer that has ruled out no node
-  // may evict.
+  // where the tenant has less than its share. If neither is to be had, only a writer that has ruled out no
+  // node may evict.
   std::optional<Placement::Layout> layout = Place(writer, group, [](NodeId) { return true; });
   const auto has_room = [&](NodeId node) {
     return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/false);
@@ -118,7 +119,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     if (std::optional<Placement::Layout> roomy = as_good_among(has_room, group)) {
       layout = std::move(roomy);
     } else if (as_good_among(
-                   [&](NodeId node) { return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/true); }, group)) {
+                   [&](NodeId node) { return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/true); },
+                   group)) {
       Answer(writer.caller, wire::ClaimAnswer::WAIT);  // The next heartbeats will tell.
       return;
     } else if (rules_out) {
@@ -145,8 +147,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return refuse(counters.claims_refused_quota);
   }
   ++counters.claims_granted;
-  LiveClaim& claim =
-      claims_[key] = {.ticket = std::move(ticket), .attempt = writer.attempt, .tenant = tenant, .token = writer.token};
+  LiveClaim& claim = claims_[key] = {
+      .ticket = std::move(ticket), .attempt = writer.attempt, .tenant = tenant, .token = writer.token};
   tenants_shares_.Take(tenant);
   tokens_shares_.Take(writer.token);
   if (quota != nullptr) {
@@ -242,7 +244,8 @@ void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
 bool Claims::MayTake(NodeId id, const Writer& writer, const Quota& quota) const {
   const Node& node = leadership_.fleet()[id];
   return HasRoom(id, writer.size_bytes, /*after_heartbeat=*/false) ||
-         leadership_.quotas().IsWithinShareOf(quota, node.name, node.capacity_bytes(), leadership_.fleet().capacity_bytes());
+         leadership_.quotas().IsWithinShareOf(quota, node.name, node.capacity_bytes(),
+                                              leadership_.fleet().capacity_bytes());
 }
 
 // Whether the node could take so much without evicting, on top of what its last heartbeat does not show. The

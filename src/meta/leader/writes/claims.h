@@ -86,7 +86,8 @@ class Claims {
     uint64_t attempt;
     uint64_t tenant;
     uint64_t token;
-    // The names of its targets, if it was under a quota when it was granted. A node may be forgotten meanwhile.
+    // The names of its targets, if it was under a quota when it was granted. A node may be forgotten
+    // meanwhile.
     std::vector<std::string> spread_on;
     Instant lapses_at;
     absl::btree_map<uint64_t, Writer> waiters;  // By attempt.
@@ -116,8 +117,8 @@ class Claims {
   Sessions& sessions_;
   Removals& removals_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
-  // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up tenants,
-  // so a claim needs a place in both.
+  // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
+  // tenants, so a claim needs a place in both.
   Shares tenants_shares_{32'768, 1'024};
   Shares tokens_shares_ = tenants_shares_;
   bool closed_ = false;

@@ -20,7 +20,8 @@ void Groups::Answer(const Address& from, const wire::GroupRequest& request) {
   if (!object) return;
 
   const auto proposal = static_cast<uint8_t>(request.proposal() >> 8);
-  Branches& branches = branches_.Of(key, [this](const Key& other, const Branches&) { return !ObjectOf(other); });
+  Branches& branches =
+      branches_.Of(key, [this](const Key& other, const Branches&) { return !ObjectOf(other); });
   if (branches.object != object->id) branches = {.object = object->id};
   if (std::exchange(branches.last_proposal, proposal) != proposal || branches.count == 0)
     branches.count += branches.count <= kMostFollowers;
