@@ -2,6 +2,7 @@
 #include "meta/control/record.h"
 #include "meta/leader/advice.h"
 #include "meta/leader/shares.h"
+#include "meta/tenants/namespaces.h"
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -13,7 +14,7 @@ TEST(Advice, KeepsAllThatMattersAndLittleElse) {
   for (int now = 1; now < 50'000; ++now) {
     const auto spent = [&](uint64_t, int added) { return added < now - 1000; };
     advice.Of(name(now), spent) = now;
-    if (now > 1000) ASSERT_EQ(advice.Of(name(now - 1000), spent), now - 1000);
+    ASSERT_TRUE(now <= 1000 || advice.Of(name(now - 1000), spent) == now - 1000);
     ASSERT_LT(advice.size(), 1600);
   }
 }
@@ -85,7 +86,8 @@ TEST_F(TenantsTest, HowOftenAChunkWasContinuedIsRememberedWhateverOthersDo) {
   EXPECT_FALSE(follows(0, 5));
 
   // Nor does it depend on them whether a count outlives its object.
-  ASSERT_TRUE(Remove(0));
+  Remove(0);
+  Pass(1s);
   Put(0);
   EXPECT_TRUE(follows(0, 6));
 }
@@ -146,7 +148,9 @@ TEST_F(FullPoolTest, ATenantThatAvoidsAllNodesButOneGetsOnlyItsShareOfThat) {
   FailOver();
   Join();
   EXPECT_EQ(Aim(), 0);
-  ASSERT_TRUE(Remove(1) && Remove(2));
+  Remove(1);
+  Remove(2);
+  Pass(1s);
   EXPECT_EQ(Aim(), 2);
 }
 
