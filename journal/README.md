@@ -89,6 +89,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
 - [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)
 - [A forked child's client could move to another pool](bug-child-changes-pool.md)
+- [A token that made up tenants held all the claims of a shard](bug-claim-hog-tenants.md)
 - [One tenant held all the claims of a shard](bug-claim-hog.md)
 - [A Clear that was confirmed after etcd had lost writes was undone by the recovery](bug-clear-while-etcd-behind.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
@@ -130,6 +131,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [`GetAsync` aborted the process if `allocate` threw an exception of its own kind](bug-get-allocate-throws.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A tenant could test guesses at a prompt that was being read](bug-guess-by-demand.md)
+- [A tenant could count others' reads by what a shard forgot](bug-guess-by-forgetting.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
@@ -159,7 +161,10 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
 - [A server that scheduled by priority saved state that it had never computed](bug-priority-poisons-pool.md)
 - [One tenant could hold every inbound turn of a link](bug-put-turn-starve.md)
+- [In a nearly full pool, a tenant could aim its whole quota at one node](bug-quota-aimed-full.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
+- [A tenant could take its objects out of its quota](bug-quota-lost-names.md)
+- [A quota evicts a prompt from its head](bug-quota-order.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)
@@ -177,6 +182,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [A restore that outlasted two steps of a roll failed](bug-restore-spans-two-restarts.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
+- [The pool's token could outlive its replacement](bug-revoked-pool-token-holds-on.md)
 - [A revoked token stayed in force](bug-revoked-token-holds-on.md)
 - [A roll of a full pool evicted 1.8% of it](bug-roll-evicts.md)
 - [Each try of a roll took down one more node that had no rack label](bug-roll-retried-unlabelled.md)
@@ -204,6 +210,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
+- [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
 - [One tenant with two tokens could stop another's restores](bug-turn-starve-one-tenant.md)
 - [A reading token could stop its tenant's owner while another tenant kept the link busy](bug-turn-starve-owner-busy.md)

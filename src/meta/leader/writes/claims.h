@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "meta/leader/removal/removals.h"
+#include "meta/leader/shares.h"
 #include "meta/leader/timers.h"
 
 namespace kvtarn::meta {
@@ -77,12 +78,17 @@ class Claims {
     std::vector<NodeId> unreachable_nodes;
     std::optional<Object> in_doubt;
     Instant heard_at;
+    uint64_t token;  // Zero for the pool's own.
   };
 
   struct LiveClaim {
     Ticket ticket;
     uint64_t attempt;
     uint64_t tenant;
+    uint64_t token;
+    // The names of its targets, if it was under a quota when it was granted. A node may be forgotten
+    // meanwhile.
+    std::vector<std::string> spread_on;
     Instant lapses_at;
     absl::btree_map<uint64_t, Writer> waiters;  // By attempt.
   };
@@ -93,13 +99,14 @@ class Claims {
   void WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line);
   bool MayHaveBeenErased(const Key& key, const Object& ticket) const;
   void AnswerFromRecord(const Record& record, const Caller& caller);
-  bool MayClaimMore(uint64_t tenant) const;
   bool PutOff(const Caller& caller);
   void Wait(LiveClaim& claim, Writer writer);
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
   Ticket Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout);
   bool HasRoom(NodeId node, uint64_t bytes, bool after_heartbeat) const;
-  // Adds the claim's replicas to its nodes' claimed_bytes, or takes them off.
+  // Whether the writer's replica would evict nothing there, or no more than its quota entitles it to.
+  bool MayTake(NodeId node, const Writer& writer, const Quota& quota) const;
+  // Adds the claim's replicas to its nodes' claimed_bytes and its quota's spread, or takes them off.
   void CountOnNodes(const LiveClaim& claim, int sign);
   void Grant(LiveClaim& claim, const Caller& caller);
   wire::ClaimAnswer& Answer(const Caller& caller, wire::ClaimAnswer::Outcome outcome);
@@ -110,7 +117,10 @@ class Claims {
   Sessions& sessions_;
   Removals& removals_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
-  absl::flat_hash_map<uint64_t, size_t> claims_of_tenant_;  // How many. None is zero.
+  // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
+  // tenants, so a claim needs a place in both.
+  Shares tenants_shares_{32'768, 1'024};
+  Shares tokens_shares_ = tenants_shares_;
   bool closed_ = false;
   size_t waiters_ = 0;  // Of all the claims.
   Timers<Key> lapses_;
