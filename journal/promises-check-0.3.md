@@ -1,10 +1,11 @@
 # The promises of 0.3, checked from outside
 
 This holds the system to [the frozen list](promises-list.md) of 113 promises. Whoever ran it wrote none of the system, and changed nothing in it.
-**Everything here is of commit b8c7176,** which has the first of this release's fixes and not the later ones. So a bug that is called open was open there.
+**Everything here is of commit d29fd84.** So a bug that is called open was open there, and may have been fixed since. This file's history has
+the check of b8c7176, where 63 rows held and 37 were broken.
 
-**63 rows held, 37 are broken, and 13 were not checked.** The histories showed no new bug. Five of their 17 runs
-reported violations, and [each of those](#the-violations) was the checker's fault. No run was repeated.
+**76 rows held, 27 are broken, and 10 were not checked.** The histories showed one new bug: a Clear that is confirmed while etcd is
+behind removes nothing. 8 of their 19 runs reported [violations](#the-violations). No seed was run twice.
 
 ## How
 
@@ -13,60 +14,83 @@ reported violations, and [each of those](#the-violations) was the checker's faul
   damaged. *Stories* act as an operator does: they drain, retire, relabel, roll and recover. Whenever `status` or the restart gate allows a loss, that
   loss may follow at once, and everything is then read. The recorder and checker use only the `kvtarn` command and the Python client, are not in this
   tree, and must first catch 71 planted violations.
-- **Wider histories** close some of that check's blind spots. They add lost packets (1% to 30%), servers that a supervisor restarts again and again, wall
-  clocks that are days apart, restores that are given a lookup's hits, and a pool with the default write budget. One new check, `D60 room`, objects to an
-  eviction while no node is 70% full. Three new stories aim at the fixes: a node dies while another restarts slowly; metadata servers restart while a
-  rack is away; and a node dies while its surplus pieces are being freed.
+- **Wider histories** add lost packets (1% to 30%), servers that crash again and again, a supervisor that restarts what exits after etcd went back,
+  an etcd that fills, drives that hang, fail or fill, the default write budget, a tenant that attacks, and calls that a signal interrupts. A preloaded
+  library stands in for those drives, and turns io_uring off. They also have four more checks, for which no violation was planted:
+  - An eviction while no node is 70% full is a violation.
+  - So is a patient Put that fails in a roomy pool with no fault.
+  - With no calls, a graceful restart of every node at once may lose nothing.
+  - With no calls, nor may a drain or a repair, while the SSDs have room.
 - **Direct checks** try commands, limits, times, tokens and TLS.
-- **The scripts of the known bugs,** as they were before they moved to `tests/bugs/`.
+- **The scripts of the known bugs,** in `tests/bugs/`, and seven of bugs that others had just found.
 
-All of it ran on 8 cores of a shared machine, three pools at a time, which kept those cores saturated.
+All of it ran on 8 cores of a shared machine, with two or three pools and up to five scripts at a time, which kept those cores saturated.
 
 ## Every run
 
-In all: 2,976,438 calls, 1,997,922 chunks verified, and 944 faults, of which 165 were losses that `status` or the gate had allowed.
-Every kind of fault and story came at least once. A *roomy* pool never has to evict, and a *full* one always does. `pieces`, `pieces-racks` and
-`pieces-secure` are roomy. `full-ssd`, `full-single` and `pieces-reckless` lose more nodes than they can spare, so their misses are not judged.
+In all: 1,563,643 calls, 955,504 chunks verified, and 533 faults, of which 101 were losses that `status` or the gate had allowed.
+A signal interrupted 2,125 calls, and 14,764 evictions were held against the nodes' room.
+Every kind of fault and story came at least once.
+A *roomy* pool never has to evict, and a *full* one always does. `pieces`, `pieces-racks`, `pieces-drives` and `pieces-secure` are roomy.
+`pieces-reckless` loses more nodes than it can spare, so its misses are not judged.
 
 | Run | Pool | Kinds of fault | Seed | Seconds | Calls | Faults | Violations |
 |--:|---|---|--:|--:|--:|--:|---|
-| 1 | `pieces-racks` | all | 533946093 | 354 | 206,074 | 66 | none |
-| 2 | `pieces-full-racks` | all | 709799482 | 358 | 232,206 | 64 | none |
-| 3 | `roomy-ssd` | all | 800541303 | 402 | 217,712 | 68 | none |
-| 4 | `pieces` | wider: the new faults | 905944113 | 386 | 204,496 | 51 | **320 of `D60 room`** |
-| 5 | `pieces-secure` | all | 624167073 | 384 | 178,358 | 54 | **1 of `D19 corrupt`** |
-| 6 | `pieces-reckless` | all | 640610373 | 329 | 157,139 | 68 | none |
-| 7 | `pieces-racks` | wider: the new faults | 639651571 | 393 | 201,705 | 52 | **315 of `D60 room`** |
-| 8 | `three-full` | all | 675364100 | 330 | 169,148 | 61 | none |
-| 9 | `pieces-full` | an operator's stories only | 438559890 | 365 | 178,929 | 41 | none |
-| 10 | `pieces-budget` | wider: all | 188315738 | 340 | 198,854 | 56 | **2 of `P2 saved`** |
-| 11 | `roomy-single` | all | 119479104 | 277 | 132,093 | 58 | none |
-| 12 | `pieces-full-racks` | wider: stories only | 176422066 | 380 | 204,183 | 35 | **2 of `P2 readable`** |
-| 13 | `full-ssd` | all | 517725055 | 225 | 112,092 | 53 | none |
-| 14 | `pieces-capped` | all | 433760667 | 229 | 127,758 | 36 | none |
-| 15 | `roomy` | all | 206111126 | 230 | 141,674 | 48 | none |
-| 16 | `full-single` | all | 474961922 | 222 | 143,986 | 57 | none |
-| 17 | `pieces-racks` | no stories; 0.2.0 beside b8c7176 | 99682197 | 337 | 170,031 | 76 | none |
+| 1 | `pieces-drives` | wider | 249233642 | 307 | 83,611 | 35 | **1 of `D73 leak`** |
+| 2 | `pieces-budget` | wider | 195770574 | 320 | 105,892 | 34 | **1 of `D73 leak`** |
+| 3 | `pieces-racks` | wider | 1008755181 | 346 | 84,997 | 29 | **1 of `D73 leak`, 3 of `P10 cleared`** |
+| 4 | `pieces-full-racks` | all | 1073320963 | 295 | 91,870 | 29 | none |
+| 5 | `pieces-secure` | wider | 26161550 | 344 | 62,797 | 24 | **22 of `P10 cleared`** |
+| 6 | `pieces-reckless` | all | 262089249 | 289 | 69,546 | 42 | **1 of `D45 power`** |
+| 7 | `three-full` | wider | 552415857 | 289 | 79,139 | 36 | **48 of `P10 cleared`** |
+| 8 | `roomy-ssd` | wider | 648120164 | 332 | 97,038 | 42 | none |
+| 9 | `pieces-drives` | wider: the new stories and crash loops | 1073631378 | 329 | 100,821 | 30 | **312 of `P10 cleared`** |
+| 10 | `roomy-single` | all | 601369926 | 256 | 95,827 | 50 | none |
+| 11 | `pieces-capped` | all | 370892716 | 262 | 111,703 | 30 | none |
+| 12 | `pieces` | the stories of known bugs | 819378627 | 291 | 103,463 | 30 | none |
+| 13 | `pieces-reckless` | power cuts | 913504273 | 229 | 37,791 | 3 | none |
+| 14 | `pieces-racks` | no stories; 0.2.0 beside d29fd84 | 850345067 | 229 | 86,453 | 17 | **2 of `B7 liveness`, 126 of `P9 answers`** |
+| 15 | `pieces-reckless` | power cuts and three others | 160168084 | 232 | 79,644 | 21 | none |
+| 16 | `pieces-full` | wider | 99467110 | 192 | 85,279 | 33 | none |
+| 17 | `pieces-secure` | some that had been rare | 480957553 | 197 | 76,660 | 22 | none |
+| 18 | `pieces-racks` | three stories | 589707558 | 106 | 47,026 | 17 | none |
+| 19 | `pieces-full-racks` | three stories | 362233839 | 121 | 64,086 | 9 | none |
 
 | Other runs | Result |
 |---|---|
-| 24 direct checks | 23 held. `/readyz` failed, as in `readyz_stale` |
-| Five new direct checks, of D10, D27, D28, D41 and D74 | The last failed |
-| 79 cases of known bugs, once each | 58 showed their bug, and 21 did not: the 12 that b8c7176 set out to fix, and `gate_hung_ssd`, `roll_retried`, `drain_fragment`, `quota_aimed`, `quota_removed`, `claim_hog`, `tenant_holds_gate`, `surge_wasted` and `overloaded_after_pause` |
-| Eight scripts of bugs that others had just found | Seven showed their bug, and `chart_api_error` did not run |
-| `./dev test upgrade` | 15 passed |
+| 24 direct checks | 22 held. **`limits` and `replayed_login` failed** |
+| New direct checks, of D7, D10, D14, D27, D28, D35, D41, D45, D63 and D74 | All held |
+| A new direct check of D13, with builds of 0.1.0 and 0.2.0 | **It failed,** on the words of 0.1.0. Two earlier tries came before that build was ready |
+| `limits` again, and seven runs of its large publish alone | All held |
+| `./dev wheel`, and `./dev demo` in a fresh clone | Both exited with 0 |
+| The 108 cases of fixed bugs | 104 passed. **`restarts_fill_disk` and `full_ssd_never_attaches` showed their bug, and `slow_roll` and `quota_stock` ran past 300 s** |
+| The 22 cases of open bugs | 18 showed their bug. `claim_hog_tenants`, `surge_wasted` and `ssd_readers_deadlock` did not, and **`guess_by_forgetting` broke on an assertion** |
+| Those five again, on less busy cores | The four passed, `quota_stock` in 238 s, and the last showed its bug. A third run of `quota_stock` was stopped by hand |
+| Seven scripts of bugs that others had just found | All showed their bug |
+| `clear_while_etcd_behind` | It showed in three runs of three, and not in its control |
+| `./dev test upgrade` | 16 passed, and one failed as expected |
 
 ### The violations
 
-- **Runs 4 and 7, `D60 room`.** All 635 were objects of the tenant that writes beyond its quota. The log calls a quota's eviction `evicted` too (`NameOf`
-  in `removals.cc`), which the new check had not allowed for. It leaves that tenant out since. In run 12 it judged 3,857 evictions, and objected to none.
-- **Run 5, `D19 corrupt`.** A Remove was cancelled, and so not confirmed, but both copies were dropped. A second later one holder restarted with a garbled
-  catalogue, and listed its copy again. That copy failed its checksum, as the node's log says, and there was no other. So "corrupt" was true. The checker
-  assumes that every object of such a pool has a copy to spare.
-- **Run 10, `P2 saved`, and run 12, `P2 readable`.** All four are one pattern, by the leaders' logs. An object was evicted while one of its two holders was
-  paused. That node was given up, returned, and brought its copy back (X8). It was killed within three seconds, before the object had a second copy
-  again. Reads then missed, or said "unavailable". The object had been evicted, so nothing was owed. The checker forgets an eviction once the key is read
-  again, and judges "unavailable" without regard to evictions. It was not changed.
+- **Runs 3, 5, 7 and 9, `P10 cleared`: a bug.** etcd came back with an older disk, and a supervisor restarted the metadata servers. They then confirmed a
+  Clear whose cutoff, the next version of the old record, was below the generation of the newer objects. Those were read again after the recovery, and in
+  run 9 before it. The restore came before the Clear, so X29 is no excuse. Every violation is of such a Clear, and every run with that story had some.
+- **Run 6, `D45 power`: not explained.** One object that was on two SSDs missed after the power cut. The SSDs were full, one to 99%, and a repair
+  lets a full SSD evict, so it may have been evicted. That pool did not log evictions. Seven more cuts with that log on (runs 13 and 15, and a direct
+  check) lost none of 545 objects.
+- **Run 14, `P9 answers`.** All three metadata servers restarted, and one failed 2 s after the rebuild had ended. For 12 s reads then said "unavailable"
+  in place of "miss". All 126 were of keys that are removed or cleared in that workload, and none of those objects was read later. It looks like the
+  second rebuild that the changelog gives as a cost beside 0.2.0, though that speaks only of Puts.
+- **Run 14, `B7 liveness`.** While a metadata server is of 0.2.0, the gate never lets a rack of two nodes restart. [pieces.md](../docs/pieces.md) says why.
+  But nodes can then not be upgraded by racks before the metadata servers are.
+- **Runs 1 to 3, `D73 leak`: the check's fault.** It had not cleared the attacking tenant's objects at the end. It has since, and no later run had one.
+- **`limits`: not explained.** A publish of 16,384 small objects, with a timeout of 30 s, was not all stored. The check did not keep the results. It ran
+  while five pools started beside a compiler. Fourteen more such publishes were stored whole, in 2 to 6 s.
+- **`replayed_login`.** It records a login through a proxy, and that command now fails, as [a fix](bug-port-squatter.md) means it to. Its replacement records
+  the packets on loopback, and replays those. Nobody else has reviewed that change.
+- **`restarts_fill_disk` and `full_ssd_never_attaches`.** The first lost 2,625 of 120,000 objects with 46 MiB still free for the catalogue, so not to
+  its old cause; an SSD that is behind would explain it. In the second the node ran for 11 s and waited 65 s for a core. Both can fail on a busy machine.
+- **The check of D13.** A server of 0.1.0 refuses this release with "use the same release", and so does not say which to upgrade. The promise begins with 0.2.0.
 
 ### A hot prompt
 
@@ -74,143 +98,141 @@ These are runs of `kvtarn bench fanout --wide`, the project's own benchmark.
 
 | Servers | Readers | Links, Gbit/s | Prompt, MB | Cores busy | Readers that failed |
 |--:|--:|--:|--:|--:|--:|
-| 200 | 900 | 0.1 | 17.6 | 98% | **677** |
-| 50 | 225 | 0.1 | 17.6 | 72% | 0 |
-| 200 | 900 | 0.02 | 3.6 | 78% | 0 |
+| 200 | 900 | 0.1 | 17.6 | 98% | **832** |
+| 200 | 900 | 0.02 | 3.5 | 94% | 0 |
 
-The first is the shape that failed at 3cd7f4d, here on too few cores, and the other two do not replace it. It did not merely slow down: 50,402 relays
-failed, and the median link received the prompt four times. It has to be run again on a larger machine.
+The first is the shape that failed at 3cd7f4d, here on too few cores, and the second does not replace it. It did not merely slow down: 48,682 relays
+failed, and the median link received the prompt 3.4 times. It has to be run again on a larger machine.
 
 ## What the check cannot see
 
 - It believes the leaders' log about evictions. In a full pool it would not notice that the wrong objects went, or too many, unless no node was 70% full.
-  Under a write budget it accepts any eviction. That is why it misses `repair_outruns_budget`.
+  Under a write budget it accepts any eviction, except in a repair with no calls. That is why it misses `reading_evicts_on_tight_budget`.
 - Any node's absence excuses any Remove of that time. "Overloaded" is never a violation, nor is a timeout in a crowd or on a slow or lossy link.
-- Refused Puts are judged only in races. Those of runs 1 to 5 were counted afterwards: no patient Put was refused, except in an outage or a fault of its
-  own client.
-- No packet is delayed or reordered, since this kernel has no `netem`. No clock runs at another rate.
-- No drive hangs or fills, etcd never fills, no tenant attacks, no call is interrupted by a signal, and no supervisor restarts a server after etcd went back.
-  Only the known bugs' scripts do those, each in one way.
-- No pool has more than 12 nodes or 512 MiB on a node, and no run lasts seven minutes. So the hour for which fragments are kept never ends, nor the two
+- A patient Put that fails during a fault is only counted. In the roomy pools of the wider runs, outside outages and slow links, 0 were refused
+  and 14 ended as "unknown".
+- No packet is delayed or reordered, since this kernel has no `netem`. No clock was changed.
+- The attacking tenant uses the real client, and sends junk. It crafts no messages. No node starts with a dead drive.
+- No pool has more than 12 nodes or 512 MiB on a node, and no run lasts six minutes. So the hour for which fragments are kept never ends, nor the two
   minutes for which a restart is waited for.
 - No engine, no Kubernetes, no sanitizer and no second machine was used.
 
 ## The verdicts
 
-*Held* means only that the named check ran and found nothing. A name in backticks is a bug's script.
+*Held* means only that the named check ran and found nothing. A name in backticks is a bug's script, which showed its bug unless it is said to pass.
 
 | Row | Verdict | Evidence |
 |---|---|---|
-| B1 | held | Histories. (An interrupted publish can store other bytes than it was given: D23) |
-| B2 | **broken** | `repair_outruns_budget`, `younger_freed`, `rebuild_cut_short`, `etcd_rollback`, `drive_changes_node`, `full_ssd_never_attaches`, `catalogue_page_loses_rest`. Held in the histories |
+| B1 | held | Histories |
+| B2 | **broken** | `dead_drive_empties_pool`, `rot_evicts_object`, `retired_node_returns`: evictions that one bad disk or a restart brings about. Held in the histories |
 | B3 | held | Histories |
 | B4 | held | Histories |
-| B5 | **broken** | `rebuild_endless`. Held across failovers |
-| B6 | held | Histories, with 25 writers of a key. (`rebuild_cut_short` has a later Put of a saved key stored: D43) |
-| B7 | **broken** | `rebuild_endless`, `fork_child_hangs`, `token_file_blocks_calls`, `client_no_threads`. Held in the histories |
-| B8 | not checked | It needs the whole machine. `metadata_overload` is an open bug |
+| B5 | held | Direct, and `rebuild_endless` passes |
+| B6 | held | Histories, with 25 writers of a key |
+| B7 | held | Histories. `rebuild_endless`, `fork_child_hangs`, `token_file_blocks_calls` and `client_no_threads` pass |
+| B8 | not checked | It needs a whole large machine. `metadata_overload` is an open bug |
 | B9 | not checked | The full shape [failed on saturated cores](#a-hot-prompt), so it is not shown to hold |
-| P1 | held | Histories. (An interrupted publish can store other bytes than it was given: D23) |
-| P2 | **broken** | `repair_outruns_budget`, `younger_freed`, `rebuild_cut_short`, `etcd_rollback`, `drive_changes_node`, `full_ssd_never_attaches`, `catalogue_page_loses_rest`. Held in the histories |
+| P1 | held | Histories |
+| P2 | **broken** | `dead_drive_empties_pool`, `rot_evicts_object`, `retired_node_returns`: evictions that one bad disk or a restart brings about. Held in the histories |
 | P3 | held | Histories |
-| P4 | held | Direct: 300 leases outlived two leaders, and ended after 2.0 s. As worded (X18) |
-| P5 | held | Histories, with 25 writers of a key. (`rebuild_cut_short` has a later Put of a saved key stored: D43) |
+| P4 | held | Direct: 300 leases outlived two leaders, and ended after 2.1 s. As worded (X18) |
+| P5 | held | Histories, with 25 writers of a key |
 | P6 | held | Histories |
-| P7 | **broken** | `ctrl_c_call_lives_on`, `fork_child_hangs`, `token_file_blocks_calls`, `big_batches_end_late`. No call was late in the histories |
-| P8 | held | Direct: the key in 1.0 s, the space in 1.04 s. Histories |
-| P9 | **broken** | `etcd_full`. Otherwise a lookup waited 0.05 s after a kill, 0.31 s after a pause, and 0.63 s after two |
-| P10 | **broken** | `client_changes_pool`. Held in the histories |
-| P11 | held | Histories, as worded (X26). From an absent node, `removed_returns` brings back 20 of 60 |
+| P7 | held | No call was late in the histories, and no buffer was written to after a signal. Its four scripts pass |
+| P8 | held | Direct: the key in 1.0 s, the space in 1.5 s. Histories |
+| P9 | **broken** | `etcd_full_at_swap`. Otherwise a lookup waited 0.06 s after a kill, 0.39 s after a pause, and 0.74 s after two, on saturated cores |
+| P10 | **broken** | `clear_while_etcd_behind`, and runs 3, 5, 7 and 9 |
+| P11 | held | Histories, as worded (X26). `removed_returns rebuild` brings back 20 of 60, and `removed_returns_from_ssd` 40 |
 | P12 | held | Histories |
-| D1 | **broken** | `drive_changes_node`. Held in the histories |
-| D2 | held | Direct, the quick start. The wheel was not built |
-| D3 | not checked | No fresh clone was tried |
-| D4 | not checked | No engine was run. `window_heads`, `external_launcher`, `reload_weights` and `priority_poisons_pool` are open bugs |
-| D5 | **broken** | `port_squatter`, `port_squatter_ipv6`, `lost_token_file_opens_pool` |
-| D6 | held | Direct, and 1,593 attempts in run 5. D5 and D82 have what leaks |
-| D7 | held | Direct, for a watcher. A login can be passed on, though: D5 |
+| D1 | **broken** | `dead_drive_empties_pool`. Held in the histories |
+| D2 | held | The wheel was built and installed in an empty environment, and the quick start printed `3 miss`. On Debian 12 only |
+| D3 | not checked | `./dev demo` exited with 0 in a fresh clone, with the packages installed already; 7 of its 422 restores failed, on saturated cores. `./dev test` was not run |
+| D4 | not checked | No engine was run. The README lists open bugs, behind LMCache and of models that no test compares |
+| D5 | held | Direct. The squatters' scripts and `lost_token_file_opens_pool` pass. SECURITY.md admits one more way to pass a login on, which was not tried |
+| D6 | held | Direct, and run 5. D82 has what leaks |
+| D7 | held | Direct, for a watcher, by [a check that was replaced](#the-violations). No attacker in the middle of TLS was tried |
 | D8 | held | Direct |
 | D9 | held | Direct |
-| D10 | held | Direct: under a flood of handshakes a Get went from 1.0 to 1.5 ms, and a silent stranger was dropped in 5.2 s. The limit of 4,096 was not tried |
-| D11 | held | Direct, and `kept_memory`, for the chunks' files. But anybody can read the catalogue: `catalogue_gives_prompts` |
-| D12 | held | Run 17, with new clients; and `./dev test upgrade` |
-| D13 | not checked | `./dev test upgrade` shows a quota outlive a rollback. No two releases are far enough apart to refuse each other |
-| D14 | not checked | The slow node of D41 held no copies of a hot chunk |
-| D15 | **broken** | `client_no_descriptors`, `client_no_memory`, `object_array_buffer` |
+| D10 | held | Direct: under a flood of handshakes a Get went from 11 to 17 ms, and a silent stranger was dropped in 5.3 s. The limit of 4,096 was not tried |
+| D11 | held | Direct. `kept_memory` and `catalogue_gives_prompts` pass |
+| D12 | **broken** | Run 14, and `test_gate_old_nodes.py`. Nothing saved was lost |
+| D13 | held | Direct: this release refuses 0.1.0 and says which to upgrade, and `quota` names a server of 0.2.0. `./dev test upgrade` has the rollback. But see [the violations](#the-violations) |
+| D14 | held | Direct: with one relay slowed to 0.5 MB/s, none of 417 restores timed out. The longest took 4.3 s of its 5 |
+| D15 | **broken** | `client_thread_no_memory` |
 | D16 | held | Direct, and histories |
 | D17 | held | Direct, and histories |
 | D18 | held | Histories |
-| D19 | **broken** | `rebuild_cut_short`: saved keys are called a miss. `overloaded_after_pause` passes |
+| D19 | **broken** | `restore_spans_two_restarts`, and run 14 |
 | D20 | held | Histories |
 | D21 | held | Histories |
 | D22 | held | Direct |
-| D23 | **broken** | `ctrl_c_call_lives_on`. Held in the histories |
+| D23 | held | Histories, with interrupted calls. `ctrl_c_call_lives_on` passes |
 | D24 | held | Histories, and `alias` |
-| D25 | held | Direct |
+| D25 | **broken** | [Once, for no known cause](#the-violations): a publish of 16,384 keys was not all stored |
 | D26 | held | Direct. A client that is idle while every metadata server is replaced never finds the new ones (`idle_client_stranded`) |
-| D27 | held | Histories. Direct: one Put waited, for 1.52 s, and `status` named the node |
-| D28 | held | Direct: 8 MiB in 3.6 s, on a link of 20 MB/s that ten restores filled |
-| D29 | **broken** | `fork_child_hangs`, `fork_shares_completions` |
-| D30 | **broken** | `ctrl_c_call_lives_on`, `exit_with_global_client`, `exit_while_borrowing` |
-| D31 | held | Direct |
+| D27 | held | Histories. Direct: one Put waited, for 1.6 s, and `status` named the node |
+| D28 | held | Direct: 8 MiB in 4.1 s, on a link of 20 MB/s that ten restores filled |
+| D29 | held | Histories. The four scripts about forks pass |
+| D30 | held | Histories, with interrupted calls. `ctrl_c_call_lives_on` and the two scripts about exit pass |
+| D31 | held | Direct, in the second run of `limits`, and histories |
 | D32 | held | Direct |
 | D33 | held | Direct |
-| D34 | held | Direct, after a `down`. An `up` that is interrupted is another matter: `up_interrupted` |
-| D35 | held | Runs 4, 7, 10 and 12, with wall clocks days apart. In 48 s with 1% of every server's packets lost, no shard failed over. Clocks' rates were not changed |
-| D36 | held | Run 8 |
-| D37 | **broken** | `drain_after_crash`, `drain_wrong_node`, `drain_hot_copy`, `repair_outruns_budget drain`, `drain_ignores_room` |
-| D38 | **broken** | `hung_ssd_never_stops` |
-| D39 | **broken** | `gate_last_way_in`, `etcd_full`. Held in the histories |
-| D40 | **broken** | `repair_cut_off` |
-| D41 | held | Direct: with one node of nine at 1 MB/s, none of 1,113 restores failed, and their median was 51 ms |
-| D42 | **broken** | `etcd_full`, `etcd_new_authority` |
-| D43 | **broken** | `rebuild_cut_short`, `rebuild_endless`, `younger_freed` |
+| D34 | held | Direct |
+| D35 | held | Direct: in 30 s with 1% of all packets lost, no node was absent and no shard failed over. No clock was changed |
+| D36 | held | Run 7, with one loss of two nodes at once |
+| D37 | **broken** | `drain_forgotten`, `retire_namesake_node`. Held in the histories |
+| D38 | held | Direct, and histories. On a hung drive a node saves its memory, but had not ended after 20 s (`hung_ssd_never_stops`) |
+| D39 | **broken** | `restore_spans_two_restarts`, and as D53. Held in the histories |
+| D40 | held | Histories. `repair_cut_off` and `repair_overload` pass |
+| D41 | held | Direct: with one node of nine at 1 MB/s, none of 308 restores failed, and the longest took 0.4 s |
+| D42 | **broken** | `etcd_full_at_swap`. Held in the histories, also with a full etcd |
+| D43 | held | Histories. `rebuild_cut_short`, `rebuild_endless` and `younger_freed` pass |
 | D44 | held | Direct, and histories |
-| D45 | held | Runs 6 and 13: 119 objects, with killed processes. No disk lost its cache |
-| D46 | **broken** | `etcd_rollback`. Held by the book, in the histories |
+| D45 | **broken** | [Once, for no known cause](#the-violations): one object of 56, in run 6 |
+| D46 | **broken** | `recovery_restores_small_quota`, if an undone quota's evictions count; and P10. No saved object was lost in the histories, with a supervisor or without |
 | D47 | held | Direct |
-| D48 | **broken** | `drive_changes_node` |
-| D49 | **broken** | `drive_changes_node`. Held in the histories |
+| D48 | held | Direct, and `drive_changes_node` passes |
+| D49 | held | Histories, and `drive_changes_node` passes |
 | D50 | held | Histories, and `rack_exposure` |
-| D51 | held | 225 readers on 50 servers, and 900 on 200 with a fifth of the bytes. See B9 |
-| D52 | **broken** | `hung_ssd_never_stops`, `drained_ends_wait`, `stop_unheard`, `metas_forget_restart`, `added_drive_drops_replicas`. Held in the histories, and in `slow_roll` |
-| D53 | **broken** | `gate_last_way_in`, `etcd_full`. Held in the histories |
+| D51 | held | 900 readers on 200 servers, with a fifth of the bytes. See B9 |
+| D52 | **broken** | `retired_node_returns`. In the histories no object was lost when all nodes restarted at once |
+| D53 | **broken** | `test_gate_old_nodes.py`, beside nodes of 0.2.0. Held in the histories, also with hung drives |
 | D54 | held | Direct |
-| D55 | **broken** | `roll_shared_name`. Held in the histories |
+| D55 | **broken** | `retired_node_returns`, and `roll_retried_unlabelled` for a roll that is repeated |
 | D56 | held | Histories |
 | D57 | held | Histories |
-| D58 | **broken** | `image_outlives_upgrade` |
-| D59 | held | Direct, for code 2 |
-| D60 | **broken** | `restarts_fill_disk`, `ssd_full_for_good` |
-| D61 | held | Histories, with a few damaged disks. What a full or hung disk loses is under D52 and D60 |
-| D62 | held | Direct, and histories |
-| D63 | not checked | No drive failed under a running node |
+| D58 | held | Direct, and `image_outlives_upgrade` passes |
+| D59 | held | Direct |
+| D60 | **broken** | `rot_evicts_object`, `dead_drive_empties_pool`. Held in the histories |
+| D61 | held | Histories, with drives that were damaged, hung, failed or full |
+| D62 | held | Direct |
+| D63 | held | Direct: one drive of two failed, the other kept its 40 MiB, and all 500 objects then outlived a further node. Runs 1 and 9 |
 | D64 | held | Direct |
-| D65 | **broken** | `ssd_readers_deadlock` |
+| D65 | **broken** | `ssd_readers_deadlock` is an open bug that shows at times. It did not here |
 | D66 | held | Histories |
-| D67 | not checked | It needs the whole machine. `metadata_overload` is an open bug |
-| D68 | held | Histories, until the server is started again (D46) |
+| D67 | not checked | It needs a whole large machine. `metadata_overload` is an open bug |
+| D68 | held | Histories |
 | D69 | held | Histories |
 | D70 | held | Histories, and `alias` |
-| D71 | held | Histories, with two holders away for up to 23 s |
+| D71 | held | Runs 12 and 19, with two holders away until they were given up |
 | D72 | held | Histories |
-| D73 | held | Histories |
-| D74 | **broken** | A monitoring token's `drain` and `retire` exit with 3, and not 4. The rest held |
-| D75 | held | `quota_stock`, `quota_reserve`, `quota_reader`, `quota_aimed` and `quota_removed` pass. But a tenant can escape its quota: D80 |
-| D76 | **broken** | `turn_starve`, `ssd_buffer_hog`, `same_hash_freezes_nodes`, `same_hash_stalls_metadata`, `reader_takes_memory` |
-| D77 | **broken** | `revoked_token_holds_on`. Held in run 5, with no attacker |
-| D78 | **broken** | `etcd_new_authority`. Held for the pool's own links |
+| D73 | held | Histories, but for [runs 1 to 3](#the-violations) |
+| D74 | held | Direct, also for a monitoring token |
+| D75 | **broken** | `quota_aimed full`, `tenant_spends_budget` |
+| D76 | **broken** | `turn_starve tenants`, `ssd_buffer_hog_unread`, `tenant_spends_budget`, `dead_node_blocks_removes` |
+| D77 | **broken** | `revoked_pool_token_holds_on`. Held in run 17, with no attacker |
+| D78 | held | Direct, and `etcd_new_authority` passes |
 | D79 | held | Direct |
 | D80 | **broken** | `quota_lost_names`. Held in the histories |
-| D81 | held | Direct, and histories |
-| D82 | **broken** | `doubt_tells_of_others`, `guess_anothers_prompt` |
+| D81 | **broken** | Runs 5 and 9, as P10. Otherwise it held |
+| D82 | **broken** | `guess_by_forgetting` |
 | D83 | held | `link_file` |
-| D84 | held | `surge_wasted`: whole restores got 91% of the links |
-| D85 | **broken** | `readyz_stale`, and the direct check |
-| D86 | **broken** | `etcd_full`, `ssd_full_for_good` |
+| D84 | **broken** | `surge_wasted` is an open bug that shows at times. Here whole restores got 86% of the links |
+| D85 | held | Direct, and `readyz_stale` passes |
+| D86 | **broken** | `status_forgets_nodes`, `retired_node_returns` |
 | D87 | held | Direct |
-| D88 | not checked | No engine was run. `lmcache_lora` is an open bug |
-| D89 | not checked | No engine was run. `window_heads`, `external_launcher`, `reload_weights` and `priority_poisons_pool` are open bugs |
-| D90 | not checked | No engine was run. `read_only_token_kills_engine` is an open bug |
+| D88 | not checked | No engine was run |
+| D89 | not checked | No engine was run. The README lists open bugs, behind LMCache and of models that no test compares |
+| D90 | not checked | No engine was run |
 | D91 | not checked | No engine was run |
-| D92 | not checked | `roll_retried` passes. The script of `chart_api_error`, an open bug, did not run for want of a helper module |
+| D92 | not checked | No Kubernetes was used. `roll_retried` passes, and `stop_hook_gives_up` shows its bug |
