@@ -166,6 +166,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)
 - [Removed objects came back with an absent node](bug-removed-returns.md)
+- [Removed objects came back after a rebuild or from a failed SSD, and a dead node blocked Removes](bug-removed-returns-for-good.md)
 - [Removes of other keys freed objects whose nodes came back](bug-removes-destroy-returning.md)
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)

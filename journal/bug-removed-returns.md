@@ -8,7 +8,7 @@ Of 60 objects whose Remove was confirmed, 20 came back with a node that had been
 failovers, and for an SSD or kept memory that was rolled back. Beyond 4,096 a bar is dropped,
 but [only if no known node has missed it](bug-removes-destroy-returning.md).
 
-**What is left.** Bars are lost with the last copy of their shard. `tests/bugs/removed_returns.py rebuild` shows a key returning then. These were weighed, and not built:
+That was not enough: bars were lost with the last copy of their shard. [A second fix](bug-removed-returns-for-good.md) followed. At first these were weighed, and not built:
 
 | Way | Against it |
 |---|---|

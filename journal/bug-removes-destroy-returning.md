@@ -9,3 +9,4 @@ The first fix of [removed objects that returned](bug-removed-returns.md) lost 10
 **Tests.** `tests/bugs/removes_destroy_returning.py`, also with `tenant`, and `StaysBoundAndLosesNothingElseHoweverManyRemovesItMisses`.
 
 **Cost.** Removes go unconfirmed once a node that is away has missed about 12,000 of a shard's, until it returns, is retired, or has been gone for an hour.
+[A later fix](bug-removed-returns-for-good.md) ended that, and replaced the unit test.

@@ -19,18 +19,22 @@ bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
 
 }  // namespace
 
-MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Executor backups)
-    : replicator_(config, random, etcd, outbox(),
-                  [this, &random, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
-                    shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
-                                    outbox());
-                    shards_->ApplyBackupsWith(backups);
-                    if (config.no_fan_out) shards_->DisableFanOut();
-                    if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
-                    for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
-                      Greeted(peer, name_space.first, name_space.second);
-                    return *shards_;
-                  }) {}
+MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive,
+                       Executor backups)
+    : replicator_(
+          config, random, etcd, outbox(),
+          [this, &random, &archive, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
+            shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
+                            outbox());
+            shards_->UseArchive(archive, record.id);
+            if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
+            shards_->ApplyBackupsWith(backups);
+            if (config.no_fan_out) shards_->DisableFanOut();
+            if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
+            for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
+              Greeted(peer, name_space.first, name_space.second);
+            return *shards_;
+          }) {}
 
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (outcome()) return;

@@ -9,9 +9,9 @@ namespace kvtarn::meta {
 
 class MetaServer : public Actor {
  public:
-  // No call to `etcd` may end after this object has been destroyed. `backups`, if given, applies the
-  // entries of the shards that this server does not lead.
-  MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Executor backups = {});
+  // No call to `etcd` or `archive` may end after this object has been destroyed. `backups`, if given, applies
+  // the entries of the shards that this server does not lead.
+  MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive, Executor backups = {});
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Greeted(const Address& peer, NamespaceId id, const std::string& name) override;

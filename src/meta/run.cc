@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "meta/control/gateway_archive.h"
 #include "meta/control/gateway_etcd.h"
 #include "meta/meta_server.h"
 #include "meta/tenants/saved_names.h"
@@ -49,9 +50,10 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   }
   net::ActorLoop loop(options.identity);
   GatewayEtcd etcd(options.etcd, loop);
+  GatewayArchive archive(options.etcd, loop);
   Random random(FreshSeed());
   asio::thread_pool backups(1);
-  MetaServer server(options.config, random, etcd, [&](std::packaged_task<void()> task) {
+  MetaServer server(options.config, random, etcd, archive, [&](std::packaged_task<void()> task) {
     asio::post(backups, [task = std::move(task)]() mutable { task(); });
   });
   SavedNames saved_names(options.etcd);

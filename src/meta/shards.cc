@@ -1,5 +1,7 @@
 #include "meta/shards.h"
 
+#include <absl/strings/str_cat.h>
+
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "wire/convert.h"
@@ -38,6 +40,13 @@ Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& ti
 }
 
 Shards::~Shards() { shared_state_->unapplied.Flush(); }
+
+void Shards::UseArchive(Archive& archive, PoolId pool) {
+  shared_state_->archive = &archive;
+  shared_state_->archive_root = absl::StrCat("kvtarn/", absl::Hex(Raw(pool), absl::kZeroPad16), "/");
+}
+
+void Shards::SetBarsKept(uint32_t count) { shared_state_->bars_kept = count; }
 
 void Shards::ApplyBackupsWith(Executor executor) {
   shared_state_->unapplied.set_executor(std::move(executor));
@@ -253,6 +262,7 @@ Instant Shards::Poll(Instant now) {
   const bool tick = now >= shared_state_->fleet.next_tick();
   const std::vector<NodeId> gone = shared_state_->fleet.Tick(now);
   for (const NodeId node : gone) shared_state_->placement.Forget(node);
+  for (const ShardId shard : std::exchange(shared_state_->archive_answered, {})) Wake(shard);
   if (tick) shared_state_->stragglers.Tick(now);
   const uint64_t generations = shared_state_->namespaces.clears_version();
   const uint64_t unfiled = shared_state_->quotas.unfiled_version();
@@ -396,7 +406,10 @@ void Shards::StopLeading(Instant, ShardId shard) {
 }
 
 void Shards::RoundDone(Instant now, ShardId shard, Round round) {
-  if (leaders_[Raw(shard)]) leaders_[Raw(shard)]->leadership.RoundDone(now, round);
+  Leader* leader = leaders_[Raw(shard)].get();
+  if (leader == nullptr) return;
+  leader->leadership.RoundDone(now, round);
+  if (leader->bars.RoundDone(round)) Wake(shard);
 }
 
 }  // namespace kvtarn::meta

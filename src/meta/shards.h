@@ -15,6 +15,7 @@
 
 namespace kvtarn::meta {
 
+class Archive;
 class Index;
 class Namespaces;
 enum class NodeId : uint32_t;
@@ -29,12 +30,16 @@ class Shards : public Replicated {
          Outbox& outbox);
   ~Shards() override;
 
+  // Before any shard is led. Without one, nothing outlives the shards' copies.
+  void UseArchive(Archive& archive, PoolId pool);
   // The entries of the shards that this server does not lead are then applied by the executor.
   void ApplyBackupsWith(Executor executor);
   // For comparison: readers then go to an object's replicas, however many they are.
   void DisableFanOut();
   // For tests, whose objects are tiny.
   void SetLeastPieceBytes(uint32_t bytes);
+  // For tests, whose Removes are few.
+  void SetBarsKept(uint32_t count);
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.

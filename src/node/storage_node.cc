@@ -47,8 +47,11 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
   tickets_.NoteVersion(from, wire::VersionOf(message));
 
-  for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
-  for (const auto& attached : message.attacheds()) sessions_.OnAttached(from, attached);
+  for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
+  for (const auto& attached : message.attacheds()) {
+    if (const std::optional<Birth> horizon = sessions_.OnAttached(from, attached))
+      withdrawals_.Reach(ShardId{attached.scope().shard()}, *horizon);
+  }
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
     if (order.purpose() == wire::CopyOrder::FAN_OUT) {
@@ -69,6 +72,7 @@ void StorageNode::Join(Instant now, PoolId pool) {
   pool_ = pool;
   if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
+  if (kept_.pool == pool) withdrawals_.RestoreMemoryHorizons(kept_.horizons);
   TakeUpKept(now);
 }
 
@@ -80,7 +84,8 @@ void StorageNode::TakeUpKept(Instant now) {
 
 KeptMemory StorageNode::KeepMemory(Instant now) const {
   if (pool_ == PoolId{}) return kept_;
-  KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now)};
+  KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
+                  withdrawals_.memory_horizons()};
   std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
   return kept;
 }
@@ -100,12 +105,16 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
   return false;
 }
 
-void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
+void StorageNode::OnInventoryRequest(Instant now, const Address& from,
+                                     const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
-  if (!sessions_.OnInventoryRequest(from, request)) return;
+  const ShardId shard{request.scope().shard()};
+  const auto review = [&](Replica& replica) {
+    withdrawals_.Review(now, shard, FromWire(request.horizon()), replica);
+  };
+  if (!sessions_.OnInventoryRequest(from, request, review)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
-  const ShardId shard{request.scope().shard()};
   const auto end_writes = [&](ReservationQueue& queue) {
     for (const ReplicaId id : queue.Unsealed()) {
       Replica* replica = table_.Find(id);
@@ -249,12 +258,12 @@ Instant StorageNode::Poll(Instant now) {
       ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.waiting_bytes() > 0);
   copier_.Poll(now, routine_waits);
   relays_.Poll(now, drainer_.draining());
-  withdrawals_.Poll();
+  const bool drives_have_work = withdrawals_.Poll();
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
   Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
-  if (rechecker_.Step(now) || taking_up()) next = now;
+  if (rechecker_.Step(now) || taking_up() || drives_have_work) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
   next = std::min(next, routes_.Poll(now, leaders_.known(), outbox()));

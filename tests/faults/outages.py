@@ -145,6 +145,11 @@ class Outages:
         """Whether a shard may have had no copy, and so have known only what the nodes had told it since."""
         return overlaps(self._rebuilds, begin, end)
 
+    def etcd_may_refuse(self, begin: float, end: float) -> bool:
+        """Whether some metadata server's write to etcd may have failed."""
+        members = [span for name, spans in self._out.items() if name.startswith("etcd") for span in spans]
+        return overlaps(members + self._deaf + self._frozen, begin, end)
+
     def first_rebuild(self, begin: float, end: float) -> float | None:
         return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)
 

@@ -239,7 +239,10 @@ ALLOWED = {
     "an eviction after the lease": Story().call("lookup", 1, True).evict(3.1).miss(3.2),
     "a remove under a lease": Story().call("lookup", 1, True).call("remove", 1.5, True).miss(2),
     "a late remove": Story().call("remove", 1, False).hit(9).drop(10, "removed", None).miss(11),
-    "back from an absent node, by a rebuild": missed().fault("kill", 20, 21, *METAS).hit(30),
+    "back from an absent node, by a rebuild, with etcd down": missed()
+    .fault("kill", 14, 16, "etcd-a", "etcd-b")
+    .fault("kill", 20, 21, *METAS)
+    .hit(30),
     "back from a node that had been given up, beside the last release": missed()
     .drop(14.5, "lost", "store-a")
     .fault("upgrade", 40, 41, "meta-a")
@@ -257,6 +260,7 @@ ALLOWED = {
     .hit(30),
     "back from an old disk, by a rebuild": Story()
     .call("remove", 1, True)
+    .fault("kill", 0.9, 1.5, "etcd-a", "etcd-b")
     .fault("rewind", 2, 3, "store-a")
     .fault("kill", 4, 5, *METAS)
     .hit(9),
@@ -529,6 +533,11 @@ FORBIDDEN = {
         missed().drop(14.5, "lost", "store-a").hit(30),
     ),
     "back from an absent node that restarted": ("removed", missed().fault("kill", 20, 21, "store-a").hit(30)),
+    "back from an absent node, by a rebuild": ("removed", missed().fault("kill", 20, 21, *METAS).hit(30)),
+    "back from an old disk, by a rebuild": (
+        "removed",
+        Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").fault("kill", 4, 5, *METAS).hit(9),
+    ),
     "back from an old disk": (
         "removed",
         Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").hit(9),

@@ -72,6 +72,16 @@ void SimDisk::Open(PoolId, Opened opened) {
 }
 
 void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) {
+  if (node::HoldsHorizons(entry.replica)) {
+    entry.payload_sum = PayloadSum({});  // So that it never seems torn.
+    return Step([=, this](Instant now, bool fails) {
+      if (!fails || stage_.scheduler.Chance(0.5)) {
+        std::erase_if(now_.catalogue, [&](const auto& other) { return other.replica == entry.replica; });
+        now_.catalogue.push_back(entry);
+      }
+      done(now, fails ? DiskError() : absl::OkStatus());
+    });
+  }
   stage_.ledger.replica(Raw(entry.replica)).lost |= sick();
   Step([=, this](Instant now, bool write_fails) {
     CopyInto(At(entry.extents, entry.object.piece_bytes()), 0, Gather(payload));

@@ -23,7 +23,7 @@ void EtcdCluster::Mend(const Process& server) {
   if (cuts_[server.index()] > 0) --cuts_[server.index()];
 }
 
-void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done) {
+void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done, bool shows) {
   if (cuts_[server.index()] > 0 || scheduler_.Chance(flakiness)) {
     if (landing && cuts_[server.index()] == 0 && scheduler_.Chance(0.7)) {
       scheduler_.After(scheduler_.Spread(latency, timeout * 8), std::move(landing));
@@ -32,11 +32,12 @@ void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd
                             [done](Instant now) { done(now, std::nullopt); });
   }
   const Duration there = scheduler_.Between(latency / 4, latency) + network_.Latency();
-  scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, glance, done] {
+  scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, glance, done,
+                                              shows] {
     if (landing) landing();
     if (server.life() != life) return;
     std::optional<std::string> value;
-    if (cuts_[server.index()] == 0) value = Show(server, glance);
+    if (cuts_[server.index()] == 0) value = shows ? Show(server, glance) : "";
     server.PostAfter(std::min(network_.Latency(), timeout), [done, value](Instant now) { done(now, value); });
   });
 }
@@ -74,6 +75,31 @@ void EtcdClient::Swap(std::string expected, std::string desired, Done done) {
     return server_.PostAfter(cluster.latency, [done](Instant now) { done(now, std::nullopt); });
   }
   cluster.Call(server_, landing, false, std::move(done));
+}
+
+void EtcdClient::Write(Edit edit, Written done) {
+  const EtcdCluster::Landing landing = [&archive = cluster_.archive_, edit = std::move(edit)] {
+    if (!edit.erase_to.empty())
+      archive.erase(archive.lower_bound(edit.erase_from), archive.lower_bound(edit.erase_to));
+    if (!edit.key.empty()) archive[edit.key] = edit.value;
+  };
+  const auto answer = [this, done](Instant, const auto& value) {
+    if (!value) cluster_.failed_to_archive_.emplace(server_.index(), server_.life());
+    done(value.has_value());
+  };
+  cluster_.Call(server_, landing, false, answer, false);
+}
+
+void EtcdClient::List(std::string prefix, Listed done) {
+  const auto values = std::make_shared<std::vector<std::string>>();
+  const EtcdCluster::Landing landing = [&archive = cluster_.archive_, prefix = std::move(prefix), values] {
+    for (auto it = archive.lower_bound(prefix); it != archive.end() && it->first.starts_with(prefix); ++it)
+      values->push_back(it->second);
+  };
+  const auto answer = [done, values](Instant, const auto& value) {
+    done(value ? std::optional(*values) : std::nullopt);
+  };
+  cluster_.Call(server_, landing, false, answer, false);
 }
 
 }  // namespace kvtarn::sim

@@ -1,9 +1,11 @@
 // The simulated etcd: one register, which never goes back but may be slow, out of reach, or late. A glance at
-// it may see the past.
+// it may see the past. Beside it is the archive, which fails in the same ways.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
+#include "meta/control/archive.h"
 #include "meta/control/etcd.h"
 #include "meta/control/record.h"
 #include "sim/network.h"
@@ -20,6 +22,13 @@ class EtcdCluster {
   const meta::PoolRecord& record() const { return record_; }
   // What an operator's recovery does.
   void Overwrite(const meta::PoolRecord& record);
+
+  const absl::btree_map<std::string, std::string>& archive() const { return archive_; }
+
+  // Whether a write to the archive has failed for this process, since it started.
+  bool HasFailedToArchive(const Process& server) const {
+    return failed_to_archive_.contains({server.index(), server.life()});
+  }
 
   // Cuts are counted, like the network's.
   void Cut(const Process& server) { ++cuts_[server.index()]; }
@@ -40,7 +49,7 @@ class EtcdCluster {
  private:
   friend class EtcdClient;
 
-  void Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done);
+  void Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done, bool shows = true);
   const std::string& Show(const Process& server, bool glance);
   void Write(const std::string& value);
 
@@ -49,16 +58,20 @@ class EtcdCluster {
   std::vector<std::string> values_{1};     // All that it has held.
   absl::btree_map<size_t, size_t> shown_;  // To each server: the last of those.
   meta::PoolRecord record_;
+  absl::btree_map<std::string, std::string> archive_;
+  absl::btree_set<std::pair<size_t, Process::Life>> failed_to_archive_;
   absl::btree_map<size_t, uint32_t> cuts_;
 };
 
-class EtcdClient final : public meta::Etcd {
+class EtcdClient final : public meta::Etcd, public meta::Archive {
  public:
   EtcdClient(EtcdCluster& cluster, Process& server) : cluster_(cluster), server_(server) {}
 
   void Read(Done done) override { cluster_.Call(server_, nullptr, false, std::move(done)); }
   void Glance(Done done) override { cluster_.Call(server_, nullptr, true, std::move(done)); }
   void Swap(std::string expected, std::string desired, Done done) override;
+  void Write(Edit edit, Written done) override;
+  void List(std::string prefix, Listed done) override;
 
  private:
   EtcdCluster& cluster_;

@@ -23,7 +23,7 @@ History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledg
       absences_(absences),
       leases_(leases),
       rounds_(rounds),
-      removes_(scheduler, network, ledger, absences),
+      removes_(scheduler, network, ledger, absences, etcd),
       quotas_(network, etcd) {
   network.on_received.push_back([this](const Packet& packet) { Received(packet); });
   network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });

@@ -2,8 +2,9 @@
 
 namespace kvtarn::sim {
 
-Removes::Removes(Scheduler& scheduler, Network& network, Ledger& ledger, Absences& absences)
-    : scheduler_(scheduler), network_(network), ledger_(ledger), absences_(absences) {
+Removes::Removes(Scheduler& scheduler, Network& network, Ledger& ledger, Absences& absences,
+                 EtcdCluster& etcd)
+    : scheduler_(scheduler), network_(network), ledger_(ledger), absences_(absences), etcd_(etcd) {
   network.on_sent.push_back([this](const Packet& packet) {
     for (const auto& inventory : packet.message->inventories()) {
       for (const auto& offered : inventory.replicas()) CheckOffer(ledger_.replica(offered.id()));
@@ -18,7 +19,8 @@ bool Removes::Remove::Bars(const ObjectFacts& object) const {
 }
 
 void Removes::Confirmed(const Key& key, Time began_at, const Process& leader) {
-  Remove& remove = removes_[key].emplace_back(Remove{began_at, scheduler_.now()});
+  Remove& remove =
+      removes_[key].emplace_back(Remove{began_at, scheduler_.now(), etcd_.HasFailedToArchive(leader)});
   for (const Process* process : network_.processes()) {
     if (absences_.SeemedAbsentSince(leader, *process, began_at)) remove.absent.push_back(process);
   }
@@ -31,7 +33,7 @@ void Removes::Confirmed(const Key& key, Time began_at, const Process& leader) {
 
 void Removes::CheckShown(const ObjectFacts& object, Time asked_at) {
   for (const Remove& remove : removes_[object.key]) {
-    const bool remembered = !absences_.RebuiltSince(object.key, remove.began_at);
+    const bool remembered = !remove.etcd_failed || !absences_.RebuiltSince(object.key, remove.began_at);
     if (remove.confirmed_at < asked_at &&
         (remembered ? object.Predates(remove.began_at) : remove.Bars(object)))
       scheduler_.Fail("removed", "object ", Raw(object.id), " has come back");

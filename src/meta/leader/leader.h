@@ -22,8 +22,8 @@ struct Leader {
   // Acts on the timers that are due, and returns when the next one is.
   Instant Poll() {
     leadership.racks().FollowLabels();
-    return std::min({rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(), inventories.Poll(),
-                     removals.Poll(), withdrawals.Poll(), fan_out.Poll()});
+    return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
+                     inventories.Poll(), removals.Poll(), withdrawals.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index or the fleet: sending withdrawals, and walking the index to
@@ -53,7 +53,7 @@ struct Leader {
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
   Bars bars{leadership};
   Withdrawals withdrawals{leadership, sessions, bars};
-  Rebuild rebuild{leadership, sessions};
+  Rebuild rebuild{leadership, sessions, bars};
   Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};

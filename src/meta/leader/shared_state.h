@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "base/timing.h"
+#include "meta/control/archive.h"
 #include "meta/index/apply_queue.h"
 #include "meta/index/page_pool.h"
 #include "meta/leader/counters.h"
@@ -61,6 +62,10 @@ struct SharedState {
   Namespaces namespaces{log, quotas};
   Counters counters{};
   absl::btree_set<Address> misdirected{};  // Clients that have been told that this server does not lead.
+  Archive* archive = nullptr;
+  std::string archive_root{};               // Of this pool's keys.
+  std::vector<ShardId> archive_answered{};  // Since the last poll.
+  uint32_t bars_kept = 4'096;
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};

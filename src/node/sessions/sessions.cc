@@ -36,7 +36,7 @@ Sessions::Shard* Sessions::HearFrom(const Address& leader, const wire::Scope& sc
   return &shard;
 }
 
-bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
+bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, Review review) {
   Shard* shard = HearFrom(from, request.scope());
   const SessionId session{request.scope().session()};
   if (shard == nullptr || session < shard->session || session == SessionId{}) return false;
@@ -45,17 +45,18 @@ bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequ
   const bool begins = session > shard->session;
   if (begins) {
     shard->session = session;
+    shard->horizon = FromWire(request.horizon());
     shard->open = false;
     shard->pages = {ReplicaTable::Position{}};
   }
-  if (!shard->open) SendPage(id, request.page());
+  if (!shard->open) SendPage(id, request.page(), review);
   return begins;
 }
 
 // No replica of the shard is published until it is attached, so the table itself is the fixed list. A page
 // keeps the bounds that it first had, whatever is dropped meanwhile, since the leader may take any of its
 // repeats.
-void Sessions::SendPage(ShardId id, uint32_t page) {
+void Sessions::SendPage(ShardId id, uint32_t page, Review review) {
   Shard& shard = shards_[Raw(id)];
   if (page >= shard.pages.size()) return;
   const std::optional<ReplicaTable::Position> begin = shard.pages[page];
@@ -66,7 +67,8 @@ void Sessions::SendPage(ShardId id, uint32_t page) {
   FillScope(id, inventory.mutable_scope());
   inventory.set_page(page);
   inventory.set_last(!end);
-  for (const Replica* replica : table_.InShard(id, *begin, end)) {
+  for (Replica* replica : table_.InShard(id, *begin, end)) {
+    review(*replica);
     if (replica->state != ReplicaState::kPublished || replica->withdrawn) continue;
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
@@ -75,13 +77,15 @@ void Sessions::SendPage(ShardId id, uint32_t page) {
   }
 }
 
-void Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
+std::optional<Birth> Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
   Shard* shard = HearFrom(from, attached.scope());
   const SessionId session{attached.scope().session()};
-  if (shard == nullptr || session != shard->session || session == SessionId{}) return;
+  if (shard == nullptr || session != shard->session || session == SessionId{} || shard->open)
+    return std::nullopt;
   shard->open = shard->ever_open = true;
   shard->pages.clear();
   shard->pages.shrink_to_fit();
+  return shard->horizon;
 }
 
 bool Sessions::Accept(const Address& from, const wire::Scope& scope, const Key& key) {

@@ -1,6 +1,8 @@
 // A node's standing with each shard: who leads it, and the session under which the two talk (R11).
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "node/replicas/replica_table.h"
@@ -15,9 +17,12 @@ class Sessions {
   // The first map fixes the number of shards. Until then every message is stale.
   void Learn(const wire::ShardMap& map);
 
-  // Answers with a page. Returns whether the request ended a session and began another.
-  bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
-  void OnAttached(const Address& from, const wire::Attached& attached);
+  // Answers with a page, whose replicas `review` may first withdraw. Returns whether the request ended a
+  // session and began another.
+  using Review = absl::FunctionRef<void(Replica& replica)>;
+  bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, Review review);
+  // Returns the horizon of the session's inventory, if that opened it.
+  std::optional<Birth> OnAttached(const Address& from, const wire::Attached& attached);
 
   // Whether an item about `key` belongs to the open session and the newest epoch. Any other is dropped.
   bool Accept(const Address& from, const wire::Scope& scope, const Key& key);
@@ -54,6 +59,7 @@ class Sessions {
     Epoch epoch{};
     Address leader;
     SessionId session{};
+    Birth horizon;
     bool open = false;
     bool ever_open = false;
     // While the session is being opened: where each page of the inventory begins, as far as that has been
@@ -65,7 +71,7 @@ class Sessions {
   const Shard& ShardFor(const Key& key) const { return shards_[Raw(ShardOf(key, shard_count()))]; }
   Shard* HearFrom(const Address& leader, const wire::Scope& scope);
   void FillScope(ShardId id, wire::Scope* scope) const;
-  void SendPage(ShardId id, uint32_t page);
+  void SendPage(ShardId id, uint32_t page, Review review);
 
   ReplicaTable& table_;
   Outbox& outbox_;

@@ -9,12 +9,32 @@ void Withdrawals::Begin(Instant now, const Address& from, const wire::Withdrawal
     return sessions_.Accept(from, request.scope(), FromWire(removed.key()));
   };
   if (request.removed().empty() || !std::ranges::all_of(request.removed(), in_scope)) return;
+  const ShardId shard{request.scope().shard()};
   for (const auto& removed : request.removed()) {
     for (const ReplicaId id : table_.BornBefore(FromWire(removed.key()), FromWire(removed.cutoff()))) {
       if (Replica* replica = table_.Find(id)) Withdraw(now, *replica);
+      if (request.has_horizon()) erasing_[shard].push_back(id);
     }
   }
-  unanswered_[request.scope().shard()] = request;
+  Reach(shard, FromWire(request.horizon()));
+  unanswered_[Raw(shard)] = request;
+}
+
+void Withdrawals::Review(Instant now, ShardId shard, Birth horizon, Replica& replica) {
+  if (replica.object.birth() >= horizon || reached_.Of(shard) >= horizon || KVTARN_MUTANT("horizon_ignored"))
+    return;
+  const Horizons& own = replica.tier == wire::SSD ? ssd_.store(replica.drive).horizons() : memory_horizons_;
+  if (own.Of(shard) >= horizon || replica.state < ReplicaState::kSealed) return;
+  KVTARN_REACHED("replica_behind_horizon");
+  Withdraw(now, replica);
+  if (replica.tier == wire::SSD) erasing_[shard].push_back(replica.id);
+}
+
+void Withdrawals::Reach(ShardId shard, Birth horizon) {
+  if (horizon <= reached_.Of(shard)) return;
+  reached_.Raise(shard, horizon);
+  memory_horizons_.Raise(shard, horizon);
+  erasing_.try_emplace(shard);
 }
 
 void Withdrawals::Withdraw(Instant now, Replica& replica) {
@@ -27,7 +47,18 @@ void Withdrawals::Withdraw(Instant now, Replica& replica) {
   if (replica.catalogued) ssd_.store(replica.drive).Withdraw(replica.id);
 }
 
-void Withdrawals::Poll() {
+bool Withdrawals::Poll() {
+  bool raised = false;
+  for (auto it = erasing_.begin(); it != erasing_.end();) {
+    auto& [shard, ids] = *it;
+    while (!ids.empty() && IsDurable(ids.back())) ids.pop_back();
+    for (size_t i = 0; ids.empty() && i < ssd_.drive_count(); ++i) {
+      ssd_.store(static_cast<DriveId>(i)).RaiseHorizon(shard, reached_.Of(shard));
+      raised = true;
+    }
+    it = ids.empty() ? erasing_.erase(it) : std::next(it);
+  }
+
   absl::erase_if(unanswered_, [&](const auto& entry) {
     const wire::Withdrawal& request = entry.second;
     const Key key = FromWire(request.removed(0).key());
@@ -35,17 +66,29 @@ void Withdrawals::Poll() {
     const auto durable = [&](const auto& removed) { return IsDurable(removed); };
     if (!std::ranges::all_of(request.removed(), durable) && !KVTARN_MUTANT("withdrawal_not_durable"))
       return false;
+    if (!DrivesHaveReached(ShardId{entry.first}, FromWire(request.horizon()))) return false;
     sessions_.TellLeaderOf(key, &wire::Message::add_withdrawn).set_id(request.id());
     return true;
   });
+  return raised;
+}
+
+bool Withdrawals::DrivesHaveReached(ShardId shard, Birth horizon) const {
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+    const SsdStore& store = ssd_.store(static_cast<DriveId>(i));
+    if (store.usable() && store.horizons().Of(shard) < horizon) return false;
+  }
+  return true;
 }
 
 bool Withdrawals::IsDurable(const wire::Withdrawal::Removed& removed) const {
   const std::vector<ReplicaId> ids = table_.BornBefore(FromWire(removed.key()), FromWire(removed.cutoff()));
-  return std::ranges::none_of(ids, [&](ReplicaId id) {
-    const Replica* replica = table_.Find(id);
-    return replica != nullptr ? replica->catalogued : table_.Lingers(id);
-  });
+  return std::ranges::all_of(ids, [&](ReplicaId id) { return IsDurable(id); });
+}
+
+bool Withdrawals::IsDurable(ReplicaId id) const {
+  const Replica* replica = table_.Find(id);
+  return replica != nullptr ? !replica->catalogued : !table_.Lingers(id);
 }
 
 }  // namespace kvtarn::node

@@ -1,5 +1,9 @@
 // A node's part in a Remove: sees to it that no inventory will offer the key's earlier objects, even after a
 // restart, and then says so. Their replicas may be under a lease, so they stay readable until they are freed.
+//
+// It also keeps the horizons of the memory and of each drive (meta/leader/removal/bars.h). One is raised only
+// once all that it speaks for has been durably withdrawn, so it may be too low after a crash, but never too
+// high.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -22,12 +26,22 @@ class Withdrawals {
         verdict_poller_(verdict_poller) {}
 
   void Begin(Instant now, const Address& from, const wire::Withdrawal& request);
-  // Answers those that the disk has finished with.
-  void Poll();
+  // Answers those that the disk has finished with. Returns whether the drives have new work.
+  bool Poll();
+
+  // For each replica of an inventory. Withdraws it if a Remove that the shard has forgotten may have taken
+  // it.
+  void Review(Instant now, ShardId shard, Birth horizon, Replica& replica);
+  // Every replica of the shard has been reviewed against this horizon, or has seen the Removes up to it.
+  void Reach(ShardId shard, Birth horizon);
+  void RestoreMemoryHorizons(Horizons horizons) { memory_horizons_ = std::move(horizons); }
+  const Horizons& memory_horizons() const { return memory_horizons_; }
 
  private:
   void Withdraw(Instant now, Replica& replica);
   bool IsDurable(const wire::Withdrawal::Removed& removed) const;
+  bool IsDurable(ReplicaId id) const;
+  bool DrivesHaveReached(ShardId shard, Birth horizon) const;
 
   ReplicaTable& table_;
   Sessions& sessions_;
@@ -36,6 +50,10 @@ class Withdrawals {
   VerdictPoller& verdict_poller_;
   // By shard. A leader has one batch out at a time, so a new one replaces the last.
   absl::btree_map<uint32_t, wire::Withdrawal> unanswered_;
+  Horizons reached_;  // By all that this process holds.
+  Horizons memory_horizons_;
+  // By shard: what must leave the catalogues before the drives are told what has been reached.
+  absl::btree_map<ShardId, std::vector<ReplicaId>> erasing_;
 };
 
 }  // namespace kvtarn::node

@@ -17,11 +17,38 @@ namespace kvtarn::node {
 // Direct I/O needs the offsets and lengths of extents to be multiples of this.
 inline constexpr uint64_t kSectorBytes = 4096;
 
+// For each shard, the latest horizon that a drive or a memory has reached: it holds nothing that a Remove up
+// to there took (meta/leader/removal/bars.h).
+class Horizons {
+ public:
+  Horizons() = default;
+  explicit Horizons(std::vector<Birth> by_shard) : by_shard_(std::move(by_shard)) {}
+
+  const std::vector<Birth>& by_shard() const { return by_shard_; }
+  Birth Of(ShardId shard) const { return Raw(shard) < by_shard_.size() ? by_shard_[Raw(shard)] : Birth{}; }
+  void Raise(ShardId shard, Birth horizon) {
+    if (horizon <= Of(shard)) return;
+    by_shard_.resize(std::max<size_t>(by_shard_.size(), Raw(shard) + 1));
+    by_shard_[Raw(shard)] = horizon;
+  }
+  bool operator==(const Horizons&) const = default;
+
+ private:
+  std::vector<Birth> by_shard_;
+};
+
+// These entries have a drive's horizons, and no payload. They are in the catalogue so that they go back in
+// time whenever the others do, and far apart so that no bad page takes both. Storing one again replaces it.
+inline constexpr ReplicaId kHorizonsEntry{uint64_t{1} << 63};
+inline constexpr ReplicaId kSpareHorizonsEntry{INT64_MAX};
+inline bool HoldsHorizons(ReplicaId entry) { return entry == kHorizonsEntry || entry == kSpareHorizonsEntry; }
+
 struct CatalogueEntry {
   ReplicaId replica{};
   Object object;
   Checksum payload_sum;
   Extents extents;
+  Horizons horizons{};
 };
 
 struct DiskContents {

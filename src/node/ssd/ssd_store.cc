@@ -90,6 +90,12 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
 }
 
 void SsdStore::Restore(const CatalogueEntry& entry) {
+  if (HoldsHorizons(entry.replica)) {
+    for (uint32_t i = 0; i < entry.horizons.by_shard().size(); ++i)
+      horizons_.Raise(ShardId{i}, entry.horizons.Of(ShardId{i}));
+    wanted_horizons_ = horizons_;
+    return;
+  }
   Replica* replica =
       table_.Restore(wire::SSD, entry.replica, entry.object, entry.payload_sum, entry.extents, drive_);
   if (replica == nullptr) {
@@ -230,6 +236,18 @@ void SsdStore::Withdraw(ReplicaId id) {
   });
 }
 
+void SsdStore::StoreHorizons(ReplicaId entry, const Horizons& horizons) {
+  storing_horizons_ = Storing::kYes;
+  const auto stored = [this, entry, horizons, operation = health_.Begin()](Instant,
+                                                                           const absl::Status& status) {
+    health_.End(operation, DiskHealth::Kind::kErase, status);
+    if (status.ok() && entry == kSpareHorizonsEntry) return StoreHorizons(kHorizonsEntry, horizons);
+    storing_horizons_ = status.ok() ? Storing::kNo : Storing::kAgainAtTick;
+    if (status.ok()) horizons_ = horizons;
+  };
+  disk_.Store({.replica = entry, .horizons = horizons}, {}, stored);
+}
+
 Instant SsdStore::Poll(Instant now) {
   if (state_ == State::kRestoring) RestoreSome();
   if (giving_up()) GiveUpSome();
@@ -245,6 +263,8 @@ Instant SsdStore::Poll(Instant now) {
   }
 
   if (!usable()) return walked_ ? now : kNever;
+  if (storing_horizons_ == Storing::kNo && wanted_horizons_ != horizons_)
+    StoreHorizons(kSpareHorizonsEntry, wanted_horizons_);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   return scrubber_.doubting() ? now : scrubber_.due();
 }
@@ -261,6 +281,7 @@ void SsdStore::Tick(Instant now) {
   }
   if (takes_writes()) {
     for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
+    if (storing_horizons_ == Storing::kAgainAtTick) storing_horizons_ = Storing::kNo;
   }
   for (const auto& [name, wake] : readers_) wake();
 }

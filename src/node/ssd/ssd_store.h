@@ -71,6 +71,10 @@ class SsdStore {
   bool probing() const { return usable() && probing_; }
   // Erases the entry of a withdrawn replica, which stays readable. If that fails, it stays `catalogued`.
   void Withdraw(ReplicaId id);
+  // Those that the catalogue holds.
+  const Horizons& horizons() const { return horizons_; }
+  // The catalogue must list nothing that a Remove up to there took. It is tried until it succeeds.
+  void RaiseHorizon(ShardId shard, Birth horizon) { wanted_horizons_.Raise(shard, horizon); }
 
   // Returns when to call again.
   Instant Poll(Instant now);
@@ -106,6 +110,7 @@ class SsdStore {
   void Check(Replica& replica, bool scrubs);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
+  void StoreHorizons(ReplicaId entry, const Horizons& horizons);
   void Fail(const absl::Status& why);
 
   ReplicaTable& table_;
@@ -123,6 +128,9 @@ class SsdStore {
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
   absl::btree_set<ReplicaId> withdrawing_;
+  Horizons horizons_;
+  Horizons wanted_horizons_;
+  enum class Storing { kNo, kYes, kAgainAtTick } storing_horizons_ = Storing::kNo;
   absl::btree_set<ReplicaId> to_check_;
   int checks_ = 0;
   bool probing_ = false;

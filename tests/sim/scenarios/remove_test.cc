@@ -8,6 +8,10 @@ namespace {
 constexpr Settings kOneNodeWithSsd{
     .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 4 * node::kSectorBytes};
 
+// Its shard forgets a Remove after two more, or after eight while a node is gone.
+constexpr Settings kForgetful{
+    .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 16 * node::kSectorBytes, .bars_kept = 2};
+
 class Remove : public Scenario {
  protected:
   void BeginRemove(const Item& item) {
@@ -37,6 +41,28 @@ class Remove : public Scenario {
     EXPECT_EQ(Put(item), PutResult::kStored);
     return item;
   }
+
+  bool Removed(const Item& item, Duration timeout = 5s) {
+    confirmed_.reset();
+    client(1).Remove(item.key.key, timeout, [this](bool confirmed) { confirmed_ = confirmed; });
+    return AwaitConfirmation();
+  }
+  void RemoveOthers(int count) {
+    for (int i = 0; i < count; ++i) ASSERT_TRUE(Removed(world().NewItem())) << i;
+  }
+  Item SavedOnSsd() {
+    const Item item = Saved();
+    Demote(item);
+    return item;
+  }
+  void Rebuild() {
+    Restart(Metas());
+    RunFor(kTiming.grace + 2s);
+  }
+  void CutOffEtcd() {
+    for (const Process* server : Metas()) world().etcd.Cut(*server);
+  }
+  NodeHost& node() { return world().nodes[0]; }
 
   std::optional<bool> confirmed_;
 };
@@ -108,6 +134,121 @@ TEST_F(Remove, NodeThatWasGivenUpOffersTheKeyWhileAnotherIsAwaited) {
   EXPECT_EQ(Lookup(item), StopReason::kMiss);
   client(1).Resume();
   EXPECT_TRUE(AwaitConfirmation());
+}
+
+TEST_F(Remove, BindsAnAbsentNodeThroughARebuildAndTakesNothingElse) {
+  Boot({.nodes = 1, .replicas = 1});
+  const Item removed = Saved(), other = Saved();
+  node().Terminate();
+  ASSERT_TRUE(Removed(removed));
+  Restart(Metas());
+  node().Start();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+  EXPECT_EQ(Get(other), StopReason::kNone);
+}
+
+TEST_F(Remove, BindsAnSsdThatIsRolledBackInAPowerCut) {
+  Boot(kForgetful);
+  const Item removed = SavedOnSsd();
+  node().disks()[0].TakeImage();
+  ASSERT_TRUE(Removed(removed));
+  node().Kill();
+  node().disks()[0].RollBack(/*bytes_too=*/true);
+  Restart(Metas());
+  node().Start();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, BindsAnSsdThatIsRolledBackAfterItsBarIsForgotten) {
+  Boot(kForgetful);
+  const Item removed = SavedOnSsd();
+  node().disks()[0].TakeImage();
+  ASSERT_TRUE(Removed(removed));
+  RemoveOthers(10);
+  Rebuild();
+  node().Kill();
+  node().disks()[0].RollBack(/*bytes_too=*/true);
+  node().Start();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+  EXPECT_TRUE(Reached("replica_behind_horizon"));
+}
+
+TEST_F(Remove, NodeThatWasGivenUpBlocksNoneAndStaysBoundByAll) {
+  Boot(kForgetful);
+  const Item on_ssd = SavedOnSsd(), in_memory = Saved();
+  node().Pause();
+  RunFor(20 * kTiming.grace);
+  ASSERT_TRUE(Removed(on_ssd) && Removed(in_memory));
+  RemoveOthers(50);
+  EXPECT_LT(world().etcd.archive().size(), 15);
+  Rebuild();
+  node().Resume();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Lookup(on_ssd), StopReason::kMiss);
+  EXPECT_EQ(Lookup(in_memory), StopReason::kMiss);
+}
+
+TEST_F(Remove, ThoseThatAreForgottenCostAPresentNodeNothingWhenAllRestart) {
+  Boot(kForgetful);
+  const Item on_ssd = SavedOnSsd(), in_memory = Saved();
+  RemoveOthers(20);
+  node().Terminate();
+  RunFor(1s);
+  Rebuild();
+  node().Start();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(in_memory), StopReason::kNone);
+  node().Kill();
+  node().Start();
+  RunFor(1s);
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(on_ssd), StopReason::kNone);
+  EXPECT_FALSE(Reached("replica_behind_horizon"));
+}
+
+TEST_F(Remove, NodeThatIsRestartingIsNeverLeftBehind) {
+  Boot(kForgetful);
+  const Item removed = Saved(), other = Saved();
+  node().Terminate(/*back_within=*/2min);
+  ASSERT_TRUE(Removed(removed));
+  RemoveOthers(11);
+  EXPECT_FALSE(Removed(world().NewItem()));
+  node().Start();
+  ASSERT_TRUE(AwaitReady());
+  RemoveOthers(20);
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+  EXPECT_EQ(Get(other), StopReason::kNone);
+}
+
+TEST_F(Remove, WithoutEtcdOnlyOneThatEveryNodeAnswersIsConfirmed) {
+  Boot({});
+  const Item first = Saved(), second = Saved();
+  CutOffEtcd();
+  EXPECT_TRUE(Removed(first));
+  node().Pause();
+  EXPECT_FALSE(Removed(second));
+  world().etcd.MendAll();
+  EXPECT_TRUE(Removed(second));
+}
+
+TEST_F(Remove, OneThatEtcdMissedIsArchivedByTheNextLeader) {
+  Boot(kForgetful);
+  const Item removed = SavedOnSsd();
+  node().disks()[0].TakeImage();
+  world().etcd.Cut(leader());
+  ASSERT_TRUE(Removed(removed));
+  leader().Kill();
+  RunFor(2s);
+  world().etcd.MendAll();
+  node().Kill();
+  node().disks()[0].RollBack(/*bytes_too=*/true);
+  Restart(Metas());
+  node().Start();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
 
 TEST_F(Remove, WaitsForASilentNodeOnlyUntilItIsAbsent) {

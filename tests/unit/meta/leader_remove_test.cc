@@ -1,5 +1,4 @@
 // Remove's cutoff, and its wait for the nodes. tests/sim/scenarios/remove_test.cc has the races.
-#include "meta/leader/removal/bars.h"
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -125,19 +124,19 @@ TEST_F(AbsentHolderTest, IsBoundByARemoveWhoeverLeadsAndHoweverLateItReturns) {
   EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
 }
 
-TEST_F(AbsentHolderTest, StaysBoundAndLosesNothingElseHoweverManyRemovesItMisses) {
+// tests/sim/scenarios/remove_test.cc has what becomes of a node that misses more.
+TEST_F(AbsentHolderTest, StaysBoundAndLosesNothingElseThoughItMissesThousandsOfRemoves) {
   const auto confirmed = [&](uint64_t key) {
     const bool at_once = Remove(key);
     Pass(5ms);
     return std::exchange(heard_["remover"], {}).dones_size() > 0 || at_once;
   };
   ASSERT_TRUE(confirmed(1));
-  for (uint64_t key = 1; key < Bars::kMost; ++key) ASSERT_TRUE(confirmed(100 + key)) << key;
-  EXPECT_FALSE(confirmed(3));
+  for (uint64_t key = 1; key < 16'384; ++key) ASSERT_TRUE(confirmed(100 + key)) << key;
+  EXPECT_TRUE(confirmed(3));
   Return();
   EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
   EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
-  confirmed(3);  // A client repeats itself.
   EXPECT_TRUE(confirmed(3));
 }
 

@@ -157,7 +157,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
 
 Instant Inventories::Poll() {
   const Instant now = leadership_.now();
-  if (settled()) return kNever;
+  if (settled() || !bars_.known()) return kNever;
   if (!leadership_.Admits(Leadership::Priority::kBackground))
     return now + leadership_.timing().copy_heartbeat;
 
@@ -204,6 +204,7 @@ void Inventories::Ask(Slot slot, Taking& taking) {
   auto& request = sessions_.Tell<wire::InventoryRequest>(slot);
   request.set_incarnation(Raw(leadership_.index().session(slot).incarnation));
   request.set_page(taking.page);
+  if (bars_.horizon() != Birth{}) ToWire(bars_.horizon(), request.mutable_horizon());
   taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
   ++taking.asks;
 }

@@ -4,7 +4,8 @@
 
 namespace kvtarn::meta {
 
-Rebuild::Rebuild(Leadership& leadership, const Sessions& sessions) : leadership_(leadership) {
+Rebuild::Rebuild(Leadership& leadership, const Sessions& sessions, const Bars& bars)
+    : leadership_(leadership), bars_(bars) {
   if (!leadership.rebuilding()) return;
   for (uint32_t i = 0; i < leadership.fleet().size(); ++i) {
     if (sessions.OpenOf(NodeId{i})) pages_[NodeId{i}] = kWhole;
@@ -40,7 +41,7 @@ void Rebuild::CountTime() {
   const Duration listened = KVTARN_MUTANT("rebuild_ends_by_the_clock")
                                 ? gap
                                 : std::min<Duration>(gap, leadership_.timing().node_heartbeat);
-  if (leadership_.shared_state().log.Stuck(leadership_.shard())) return;
+  if (leadership_.shared_state().log.Stuck(leadership_.shard()) || !bars_.known()) return;
   left_ -= std::min(left_, listened);
   // Otherwise it is not asking for any.
   if (leadership_.Admits(Leadership::Priority::kBackground)) fruitless_ += listened;
@@ -52,7 +53,7 @@ Instant Rebuild::Poll() {
   CountTime();
   const Timing& timing = leadership_.timing();
   const Fleet& fleet = leadership_.fleet();
-  if (left_ == 0s && fleet.KnowsWhoIsAbsent()) {
+  if (left_ == 0s && bars_.known() && fleet.KnowsWhoIsAbsent()) {
     if (fruitless_ >= timing.node_absent + timing.grace || !AnyOwes()) {
       leadership_.Commit(SetGrace{kLongAgo});
       return now;

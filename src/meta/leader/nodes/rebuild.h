@@ -6,19 +6,21 @@
 //     replicas are kept. A node owes it until it has given one whole, or has been given up. What it does
 //     after that, such as restarting, counts for nothing, and nor does a page that it has given before.
 //
-// Time counts only while a leader could take an inventory: not while it is paused, its rounds are stuck, or
-// the shard has none. So the end is an entry in the log, and a successor goes on with what was left.
+// Time counts only while a leader could take an inventory: not while it is paused, its rounds are stuck, it
+// has yet to read its bars, or the shard has none. So the end is an entry in the log, and a successor goes on
+// with what was left.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "meta/leader/nodes/sessions.h"
+#include "meta/leader/removal/bars.h"
 
 namespace kvtarn::meta {
 
 class Rebuild {
  public:
-  Rebuild(Leadership& leadership, const Sessions& sessions);
+  Rebuild(Leadership& leadership, const Sessions& sessions, const Bars& bars);
 
   void NotePage(NodeId node, uint32_t page, bool last);
 
@@ -32,6 +34,7 @@ class Rebuild {
   void CountTime();
 
   Leadership& leadership_;
+  const Bars& bars_;
   absl::flat_hash_map<NodeId, uint32_t> pages_;  // The most that each has given of one inventory, or kWhole.
   Duration left_ = leadership_.index().grace_left();
   Duration fruitless_{};  // Since the last new page.

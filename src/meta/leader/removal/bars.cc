@@ -1,32 +1,57 @@
 #include "meta/leader/removal/bars.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <cstring>
 
 #include "base/probe.h"
+#include "meta/control/stored.pb.h"
+#include "wire/convert.h"
 
 namespace kvtarn::meta {
 namespace {
 
-// In place of a node's name, a bar's tombstone has a zero byte and its cutoff.
-constexpr size_t kNameBytes = 1 + sizeof(Birth);
+// In place of a node's name, a bar's tombstone has a zero byte, its stamp and its cutoff.
+constexpr size_t kNameBytes = 1 + 2 * sizeof(Birth);
+// This one is no bar. In their place it has the horizon, and how far the bars are in the archive.
+constexpr ReplicaId kBoundsId{1};
 
-// A digest, so that no client can aim its bar at the tombstone of another's.
-ReplicaId IdOf(const Key& key) {
-  return ReplicaId{Raw(HashNamespace({reinterpret_cast<const char*>(&key), sizeof key}))};
+// The limits, as multiples of the number that is always kept.
+constexpr size_t kKeptWhileANodeIsGone = 4;
+constexpr size_t kMost = 6;
+constexpr size_t kStepsToForgetThem = 16;
+
+constexpr size_t kBarsAtOnce = 512;  // To the archive, or from it.
+
+ReplicaId IdOf(Birth stamp) {
+  return ReplicaId{Raw(HashNamespace({reinterpret_cast<const char*>(&stamp), sizeof stamp}))};
+}
+
+// One that has been retired, or drained until it was empty, is not expected back.
+bool MayReturn(const Node& node) {
+  return node.presence == Node::Presence::kGone && !node.name.empty() && !node.retired &&
+         (!node.draining || node.stats.replicas() > 0);
 }
 
 }  // namespace
 
-Bars::Bars(Leadership& leadership) : leadership_(leadership) {
-  std::vector<std::pair<Birth, Key>> inherited;
+Bars::Bars(Leadership& leadership)
+    : leadership_(leadership),
+      loading_(leadership.rebuilding() && leadership.shared_state().archive != nullptr &&
+               !KVTARN_MUTANT("bars_lost_in_rebuild")) {
   for (const auto& [id, tombstone] : leadership.index().tombstones()) {
     if (!IsBar(tombstone)) continue;
-    Birth cutoff;
-    std::memcpy(static_cast<void*>(&cutoff), &tombstone.node[1], sizeof cutoff);
-    inherited.emplace_back(cutoff, tombstone.key);
+    std::array<Birth, 2> births;
+    std::memcpy(static_cast<void*>(births.data()), &tombstone.node[1], sizeof births);
+    if (id == kBoundsId) {
+      horizon_ = births[0];
+      saved_through_ = births[1];
+    } else {
+      Insert(births[0], {tombstone.key, births[1]});
+    }
   }
-  std::ranges::sort(inherited);
-  for (const auto& [cutoff, key] : inherited) Renumber(key, bars_[key] = {.cutoff = cutoff});
+  // A forerunner may have confirmed some while etcd was out of reach.
+  SaveThrough(last_stamp());
 }
 
 bool Bars::IsBar(const Tombstone& tombstone) {
@@ -35,34 +60,176 @@ bool Bars::IsBar(const Tombstone& tombstone) {
 
 bool Bars::Covers(const Object& object) const {
   if (KVTARN_MUTANT("adopted_while_withdrawn") || KVTARN_MUTANT("removal_forgotten_with_node")) return false;
-  const auto bar = bars_.find(object.key);
-  return bar != bars_.end() && object.birth() < bar->second.cutoff;
+  const auto latest = latest_.find(object.key);
+  return latest != latest_.end() && object.birth() < bars_.at(latest->second).cutoff;
 }
 
-void Bars::Renumber(const Key& key, Bar& bar) {
-  by_number_.erase(std::exchange(bar.number, ++last_number_));
-  by_number_[bar.number] = key;
+void Bars::Insert(Birth stamp, const Bar& bar) {
+  bars_[stamp] = bar;
+  Birth& latest = latest_.try_emplace(bar.key, stamp).first->second;
+  if (std::pair(bar.cutoff, stamp) > std::pair(bars_.at(latest).cutoff, latest)) latest = stamp;
 }
+
+void Bars::Log(ReplicaId id, Birth stamp, const Bar& bar) {
+  const std::array<Birth, 2> births = {stamp, bar.cutoff};
+  std::string name(kNameBytes, '\0');
+  std::memcpy(&name[1], births.data(), sizeof births);
+  leadership_.Commit(
+      SetTombstone{id, {.key = bar.key, .stays = Tombstone::Until::kFreed, .node = std::move(name)}});
+}
+
+void Bars::LogBounds() { Log(kBoundsId, horizon_, {.cutoff = saved_through_}); }
 
 bool Bars::Add(const Key& key, Birth cutoff) {
-  // Dropping two for each one added catches up after a node's absence.
-  for (int i = 0; i < 2 && bars_.size() >= kKept && by_number_.begin()->first <= paid_through_; ++i) {
-    const Key oldest = by_number_.begin()->second;
-    if (oldest == key) break;
-    by_number_.erase(by_number_.begin());
-    bars_.erase(oldest);
-    leadership_.Commit(EraseTombstone{IdOf(oldest)});
-  }
-  if (bars_.size() >= kMost && !bars_.contains(key)) return false;
-  const auto [entry, added] = bars_.try_emplace(key);
-  Renumber(key, entry->second);
-  if (!added && entry->second.cutoff >= cutoff) return true;
-  entry->second.cutoff = cutoff;
-  std::string name(kNameBytes, '\0');
-  std::memcpy(&name[1], &cutoff, sizeof cutoff);
-  leadership_.Commit(
-      SetTombstone{IdOf(key), {.key = key, .stays = Tombstone::Until::kFreed, .node = std::move(name)}});
+  if (const auto latest = latest_.find(key);
+      latest != latest_.end() && bars_.at(latest->second).cutoff >= cutoff)
+    return true;
+  if (bars_.size() >= kMost * kept_) return false;
+  const Birth stamp{leadership_.epoch(), leadership_.shared_state().NextObjectId()};
+  Insert(stamp, {key, cutoff});
+  Log(IdOf(stamp), stamp, {key, cutoff});
   return true;
+}
+
+Bars::ByStamp Bars::Surplus() const {
+  const size_t step = std::max<size_t>(kept_ / kStepsToForgetThem, 1);
+  if (bars_.size() < kept_ + step) return {};
+  const Fleet& fleet = leadership_.fleet();
+  for (uint32_t i = 0; i < fleet.size() && bars_.size() < kKeptWhileANodeIsGone * kept_ + step; ++i) {
+    if (MayReturn(fleet[NodeId{i}])) return {};
+  }
+  return {bars_.begin(), std::next(bars_.begin(), static_cast<ptrdiff_t>(step))};
+}
+
+void Bars::ForgetThrough(Birth stamp) {
+  for (auto bar = bars_.begin(); bar != bars_.end() && bar->first <= stamp; bar = bars_.erase(bar)) {
+    const auto latest = latest_.find(bar->second.key);
+    if (latest != latest_.end() && latest->second == bar->first) latest_.erase(latest);
+    leadership_.Commit(EraseTombstone{IdOf(bar->first)});
+  }
+  horizon_ = std::max(horizon_, stamp);
+  LogBounds();
+}
+
+void Bars::SaveThrough(Birth stamp) {
+  to_save_ = std::max(to_save_, stamp);
+  if (leadership_.shared_state().archive == nullptr) saved_through_ = to_save_;
+  if (to_save_ > saved_through_)
+    awaited_round_ = leadership_.shared_state().log.NextRound(leadership_.shard());
+}
+
+bool Bars::RoundDone(Round round) {
+  if (!awaited_round_ || round < *awaited_round_) return false;
+  awaited_round_.reset();
+  return true;
+}
+
+// They sort as their stamps do.
+std::string Bars::ArchiveKey(std::optional<Birth> stamp) const {
+  std::string key =
+      absl::StrCat(leadership_.shared_state().archive_root, "bars/", Raw(leadership_.shard()), "/");
+  if (stamp) {
+    absl::StrAppend(&key, absl::Hex(Raw(stamp->epoch), absl::kZeroPad16),
+                    absl::Hex(Raw(stamp->id), absl::kZeroPad16));
+  }
+  return key;
+}
+
+void Bars::BeginList() {
+  SharedState& shared_state = leadership_.shared_state();
+  call_ = std::make_shared<Call>();
+  shared_state.archive->List(ArchiveKey(std::nullopt),
+                             [&shared_state, call = call_,
+                              shard = leadership_.shard()](std::optional<std::vector<std::string>> values) {
+                               *call = {.ended = true, .ok = values.has_value()};
+                               if (values) call->listed = *std::move(values);
+                               shared_state.archive_answered.push_back(shard);
+                             });
+}
+
+void Bars::Decode(const std::vector<std::string>& values) {
+  ByStamp& loaded = loaded_.emplace();
+  Birth horizon;
+  for (const std::string& value : values) {
+    stored::Bars stored;
+    if (!stored.ParseFromString(value)) continue;
+    horizon = std::max(horizon, FromWire(stored.horizon()));
+    for (const auto& bar : stored.bars())
+      loaded[FromWire(bar.stamp())] = {FromWire(bar.key()), FromWire(bar.cutoff())};
+  }
+  const Birth last = loaded.empty() ? horizon : std::max(horizon, loaded.rbegin()->first);
+  if (last == Birth{}) return;
+  KVTARN_REACHED("bars_read_from_archive");
+  saved_through_ = std::max(saved_through_, last);
+  ForgetThrough(horizon);
+  loaded.erase(loaded.begin(), loaded.upper_bound(horizon_));
+}
+
+void Bars::TakeUpSome() {
+  for (size_t i = 0; i < kBarsAtOnce && !loaded_->empty(); ++i, loaded_->erase(loaded_->begin())) {
+    const auto& [stamp, bar] = *loaded_->begin();
+    Insert(stamp, bar);
+    Log(IdOf(stamp), stamp, bar);
+  }
+  if (!loaded_->empty()) return;
+  loaded_.reset();
+  loading_ = false;
+}
+
+// Each value has a key of its own, which is later than its bars and its horizon. So whatever a write erases,
+// however late it lands, the horizon that it brings speaks for.
+void Bars::BeginSave() {
+  SharedState& shared_state = leadership_.shared_state();
+  call_ = std::make_shared<Call>(Call{.saves_through = to_save_});
+  stored::Bars stored;
+  ToWire(horizon_, stored.mutable_horizon());
+  for (auto bar = bars_.upper_bound(saved_through_); bar != bars_.end() && bar->first <= to_save_; ++bar) {
+    stored::Bars::Bar& out = *stored.add_bars();
+    ToWire(bar->first, out.mutable_stamp());
+    ToWire(bar->second.key, out.mutable_key());
+    ToWire(bar->second.cutoff, out.mutable_cutoff());
+    if (std::cmp_less(stored.bars_size(), kBarsAtOnce)) continue;
+    call_->saves_through = bar->first;
+    break;
+  }
+  Archive::Edit edit{ArchiveKey(Birth{leadership_.epoch(), shared_state.NextObjectId()}),
+                     stored.SerializeAsString()};
+  if (horizon_ != Birth{}) {
+    edit.erase_from = ArchiveKey(std::nullopt);
+    edit.erase_to = ArchiveKey(horizon_);
+  }
+  shared_state.archive->Write(std::move(edit),
+                              [&shared_state, call = call_, shard = leadership_.shard()](bool written) {
+                                call->ended = true;
+                                call->ok = written;
+                                shared_state.archive_answered.push_back(shard);
+                              });
+}
+
+Instant Bars::Poll() {
+  const Instant now = leadership_.now();
+  if (call_ && !call_->ended) return kNever;
+  if (const std::shared_ptr<Call> call = std::exchange(call_, nullptr)) {
+    cannot_save_ = !loading_ && !call->ok;
+    if (!call->ok) {
+      next_call_ = now + leadership_.timing().resend;
+    } else if (loading_) {
+      Decode(call->listed);
+    } else {
+      saved_through_ = call->saves_through;
+      LogBounds();
+    }
+  }
+  if (loaded_) {
+    if (!loaded_->empty() && !leadership_.Admits(Leadership::Priority::kBackground))
+      return now + leadership_.timing().copy_heartbeat;
+    TakeUpSome();
+    return now;
+  }
+  if (!loading_ && (to_save_ <= saved_through_ || awaited_round_)) return kNever;
+  if (now < next_call_) return next_call_;
+  loading_ ? BeginList() : BeginSave();
+  return kNever;
 }
 
 }  // namespace kvtarn::meta

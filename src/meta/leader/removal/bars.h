@@ -1,17 +1,24 @@
-// What a shard remembers of its Removes, so that they bind the nodes that could not be told: one that was
-// absent, or whose SSD or kept memory has gone back to an earlier state. Whenever such a node offers an
-// object that was born before a Remove of its key, it is refused.
+// What a shard remembers of its Removes, so that they bind whatever could not be told: a node that was
+// absent, an SSD that had failed, and an SSD or kept memory that has gone back to an earlier state.
 //
-// A *bar* is a key and its latest cutoff. It is *paid* once every node that the leader knows of has answered
-// a withdrawal that began after it, and so has had its inventory checked. Beyond kKept the oldest bar is
-// dropped, but only if it is paid. At kMost there is no room for another, and its Remove is not confirmed.
+// A *bar* is a key and a cutoff. Whenever a node offers an object of that key from before the cutoff, it is
+// refused. Bars are in the log, for failovers, and in the archive, for rebuilds. They are in the order of
+// their *stamps*, which say when they were added.
 //
-// Bars are in the log, so they outlast failovers, but not a rebuild. Each travels as the tombstone of a
-// replica that does not exist, since a backup of release 0.2.0 can read no new kind of entry.
+// Only the latest can be kept. The *horizon* is the stamp up to which they have been forgotten. Before it
+// moves, every node that has not been given up withdraws those keys once more, and notes beside its replicas,
+// on each drive and for its memory, that it has reached the new horizon (withdrawals.h). So a drive or a
+// memory that turns up short of the horizon may have missed a Remove that nobody remembers. Its node
+// withdraws all that it holds there from before the horizon, and need be known to nobody meanwhile.
+//
+// In the log, each bar travels as the tombstone of a replica that does not exist, since a backup of release
+// 0.2.0 can read no new kind of entry.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+
+#include <memory>
 
 #include "meta/leader/leadership.h"
 
@@ -19,34 +26,71 @@ namespace kvtarn::meta {
 
 class Bars {
  public:
-  static constexpr size_t kKept = 4'096;
-  static constexpr size_t kMost = 4 * kKept;
+  struct Bar {
+    Key key;
+    Birth cutoff;
+  };
+  using ByStamp = absl::btree_map<Birth, Bar>;
 
   explicit Bars(Leadership& leadership);
 
   static bool IsBar(const Tombstone& tombstone);
 
-  // Returns false if there is no room. A bar that is asked for again is unpaid again.
+  // After a rebuild they must first be read from the archive. Until then no inventory can be judged.
+  bool known() const { return !loading_; }
+  Birth horizon() const { return horizon_; }
+  Birth last_stamp() const { return bars_.empty() ? horizon_ : bars_.rbegin()->first; }
+
+  // Returns false if there is no room, because a node that is still awaited has missed too many.
   bool Add(const Key& key, Birth cutoff);
   bool Covers(const Object& object) const;
 
-  // Bars are numbered as they are added. A new leader takes none of those that it inherits for paid.
-  uint64_t last_number() const { return last_number_; }
-  void PaidThrough(uint64_t number) { paid_through_ = number; }
+  // The oldest few, if there are more than need be kept.
+  ByStamp Surplus() const;
+  void ForgetThrough(Birth stamp);
+
+  // Begins after a round, so that the archive gets no bar and no horizon that the next leader could lack. It
+  // is tried until it succeeds.
+  void SaveThrough(Birth stamp);
+  // Returns whether that round has now been done.
+  bool RoundDone(Round round);
+  Birth saved_through() const { return saved_through_; }
+  // Whether the last attempt failed.
+  bool cannot_save() const { return cannot_save_; }
+
+  Instant Poll();
 
  private:
-  struct Bar {
-    Birth cutoff;
-    uint64_t number = 0;
+  // A call to the archive, which may outlast this leader.
+  struct Call {
+    bool ended = false;
+    bool ok = false;
+    Birth saves_through;
+    std::vector<std::string> listed;
   };
 
-  void Renumber(const Key& key, Bar& bar);
+  void Insert(Birth stamp, const Bar& bar);
+  void Log(ReplicaId id, Birth stamp, const Bar& bar);
+  void LogBounds();
+  std::string ArchiveKey(std::optional<Birth> stamp) const;
+  void BeginList();
+  void Decode(const std::vector<std::string>& values);
+  void TakeUpSome();
+  void BeginSave();
 
   Leadership& leadership_;
-  absl::flat_hash_map<Key, Bar> bars_;
-  absl::btree_map<uint64_t, Key> by_number_;
-  uint64_t last_number_ = 0;
-  uint64_t paid_through_ = 0;
+  const size_t kept_ = leadership_.shared_state().bars_kept;
+  ByStamp bars_;
+  absl::flat_hash_map<Key, Birth> latest_;  // The stamp of the key's bar with the greatest cutoff.
+  Birth horizon_;
+  Birth saved_through_;
+  Birth to_save_;
+  std::optional<Round> awaited_round_;
+  bool cannot_save_ = false;
+  bool loading_ = false;
+  std::optional<ByStamp> loaded_;  // Those that are yet to be logged.
+  std::shared_ptr<Call> call_;
+  Instant next_call_ = kLongAgo;
 };
 
 }  // namespace kvtarn::meta

@@ -31,6 +31,8 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   }
 
   const Key key = FromWire(request.key());
+  if (!leader.withdrawals.HasRoomFor(key, cutoff))
+    return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   if (std::optional<Record> record = leader.removals.Find(key)) {
     // An epoch beyond this one is from before a recovery that set the epochs back.
     const Object& object = record->object;
@@ -46,8 +48,9 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
     leader.claims.EndUnpublished(key);
   }
   if (!leader.bars.Add(key, cutoff)) {
-    // Only a withdrawal that every node answers can make room. This one takes nothing, and is for nobody.
-    leader.withdrawals.Await(key, Birth{}, Caller{});
+    // Only a withdrawal that every awaited node answers can make room. This one takes nothing, and is for
+    // nobody.
+    if (leader.withdrawals.HasRoomFor(key, Birth{})) leader.withdrawals.Await(key, Birth{}, Caller{});
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   }
   leader.withdrawals.Await(key, cutoff, caller);

@@ -18,11 +18,11 @@ constexpr int kResendsOfPatience = 12;
 
 }  // namespace
 
+bool Withdrawals::HasRoomFor(const Key& key, Birth cutoff) const {
+  return awaited_.size() < kMaxAwaited || awaited_.contains({key, cutoff});
+}
+
 void Withdrawals::Await(const Key& key, Birth cutoff, const Caller& remover) {
-  if (awaited_.size() >= kMaxAwaited && !awaited_.contains({key, cutoff})) {
-    if (remover.peer.empty()) return;
-    return Defer(leadership_.shared_state().outbox, remover.peer, remover.tag, wire::Deferral::OVERLOADED);
-  }
   Awaited& awaited = awaited_[{key, cutoff}];
   awaited.remover = remover;
   awaited.give_up_at = leadership_.now() + kResendsOfPatience * leadership_.timing().resend;
@@ -46,6 +46,7 @@ size_t Withdrawals::Ask(NodeId node) {
   if (!slot || !Owes(node)) return 0;
   auto& withdrawal = sessions_.Tell<wire::Withdrawal>(*slot);
   withdrawal.set_id(batch_->id);
+  if (batch_->horizon) ToWire(*batch_->horizon, withdrawal.mutable_horizon());
   for (const auto& [key, cutoff] : batch_->names) {
     wire::Withdrawal::Removed& removed = *withdrawal.add_removed();
     ToWire(key, removed.mutable_key());
@@ -55,20 +56,35 @@ size_t Withdrawals::Ask(NodeId node) {
 }
 
 void Withdrawals::BeginBatch() {
-  batch_ = Batch{.id = leadership_.shared_state().random.Next(), .last_bar = bars_.last_number()};
+  batch_ = Batch{.id = leadership_.shared_state().random.Next(), .last_bar = bars_.last_stamp()};
   for (auto& [name, awaited] : awaited_) {
     awaited.in_batch = true;
     batch_->names.push_back(name);
   }
   if (batch_->names.size() > 1) KVTARN_REACHED("removes_shared_a_batch");
+  for (const auto& [stamp, bar] : bars_.Surplus()) {
+    batch_->names.emplace_back(bar.key, bar.cutoff);
+    batch_->horizon = stamp;
+  }
 }
 
 Instant Withdrawals::Poll() {
-  if (batch_ && IsComplete()) {
-    if (NobodyMissedIt()) bars_.PaidThrough(batch_->last_bar);
+  if (batch_ && !saving() && IsComplete()) {
+    batch_->complete = true;
+    if (batch_->horizon && AllAwaitedAnswered()) bars_.ForgetThrough(*batch_->horizon);
+    bars_.SaveThrough(batch_->last_bar);
+  }
+  if (saving()) {
+    const bool saved = bars_.saved_through() >= batch_->last_bar;
+    // Nobody is given up meanwhile, so that bars come no faster than they are saved.
+    if (!saved && !bars_.cannot_save()) return kNever;
+    if (!saved) KVTARN_REACHED("bar_cannot_be_saved");
+    // Those who still wait will ask again, by when etcd or the node may be back.
+    const bool confirmed = saved || NobodyMissedIt();
     absl::erase_if(awaited_, [&](const auto& entry) {
       const bool done = entry.second.in_batch || KVTARN_MUTANT("remove_confirmed_by_earlier_batch");
-      if (done && !entry.second.remover.peer.empty()) leadership_.Answer<wire::Done>(entry.second.remover);
+      if (done && confirmed && !entry.second.remover.peer.empty())
+        leadership_.Answer<wire::Done>(entry.second.remover);
       KVTARN_INVARIANT(!HoldsEarlier(leadership_.index(), entry.first.first, entry.first.second));
       return done;
     });
@@ -91,8 +107,16 @@ void Withdrawals::GiveUpAbandoned() {
 
 // A node that is present but not yet attached owes its answer too.
 bool Withdrawals::Owes(NodeId node) const {
-  const bool answered = Raw(node) < batch_->answered.size() && batch_->answered[Raw(node)];
-  return !answered && leadership_.fleet()[node].present();
+  return !Answered(Raw(node)) && leadership_.fleet()[node].present();
+}
+
+// Until a node is given up its replicas are promised to stay, so the horizon must not leave it behind.
+bool Withdrawals::AllAwaitedAnswered() const {
+  const Fleet& fleet = leadership_.fleet();
+  for (uint32_t i = 0; i < fleet.size(); ++i) {
+    if (fleet[NodeId{i}].presence != Node::Presence::kGone && !Answered(i)) return false;
+  }
+  return true;
 }
 
 // A node that has been retired, or drained until it was empty, is not expected back.
@@ -101,7 +125,7 @@ bool Withdrawals::NobodyMissedIt() const {
   for (uint32_t i = 0; i < fleet.size(); ++i) {
     const Node& node = fleet[NodeId{i}];
     const bool left = node.name.empty() || node.retired || (node.draining && node.stats.replicas() == 0);
-    if (!left && (i >= batch_->answered.size() || !batch_->answered[i])) return false;
+    if (!left && (!Answered(i) || node.stats.ssd_failed() > 0)) return false;
   }
   return true;
 }

@@ -1,11 +1,14 @@
 // Making a Remove final. The index cannot tell who holds a copy of a key: a FREE may have been lost, and a
 // copy may be durable before it is published. An inventory would bring any of them back. So every node that
 // is present is asked to withdraw the key, and the Remove is confirmed when they all have. That outlasts
-// a rebuild. The nodes that are not present are bound by the shard's bars (bars.h).
+// a rebuild. The nodes that are not present are bound by the shard's bars (bars.h), so the Remove also waits
+// for its bar to be in the archive. It does without that only while etcd is out of reach and no node has
+// missed it.
 //
 // That is a message to each node and an answer from each, so Removes share them. All those that are waiting
 // make one batch, and those that come while it is out wait for the next. However many clients remove keys,
 // a shard has one batch out at a time, and sends it as background work, a few nodes at each step.
+// A batch also carries the oldest bars, if they are due to be forgotten.
 //
 // None of this is logged. The client repeats its Remove to the next leader, which starts again.
 #pragma once
@@ -24,13 +27,15 @@ class Withdrawals {
   Withdrawals(Leadership& leadership, Sessions& sessions, Bars& bars)
       : leadership_(leadership), sessions_(sessions), bars_(bars) {}
 
+  // Whether Await may be called.
+  bool HasRoomFor(const Key& key, Birth cutoff) const;
   // The index must hold no object of the key from before `cutoff`, and bar any from being adopted. `remover`
   // gets Done, if it goes on asking.
   void Await(const Key& key, Birth cutoff, const Caller& remover);
   void Withdrawn(Slot from, const wire::Withdrawal& answer);
 
   // From when there are nodes to ask.
-  Instant due() const { return awaited_.empty() ? kNever : batch_ ? batch_->ask_at : kLongAgo; }
+  Instant due() const { return awaited_.empty() || saving() ? kNever : batch_ ? batch_->ask_at : kLongAgo; }
   // Once that is due, call this for each node of the fleet in turn, starting anywhere. It sends the node the
   // batch if it owes an answer, and returns how many keys that was.
   size_t Ask(NodeId node);
@@ -47,7 +52,9 @@ class Withdrawals {
   };
   struct Batch {
     uint64_t id;
-    uint64_t last_bar;  // When it began.
+    Birth last_bar;                // When it began.
+    std::optional<Birth> horizon;  // To which it brings the nodes.
+    bool complete = false;         // It now waits for the archive.
     std::vector<Name> names;
     std::vector<bool> answered;  // By node.
     uint32_t laggard = 0;        // Where the search for a node that owes its answer goes on.
@@ -58,6 +65,9 @@ class Withdrawals {
   void BeginBatch();
   bool Owes(NodeId node) const;
   bool IsComplete();
+  bool saving() const { return batch_ && batch_->complete; }
+  bool Answered(uint32_t node) const { return node < batch_->answered.size() && batch_->answered[node]; }
+  bool AllAwaitedAnswered() const;
   bool NobodyMissedIt() const;
   void GiveUpAbandoned();
 

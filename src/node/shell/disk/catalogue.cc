@@ -114,6 +114,7 @@ void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
     row->add_extents(extent.offset);
     row->add_extents(extent.length);
   }
+  for (const Birth& horizon : entry.horizons.by_shard()) ToWire(horizon, row->add_horizons());
 }
 
 CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
@@ -121,6 +122,9 @@ CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
   for (int i = 0; i + 1 < row.extents_size(); i += 2) {
     entry.extents.push_back({row.extents(i), row.extents(i + 1)});
   }
+  std::vector<Birth> horizons;
+  for (const wire::Birth& horizon : row.horizons()) horizons.push_back(FromWire(horizon));
+  entry.horizons = Horizons(std::move(horizons));
   return entry;
 }
 

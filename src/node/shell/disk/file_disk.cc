@@ -110,7 +110,8 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   Enqueue([this, entry = std::move(entry), payload = std::move(payload),
            done = OnActor(std::move(done))](Staging& buffers) {
     const uint64_t failed_flushes = committer_->failed_flushes();
-    const absl::Status written = WritePayload(*segments_, buffers, entry, payload);
+    const absl::Status written =
+        HoldsHorizons(entry.replica) ? absl::OkStatus() : WritePayload(*segments_, buffers, entry, payload);
     written.ok() ? committer_->Add(entry, failed_flushes, done) : done(written);
   });
 }

@@ -369,6 +369,7 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
     stored.set_rank_us(ToMicros(standing.rank));
     stored.set_merit(standing.merit);
   }
+  for (const Birth& horizon : kept.horizons.by_shard()) ToWire(horizon, table.add_horizons());
   table.set_origin(Origin(owner.name));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
@@ -404,6 +405,9 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
       kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
                                              static_cast<uint8_t>(stored.merit())};
     }
+    std::vector<Birth> horizons;
+    for (const wire::Birth& horizon : table->horizons()) horizons.push_back(FromWire(horizon));
+    kept.horizons = Horizons(std::move(horizons));
   }
   Delete();
   if (table.ok()) {

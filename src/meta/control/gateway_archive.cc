@@ -1,0 +1,133 @@
+#include "meta/control/gateway_archive.h"
+
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+
+namespace kvtarn::meta {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kCallTimeout = 1s;
+// etcd takes 128 operations and 1.5 MB in a transaction, and an edit is two operations.
+constexpr size_t kMostCalls = 64;
+constexpr size_t kMostBytes = 128 << 10;
+// Every write stays on etcd's disk until it next compacts, and any tenant can remove keys.
+constexpr int64_t kWrittenBytesPerSecond = 256 << 10;
+
+json Range(const std::string& from, const std::string& to) {
+  return {{"key", absl::Base64Escape(from)}, {"range_end", absl::Base64Escape(to)}};
+}
+
+json RangeOf(const std::string& prefix) {
+  return Range(prefix, prefix.substr(0, prefix.size() - 1) + char{'/' + 1});
+}
+
+// Returns the response to each range, or nothing. etcd logs a transaction that could write, as in
+// Gateway::Read.
+std::optional<json> ReadRanges(Gateway& gateway, const std::vector<json>& ranges) {
+  const std::string key = absl::Base64Escape(std::string(Gateway::kPoolKey));
+  const std::string never = absl::Base64Escape("?");
+  json request = {{"compare", json::array({{{"key", key}, {"target", "VALUE"}, {"value", never}}})},
+                  {"success", json::array({{{"request_put", {{"key", key}, {"value", never}}}}})}};
+  for (const json& range : ranges) request["failure"].push_back({{"request_range", range}});
+  const absl::StatusOr<std::string> text = gateway.Post("/v3/kv/txn", request.dump(), kCallTimeout);
+  json answer = json::parse(text.value_or(""), nullptr, false);
+  json responses = json::array();
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    const json::json_pointer at("/responses/" + std::to_string(i) + "/response_range");
+    if (!answer.is_object() || !answer.contains(at) || !answer[at].is_object()) return std::nullopt;
+    responses.push_back(std::move(answer[at]));
+  }
+  return responses;
+}
+
+std::optional<std::vector<std::string>> ReadValues(Gateway& gateway, const std::string& prefix) {
+  std::optional<json> responses = ReadRanges(gateway, {RangeOf(prefix)});
+  if (!responses) return std::nullopt;
+  std::vector<std::string> values;
+  for (const json& pair : responses->front()["kvs"]) {
+    if (!pair.contains("value")) continue;
+    if (!pair["value"].is_string() ||
+        !absl::Base64Unescape(pair["value"].get<std::string>(), &values.emplace_back()))
+      return std::nullopt;
+  }
+  return values;
+}
+
+}  // namespace
+
+GatewayArchive::GatewayArchive(EtcdAccess etcd, net::ActorLoop& loop)
+    : gateway_(std::move(etcd)), loop_(loop), thread_([this](std::stop_token stop) { Work(stop); }) {}
+
+void GatewayArchive::Write(Edit edit, Written done) {
+  const std::lock_guard lock(mutex_);
+  writes_.emplace_back(std::move(edit), std::move(done));
+  submitted_.notify_one();
+}
+
+void GatewayArchive::List(std::string prefix, Listed done) {
+  const std::lock_guard lock(mutex_);
+  lists_.emplace_back(std::move(prefix), std::move(done));
+  submitted_.notify_one();
+}
+
+void GatewayArchive::Work(std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  while (submitted_.wait(lock, stop, [this] { return !writes_.empty() || !lists_.empty(); }) &&
+         !stop.stop_requested()) {
+    Writes writes;
+    for (size_t bytes = 0; !writes_.empty() && writes.size() < kMostCalls && bytes < kMostBytes;
+         writes_.pop_front())
+      bytes += writes.emplace_back(std::move(writes_.front())).first.value.size();
+    Lists lists;
+    for (; !lists_.empty() && lists.size() < kMostCalls; lists_.pop_front())
+      lists.push_back(std::move(lists_.front()));
+    lock.unlock();
+    if (!lists.empty()) Run(std::move(lists), stop);
+    const auto written = static_cast<int64_t>(writes.empty() ? 0 : Run(std::move(writes)));
+    lock.lock();
+    submitted_.wait_for(lock, stop, Duration(1s) * written / kWrittenBytesPerSecond, [] { return false; });
+  }
+}
+
+size_t GatewayArchive::Run(Writes writes) {
+  json operations = json::array();
+  size_t bytes = 0;
+  for (const auto& [edit, done] : writes) {
+    if (!edit.erase_to.empty())
+      operations.push_back({{"request_delete_range", Range(edit.erase_from, edit.erase_to)}});
+    if (edit.key.empty()) continue;
+    operations.push_back(
+        {{"request_put",
+          {{"key", absl::Base64Escape(edit.key)}, {"value", absl::Base64Escape(edit.value)}}}});
+    bytes += edit.key.size() + edit.value.size();
+  }
+  const auto text = gateway_.Post("/v3/kv/txn", json{{"success", operations}}.dump(), kCallTimeout);
+  const bool written = json::parse(text.value_or(""), nullptr, false).contains("succeeded");
+  loop_.Post([writes = std::move(writes), written](Instant) {
+    for (const auto& [edit, done] : writes) done(written);
+  });
+  return written ? bytes : 0;
+}
+
+// A rebuild lists for every shard at once, and mostly finds nothing. So they are first counted together.
+void GatewayArchive::Run(Lists lists, const std::stop_token& stop) {
+  std::vector<json> ranges;
+  for (const auto& [prefix, done] : lists) ranges.emplace_back(RangeOf(prefix))["count_only"] = true;
+  const std::optional<json> counts = ReadRanges(gateway_, ranges);
+  bool failed = !counts;
+  for (size_t i = 0; i < lists.size() && !stop.stop_requested(); ++i) {
+    std::optional<std::vector<std::string>> values;
+    if (counts && (*counts)[i].value("count", json("0")) == "0") {
+      values.emplace();
+    } else if (!failed) {
+      values = ReadValues(gateway_, lists[i].first);
+      failed = !values;
+    }
+    loop_.Post([done = std::move(lists[i].second), values = std::move(values)](Instant) { done(values); });
+  }
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,42 @@
+// The archive in the real etcd. It has a thread of its own, so that no failover waits behind it. The calls
+// that are waiting share a transaction.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "meta/control/archive.h"
+#include "meta/control/gateway.h"
+#include "net/actor_loop.h"
+
+namespace kvtarn::meta {
+
+class GatewayArchive : public Archive {
+ public:
+  // Calls end on `loop`, which must outlive this object.
+  GatewayArchive(EtcdAccess etcd, net::ActorLoop& loop);
+
+  void Write(Edit edit, Written done) override;
+  void List(std::string prefix, Listed done) override;
+
+ private:
+  using Writes = std::deque<std::pair<Edit, Written>>;
+  using Lists = std::deque<std::pair<std::string, Listed>>;
+
+  void Work(std::stop_token stop);
+  // Returns how many bytes it wrote.
+  size_t Run(Writes writes);
+  void Run(Lists lists, const std::stop_token& stop);
+
+  Gateway gateway_;
+  net::ActorLoop& loop_;
+  std::mutex mutex_;
+  std::condition_variable_any submitted_;
+  Writes writes_;
+  Lists lists_;
+  std::jthread thread_;
+};
+
+}  // namespace kvtarn::meta
