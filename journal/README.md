@@ -99,6 +99,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A pipeline of eight stages hung on long prompts](bug-deep-pipeline-hangs.md)
 - [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
 - [A node that restarted in mid-drain was called empty](bug-drain-after-crash.md)
+- [A drained node took Puts again after a restart](bug-drain-forgotten.md)
 - [A piece of a lost object kept a drain from ending](bug-drain-fragment.md)
 - [A copy of a hot chunk kept a drain from ending](bug-drain-hot-copy.md)
 - [A drain evicted objects beside an empty node](bug-drain-ignores-room.md)
@@ -141,6 +142,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
+- [Metadata servers that had all restarted missed no node](bug-status-forgets-nodes.md)
 - [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)
 - [A node with a metadata server's name could not restart while another such server was down](bug-namesake-node-meta-down.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)

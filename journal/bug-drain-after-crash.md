@@ -6,7 +6,7 @@ That lost 39,786 of its 40,000 single copies.
 **The cause.** The command believed the node's count of replicas, which is zero until its SSD's catalogue has been read.
 
 **The fix.** A count is believed only from a node that is attached to every shard. A zero also needs the index to agree: every shard is served, and no leader lists a replica
-on that node (`draining_holders`). The command repeats its order as before, and now also follows the node to a new address. A node still forgets a drain that no command is waiting for.
+on that node (`draining_holders`). The command repeats its order as before, and now also follows the node to a new address. A drain that no command is waiting for was [mended later](bug-drain-forgotten.md).
 
 **The tests.** `tests/bugs/drain_after_crash.py`, and `test_a_drain_goes_on_through_a_restart_of_its_node_and_ends`.
 

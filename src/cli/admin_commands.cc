@@ -181,7 +181,8 @@ absl::Status Drain(AdminFlags& flags, const Survey& survey) {
   }
   if (flags.cancel) return absl::OkStatus();
 
-  // The order is repeated, for a node forgets it when it restarts. It may then have another address.
+  // The order is repeated, for a node of release 0.2.0 forgets it when it restarts. Any node may then have
+  // another address.
   KVTARN_TRY(CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
     const absl::StatusOr<wire::NodeStatus> answer = OrderDrain(flags, address);
     if (!answer.ok()) {
@@ -322,7 +323,9 @@ void AddExplain(Command& kvtarn) {
 void AddDrain(Command& kvtarn) {
   Command& drain =
       kvtarn.Subcommand("drain", "Move a node's replicas to other nodes, and wait until it is empty");
-  drain.Footer("The node keeps running, and takes nothing new until it restarts or the drain is cancelled.");
+  drain.Footer(
+      "The node keeps running. It takes nothing new, even after a restart, until the drain is cancelled,\n"
+      "or it is retired with --dead, or it has been away for an hour.");
   AdminFlags& flags = AddMovingFlags(drain, "NODE", "Its name");
   drain.Add("--cancel", flags.cancel, "Let it take replicas again");
   drain.Run([&flags] {

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "meta/leader/leader.h"
+#include "meta/node_register.h"
 #include "wire/convert.h"
 #include "wire/version.h"
 
@@ -44,6 +45,8 @@ Shards::~Shards() { shared_state_->unapplied.Flush(); }
 void Shards::UseArchive(Archive& archive, PoolId pool) {
   shared_state_->archive = &archive;
   shared_state_->archive_root = absl::StrCat("kvtarn/", absl::Hex(Raw(pool), absl::kZeroPad16), "/");
+  node_register_ =
+      std::make_unique<NodeRegister>(archive, shared_state_->archive_root + "nodes/", shared_state_->fleet);
 }
 
 void Shards::SetBarsKept(uint32_t count) { shared_state_->bars_kept = count; }
@@ -218,6 +221,10 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   if (!heard) return;
   shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
   shared_state_->fleet[heard->node].host = message.sender_host();
+  if (heartbeat.drain_unknown() && shared_state_->fleet[heard->node].draining) {
+    KVTARN_REACHED("drain_resumed");
+    shared_state_->outbox.To(from).set_resume_drain(true);
+  }
   shared_state_->placement.Hear(heard->node);
   for (const auto& [shard, replica] : shared_state_->fleet[heard->node].frees_due)
     PrefetchTombstone(Raw(shard), Raw(replica));
@@ -263,6 +270,7 @@ Instant Shards::Poll(Instant now) {
   const std::vector<NodeId> gone = shared_state_->fleet.Tick(now);
   for (const NodeId node : gone) shared_state_->placement.Forget(node);
   for (const ShardId shard : std::exchange(shared_state_->archive_answered, {})) Wake(shard);
+  if (tick && node_register_) node_register_->Tick(now);
   if (tick) shared_state_->stragglers.Tick(now);
   const uint64_t generations = shared_state_->namespaces.clears_version();
   const uint64_t unfiled = shared_state_->quotas.unfiled_version();

@@ -18,6 +18,7 @@ namespace kvtarn::meta {
 class Archive;
 class Index;
 class Namespaces;
+class NodeRegister;
 enum class NodeId : uint32_t;
 struct SharedState;
 struct Leader;
@@ -88,6 +89,7 @@ class Shards : public Replicated {
   void SendWithdrawals();
 
   std::unique_ptr<SharedState> shared_state_;
+  std::unique_ptr<NodeRegister> node_register_;  // If there is an archive.
   std::vector<std::unique_ptr<Index>> indexes_;
   std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
   std::vector<Instant> polls_due_;                // By shard.

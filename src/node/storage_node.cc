@@ -46,6 +46,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
   tickets_.NoteVersion(from, wire::VersionOf(message));
+  if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
@@ -366,6 +367,7 @@ bool StorageNode::MustStay() {
 }
 
 void StorageNode::SetDraining(bool draining) {
+  if (std::exchange(drain_unknown_, false)) next_heartbeat_ = {};
   if (draining == drainer_.draining()) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
   drainer_.SetDraining(draining);
@@ -383,6 +385,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_map_version(leaders_.map().version());
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
+  heartbeat.set_drain_unknown(drain_unknown_);
   heartbeat.set_back_within_us(ToMicros(back_within_));
   heartbeat.set_unhurried(Unhurried(now));
   heartbeat.set_stamp(tickets_.Stamp(now));

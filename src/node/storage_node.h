@@ -151,6 +151,7 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
+  bool drain_unknown_ = true;  // Until it has had an order.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

@@ -19,7 +19,11 @@ said = pool.run("drain", node).stdout.strip()
 if "control" not in sys.argv:
     pool.kill(node)
     pool.restart(node)
-    pool.wait_healthy()
+    # A pool with only one node that takes replicas is not healthy, so that problem alone may remain.
+    wait_until(
+        lambda: all(problem.startswith("Only 1 node can take") for problem in pool.status()["problems"]),
+        "the node to be back",
+    )
 wait_until(lambda: pool.node_status(node)["up"], "the node")
 
 taken = 0

@@ -217,6 +217,10 @@ class Operator:
             yield
             self._start(nodes)
             self._down -= set(nodes)
+        if allowed_by == "drain":  # A drain outlives its node's process, and these are to work again.
+            self._wait_until_up(nodes)
+            for node in nodes:
+                self._run("drain", node, "--cancel")
 
     @contextlib.contextmanager
     def _stopped(self, nodes: list[str]):

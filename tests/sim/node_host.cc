@@ -41,6 +41,7 @@ Actor& NodeHost::Boot() {
   for (SimDisk& disk : disks_) disks.push_back(&disk);
   node_.emplace(config, memory_, mover_, disks);
   node_->RestoreMemory(std::exchange(image_, {}));
+  if (cancel_owed_) node_->SetDraining(false);
   return *node_;
 }
 
@@ -172,6 +173,7 @@ void NodeHost::Scrub() {
 
 void NodeHost::SetDraining(bool draining) {
   scheduler_.Trace(name(), draining ? " is drained" : " is no longer drained");
+  cancel_owed_ = !draining;
   Post(life(), [this, draining](Instant) { node_->SetDraining(draining); });
 }
 

@@ -30,6 +30,7 @@ class NodeHost final : public Process {
   // For a node that is down. Only this share of the memory that it kept comes back.
   void ShrinkKeptMemory(double share);
 
+  // A cancellation is repeated to each later process, since the servers may not have heard of it.
   void SetDraining(bool draining);
   // Flips a bit of a replica that it holds.
   void Damage(ReplicaFacts& replica);
@@ -59,6 +60,7 @@ class NodeHost final : public Process {
   // again.
   std::vector<ReplicaFacts*> owed_;
   bool terminating_ = false;
+  bool cancel_owed_ = false;
   std::vector<ReplicaFacts*> held_;  // Sealed or published, as of the last turn.
 };
 

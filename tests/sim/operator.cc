@@ -86,9 +86,10 @@ void Operator::Drain() {
   for (NodeHost* node : DrawNodes(/*whole=*/dice_.Chance(0.7))) {
     node->SetDraining(true);
     dice_.After(Absence(), [this, node, life = node->life()] {
-      if (node->life() != life) return;
-      if (!node->running() || node->Stats().replicas() > 0) return node->SetDraining(false);
+      if (node->life() != life || !node->running() || node->Stats().replicas() > 0)
+        return node->SetDraining(false);
       node->Kill();
+      node->SetDraining(false);
       StartLater(*node, Absence());
     });
   }

@@ -32,6 +32,44 @@ class Restarts : public Scenario {
   }
 };
 
+TEST_F(Restarts, ADrainOutlivesItsNodeAndEveryServerUntilItIsCancelled) {
+  Boot({.nodes = 2, .racks = 0, .replicas = 1});
+  NodeHost& node = world().nodes[0];
+  const auto takes_puts = [&] {
+    RunFor(kUntilGone);
+    for (int i = 0; i < 6; ++i) Saved();
+    return node.Stats().replicas() > 0;
+  };
+  node.SetDraining(true);
+  RunFor(1s);
+  Restart({&node});
+  EXPECT_FALSE(takes_puts());
+  Processes all = Metas();
+  all.push_back(&node);
+  Restart(all);
+  EXPECT_FALSE(takes_puts());
+
+  node.SetDraining(false);
+  EXPECT_TRUE(takes_puts());
+}
+
+TEST_F(Restarts, ServersThatHaveAllRestartedMissANodeForAnHour) {
+  Boot({});
+  NodeHost& node = world().nodes[0];
+  const auto listed = [&] {
+    RunFor(kUntilGone);
+    return std::ranges::count(leader().Status().nodes(), node.name(), &wire::NodeStatus::name) > 0;
+  };
+  RunFor(1s);
+  node.Kill();
+  Restart(Metas());
+  EXPECT_TRUE(listed());
+  RunFor(62min);  // Clocks differ.
+  EXPECT_FALSE(listed());
+  Restart(Metas());
+  EXPECT_FALSE(listed());
+}
+
 TEST_F(Restarts, ANodeThatSaysItWillBeBackIsWaitedForAndMeanwhileNoOtherRackMayGo) {
   Boot({.nodes = 12, .racks = 6, .replicas = 0});
   const Item item = Saved();

@@ -114,7 +114,11 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.back_within = BoundedRestart(heartbeat.back_within_us());
   node.said_it_restarts = node.restarting();
   node.replace_now = false;
-  node.draining = heartbeat.draining();
+  // A drain outlives the node's process. It ends when it is cancelled, or the node is retired or forgotten.
+  node.drain_unknown = heartbeat.drain_unknown();
+  const bool resumed =
+      node.drain_unknown && node.draining && !node.retired && !KVTARN_MUTANT("drain_forgotten");
+  node.draining = heartbeat.draining() || resumed;
   node.retired = node.gone_by_hearsay = false;
   node.published_bytes = 0;
   node.unhurried = heartbeat.unhurried();
@@ -205,6 +209,17 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   KVTARN_REACHED("restart_heard_of_through_a_peer");
   SetRack(node, report.rack());
   node.back_within = node.silence + BoundedRestart(report.back_within_us());
+}
+
+void Fleet::Recall(const std::string& name, const std::string& rack, bool draining) {
+  wire::AwaitedNode report;
+  report.set_name(name);
+  report.set_rack(rack);
+  report.set_drained(draining);
+  report.set_remembered_for_us(ToMicros(kRemembered));
+  HearOf(report);
+  if (const std::optional<NodeId> id = Find(name); id && (*this)[*id].drain_unknown)
+    (*this)[*id].draining |= draining;
 }
 
 bool Fleet::Retire(const std::string& name) {

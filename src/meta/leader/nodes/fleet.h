@@ -74,6 +74,7 @@ struct alignas(64) Node {
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;
+  bool drain_unknown = false;     // To the node itself, as of its last heartbeat.
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
 };
@@ -112,6 +113,9 @@ class Fleet {
   // cannot keep renewing each other's memories.
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
+  // What the archive says of a node (meta/node_register.h). One that this server does not know is listed as
+  // gone.
+  void Recall(const std::string& name, const std::string& rack, bool draining);
 
   // Lets time pass for the silent. Returns the nodes that have just gone.
   std::vector<NodeId> Tick(Instant now);

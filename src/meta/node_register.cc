@@ -1,0 +1,93 @@
+#include "meta/node_register.h"
+
+#include "meta/control/stored.pb.h"
+
+namespace kvtarn::meta {
+namespace {
+
+constexpr Duration kReadEvery = 5min;
+constexpr size_t kMostCalls = 64;
+
+}  // namespace
+
+void NodeRegister::Tick(Instant now) {
+  Recall();
+  if (calls_ > 0) return;
+  now >= next_read_ ? Read(now) : WriteChanges();
+}
+
+void NodeRegister::Read(Instant now) {
+  ++calls_;
+  archive_.List(prefix_, [this, now](const std::optional<std::vector<std::string>>& values) {
+    --calls_;
+    if (!values) return;
+    next_read_ = now + kReadEvery;
+    Take(*values);
+    Recall();
+  });
+}
+
+void NodeRegister::Take(const std::vector<std::string>& values) {
+  Entries entries;
+  for (const std::string& value : values) {
+    stored::Node node;
+    if (!node.ParseFromString(value)) continue;
+    const Entry& entry = entries[node.name()] = {node.rack(), node.draining()};
+    if (!archived_ || !archived_->contains(node.name())) news_[node.name()] = entry;
+  }
+  archived_ = std::move(entries);
+}
+
+// The nodes themselves and the other servers know more, such as that one is restarting, so they go first.
+// Only a drain cannot wait.
+void NodeRegister::Recall() {
+  absl::erase_if(news_, [&](const auto& news) {
+    const auto& [name, entry] = news;
+    if (!entry.draining && !fleet_.KnowsWhoIsAbsent()) return false;
+    fleet_.Recall(name, entry.rack, entry.draining);
+    return true;
+  });
+}
+
+void NodeRegister::WriteChanges() {
+  for (uint32_t i = 0; i < fleet_.size() && calls_ < kMostCalls; ++i) {
+    const Node& node = fleet_[NodeId{i}];
+    if (!node.present() || node.retired) continue;
+    const auto archived = archived_->find(node.name);
+    if (archived == archived_->end() || archived->second.rack != node.rack ||
+        archived->second.draining != node.draining)
+      Write(node.name, Entry{node.rack, node.draining});
+  }
+  for (const auto& [name, entry] : *archived_) {
+    const std::optional<NodeId> id = fleet_.Find(name);
+    const bool left = id ? fleet_[*id].retired : !news_.contains(name);
+    if (left && calls_ < kMostCalls) Write(name, std::nullopt);
+  }
+}
+
+// With no entry, it erases.
+void NodeRegister::Write(const std::string& name, std::optional<Entry> entry) {
+  Archive::Edit edit;
+  if (entry) {
+    stored::Node node;
+    node.set_name(name);
+    node.set_rack(entry->rack);
+    node.set_draining(entry->draining);
+    edit = {.key = prefix_ + name, .value = node.SerializeAsString()};
+  } else {
+    edit = {.erase_from = prefix_ + name, .erase_to = prefix_ + name + '\0'};
+  }
+  ++calls_;
+  archive_.Write(std::move(edit), [this, name, entry = std::move(entry)](bool written) {
+    --calls_;
+    if (!written) {
+      next_read_ = Instant::min();  // It may have taken effect all the same.
+    } else if (entry) {
+      (*archived_)[name] = *entry;
+    } else {
+      archived_->erase(name);
+    }
+  });
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,47 @@
+// The pool's nodes, and which of them are being drained, kept in the archive. Without it, metadata servers
+// that have all restarted would know only the nodes that still speak, and only what those still remember.
+//
+// Every server writes what it has heard at first hand, and erases the nodes that it has seen retired or has
+// forgotten. They can disagree, so each reads the list again now and then, and puts back the nodes that it
+// hears.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "meta/control/archive.h"
+#include "meta/leader/nodes/fleet.h"
+
+namespace kvtarn::meta {
+
+class NodeRegister {
+ public:
+  // No call to `archive` may end after this object has been destroyed.
+  NodeRegister(Archive& archive, std::string prefix, Fleet& fleet)
+      : archive_(archive), prefix_(std::move(prefix)), fleet_(fleet) {}
+
+  // Call it at each of the fleet's ticks.
+  void Tick(Instant now);
+
+ private:
+  struct Entry {
+    std::string rack;
+    bool draining = false;
+  };
+  using Entries = absl::btree_map<std::string, Entry>;  // By name.
+
+  void Read(Instant now);
+  void Take(const std::vector<std::string>& values);
+  void Recall();
+  void WriteChanges();
+  void Write(const std::string& name, std::optional<Entry> entry);
+
+  Archive& archive_;
+  const std::string prefix_;
+  Fleet& fleet_;
+  std::optional<Entries> archived_;  // As far as this server knows.
+  Entries news_;                     // Those that the fleet is yet to be told of.
+  Instant next_read_ = Instant::min();
+  size_t calls_ = 0;  // In progress.
+};
+
+}  // namespace kvtarn::meta
