@@ -109,7 +109,7 @@ class StorageNode final : public Actor {
   void Join(Instant now, PoolId pool);
   bool taking_up() const { return pool_ != PoolId{} && !kept_.replicas.empty(); }
   void TakeUpKept(Instant now);
-  void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
+  void OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
   void Free(Replica& replica);
@@ -155,6 +155,7 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
+  bool drain_unknown_ = true;  // Until it has had an order.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.
