@@ -212,6 +212,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
+- [In a surge, links carry restores that do not end (open)](bug-surge-wasted.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)

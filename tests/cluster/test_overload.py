@@ -43,6 +43,7 @@ def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, reque
     assert surge["longest_call_ms"] < (TIMEOUT_S + SCHEDULING_SLACK_S) * 1000
     assert not any(row["errors"] for row in report["series"] if row["second"] >= 18 + 2)
     assert not [line for _, lines in pool.logs() for line in lines if "absent" in line]
+    assert surge["goodput_gbit_per_s"] > 0.5 * CAPACITY_GBIT_PER_S
     if distinct_prompts == 16:  # Only what follows is expected to fail.
         request.applymarker(
             pytest.mark.xfail(reason="the open bug of tests/bugs/surge_wasted.py shows here at times")

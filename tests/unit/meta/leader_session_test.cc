@@ -250,6 +250,8 @@ TEST_F(TwoObjectsTest, AnObjectFromAnEpochThatWasLostDisplacesNothingOnceTheRebu
   nodes_["b"].silent = nodes_["c"].silent = false;
   Pass(2 * timing_.grace);
   EXPECT_EQ(Readable(1), std::set<std::string>{"a"});
+  EXPECT_TRUE(Holds(older_[0]));
+  EXPECT_FALSE(Holds(younger_[0]) || Holds(younger_[1]));
 }
 
 TEST_F(LeaderTest, ALeaderThatWasCutOffWaitsAWhileForTheLastHolderToBeHeard) {

@@ -1,0 +1,20 @@
+# In a surge, links carry restores that do not end (open)
+
+**How it shows.** At three times the links' capacity, whole restores get 96 to 97% of them with two clients, and 63 to 68% with sixteen. The tests ask for 80%.
+
+**Found by** the outside review of 3cd7f4d, when the shares were 4 to 42%.
+
+**Cause.** A restore that has waited in a node's line asks for one range at a time, and so holds one turn. The node gives its other turns to the next
+restores, each at the last moment at which it may begin. A trace shows five of them let in within 0.3 s, which then need 1 s of the 0.9 s that they have.
+
+**Tried, and undone.** Each was run once or twice in each shape, with sixteen clients, on a busy machine.
+
+| Change to the client | One node | Two nodes |
+|---|---|---|
+| A range that is turned away asks again, if another has been let in | 51, 68% | 65, 81% |
+| That, and a restore leaves its wait out of its own pace | 59, 62% | 82, 85% |
+| Both, and it asks a late node for four ranges at once | 60, 80% | 72, 77% |
+
+What is left to try is for the node to let no restore begin that would make one which has begun miss its end. It does not know today which reads belong together.
+
+**Test.** `tests/bugs/surge_wasted.py`, also with `16 1`, and the goodput check of `test_three_times_the_capacity_wastes_little_of_it[restores]`.
