@@ -11,5 +11,8 @@ makes two for each stage itself. With ours there were 24, so the scheduler waite
 
 **Test.** `test_a_deep_pipeline_answers_long_prompts_and_saves_them` in `tests/engines/test_vllm_failures.py`.
 
-**Cost.** With seven stages or more, a save can begin some steps later. By reading, if such an engine runs in its caller's process,
-the last saves may wait until it is next used.
+**Cost.** With seven stages or more, a save can begin some steps later.
+
+**That left the last saves untold.** An engine in its caller's process takes no later step, so the end of its last prompt stayed out of the pool. Found by reading. The call
+is now put off only if a later step with saves is in flight. Otherwise the scheduler reads its oldest reply to make room, which can cost a deep pipeline a short gap at the end of a run of prefill.
+The test is `test_a_pipeline_that_takes_no_step_after_its_last_answer_saves_all_of_it`.

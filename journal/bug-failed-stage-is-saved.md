@@ -14,4 +14,4 @@ waits for that call before it hands out the answer. A single worker publishes at
 **Cost.** With several workers, a save begins only after the steps that are already queued, and holds its blocks until then. Each step with saves adds a call to the workers. Not measured.
 
 **What is left.** Tensor parallelism with async scheduling takes the same path, and was not run, since vLLM turns that off on a CPU. Replicas that share experts under data parallelism
-each have a scheduler, which knows nothing of the others' failures. That has not been tried.
+each have a scheduler, which knows nothing of the others' failures. So a worker that fails now [runs no further step](bug-failed-replica-goes-on.md).

@@ -2,7 +2,7 @@
 
 some loads fail   of each four restores, the first rank misses the end of one, and the last cancels another
 loads wait        the next restore writes "a load waits" there, and begins once that has been changed
-a step fails      see failing_step.py
+a step fails      see failing_step.py, and likewise "a send fails"
 """
 
 import itertools

@@ -1,5 +1,11 @@
 """What goes wrong in one engine must not reach the others, and what the pool refuses must not stop it."""
 
+import contextlib
+import itertools
+import json
+import os
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -8,10 +14,10 @@ import pytest
 import stress
 import tiny_models
 import vllm
-from harness import wait_until
+from harness import all_stopped, wait_until
 from stepped_engine import SteppedEngine
 from vllm.model_executor.layers.attention import Attention
-from vllm_server import AS_ON_A_GPU, CHUNK, Server, connector, new_prompt, running
+from vllm_server import AS_ON_A_GPU, CHUNK, ENVIRONMENT, Server, connector, new_prompt, running
 
 
 def test_neither_a_step_that_fails_nor_the_next_is_saved(tmp_path, shared_pool):
@@ -33,8 +39,9 @@ def test_neither_a_step_that_fails_nor_the_next_is_saved(tmp_path, shared_pool):
         assert shared_pool.status()["objects"] == before
 
 
+@pytest.mark.parametrize("failure", ["a step fails", "a send fails"])
 @pytest.mark.parametrize("wait_for_saves", [False, True])
-def test_no_stage_saves_a_step_that_another_has_failed(wait_for_saves, tmp_path, make_pool):
+def test_no_stage_saves_a_step_that_another_has_failed(wait_for_saves, failure, tmp_path, make_pool):
     """The first stage sends nothing for the step that it fails. The second takes the next one's activations
     for it, which have the same shape here, and meets no error."""
     pool, folder = (
@@ -56,7 +63,7 @@ def test_no_stage_saves_a_step_that_another_has_failed(wait_for_saves, tmp_path,
             wait_until(lambda: pool.status()["objects"] == objects, "the sound steps are saved")
         assert pool.status()["objects"] == objects
 
-        fault.write_text("a step fails")
+        fault.write_text(failure)
         with pytest.raises((AssertionError, OSError)):
             server.ask(new_prompt(2 * CHUNK, "fails"), max_tokens=1)
         assert fault.read_text() == "a step has failed"
@@ -83,6 +90,78 @@ def test_a_deep_pipeline_answers_long_prompts_and_saves_them(tmp_path, make_pool
             call.result(timeout=120)
         objects = len(calls) * chunks * stages * 2  # There are two heads.
         wait_until(lambda: pool.status()["objects"] == objects, "every chunk is saved")
+
+
+LAST_ANSWER = """
+import json, sys, vllm
+from kvtarn.engines.vllm import _remote
+_remote._MOST_UNREAD_CALLS = 0
+engine = vllm.LLM(
+    sys.argv[1], dtype="float32", enforce_eager=True, max_model_len=2048, kv_cache_memory_bytes=64 << 20,
+    pipeline_parallel_size=2, max_num_batched_tokens=256,
+    kv_transfer_config=vllm.config.KVTransferConfig(**json.loads(sys.argv[2])))
+if vllm.__version__.startswith("0.32."):
+    engine.collective_rpc("execute_dummy_batch")
+prompt = {"prompt_token_ids": list(range(1024))}
+engine.generate([prompt], vllm.SamplingParams(temperature=0, max_tokens=1), use_tqdm=False)
+print("It has answered.", flush=True)
+sys.stdin.read()
+"""
+
+
+def test_a_pipeline_that_takes_no_step_after_its_last_answer_saves_all_of_it(tmp_path, make_pool):
+    """It runs in its caller's process. Two stages are given as little room for calls as ten would have."""
+    pool, log = make_pool(meta=1, nodes=2), tmp_path / "log"
+    folder = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    command = [sys.executable, "-c", LAST_ANSWER, folder, json.dumps(connector(pool.address, staging_mib=64))]
+    variables = os.environ | ENVIRONMENT | AS_ON_A_GPU | {"VLLM_CPU_SIM_MULTI_NUMA": "0"}
+    with (
+        log.open("w") as output,
+        subprocess.Popen(command, env=variables, stdin=subprocess.PIPE, stdout=output, stderr=output) as run,
+    ):
+        wait_until(lambda: "It has answered." in log.read_text() or run.poll(), "it answers", timeout=600)
+        assert run.poll() is None, log.read_text()[-6000:]
+        objects = 4 * 2 * 2  # Chunks, stages and heads.
+        wait_until(lambda: pool.status()["objects"] == objects, "every chunk is saved")
+
+
+def test_an_engine_starts_before_its_pool_and_outlives_each_of_its_failures(tmp_path, make_pool):
+    """Servers are killed under requests that load and save. It has two ranks, which must stay in step."""
+    pool, model = make_pool(meta=1, nodes=3), tiny_models.build("llama")
+    folder, seeds = tiny_models.save(model, tmp_path / "model"), itertools.count()
+    settings = connector(pool.address, wait_for_saves=True, staging_mib=64, timeout=1, lookup_timeout=0.5)
+    flags = ("--dtype=float32", "--tensor-parallel-size=2")
+
+    def ask(prompt: list[int]) -> int:
+        stress.check(model, prompt, answer := server.ask(prompt))
+        return answer.cached_tokens
+
+    def restores() -> bool:
+        ask(saved := new_prompt(2 * CHUNK + 9, next(seeds)))
+        server.forget()
+        prompts.append(saved)
+        return ask(saved) == 2 * CHUNK
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as threads:
+        with all_stopped(pool):
+            (server,) = stack.enter_context(running(Server(folder, tmp_path / "log", settings, *flags)))
+            prompts = [new_prompt(2 * CHUNK + 9, next(seeds))]
+            assert ask(prompts[0]) == 0
+        nodes, metas = pool.names("node"), pool.names("meta")
+        for victims in (nodes[:1], nodes, metas, nodes + metas):
+            wait_until(restores, "the engine uses the pool", timeout=120)
+            server.forget()
+            asked = [*prompts[-2:], *(new_prompt(2 * CHUNK + 9, next(seeds)) for _ in range(2))]
+            under_way = threads.map(ask, asked)
+            for name in victims:
+                pool.kill(name)
+            list(under_way)
+            server.forget()
+            list(threads.map(ask, asked))
+            for name in victims:
+                pool.restart(name)
+            pool.wait_healthy()
+        wait_until(restores, "the engine uses the pool", timeout=120)
 
 
 def test_a_server_whose_token_may_only_read_goes_on_answering(tmp_path, make_pool):

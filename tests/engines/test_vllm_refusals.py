@@ -1,6 +1,7 @@
 """The rest of what docs/vllm.md says is refused or kept apart, on vLLM's own configurations, requests and
 layers. Most cannot be served on a CPU."""
 
+import contextlib
 import dataclasses
 import os
 from types import SimpleNamespace
@@ -15,6 +16,7 @@ from kvtarn.engines.vllm import KvtarnConnector
 from kvtarn.engines.vllm._reuse import check_layers
 from kvtarn.engines.vllm._settings import VllmSettings, namespace
 from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
+from kvtarn.engines.vllm._worker import watched_steps
 from stepped_engine import SteppedEngine
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.model_executor.layers import attention
@@ -23,6 +25,7 @@ from vllm.v1 import kv_cache_interface
 from vllm.v1.core import single_type_kv_cache_manager
 from vllm.v1.engine import EngineCoreRequest
 from vllm.v1.request import Request
+from vllm.v1.worker.worker_base import WorkerBase
 from vllm_server import CHUNK, connector, new_prompt
 
 POOLING = {"runner": "pooling", "convert": "embed"}
@@ -213,6 +216,17 @@ def test_ranks_share_no_keys_for_a_layer_whose_heads_cannot_be_told(running_engi
     on_one, on_two = (heads_of_layers(layers, ranks) for ranks in (1, 2))
     assert shards_of(group.specs, on_one, 8, rank=0, ranks=1) == Shards(range(2), 2, by_head=True)
     assert shards_of(group.specs, on_two, 8, rank=1, ranks=2) == Shards(range(1, 2), 2, by_head=False)
+
+
+@pytest.mark.parametrize("replicas", [1, 2])
+def test_a_replica_that_shares_experts_counts_as_having_peers(llama, replicas):
+    """vLLM gives each replica of a model without experts a size of 1."""
+    config, worker = configured(llama), object.__new__(WorkerBase)
+    config.parallel_config.data_parallel_size = replicas
+    worker.execute_model = worker.sample_tokens = worker.execute_dummy_batch = lambda: None
+    watched_steps(config).note_failure()
+    with pytest.raises(RuntimeError) if replicas > 1 else contextlib.nullcontext():
+        worker.execute_model()
 
 
 def transferring(**parameters) -> dict:

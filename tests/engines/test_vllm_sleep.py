@@ -4,7 +4,7 @@ import json
 import os
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
 import pytest
@@ -93,19 +93,46 @@ def test_a_reset_succeeds_while_a_loaded_request_finds_no_room_in_a_step(tmp_pat
         assert engine.ask(prompt).token == token
 
 
-@pytest.mark.xfail(raises=RuntimeError, strict=True, reason="only a pause waits for the loads in flight")
 def test_a_reset_of_running_requests_succeeds_in_mid_load(model, tmp_path, shared_pool):
     folder = tiny_models.save(model, tmp_path / "model")
     with SteppedEngine(folder, connector(shared_pool.address, wait_for_saves=True, staging_mib=64)) as engine:
-        engine.ask(prompt := new_prompt(4 * CHUNK + 9, "reset"))
-        engine.forget()
-        engine.add(prompt)
-        *_, request = engine.scheduler.requests.values()
-        with mock.patch.object(Loader, "take_results", return_value=[]):  # However fast the load is.
-            while request.status != RequestStatus.WAITING_FOR_REMOTE_KVS:
-                assert not request.is_finished()
-                engine.step()
-        assert engine.core.reset_prefix_cache(reset_running_requests=True)
+        for is_aborted in (False, True):
+            token = engine.ask(prompt := new_prompt(4 * CHUNK + 9, f"reset {is_aborted}")).token
+            engine.forget()
+            name = engine.add(prompt)
+            *_, request = engine.scheduler.requests.values()
+            with mock.patch.object(Loader, "take_results", return_value=[]):  # However fast the load is.
+                while request.status != RequestStatus.WAITING_FOR_REMOTE_KVS:
+                    assert not request.is_finished()
+                    engine.step()
+            if is_aborted:
+                engine.abort(name)
+            assert engine.core.reset_prefix_cache(reset_running_requests=True)
+            assert is_aborted or engine.finish(name).token == token
+            engine.forget()  # No block is left behind.
+            assert not engine.scheduler.requests
+
+
+def test_a_reset_frees_no_block_that_a_load_may_yet_write(model, tmp_path, shared_pool):
+    folder = tiny_models.save(model, tmp_path / "model")
+    settings = connector(shared_pool.address, "faulty_connector", wait_for_saves=True, staging_mib=64)
+    (fault := tmp_path / "fault").write_text("")
+    flags = ("--dtype=float32", "--tensor-parallel-size=2")
+    with (
+        ThreadPoolExecutor() as threads,
+        running(Server(folder, tmp_path / "log", settings, *flags, FAULT=str(fault))) as (server,),
+    ):
+        server.ask(prompt := new_prompt(4 * CHUNK + 9, "held load"))
+        server.forget()
+        fault.write_text("loads wait")
+        reply = threads.submit(server.ask, prompt)
+        wait_until(lambda: fault.read_text() == "a load waits", "the load has begun")
+        reset = threads.submit(server.post, "/reset_prefix_cache?reset_running_requests=true")
+        assert not wait([reset], timeout=2).done
+        fault.write_text("")
+        assert reset.result().json()["success"]
+        stress.check(model, prompt, reply.result())
+        server.forget()  # No block is left behind.
 
 
 SLEEPER = """

@@ -3,12 +3,14 @@
 import dataclasses
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import kvtarn
 import pytest
 from harness import PATIENCE_S, all_paused, all_stopped, wait_until
 from kvtarn.engines import _identity
 from kvtarn.engines._cache import Breaker, Cache, Settings
+from kvtarn.engines._steps import Steps
 
 
 def cache_of(pool, namespace="default", timeout=PATIENCE_S):
@@ -143,3 +145,18 @@ def test_an_outage_is_a_miss_and_the_cache_reconnects(pool, outage, caplog):
         lambda: cache.save(["c"], [b"C"]).result() == cache.lookup(["c"]).result() == [True], "it reconnects"
     )
     assert "answering again" in caplog.text
+
+
+@pytest.mark.parametrize("failing", ["execute_model", "sample_tokens", "execute_dummy_batch"])
+def test_a_worker_with_peers_runs_nothing_after_a_failure(failing):
+    """They would take its part of the next step for the one that they still await."""
+    ran, names = [], ["execute_model", "sample_tokens", "execute_dummy_batch"]
+    worker, steps = SimpleNamespace(**dict.fromkeys(names, lambda work: ran.append(work()))), Steps()
+    steps.stop_at_a_failure(worker)
+    worker.execute_model(lambda: "sound")
+    with pytest.raises(ZeroDivisionError):
+        getattr(worker, failing)(lambda: 1 / 0)
+    for name in names:
+        with pytest.raises(RuntimeError, match="a step has failed"):
+            getattr(worker, name)(lambda: "too late")
+    assert ran == ["sound"] and steps.has_failed

@@ -27,8 +27,11 @@ from kvtarn.engines._cache import Settings, log
 
 Facts = dict[str, str]
 
-_LOGGED = re.compile(r"kvtarn: the namespace (\S+) stands for (\{.*\})")
+_LOGGED = re.compile(r"kvtarn: the (?:namespace|seal) (\S+) stands for (\{.*\})")
 _SECRET = re.compile(r"(key|token|secret|password|credentials?)$", re.IGNORECASE)
+# Behind LMCache, this parts a model's name from the seal of the engine that runs it.
+SEAL_MARK = "##kvtarn-"
+NO_SEAL = "unshared"
 _LONGEST_SHOWN = 120
 _DEEPEST = 12
 
@@ -52,10 +55,16 @@ def facts_of(settings: Mapping[str, Any], harmless: Sequence[str]) -> Facts:
     return {name: text for top, value in settings.items() for name, text in walk(top, value, 0)}
 
 
-def harmless(package: str, settings: Settings) -> list[str]:
+def merged(workers: Sequence[Facts]) -> Facts:
+    """However many workers there are, they make the same facts if they agree."""
+    names = {name for facts in workers for name in facts}
+    return {name: " | ".join(sorted({str(facts.get(name)) for facts in workers})) for name in names}
+
+
+def harmless(package: str, vouched_for: Sequence[str]) -> list[str]:
     """The patterns in an adapter's harmless.txt, and those that the operator vouches for."""
     text = (importlib.resources.files(package) / "harmless.txt").read_text()
-    patterns, section = list(settings.harmless), ""
+    patterns, section = list(vouched_for), ""
     for word in re.sub(r"#.*", "", text).split():
         if word.startswith("["):
             section = word[1:-1]
@@ -76,6 +85,14 @@ def namespace(settings: Settings, engine: str, model: str, facts: Facts) -> str:
     # A warning, because engines show nothing less from a logger that is not their own.
     log.warning("kvtarn: the namespace %s stands for %s", name, text)
     return name
+
+
+def seal(engine: str, model: str, facts: Facts) -> str:
+    """Stands for an engine's facts in the keys of a cache that lies between it and the pool."""
+    text = json.dumps(facts, sort_keys=True)
+    name = "/".join(["lmcache", readable(model), engine, _digest(text)])
+    log.warning("kvtarn: the seal %s stands for %s", name, text)
+    return _digest(text)
 
 
 def logged_facts(log_text: str) -> Facts:

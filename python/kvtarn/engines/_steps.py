@@ -5,7 +5,10 @@ runners end it all the same, with the exception on its way. The others never end
 one that was queued.
 """
 
+import functools
 import sys
+from collections.abc import Callable
+from typing import Any
 
 from kvtarn.engines._cache import log
 
@@ -31,3 +34,23 @@ class Steps:
         if not self.has_failed:
             self.has_failed = True
             log.error("kvtarn: a step has failed, so this worker saves nothing until it restarts")
+
+    def stop_at_a_failure(self, worker: Any) -> None:
+        """For a worker that exchanges tensors with others: its ranks, stages, or replicas that share experts.
+
+        They wait for its part of the step that it failed, and would take its part of the next one for that.
+        They would meet no error, and save the result. The failure may come after the connector's last call in
+        the step, as in sending to the next stage, and so it is caught around the worker's own methods.
+        """
+
+        def run(method: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+            if self.has_failed:
+                raise RuntimeError("kvtarn: a step has failed, and other workers would take this one for it")
+            try:
+                return method(*arguments, **options)
+            except BaseException:
+                self.note_failure()
+                raise
+
+        for name in ("execute_model", "sample_tokens", "execute_dummy_batch"):
+            setattr(worker, name, functools.partial(run, getattr(worker, name)))

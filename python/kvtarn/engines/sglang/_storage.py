@@ -195,7 +195,7 @@ class KvtarnStorage(HiCacheStorage):
         }
         if server["load_format"] == "dummy":
             settings["weights_seed"] = [server["random_seed"], config.tp_size]
-        facts = _identity.facts_of(settings, _identity.harmless(__package__, self._settings))
+        facts = _identity.facts_of(settings, _identity.harmless(__package__, self._settings.harmless))
         return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
 
 

@@ -111,13 +111,14 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             self._vllm_config.parallel_config.pipeline_parallel_size,
         )
         finished = self._planner.take_finished_step()
+        awaited: set[str] = set()
         if self._planner.awaits_saves():
             # They are asked outright, since with speculation a step's report is made before the step ends.
             finished = self._remote.finished_step()
-            for observations in self._remote.publish(finished, self._planner.take_awaited(finished)):
-                self._tally.add_all(observations)
-        else:
-            self._remote.publish(finished, set())
+            awaited = self._planner.take_awaited(finished)
+        is_last = finished >= self._planner.last_step_with_saves
+        for observations in self._remote.publish(finished, awaited, is_last=is_last):
+            self._tally.add_all(observations)
 
     def has_pending_push_work(self) -> bool:
         """Keeps an idle engine stepping, and a pause waiting, until the workers have let go of every
@@ -127,8 +128,11 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     def free_blocks_of_saves(self) -> None:
         self._planner.free_blocks_of_saves(before=self._remote.let_go_of_blocks())
 
-    def loaded_and_waiting(self) -> list[Request]:
-        return self._planner.loaded_and_waiting()
+    def end_loads(self) -> list[str]:
+        """Gives the requests that hold blocks for a load, which the caller must discard."""
+        if loading := self._planner.loading():
+            self._remote.wait_for_loads()
+        return loading + self._planner.loaded_and_waiting()
 
     def request_finished(self, request: Request, block_ids: Any) -> tuple[bool, None]:
         self._planner.forget(request)
@@ -192,6 +196,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
 
     def let_go_of_blocks(self, finished: int) -> int:
         return self._worker.let_go_of_blocks(finished)
+
+    def wait_for_loads(self) -> None:
+        self._worker.wait_for_loads()
 
     # Metrics, from both halves.
 

@@ -91,6 +91,7 @@ class Planner:
         self._finished: Counter[int] = Counter()
         self._awaited: dict[int, set[str]] = {}
         self._has_failed = False
+        self.last_step_with_saves = 0
 
     def receive(self, request: Request) -> None:
         """For a new request, before vLLM looks in its own cache."""
@@ -268,6 +269,8 @@ class Planner:
                     plan.saves += self._save(self._visits[name], first + scheduled, step)
                 if self._settings.wait_for_saves and first + scheduled >= request.num_prompt_tokens:
                     plan.awaited.add(name)
+        if plan.saves:
+            self.last_step_with_saves = plan.step
         if plan.awaited and not plan.is_alone:
             self._awaited[plan.step] = plan.awaited
         # A shorter step is mostly overhead, which a hit does not save.
@@ -330,11 +333,15 @@ class Planner:
         """Whether a worker may yet read or write some, for all that the scheduler has heard."""
         return bool(self._held or self._loading)
 
-    def loaded_and_waiting(self) -> list[Request]:
+    def loading(self) -> list[str]:
+        """The requests whose loads are not known to have ended. Some may have been aborted."""
+        return list(self._loading)
+
+    def loaded_and_waiting(self) -> list[str]:
         """The requests whose loads have ended, and that hold their blocks while they wait for a step."""
         waiting = RequestStatus.WAITING_FOR_REMOTE_KVS, RequestStatus.WAITING, RequestStatus.PREEMPTED
         return [
-            visit.request
+            name
             for name, visit in self._visits.items()
             if visit.loaded
             and name not in self._loading

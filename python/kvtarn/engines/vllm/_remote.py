@@ -23,25 +23,29 @@ class RemoteWorkers:
         self._executor = executor
         self._most_unread = max(1, _MOST_UNREAD_CALLS - 2 * stages)
         self._unread: list[Future] = []
-        self._untold = 0  # A finished step of which the workers have yet to hear.
 
     def finished_step(self) -> int:
         """The last that every worker has finished, with none failed before it."""
         return min(self._call("finished_step"))
 
-    def publish(self, finished: int, awaited: set[str]) -> list[Observations]:
-        """Unless some request awaits its saves, this returns at once, and the queue of steps stays full.
-        If one does, it gives the workers' metrics, which then go out with the answer. Call it after every
-        step, with 0 if no more have finished, since in a deep pipeline it may put the call off."""
-        finished, self._untold = max(finished, self._untold), 0
+    def publish(self, finished: int, awaited: set[str], *, is_last: bool) -> list[Observations]:
+        """Unless some request awaits its saves, this seldom waits, and the queue of steps stays full. If one
+        does, it gives the workers' metrics, which then go out with the answer.
+
+        A deep pipeline may have no room for the call. It is then left to a later step with saves, unless
+        `is_last` says that none is in flight.
+        """
         if awaited:
             return self._call("publish", finished, awaited)
         self._unread = [call for call in self._unread if not call.done()]
-        if len(self._unread) >= self._most_unread:
-            self._untold = finished
-        elif finished:
+        if finished and is_last and len(self._unread) >= self._most_unread:
+            self._unread.pop(0).result()
+        if finished and len(self._unread) < self._most_unread:
             self._unread.append(self._call("publish", finished, awaited, non_block=True))
         return []
+
+    def wait_for_loads(self) -> None:
+        self._call("wait_for_loads")
 
     def let_go_of_blocks(self) -> int:
         """Gives the number of the first save of which some worker has not let go."""

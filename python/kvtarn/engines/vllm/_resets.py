@@ -26,8 +26,8 @@ def watch_resets() -> None:
         if (connector := ours_in(core.scheduler.connector)) is not None:
             if connector.has_pending_push_work():
                 connector.free_blocks_of_saves()
-            for request in connector.loaded_and_waiting() if reset_running_requests else ():
-                _discard_load(core.scheduler, request)
+            for name in connector.end_loads() if reset_running_requests else ():
+                _discard_load(core.scheduler, core.scheduler.requests[name])
         return reset(core, reset_running_requests, reset_connector)
 
     EngineCore.reset_prefix_cache = watched
@@ -38,6 +38,6 @@ def _discard_load(scheduler: Any, request: Request) -> None:
     a load that failed altogether, and will be computed."""
     scheduler.kv_cache_manager.free(request)
     request.num_computed_tokens = 0
-    # Otherwise vLLM has taken it up already, and then found no room for it in a step.
+    # Otherwise it was aborted, or vLLM has taken it up already and then found no room for it in a step.
     if request.status == RequestStatus.WAITING_FOR_REMOTE_KVS:
         scheduler.failed_recving_kv_req_ids.add(request.request_id)

@@ -1,6 +1,7 @@
 """Start-up: the connector's settings, the settings of vLLM that it refuses, and its namespace."""
 
 import dataclasses
+from typing import Any
 
 import vllm
 from vllm.config import VllmConfig
@@ -34,13 +35,19 @@ class VllmSettings(Settings):
 
 
 def check_supported(config: VllmConfig, groups: list[Group]) -> None:
-    cache, parallel = config.cache_config, config.parallel_config
+    cache = config.cache_config
     # In 0.32 a setting of its own can have vLLM keep the states in a way that is not known here.
     keeps_states = cache.enable_prefix_caching and (
         not vllm.__version__.startswith("0.32.") or cache.mamba_cache_mode == "align"
     )
     if any(group.keeps is Keeps.STATE for group in groups) and not keeps_states:
         raise ValueError("kvtarn: add --enable-prefix-caching, or vLLM keeps no recurrent state to save")
+    check_running(config)
+
+
+def check_running(config: VllmConfig) -> None:
+    """Refuses by how the model is run, whatever its cache is like."""
+    parallel = config.parallel_config
     if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
         refuse("context parallelism")
     if config.scheduler_config.policy != "fcfs" and config.kv_transfer_config.is_kv_producer:
@@ -72,20 +79,26 @@ def _check_executor(config: VllmConfig) -> None:
             raise ValueError(f"kvtarn is not known to give right answers with {what}")
 
 
-def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:
+def settings_of(config: VllmConfig) -> dict[str, Any]:
+    """All of them, harmless or not."""
     everything = {field.name: getattr(config, field.name) for field in dataclasses.fields(config)} | {
         "version": vllm.__version__,
         "env": _identity.environment("VLLM_", "PYTHONHASHSEED"),
         # The rest of its section is harmless. In 0.32 the CPU's own RoPE kernel gets latent attention wrong.
         "custom_ops": set(config.compilation_config.custom_ops),
+    }
+    if config.load_config.load_format == "dummy":
+        everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
+    return everything
+
+
+def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:
+    everything = settings_of(config) | {
         "chunk_tokens": layout.chunk_tokens,
         "hash_tokens": layout.hash_tokens,
         "groups": [f"{group.keeps.name} in blocks of {group.block_tokens}" for group in layout.groups],
     }
-    if config.load_config.load_format == "dummy":
-        everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
-    facts = _identity.facts_of(everything, _identity.harmless(__package__, settings))
-    # However many workers there are, they make the same facts if they agree.
-    for name in {name for share in shares for name in share.facts}:
-        facts[f"workers.{name}"] = " | ".join(sorted({str(share.facts.get(name)) for share in shares}))
+    facts = _identity.facts_of(everything, _identity.harmless(__package__, settings.harmless))
+    for name, text in _identity.merged([share.facts for share in shares]).items():
+        facts[f"workers.{name}"] = text
     return _identity.namespace(settings, "vllm", config.model_config.model, facts)

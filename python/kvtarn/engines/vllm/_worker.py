@@ -3,16 +3,19 @@
 import collections
 import platform
 import struct
+import time
 from typing import Any
 
 import torch
 from vllm.config import VllmConfig
 from vllm.distributed import get_pp_group, get_tp_group
 from vllm.platforms import current_platform
+from vllm.v1.worker.worker_base import WorkerBase
 
 from kvtarn import MAX_OBJECT_BYTES
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import Cache
+from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
@@ -47,7 +50,7 @@ class Worker:
         heads = heads_of_layers(modules, ranks)
         check_layers(modules[name] for group in groups for name in group.specs)
         watch_weights(config)
-        facts = {"hardware": _hardware(), "env": _identity.environment("VLLM_")}
+        facts = {"hardware": hardware(), "env": _identity.environment("VLLM_")}
         self._shards: list[Shards] = []
         self._groups: list[BlockGroup | None] = []
         slot_bytes = 0
@@ -88,7 +91,7 @@ class Worker:
         self.share = Share(
             [list(group.tags) if group else [] for group in self._groups],
             [group.block_bytes if group else 0 for group in self._groups],
-            _identity.facts_of(facts, _identity.harmless(__package__, settings)),
+            _identity.facts_of(facts, _identity.harmless(__package__, settings.harmless)),
         )
         transfer, size = config.kv_transfer_config, settings.staging_mib << 20
         self._rings = [
@@ -98,10 +101,13 @@ class Worker:
         self._cache: Cache | None = None
         self._report = Report()
         self._failed_blocks: set[int] = set()
-        self._nothing_to_load: set[str] = set()
+        self._loading: set[str] = set()
+        # The requests whose loads have ended, and those of them that must be computed from the start.
+        self._ended: set[str] = set()
+        self._failed: set[str] = set()
         self._saving: list[tuple[str, Save]] = []
         self._next_save = 0  # They come in the order of their numbers.
-        self.steps = Steps()
+        self.steps = watched_steps(config)
         # Saves that wait in their blocks until every worker has finished their step, whose number is first.
         self._unconfirmed: collections.deque[tuple[int, PlannedSave, Mark]] = collections.deque()
         self._step_began: Mark | None = None
@@ -119,8 +125,9 @@ class Worker:
         for load in plan.loads:
             if chunks := [chunk for chunk in load.chunks if self._groups[chunk.group]]:
                 self._loader.start(Load(load.request, chunks, Mark(self._device), load.recompute_s))
+                self._loading |= {load.request} - {None}
             elif load.request is not None:
-                self._nothing_to_load.add(load.request)
+                self._ended.add(load.request)
         self._step_began = Mark(self._device) if plan.prefill else None
 
     def end_step(self, plan: Plan) -> None:
@@ -143,8 +150,7 @@ class Worker:
     def publish(self, finished: int, awaited: set[str]) -> None:
         """Starts the saves of the steps that every worker has finished, and waits for some requests' saves.
 
-        A worker that failed a step goes on to the next one that was queued. The others take what it then
-        sends for the failed step's activations, and meet no error. So to have finished a step proves nothing.
+        That one worker has finished a step proves nothing, since another's part of it may have failed.
         """
         while self._unconfirmed and self._unconfirmed[0][0] <= finished:
             self._start_next_save(is_sound=True)
@@ -181,20 +187,31 @@ class Worker:
 
     def take_loads(self) -> tuple[set[str], set[str]]:
         """The requests whose loads have ended, and those of them that must be computed from the start."""
-        ended, self._nothing_to_load, failed = self._nothing_to_load, set(), set()
+        self._collect_loads()
+        taken, self._ended, self._failed = (self._ended, self._failed), set(), set()
+        return taken
+
+    def wait_for_loads(self) -> None:
+        """The scheduler is about to discard them and free their blocks, so none is reported as failed."""
+        while self._loading:
+            time.sleep(0.001)
+            self._collect_loads()
+        self._failed, self._failed_blocks = set(), set()
+
+    def _collect_loads(self) -> None:
         for result in self._loader.take_results() if self._cache else ():
             load = result.load
             if result.seconds_per_byte is not None:
                 self._report.load_speeds.append((result.seconds_per_byte, load.outcome != "whole"))
             if load.request is None:
                 continue
-            ended.add(load.request)
+            self._loading.discard(load.request)
+            self._ended.add(load.request)
             # A head without the rest is of use only if every layer keeps every token.
             if self._keeps_all:
                 self._failed_blocks.update(b for chunk in load.chunks[load.placed :] for b in chunk.blocks)
             elif load.outcome != "whole":
-                failed.add(load.request)
-        return ended, failed
+                self._failed.add(load.request)
 
     def take_failed_blocks(self) -> set[int]:
         failed, self._failed_blocks = self._failed_blocks, set()
@@ -216,10 +233,18 @@ class Worker:
             self._cache.close()
 
 
-def _hardware() -> list[Any]:
+def watched_steps(config: VllmConfig) -> Steps:
+    """Call it in a worker, as vLLM registers the caches."""
+    steps = Steps()
+    if config.parallel_config.world_size_across_dp > 1:
+        steps.stop_at_a_failure(held_by_callers(WorkerBase)[0])
+    return steps
+
+
+def hardware() -> list[Any]:
     """Kernels arrange the inside of a page to suit the hardware, at equal size."""
-    hardware = [current_platform.device_type, current_platform.get_device_capability()]
+    kinds = [current_platform.device_type, current_platform.get_device_capability()]
     if current_platform.is_cpu():
-        hardware += [platform.machine(), torch.backends.cpu.get_cpu_capability()]
-        hardware.append(torch.cpu._is_amx_tile_supported())
-    return hardware
+        kinds += [platform.machine(), torch.backends.cpu.get_cpu_capability()]
+        kinds.append(torch.cpu._is_amx_tile_supported())
+    return kinds
