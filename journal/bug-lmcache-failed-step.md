@@ -11,4 +11,4 @@ failures, so it refuses pipelines, and several ranks with async scheduling.
 
 **Cost.** Every vLLM behind LMCache needs kvtarn installed and a change to its configuration, and the refused ones need kvtarn's own connector.
 
-**What is left.** The adapter believes `engine`. It cannot see that an engine uses another connector than the one named there.
+**What is left.** Nothing. The adapter once [believed `engine`](bug-lmcache-believes-engine.md) about which connector is used.

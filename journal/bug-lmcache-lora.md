@@ -10,4 +10,4 @@
 
 **Cost.** An engine with LoRA cannot reach the pool through LMCache. The vLLM connector serves its base model.
 
-**What is left.** The adapter cannot check that the command line is true, since the engine is another process and LMCache passes on none of its settings.
+**Later.** The command line could be untrue, so [a guard inside the engine](bug-lmcache-believes-engine.md) now keeps such requests out of LMCache.

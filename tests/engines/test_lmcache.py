@@ -11,6 +11,7 @@ import pytest
 import tiny_models
 import torch
 from harness import all_paused, all_stopped, wait_until
+from kvtarn.engines._identity import NO_SEAL, SEAL_MARK
 from kvtarn.engines.lmcache import KvtarnConnector
 from l2_bench import GUARDED, bench, kvtarn_adapter
 from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
@@ -21,6 +22,7 @@ from lmcache.v1.multiprocess.config import MPServerConfig
 from lmcache.v1.multiprocess.token_hasher import TokenHasher
 
 SIZE = 40 << 10
+SEAL = SEAL_MARK + "0" * 32  # As the guard inside an engine adds to a model's name.
 
 
 class Adapter:
@@ -152,6 +154,8 @@ def test_keys_from_a_hash_that_can_collide_never_reach_the_pool(new_adapter, sha
         ("vllm serve m --scheduler-cls mine.Scheduler", "not been tested"),
         ("vllm serve m --scheduling-policy priority", "with priorities"),
         ("vllm 0.32.0 serve sglang/m", "a step that has failed"),
+        ("/opt/sglang/bin/vllm serve m", "a step that has failed"),
+        ("HF_HOME=/data/sglang python -m vllm.entrypoints.openai.api_server", "a step that has failed"),
         ("production", "the whole command line"),
     ],
 )
@@ -220,8 +224,29 @@ def test_a_server_shares_only_a_model_that_it_sees_to_be_causal(
         (model / "config.json").write_text(json.dumps(config))
     _server, given = MPServerConfig(), kvtarn_adapter(shared_pool)
     given["adapter_params"] |= settings
-    adapter, keys = Adapter(given), [ObjectKey(chunk_hash=bytes(32), model_name=str(model), kv_rank=0)]
+    adapter, keys = Adapter(given), [ObjectKey(chunk_hash=bytes(32), model_name=f"{model}{SEAL}", kv_rank=0)]
     with contextlib.closing(adapter.l2):
+        assert [adapter.store(keys, objects(1))] == adapter.lookup(keys) == [is_shared]
+
+
+@pytest.mark.parametrize(
+    ("seal", "settings", "is_shared"),
+    [
+        ("", {}, False),
+        ("", {"engine": "sglang serve model"}, False),
+        ("", {"engine": "sglang serve model", "trust_engine": True}, True),
+        (SEAL_MARK + NO_SEAL, {"trust_engine": True}, False),
+    ],
+    ids=str,
+)
+def test_keys_without_a_seal_are_shared_only_on_the_operators_word(
+    shared_pool, tmp_path, seal, settings, is_shared
+):
+    tiny_models.config_of("llama", architectures=["LlamaForCausalLM"]).save_pretrained(tmp_path)
+    _server, given = MPServerConfig(), kvtarn_adapter(shared_pool)
+    given["adapter_params"] |= settings
+    keys = [ObjectKey(chunk_hash=bytes(32), model_name=f"{tmp_path}{seal}", kv_rank=0)]
+    with contextlib.closing((adapter := Adapter(given)).l2):
         assert [adapter.store(keys, objects(1))] == adapter.lookup(keys) == [is_shared]
 
 
@@ -234,7 +259,7 @@ def test_a_model_is_found_in_hugging_faces_cache(shared_pool, tmp_path, monkeypa
     _server = MPServerConfig()
     with contextlib.closing((adapter := Adapter(kvtarn_adapter(shared_pool))).l2):
         for name in ("org/cached", "org/absent"):
-            key = ObjectKey(chunk_hash=bytes(32), model_name=name, kv_rank=0)
+            key = ObjectKey(chunk_hash=bytes(32), model_name=name + SEAL, kv_rank=0)
             assert adapter.store([key], objects(1)) == (name == "org/cached")
 
 

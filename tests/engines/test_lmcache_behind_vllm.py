@@ -5,12 +5,14 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from unittest import mock
 
 import pytest
 import requests
 import restore_prefix as example
+import stress
 import tiny_models
 import vllm
 from harness import free_address, wait_until
@@ -18,6 +20,8 @@ from kvtarn.engines.lmcache_vllm import GuardedLMCacheConnector
 from l2_bench import GUARD, kvtarn_adapter
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm_server import AS_ON_A_GPU, CHUNK, Server, agree, new_prompt, running
+
+LMCACHES_OWN = "lmcache.integration.vllm.lmcache_mp_connector"
 
 
 class LMCacheServer(contextlib.AbstractContextManager):
@@ -192,41 +196,91 @@ def test_workers_that_could_store_one_anothers_failed_step_are_refused(option, r
         GuardedLMCacheConnector(config, KVConnectorRole.SCHEDULER)
 
 
-class WrongAnswerError(Exception):
-    """The only way in which the next test is expected to fail."""
-
-
-@pytest.mark.xfail(raises=WrongAnswerError, strict=True, reason="the adapter knows only what `engine` says")
-@pytest.mark.parametrize("unseen", ["flag", "weights"])
-def test_an_engine_that_differs_from_its_description_shares_nothing(unseen, tmp_path, make_pool):
-    """The first server has a flag that `engine` leaves out, or weights that were replaced as it ran."""
-    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
-    other_weights = tiny_models.save(tiny_models.build("llama", seed=1), tmp_path / "other")
-    flags = [['--hf-overrides={"rms_norm_eps": 0.5}'] if unseen == "flag" else [], []]
+@contextlib.contextmanager
+def behind_lmcache(tmp_path, pool, model, *engines: tuple[dict, list[str]]):
+    """Each engine, with its changes to the connector and its flags, has its own LMCache server."""
     with contextlib.ExitStack() as stack:
         caches = [
             stack.enter_context(LMCacheServer(tmp_path / f"lmcache{n}.log", kvtarn_adapter(pool)))
-            for n in range(2)
+            for n in range(len(engines))
         ]
         wait_until(lambda: all(cache.metrics() is not None for cache in caches), "LMCache is up", timeout=300)
         servers = [
-            Server(
-                model,
-                tmp_path / f"vllm{n}.log",
-                cache.connector(),
-                "--dtype=float32",
-                *flags[n],
-                **AS_ON_A_GPU,
-            )
-            for n, cache in enumerate(caches)
+            Server(model, tmp_path / f"vllm{n}.log", cache.connector() | changes, "--dtype=float32", *flags)
+            for n, (cache, (changes, flags)) in enumerate(zip(caches, engines, strict=True))
         ]
-        first, second = stack.enter_context(running(*servers))
-        if unseen == "weights":
-            first.post(
-                "/collective_rpc", method="reload_weights", kwargs={"weights_path": str(other_weights)}
-            )
+        yield caches, stack.enter_context(running(*servers))
 
-        first.ask(prompt := new_prompt(2 * CHUNK + 9, unseen))
+
+def has_offered(cache: LMCacheServer) -> bool:
+    return 'wait_seconds_count{call="save"}' in cache.metrics()
+
+
+def test_an_engine_with_a_flag_that_its_description_lacks_shares_nothing(tmp_path, make_pool):
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    engines = ({}, ['--hf-overrides={"rms_norm_eps": 0.5}']), ({}, [])
+    with behind_lmcache(tmp_path, pool, model, *engines) as (_, (first, second)):
+        first.ask(prompt := new_prompt(2 * CHUNK + 9, "flag"))
         wait_until(lambda: pool.status()["objects"] == 2, "the prompt is in the pool")
-        if not agree(second.ask(prompt), second.ask(prompt, cache_salt="computed afresh")):
-            raise WrongAnswerError
+        assert agree(second.ask(prompt), second.ask(prompt, cache_salt="computed afresh"))
+    compare = [sys.executable, "-m", "kvtarn.engines", "diff", first.log, second.log]
+    diff = subprocess.run(compare, capture_output=True, text=True).stdout
+    assert [line for line in diff.splitlines() if line[0] != " "] == ["model_config.hf_config.rms_norm_eps"]
+
+
+@pytest.mark.parametrize(
+    "engine",
+    [
+        ({"kv_connector": "LMCacheMPConnector", "kv_connector_module_path": LMCACHES_OWN}, []),
+        ({}, ["--scheduling-policy=priority"]),
+    ],
+    ids=["no guard", "an unsafe flag"],
+)
+def test_an_engine_that_is_less_safe_than_its_description_shares_nothing(engine, tmp_path, make_pool):
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    with behind_lmcache(tmp_path, pool, model, engine) as ((cache,), (server,)):
+        server.ask(new_prompt(2 * CHUNK + 9, "unsafe"))
+        wait_until(lambda: has_offered(cache), "LMCache has offered it")
+        assert pool.status()["objects"] == 0 and "is not shared" in cache.log.read_text()
+
+
+def test_an_engine_whose_weights_are_replaced_neither_loads_nor_stores(tmp_path, make_pool):
+    """Each has two ranks, in processes other than the scheduler's."""
+    pool, old, new = (
+        make_pool(meta=1, nodes=2),
+        tiny_models.build("llama"),
+        tiny_models.build("llama", seed=1),
+    )
+    model, other = tiny_models.save(old, tmp_path / "model"), tiny_models.save(new, tmp_path / "other")
+    with behind_lmcache(tmp_path, pool, model, *[({}, ["--tensor-parallel-size=2"])] * 2) as (_, servers):
+        changed, untouched = servers
+        shared, stale, fresh = (new_prompt(2 * CHUNK + 9, n) for n in range(3))
+        untouched.ask(shared)
+        untouched.ask(stale)
+        wait_until(lambda: pool.status()["objects"] == 2 * 4, "the prompts are in the pool")
+        assert (answer := changed.ask(shared)).cached_tokens == 2 * CHUNK
+        stress.check(old, shared, answer)
+
+        changed.post("/collective_rpc", method="reload_weights", kwargs={"weights_path": str(other)})
+        for prompt in (stale, fresh):
+            stress.check(new, prompt, changed.ask(prompt))
+        time.sleep(3)  # For a save that should not have begun.
+        assert pool.status()["objects"] == 2 * 4
+        stress.check(old, fresh, untouched.ask(fresh))
+        changed.forget()  # No block is left behind.
+
+
+def test_a_request_whose_keys_would_not_name_its_state_goes_without_lmcache(tmp_path, make_pool):
+    pool, weights = make_pool(meta=1, nodes=2), tiny_models.build("llama")
+    model, adapter = tiny_models.save(weights, tmp_path / "model"), tmp_path / "adapter"
+    flags = [
+        "--dtype=bfloat16",
+        "--enable-lora",
+        f"--lora-modules=tuned={tiny_models.save_adapter(adapter, 1)}",
+    ]
+    with behind_lmcache(tmp_path, pool, model, ({}, flags)) as (_, (server,)):
+        first, second = (new_prompt(2 * CHUNK + 9, n) for n in range(2))
+        server.ask(first, model="tuned")
+        server.ask(second)
+        wait_until(lambda: pool.status()["objects"] >= 2, "the base model's prompt is in the pool")
+        assert server.ask(first).cached_tokens == server.ask(second, model="tuned").cached_tokens == 0

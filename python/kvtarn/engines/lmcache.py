@@ -93,9 +93,12 @@ _WEAK_HASH = RuntimeError(
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class LMCacheSettings(Settings):
-    # LMCache's keys name the model and the rank, and it tells a plug-in nothing else about the engine. So the
-    # operator gives the engine's version and its whole command line, and any difference separates servers.
+    # LMCache tells a plug-in nothing about the engine but its keys. The operator gives the engine's version
+    # and its whole command line, and any difference separates servers. What the engine really runs is in the
+    # seal that the guard inside it puts on each key: see lmcache_vllm.py.
     engine: str
+    # Shares keys that have no seal, on the operator's word that `engine` is complete and stays true.
+    trust_engine: bool = False
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -103,6 +106,8 @@ class LMCacheSettings(Settings):
             raise ValueError(
                 "kvtarn: engine must be the version and the whole command line of vLLM or SGLang"
             )
+        if type(self.trust_engine) is not bool:
+            raise ValueError("kvtarn: trust_engine must be true or false")
         if re.search(r"[$`]", self.engine):
             raise ValueError("kvtarn: the flags in a variable cannot be seen. Give them in engine instead")
         if re.search(r"is.causal|non.causal|bidirectional|\bdllm", self.engine):
@@ -123,8 +128,9 @@ class LMCacheSettings(Settings):
                 is_safe = name in _SAFE_VALUES and re.fullmatch(_SAFE_VALUES[name], value)
                 if (name.startswith(given) if flag else name == given) and not is_safe:
                     raise ValueError(f"kvtarn cannot reuse the prefixes of an engine with --{name}: {reason}")
-        named = re.search(r"\b(vllm|sglang)\b", self.engine, re.IGNORECASE)
-        if not (named and named[1].lower() == "sglang") and "GuardedLMCacheConnector" not in self.engine:
+        # As a command, a module or a version, and not as a part of a path.
+        run = re.findall(r"\b(vllm|sglang)(?:\.[a-z]|\s+(?:serve\b|v?\d))", self.engine.lower())
+        if set(run) != {"sglang"} and "GuardedLMCacheConnector" not in self.engine:
             raise ValueError(
                 "kvtarn: LMCache's own connector for vLLM stores the state of a step that has failed. In "
                 '--kv-transfer-config, and so in engine, give "kv_connector": "GuardedLMCacheConnector" and '
@@ -201,7 +207,15 @@ class KvtarnConnector:
         """Why these keys may not name their state. Only the keys say which model is served."""
         if not all(map(_has_a_strong_hash, keys)):
             return _WEAK_HASH
-        for model in {key.split("@")[0] for key in keys} if self._has_engine else ():
+        for name in {key.split("@")[0] for key in keys} if self._has_engine else ():
+            model, _, seal = name.partition(_identity.SEAL_MARK)
+            if seal == _identity.NO_SEAL:
+                return LookupError(f"the state of {model} is not shared. Its engine's log says why")
+            if not seal and not self._settings.trust_engine:
+                return LookupError(
+                    f"the engine that runs {model} does not use GuardedLMCacheConnector, so its settings and "
+                    "weights cannot be seen, and its state is not shared. See docs/lmcache.md"
+                )
             is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
             if not is_vouched_for and (reason := _doubt_about(model, self._settings.engine)):
                 return LookupError(

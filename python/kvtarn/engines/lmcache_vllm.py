@@ -1,20 +1,47 @@
-"""LMCache's connector for vLLM, which here stores nothing once a step has failed. See docs/lmcache.md.
+"""LMCache's connector for vLLM, made safe for a pool that a whole fleet reads. See docs/lmcache.md.
 
-LMCache's own stores a failed step's blocks too, and its server outlives the engine and publishes them.
+LMCache's keys name a model and its tokens, and the adapter in LMCache's server sees nothing else. This runs
+inside the engine, and sees the rest. It adds a *seal* to the model's name in every key, which is a hash of
+the engine's settings, and the adapter shares no key without one. It keeps out of LMCache whatever a sealed
+key would still not name: some requests, a step that has failed, and everything after a change of weights.
 """
 
 import itertools
 from typing import Any
 
+import torch
+
 # Not the class itself: --kv-offloading-size makes vLLM look here for that name, and it must not find it.
 from lmcache.integration.vllm import lmcache_mp_connector
+from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestState, LMCacheMPRequestTracker
+from lmcache.integration.vllm.utils import vllm_layout_hints
+from vllm import envs
+from vllm.distributed import get_tp_group
+from vllm.distributed.kv_transfer import get_kv_transfer_group
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.engine.core import EngineCore
+from vllm.v1.request import Request
 
-from kvtarn.engines._steps import Steps
+from kvtarn.engines import _identity, _weights
+from kvtarn.engines._cache import log
+from kvtarn.engines._callers import held_by_callers
+from kvtarn.engines.vllm._reuse import check_layers, check_model, keep_apart, may_share, watch_weights
+from kvtarn.engines.vllm._settings import check_running, settings_of
+from kvtarn.engines.vllm._worker import hardware, watched_steps
+
+# The settings of LMCache's connector that cannot change the bytes. Every other one separates servers.
+_HARMLESS = (
+    *(f"connector.lmcache.mp.{name}" for name in ("host", "port", "server_urls", "autostart*", "*timeout")),
+    *(f"connector.lmcache.mp.{name}" for name in ("heartbeat_*", "eager_prefetch", "*lookup*", "*_ipc")),
+    "connector.kvtarn.harmless",
+)
+# The scheduler's calls to its workers in each step. Any other may change the weights.
+_CALLS_OF_A_STEP = ("execute_model", "sample_tokens", "take_draft_token_ids", "execute_dummy_batch")
 
 
 class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any = None) -> None:
-        # A worker sees only its own failures, and its peers may take its next step for the failed one.
+        # A worker sees only its own failures, and stores without waiting for its peers.
         parallel = vllm_config.parallel_config
         if parallel.pipeline_parallel_size > 1:
             raise ValueError(
@@ -26,19 +53,125 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
                 "kvtarn: add --no-async-scheduling, or if one rank failed a step, the others might "
                 "store nonsense"
             )
+        self._harmless = vllm_config.kv_transfer_config.get_from_extra_config("kvtarn.harmless", [])
+        if not isinstance(self._harmless, list) or not all(isinstance(name, str) for name in self._harmless):
+            raise ValueError("kvtarn: kvtarn.harmless must be a list of the names of vLLM's settings")
         super().__init__(vllm_config, role, kv_cache_config)
-        self._step_numbers, self._steps = itertools.count(1), Steps()
+        if role is KVConnectorRole.SCHEDULER:
+            self._step_numbers = itertools.count(1)
+            # vLLM makes its scheduler once the workers have registered their caches.
+            self._workers = _Workers(held_by_callers(EngineCore)[0].model_executor)
+            self.scheduler_adapter.model_name = self._workers.sealed_name()
+
+    # In the scheduler.
+
+    def on_new_request(self, request: Request) -> None:
+        keep_apart(request, self._harmless)
+        if self._may_share(request):
+            super().on_new_request(request)
+
+    def _get_or_create_request_tracker(self, request: Request) -> LMCacheMPRequestTracker:
+        tracker = super()._get_or_create_request_tracker(request)
+        if not self._may_share(request):
+            tracker.max_offload_tokens = 0
+            if tracker.state == LMCacheMPRequestState.PREFETCHING:
+                # Its lookup may have been answered before the weights changed.
+                tracker.num_stored_tokens = tracker.num_lmcache_hit_tokens = 0
+                tracker.state = LMCacheMPRequestState.BYPASS_LMCACHE
+        return tracker
+
+    def _may_share(self, request: Request) -> bool:
+        return not self._workers.have_new_weights() and may_share(request, self._harmless)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
         metadata = super().build_connector_meta(scheduler_output)
         metadata.kvtarn_step = next(self._step_numbers) if scheduler_output.num_scheduled_tokens else 0
         return metadata
 
+    # In each worker.
+
+    def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
+        self._steps = watched_steps(self._vllm_config)
+        watch_weights(self._vllm_config)
+        self.worker_adapter.model_name += _identity.SEAL_MARK + self._seal(kv_caches)
+        super().register_kv_caches(kv_caches)
+
+    def _seal(self, caches: dict[str, torch.Tensor]) -> str:
+        """The same on every rank. Without one, the engine still has LMCache's own memory."""
+        config, group = self._vllm_config, get_tp_group()
+        try:
+            own: _identity.Facts | str = self._facts(caches)
+        except ValueError as refusal:
+            own = str(refusal)
+        ranks = [own] * group.world_size
+        if group.world_size > 1:
+            torch.distributed.all_gather_object(ranks, own, group.cpu_group)
+        if refusals := [one for one in ranks if isinstance(one, str)]:
+            log.error("%s. So LMCache shares none of this server's state through the pool", refusals[0])
+            return _identity.NO_SEAL
+        return _identity.seal("vllm", config.model_config.model, _identity.merged(ranks))
+
+    def _facts(self, caches: dict[str, torch.Tensor]) -> _identity.Facts:
+        """Raises if kvtarn's own connector would refuse the server for fear of a wrong answer."""
+        config = self._vllm_config
+        layers = {name: config.compilation_config.static_forward_context[name] for name in caches}
+        check_model(config, self._harmless)
+        check_running(config)
+        check_layers(layers.values())
+        if self.lazy_offload:
+            raise ValueError("kvtarn has not been run with lmcache.mp.lazy_offload")
+        settings = settings_of(config) | {
+            "ranks": config.parallel_config.world_size,
+            "hardware": hardware(),
+            "backends": {layer.get_attn_backend() for layer in layers.values()},
+            "layout": vllm_layout_hints(config),
+            "connector": config.kv_transfer_config.kv_connector_extra_config,
+        }
+        harmless = _identity.harmless("kvtarn.engines.vllm", [*_HARMLESS, *self._harmless])
+        return _identity.facts_of(settings, harmless)
+
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
         super().bind_connector_metadata(connector_metadata)
         self._steps.begin()
 
     def wait_for_save(self) -> None:
+        """LMCache's own stores a failed step's blocks too, and its server outlives the engine."""
         self._steps.end(self._get_connector_metadata().kvtarn_step)
-        if not self._steps.has_failed:
+        if not self._steps.has_failed and not _weights.have_changed():
             super().wait_for_save()
+
+
+class _Workers:
+    """What the scheduler asks them. A step's report would come too late for the first request after a change
+    of weights."""
+
+    def __init__(self, executor: Any) -> None:
+        self._call, self._were_called = executor.collective_rpc, False
+
+        def watched(method: Any, *arguments: Any, **options: Any) -> Any:
+            self._were_called |= method not in _CALLS_OF_A_STEP
+            return self._call(method, *arguments, **options)
+
+        executor.collective_rpc = watched
+
+    def sealed_name(self) -> str:
+        (name,) = set(self._call(_sealed_name, envs.VLLM_EXECUTE_MODEL_TIMEOUT_SECONDS))
+        return name
+
+    def have_new_weights(self) -> bool:
+        if self._were_called:
+            self._were_called = False
+            if any(self._call(_has_new_weights, envs.VLLM_EXECUTE_MODEL_TIMEOUT_SECONDS)):
+                _weights.note_change()
+        return _weights.have_changed()
+
+
+def _sealed_name(_worker: Any) -> str:
+    outermost = get_kv_transfer_group()
+    connectors = getattr(outermost, "_connectors", [outermost])  # Of a MultiConnector.
+    guard = next(one for one in connectors if isinstance(one, GuardedLMCacheConnector))
+    return guard.worker_adapter.model_name
+
+
+def _has_new_weights(_worker: Any) -> bool:
+    return _weights.have_changed()
