@@ -135,6 +135,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
+- [Behind LMCache, the adapter believed what it was told of the engine](bug-lmcache-believes-engine.md)
 - [Behind LMCache, a step that failed was saved](bug-lmcache-failed-step.md)
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
@@ -150,6 +151,9 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
 - [A pause failed while a loaded request waited for room in a step](bug-pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](bug-pause-during-load.md)
+- [vLLM could not reset its running requests while a hit was being loaded](bug-reset-during-load.md)
+- [A replica that had failed a step went on to the next](bug-failed-replica-goes-on.md)
+- [Some accepted models, and SGLang's server, had never been run](bug-accepted-never-run.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](bug-planted-pool-file.md)
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](bug-pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)

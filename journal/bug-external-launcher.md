@@ -15,5 +15,4 @@ and nobody had run. `test_vllm_refusals.py` has the other refusals.
 **Cost.** Ray is refused, as untested, and so are elastic expert parallelism and short convolutions. State that such ranks saved under 0.2.0 has ordinary keys, so only a new
 `revision` leaves it behind.
 
-**What is accepted and still not compared.** The guides name these as supported, so they stay: a sparse indexer, which vLLM cannot run on a CPU; a draft model, Mamba-1
-and MiniMax's linear attention; and all of SGLang, whose server needs a GPU.
+**Later.** The rest of what the guides name as supported [has been compared too](bug-accepted-never-run.md).

@@ -1,4 +1,4 @@
-"""SGLang's own cache controller, backend factory and host pools, on the CPU. Its server needs a GPU."""
+"""SGLang's own cache controller, backend factory and host pools, on the CPU, without its server."""
 
 import contextlib
 import dataclasses

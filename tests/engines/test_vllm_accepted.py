@@ -7,20 +7,21 @@ import os
 import subprocess
 import sys
 from dataclasses import dataclass
-from unittest import mock
+from pathlib import Path
 
+import missing_kernels
 import pytest
 import test_vllm_models
 import tiny_models
 import vllm
 from harness import free_address
 from kvtarn.engines.vllm import _reuse
-from kvtarn.engines.vllm._settings import check_supported
 from vllm_server import AS_ON_A_GPU, ENVIRONMENT, Server, agree, connector, new_prompt, running
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 TP2 = "--tensor-parallel-size=2"
-NGRAM = {"method": "ngram", "num_speculative_tokens": 3, "prompt_lookup_min": 1, "prompt_lookup_max": 2}
+GUESSES = {"num_speculative_tokens": 3}
+NGRAM = {"method": "ngram", "prompt_lookup_min": 1, "prompt_lookup_max": 2} | GUESSES
 
 
 @dataclass
@@ -29,6 +30,7 @@ class Case:
     # Of the server with the connector alone. The other has one rank, and does not speculate.
     flags: tuple[str, ...] = ()
     flags_of_both: tuple[str, ...] = ()
+    draft: str | None = None  # How the server with the connector speculates with a second model.
 
 
 CASES = {
@@ -41,28 +43,47 @@ CASES = {
     "chunked_attention": Case("llama4_text"),
     # The kernel for CPUs gives the state only at the end of a step.
     "mamba": Case("granitemoehybrid", (), ("--block-size=256", "--max-num-batched-tokens=256")),
+    "mamba_1": Case("jamba", (), ("--block-size=256",)),
+    "lightning_attention": Case("bailing", (), ("--block-size=256", "--mamba-block-size=256")),
+    "sparse_indexer": Case("deepseek_v32", (), test_vllm_models.MLA[1:]),
+    "sparse_indexer_on_two_ranks": Case("deepseek_v32", (TP2,), test_vllm_models.MLA[1:]),
+    "draft_model": Case("llama", draft="draft_model"),
+    "eagle": Case("llama", draft="eagle"),
 }
+WITH_MISSING_KERNELS = ("jamba", "bailing", "deepseek_v32")
+SAVERS = {"mimo": tiny_models.save_mimo, "bailing": tiny_models.save_bailing}
 
 
 def settings(pool) -> dict:
     return connector(pool.address, wait_for_saves=True, staging_mib=64)
 
 
+def drafting(method: str | None, model: Path) -> list[str]:
+    if method is None:
+        return []
+    draft = tiny_models.save_eagle(model.with_name("draft")) if method == "eagle" else model
+    return [f"--speculative-config={json.dumps({'method': method, 'model': str(draft)} | GUESSES)}"]
+
+
 @pytest.mark.parametrize("name", CASES)
 def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, shared_pool):
     case, model = CASES[name], tmp_path / "model"
-    if name in ("speculation", "mamba") and not IS_OLD:
+    if (name in ("speculation", "mamba") or case.draft) and not IS_OLD:
         pytest.skip("later versions cannot run this on the kernels of 0.32")
-    if case.model == "mimo":
-        tiny_models.save_mimo(model)
+    if name == "mamba_1" and not IS_OLD:
+        pytest.skip("later versions have no Mamba-1")
+    if case.model in SAVERS:
+        SAVERS[case.model](model)
     else:
         tiny_models.save(tiny_models.build(case.model), model)
     # Unless this is set, to anything, each replica wants a NUMA node of its own.
     variables = AS_ON_A_GPU | {"VLLM_CPU_SIM_MULTI_NUMA": "0"}
+    kernels = missing_kernels.plug_in(tmp_path) if case.model in WITH_MISSING_KERNELS else {}
     flags = ("--dtype=float32", *case.flags_of_both)
+    own = (*case.flags, *drafting(case.draft, model))
     with running(
-        Server(model, tmp_path / "ours.log", settings(shared_pool), *flags, *case.flags, **variables),
-        Server(model, tmp_path / "plain.log", None, *flags, **AS_ON_A_GPU),
+        Server(model, tmp_path / "ours.log", settings(shared_pool), *flags, *own, **variables, **kernels),
+        Server(model, tmp_path / "plain.log", None, *flags, **AS_ON_A_GPU, **kernels),
     ) as (ours, plain):
         if (
             name == "pipeline" and IS_OLD
@@ -76,46 +97,27 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
             restored = ours.ask(prompt)
             assert restored.cached_tokens == 1024 and agree(restored, plain.ask(prompt))
         assert ours.metric("external_prefix_cache_hits_total") == 4 * 1024
+        if case.draft:
+            guessed, taken = (ours.metric(f"spec_decode_num_{x}_tokens_total") for x in ("draft", "accepted"))
+            # A model that is its own draft guesses right, unless the draft's state came back wrong.
+            assert guessed > 0 and (taken == guessed or case.draft != "draft_model")
 
 
 # The kinds of layer beside attention, each with the model in tiny_models.py on which answers are compared.
-COMPARED = {"MAMBA2": "granitemoehybrid", "GDN_ATTN": "qwen3_next", "MultiHeadLatentAttention": "deepseek_v2"}
-NOT_COMPARED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="accepted, and never run")
+COMPARED = {
+    "MAMBA1": "jamba",
+    "MAMBA2": "granitemoehybrid",
+    "LINEAR": "bailing",
+    "GDN_ATTN": "qwen3_next",
+    "MultiHeadLatentAttention": "deepseek_v2",
+    "DeepseekV32IndexerCache": "deepseek_v32",
+}
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        pytest.param(
-            kind, marks=[NOT_COMPARED] if kind in ("MAMBA1", "LINEAR", "DeepseekV32IndexerCache") else []
-        )
-        for kind in (*_reuse._RECURRENT_KINDS, *_reuse._OTHER_CAUSAL_LAYERS)
-    ],
-)
+@pytest.mark.parametrize("kind", [*_reuse._RECURRENT_KINDS, *_reuse._OTHER_CAUSAL_LAYERS])
 def test_each_kind_of_layer_that_is_accepted_has_been_compared(kind):
     """LINEAR is MiniMax's linear attention."""
     assert COMPARED.get(kind) in {case.model for case in (*CASES.values(), *test_vllm_models.CASES.values())}
-
-
-@NOT_COMPARED
-def test_a_draft_model_is_refused_or_has_been_compared(tmp_path):
-    model = str(tiny_models.save(tiny_models.build("llama"), tmp_path / "model"))
-    draft = {"method": "draft_model", "model": model, "num_speculative_tokens": 3}
-    transfer = vllm.config.KVTransferConfig(**connector("127.0.0.1:1"))
-    arguments = vllm.EngineArgs(
-        model=model, max_model_len=2048, enforce_eager=True, kv_transfer_config=transfer
-    )
-    with mock.patch.dict(os.environ):  # vLLM sets variables as it goes.
-        config = arguments.create_engine_config()
-        config.speculative_config = vllm.config.SpeculativeConfig(
-            **draft, target_model_config=config.model_config, target_parallel_config=config.parallel_config
-        )
-    try:
-        _reuse.check_model(config, [])
-        check_supported(config, [])
-    except ValueError:
-        return
-    assert any("draft_model" in flag for case in CASES.values() for flag in case.flags)
 
 
 def test_one_rank_in_the_schedulers_process_shares_with_two(tmp_path, shared_pool):

@@ -82,6 +82,24 @@ _MODELS = {
         "mamba_d_state": 64,
         "mamba_chunk_size": 128,
     },
+    # Three layers of Mamba-1 to one of full attention.
+    "jamba": {
+        "num_hidden_layers": 4,
+        "attn_layer_period": 4,
+        "attn_layer_offset": 3,
+        "num_experts": 1,
+        "num_experts_per_tok": 1,
+        "use_mamba_kernels": False,
+    },
+    # Latent attention to the 32 earlier tokens that an indexer chooses.
+    "deepseek_v32": {
+        "num_hidden_layers": 2,
+        "num_key_value_heads": 4,
+        "first_k_dense_replace": 2,
+        "q_lora_rank": 64,
+        "index_topk": 32,
+        "index_n_heads": 8,
+    },
     # Latent attention, in the only shape that vLLM's kernel for CPUs takes.
     "deepseek_v2": {
         "num_hidden_layers": 2,
@@ -146,6 +164,35 @@ def save_mimo(folder: Path) -> Path:
         layer |= {f"self_attn.{x}_proj": (256, 256) for x in "qo"}
         layer |= {f"mlp.{x}_proj": (256, 256) for x in ("gate", "up", "down")}
         shapes |= {f"model.layers.{n}.{name}": shape for name, shape in layer.items()}
+    return _save_random(config, shapes, folder)
+
+
+def save_bailing(folder: Path) -> Path:
+    """Ling 2.5 with only its layers of lightning attention, which is MiniMax's. transformers lacks it."""
+    torch.manual_seed(0)
+    config = config_of("llama", architectures=["BailingMoeV2_5ForCausalLM"], num_attention_heads=8).to_dict()
+    config |= {"layer_group_size": 4, "num_experts": 1, "use_bias": False, "use_qkv_bias": False}
+    shapes = {"model.word_embeddings": (VOCABULARY, 256), "lm_head": (VOCABULARY, 256), "model.norm": (256,)}
+    for n in range(config["num_hidden_layers"]):
+        layer = dict.fromkeys(["input_layernorm", "post_attention_layernorm", "attention.g_norm"], (256,))
+        layer |= dict.fromkeys(["attention.g_proj", "attention.dense"], (256, 256))
+        layer |= {"attention.query_key_value": (3 * 256, 256)}
+        layer |= {f"mlp.{x}_proj": (256, 256) for x in ("gate", "up", "down")}
+        shapes |= {f"model.layers.{n}.{name}": shape for name, shape in layer.items()}
+    return _save_random(config, shapes, folder)
+
+
+def save_eagle(folder: Path) -> Path:
+    """A draft for the model "llama", which reads that model's hidden state and the next token."""
+    torch.manual_seed(2)
+    config = config_of("llama", architectures=["LlamaForCausalLM"], num_hidden_layers=1).to_dict()
+    shapes = {"fc": (256, 2 * 256), "layers.0.post_attention_layernorm": (256,)}
+    shapes |= {f"layers.0.self_attn.{x}_proj": (128 if x in "kv" else 256, 256) for x in "qkvo"}
+    shapes |= {f"layers.0.mlp.{x}_proj": (256, 256) for x in ("gate", "up", "down")}
+    return _save_random(config, shapes, folder)
+
+
+def _save_random(config: dict, shapes: dict[str, tuple[int, ...]], folder: Path) -> Path:
     weights = {f"{n}.weight": torch.randn(s) / 10 if len(s) > 1 else torch.ones(s) for n, s in shapes.items()}
     folder.mkdir()
     (folder / "config.json").write_text(json.dumps(config))

@@ -1,0 +1,115 @@
+"""SGLang's real server, on a CPU. Its answers are compared with those of one that has no HiCache."""
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import requests
+import tiny_models
+from harness import all_paused, all_stopped, free_address, wait_until
+from vllm_server import Answer, agree, new_prompt
+
+PAGE = 64
+
+
+class Server(contextlib.AbstractContextManager):
+    def __init__(self, model: Path, log: Path, pool, *flags: str) -> None:
+        host, port = free_address().split(":")
+        self.url, self.log = f"http://{host}:{port}", log
+        command = [sys.executable, Path(__file__).with_name("sglang_on_cpu.py"), f"--model-path={model}"]
+        command += [f"--host={host}", f"--port={port}", "--device=cpu", "--attention-backend=torch_native"]
+        command += ["--dtype=float32", "--max-total-tokens=4096", f"--page-size={PAGE}"]
+        command += ["--chunked-prefill-size=512", "--disable-overlap-schedule", "--sleep-on-idle"]
+        command += ["--max-running-requests=4", *flags]
+        if pool is not None:
+            ours = {"address": pool.address, "revision": "test", "timeout": 4, "lookup_timeout": 2}
+            extra = {"backend_name": "kvtarn", "module_path": "kvtarn.engines.sglang", "kvtarn": ours}
+            extra |= {"class_name": "KvtarnStorage", "interface_v1": 1}
+            command += ["--enable-hierarchical-cache", "--hicache-io-backend=direct"]
+            command += ["--hicache-mem-layout=page_first_direct", "--hicache-storage-backend=dynamic"]
+            command += [f"--hicache-storage-backend-extra-config={json.dumps(extra)}"]
+            command += ["--hicache-storage-prefetch-policy=wait_complete"]
+        variables = os.environ | {
+            "OMP_NUM_THREADS": "1",
+            "GLOO_SOCKET_IFNAME": "lo",
+            "TORCHDYNAMO_DISABLE": "1",
+        }
+        variables["SGLANG_MAMBA_CONV_DTYPE"] = "float32"  # Or it rounds that state to bfloat16 at each step.
+        with log.open("w") as output:
+            self.process = subprocess.Popen(
+                command, env=variables, stdout=output, stderr=output, start_new_session=True
+            )
+
+    def __exit__(self, *exception) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, signal.SIGKILL)
+        self.process.wait()
+
+    def is_up(self) -> bool:
+        assert self.process.poll() is None, self.log.read_text()[-6000:]
+        return "ready to roll" in self.log.read_text()
+
+    def ask(self, prompt: list[int]) -> Answer:
+        sampling = {"temperature": 0, "max_new_tokens": 6, "ignore_eos": True}
+        request = {"input_ids": prompt, "sampling_params": sampling, "return_logprob": True}
+        reply = requests.post(f"{self.url}/generate", json=request, timeout=300)
+        assert reply.ok, self.log.read_text()[-6000:]
+        facts = reply.json()["meta_info"]
+        logprobs, tokens, _ = map(list, zip(*facts["output_token_logprobs"], strict=True))
+        return Answer(tokens, logprobs, facts["cached_tokens"])
+
+
+# On a CPU, SGLang has latent attention only with this kind of RoPE.
+YARN = {"rope_type": "yarn", "factor": 1.0, "original_max_position_embeddings": 4096}
+# One for each kind of host pool: full attention, a window, latent attention, its indexer, and a state.
+MODELS = {
+    "llama": {},
+    "gemma3_text": {},
+    "deepseek_v2": {"rope_parameters": YARN, "moe_layer_freq": 1},
+    "deepseek_v32": {"rope_parameters": YARN, "moe_layer_freq": 1},
+    "qwen3_next": {"mlp_only_layers": []},
+}
+
+
+@pytest.mark.parametrize("kind", MODELS)
+def test_a_second_server_restores_and_answers_as_one_without_the_pool(kind, tmp_path, make_pool):
+    """The first starts before its pool, and lastly goes on through two outages."""
+    pool = make_pool(meta=1, nodes=2)
+    model = tiny_models.save(tiny_models.build(kind, **MODELS[kind]), tmp_path / "model")
+    # On a CPU it keeps a recurrent state only with pages of one token.
+    flags = ["--page-size=1", "--max-mamba-cache-size=32"] if kind == "qwen3_next" else []
+    # transformers leaves this out, and SGLang wants it.
+    config = json.loads((model / "config.json").read_text()) | {"full_attention_interval": 4}
+    (model / "config.json").write_text(json.dumps(config))
+    with contextlib.ExitStack() as stack:
+        with all_stopped(pool):
+            first, second, plain = servers = [
+                stack.enter_context(Server(model, tmp_path / f"{n}.log", used, *flags))
+                for n, used in enumerate([pool, pool, None])
+            ]
+            wait_until(lambda: all(server.is_up() for server in servers), "SGLang is up", timeout=600)
+            assert agree(first.ask(prompt := new_prompt(1030, "no pool")), plain.ask(prompt))
+
+        seeds = itertools.count()
+
+        def restores() -> bool:
+            """Whether a conversation's next turn hits. Whatever does, the answers must be right."""
+            prompt = new_prompt(1030, next(seeds))
+            assert agree(reply := first.ask(prompt), plain.ask(prompt))
+            expected = plain.ask(prompt := prompt + reply.tokens + new_prompt(9, "the next turn"))
+            first.ask(new_prompt(9, "gives the save some time"))
+            assert agree(answer := second.ask(prompt), expected)
+            return answer.cached_tokens >= 1024
+
+        for _ in range(4):
+            wait_until(restores, "a whole prompt is restored", timeout=120)
+        for outage in (all_paused, all_stopped):
+            with outage(pool):
+                assert not restores()
+            wait_until(restores, "the servers share state again", timeout=120)
