@@ -89,13 +89,16 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
 - [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)
 - [A forked child's client could move to another pool](bug-child-changes-pool.md)
+- [A token that made up tenants held all the claims of a shard](bug-claim-hog-tenants.md)
 - [One tenant held all the claims of a shard](bug-claim-hog.md)
+- [A Clear that was confirmed after etcd had lost writes was undone by the recovery](bug-clear-while-etcd-behind.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
 - [A fix for quotas cost honest tenants their objects, and was undone](bug-crowded-name-loses-objects.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
+- [A node that started with a dead drive had most of the pool evicted](bug-dead-drive-empties-pool.md)
 - [A pipeline of eight stages hung on long prompts](bug-deep-pipeline-hangs.md)
 - [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
 - [A node that restarted in mid-drain was called empty](bug-drain-after-crash.md)
@@ -125,11 +128,14 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [The gate took nodes of release 0.2.0 at their word](bug-gate-old-nodes.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
 - [Two askers were both told yes for different racks](bug-gate-two-askers.md)
+- [`GetAsync` aborted the process if `allocate` threw an exception of its own kind](bug-get-allocate-throws.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A tenant could test guesses at a prompt that was being read](bug-guess-by-demand.md)
+- [A tenant could count others' reads by what a shard forgot](bug-guess-by-forgetting.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
+- [An idle client lost the pool when its metadata servers were replaced](bug-idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
@@ -159,7 +165,10 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
 - [A server that scheduled by priority saved state that it had never computed](bug-priority-poisons-pool.md)
 - [One tenant could hold every inbound turn of a link](bug-put-turn-starve.md)
+- [In a nearly full pool, a tenant could aim its whole quota at one node](bug-quota-aimed-full.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
+- [A tenant could take its objects out of its quota](bug-quota-lost-names.md)
+- [A quota evicts a prompt from its head](bug-quota-order.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)
@@ -175,12 +184,16 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
+- [A restore that outlasted two steps of a roll failed](bug-restore-spans-two-restarts.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
+- [The pool's token could outlive its replacement](bug-revoked-pool-token-holds-on.md)
 - [A revoked token stayed in force](bug-revoked-token-holds-on.md)
 - [A roll of a full pool evicted 1.8% of it](bug-roll-evicts.md)
+- [Each try of a roll took down one more node that had no rack label](bug-roll-retried-unlabelled.md)
 - [Each try of a roll took down another rack](bug-roll-retried.md)
 - [A node's name could run a command on the operator's machine](bug-roll-runs-node-name.md)
 - [A roll took a metadata server for the node of the same name](bug-roll-shared-name.md)
+- [Damage on one node's SSD evicted whole objects](bug-rot-evicts-object.md)
 - [Keys that shared a hash froze every node](bug-same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](bug-same-hash-stalls-metadata.md)
 - [An engine in its caller's process could not sleep after a save](bug-sleep-after-save.md)
@@ -189,8 +202,10 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A wrong exit status, and a URL taken for an address](bug-small-refusals.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
 - [A login could still be passed on within one machine](bug-squatter-one-machine.md)
+- [A reader that took no answers held all of an SSD's buffers](bug-ssd-buffer-hog-unread.md)
 - [An unfinished request held an SSD's buffer for ever](bug-ssd-buffer-hog.md)
 - [One flush without space left an SSD full until a restart](bug-ssd-full-for-good.md)
+- [Readers in line for an SSD gave up](bug-ssd-line-taken-for-death.md)
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
@@ -199,6 +214,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
+- [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
 - [One tenant with two tokens could stop another's restores](bug-turn-starve-one-tenant.md)
 - [A reading token could stop its tenant's owner while another tenant kept the link busy](bug-turn-starve-owner-busy.md)

@@ -49,9 +49,14 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
   if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
-  if (nodes_pool == record().id && message.heartbeat().map_version() > record().version) NoteNodeAhead(now);
+  if (nodes_pool == record().id) {
+    const wire::Heartbeat& heartbeat = message.heartbeat();
+    replicator_.clears().NoteVersion(std::max(heartbeat.map_version(), heartbeat.newest_generation()));
+    if (heartbeat.map_version() > record().version) NoteNodeAhead(now);
+  }
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request()) {
+    have_map_from_here_.insert(from);
     // Every client that waits for an answer asks, so this is cheap just when the server is behind.
     wire::ShardMap& answer = *outbox().To(from).mutable_map();
     if (!HasMap(message.map_request().pool(), message.map_request().version(), record())) answer = map();
@@ -110,6 +115,7 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
   if (outcome()) return;
   replicator_.Disconnected(now, peer);
   detoured_at_.erase(peer);
+  have_map_from_here_.erase(peer);
   early_clients_.erase(peer);
   if (shards_) shards_->Disconnected(now, peer);
 }
@@ -136,6 +142,7 @@ Instant MetaServer::Poll(Instant now) {
                {"version", record().version});
   }
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
+  replicator_.clears().set_nodes_have_reported(shards_ && shards_->NodesHaveReported(now));
   return std::min(index_wakes, replicator_.Flush(now));
 }
 
@@ -143,6 +150,12 @@ Instant MetaServer::Poll(Instant now) {
 // it is sent the new one as soon as there is one.
 void MetaServer::Redirect() {
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
+  // An idle client may know of no server but this one, which is about to go for good.
+  if (const ServerRecord* self = news ? record().Server(replicator_.self()) : nullptr;
+      self && self->retiring) {
+    for (const Address& client : std::exchange(have_map_from_here_, {}))
+      *outbox().To(client).mutable_map() = map();
+  }
   if (!news && replicator_.BetweenLeaders()) return;
   for (const Address& client : shards_->TakeMisdirected()) *outbox().To(client).mutable_map() = map();
 }

@@ -63,6 +63,7 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, 
   slot->tier = tier;
   slot->drive = drive;
   by_shard_[ShardIndexOf(object.key)].emplace(hasher_(object.key), id);
+  owners_.AddReplica(object.key.name_space);
   return slot.get();
 }
 
@@ -119,6 +120,7 @@ void ReplicaTable::Erase(Replica& replica) {
   }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   by_shard_[ShardIndexOf(replica.object.key)].erase({hasher_(replica.object.key), replica.id});
+  owners_.EraseReplica(replica.object.key.name_space);
   replicas_.erase(ReplicaId{replica.id});
 }
 
@@ -137,6 +139,7 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   replica.extents = extents;
   replica.state = ReplicaState::kPublished;
   replica.catalogued = on_ssd;
+  newest_restored_ = std::max(newest_restored_, object.generation);
   replica.readable_bytes = object.piece_bytes();
   CountOnSsd(replica, 1);
   return &replica;

@@ -29,10 +29,11 @@ SsdTier::Drive::Drive(ReplicaTable& table, Sessions& sessions, DriveId drive_id,
       store(table, id, disk, timing, policy.scrub_period, RestoringInto(evictor, std::move(events))) {}
 
 SsdTier::SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor,
-                 std::span<Disk* const> disks, SsdPolicy policy, const Timing& timing,
+                 std::span<Disk* const> disks, uint32_t dead_drives, SsdPolicy policy, const Timing& timing,
                  const SsdStore::Events& events)
     : table_(table),
       memory_evictor_(memory_evictor),
+      dead_drives_(dead_drives),
       policy_(policy),
       timing_(timing),
       promoter_(table, sessions, timing),
@@ -53,7 +54,7 @@ bool SsdTier::Any(bool (SsdStore::*is)() const) const {
   return std::ranges::any_of(drives_, is, &Drive::store);
 }
 
-bool SsdTier::Ailing() const { return Any(&SsdStore::ailing) && !takes_writes(); }
+bool SsdTier::Ailing() const { return (dead_drives_ > 0 || Any(&SsdStore::ailing)) && !takes_writes(); }
 
 bool SsdTier::prompt() const {
   const auto stalls = [](const Drive& drive) { return drive.store.usable() && !drive.store.takes_writes(); };
@@ -142,21 +143,24 @@ wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now
   const std::optional<DriveId> drive = DriveFor(replica.object);
   if (!drive) return wire::Eviction::NONE;
   const WriteBudget budget = Budget(*drive, now);
-  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now)) return wire::Eviction::WANTED;
+  const uint64_t tenant = table_.OwnerOf(replica).tenant;
+  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now, tenant))
+    return wire::Eviction::WANTED;
   KVTARN_REACHED("demotion_not_admitted");
-  return budget.CanFollow(now) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
+  return budget.CanFollow(now, tenant) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
 }
 
 std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Replica& source) {
   const Object& object = source.object;
   const std::optional<DriveId> chosen = DriveFor(object);
-  if (!chosen || !(source.displaced || Budget(*chosen, now).CanFollow(now))) return nullptr;
+  const uint64_t tenant = table_.OwnerOf(source).tenant;
+  if (!chosen || !(source.displaced || Budget(*chosen, now).CanFollow(now, tenant))) return nullptr;
   Drive& drive = drives_[Raw(*chosen)];
   auto reservation = drive.reservation_queue.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
   const uint64_t bytes = table_.drive(drive.id).space.Footprint(object.piece_bytes());
   drive.budget = Budget(drive.id, now);
-  source.displaced ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now);
+  source.displaced ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now, tenant);
   bytes_written_ += bytes;
   memory_evictor_.Demoting(source);
   return reservation;
@@ -247,12 +251,12 @@ void SsdTier::ReadBegins(Replica& replica, Instant now) {
   }
 }
 
-bool SsdTier::Sheds(const Replica& replica, const wire::Read& read) {
+bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Reader reader) {
   if (replica.tier != wire::SSD || !read.optional()) return false;
   // A restore may read a chunk in several ranges at once, which are worth nothing without one another.
   const bool sibling = read.length() < replica.object.piece_bytes() && replica.pins > 0 &&
                        replica.pins < ReadQueue::kLoneReads;
-  return !sibling && store(replica.drive).read_queue().Sheds(FromMicros(read.waited_us()));
+  return !sibling && store(replica.drive).Sheds(FromMicros(read.waited_us()), reader);
 }
 
 Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool writers_wait) {

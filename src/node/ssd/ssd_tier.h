@@ -24,9 +24,9 @@ namespace kvtarn::node {
 // With no drive, or none that has not failed, it holds nothing and admits nothing.
 class SsdTier {
  public:
-  // The tier fills in `events.restored`.
+  // The tier fills in `events.restored`. `dead_drives` had failed before they could become disks.
   SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor, std::span<Disk* const> disks,
-          SsdPolicy policy, const Timing& timing, const SsdStore::Events& events);
+          uint32_t dead_drives, SsdPolicy policy, const Timing& timing, const SsdStore::Events& events);
 
   void Open(PoolId pool, Standings standings);
   // Whether that is so of any drive.
@@ -71,7 +71,7 @@ class SsdTier {
   // For a client's read. Call before the use is recorded. Does not touch the outbox.
   void ReadBegins(Replica& replica, Instant now);
   // Whether to turn a client's read away (read_queue.h).
-  bool Sheds(const Replica& replica, const wire::Read& read);
+  bool Sheds(const Replica& replica, const wire::Read& read, Reader reader);
 
   // Returns when to call again.
   // While `routine_waits` it asks for no promotion, and lets its headroom shrink a little.
@@ -119,6 +119,7 @@ class SsdTier {
 
   ReplicaTable& table_;
   Evictor& memory_evictor_;
+  uint32_t dead_drives_;
   SsdPolicy policy_;
   Timing timing_;
   std::deque<Drive> drives_;
