@@ -30,7 +30,7 @@ def await_limit(pool: Pool, limit: int) -> None:
 def test_a_tenant_that_writes_three_poolfuls_costs_another_nothing(
     make_pool, object_bytes, prompt_chunks, writers, meta
 ):
-    """With one metadata server nothing fails over, so every count must be exact however busy the machine is."""
+    """With one metadata server nothing fails over, so every count must be exact."""
     pool = make_pool(meta=meta, nodes=6, memory="128MiB", token=TOKEN)
     capacity = 6 * 128 * MIB
     limit = capacity // 4
