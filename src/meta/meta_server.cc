@@ -121,6 +121,10 @@ void MetaServer::Overwhelmed(size_t frames) {
   KVTARN_LOG(kWarn, "dropping requests that come faster than they can be served; add a metadata server");
 }
 
+void MetaServer::HasUnread(Duration period) {
+  if (shards_) shards_->HasUnread(period);
+}
+
 Instant MetaServer::Poll(Instant now) {
   if (outcome()) return kNever;
   if (shards_) replicator_.set_nodes_heard(shards_->nodes_heard());

@@ -17,6 +17,7 @@ class MetaServer : public Actor {
   void Greeted(const Address& peer, NamespaceId id, const std::string& name) override;
   void Disconnected(Instant now, const Address& peer) override;
   void Overwhelmed(size_t frames) override;
+  void HasUnread(Duration period) override;
   Instant Poll(Instant now) override;
 
   // Begins to hand this server's shards to the others, as an event of a turn.

@@ -47,7 +47,9 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   if (const absl::Status status = AwaitEtcd(options.etcd, await_stop); !status.ok()) {
     return absl::IsCancelled(status) ? absl::OkStatus() : status;
   }
-  net::ActorLoop loop(options.identity);
+  net::Identity identity = options.identity;
+  identity.metadata_server = true;
+  net::ActorLoop loop(std::move(identity));
   GatewayEtcd etcd(options.etcd, loop);
   Random random(FreshSeed());
   asio::thread_pool backups(1);

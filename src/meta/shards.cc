@@ -240,6 +240,8 @@ void Shards::Overwhelmed() {
   shared_state_->overwhelmed_until = shared_state_->now + shared_state_->timing.node_heartbeat;
 }
 
+void Shards::HasUnread(Duration period) { shared_state_->unread = period; }
+
 absl::btree_set<Address> Shards::TakeMisdirected() { return std::exchange(shared_state_->misdirected, {}); }
 
 Leader* Shards::Wake(ShardId shard) {
@@ -251,7 +253,7 @@ Leader* Shards::Wake(ShardId shard) {
 Instant Shards::Poll(Instant now) {
   shared_state_->now = now;
   const bool tick = now >= shared_state_->fleet.next_tick();
-  const std::vector<NodeId> gone = shared_state_->fleet.Tick(now);
+  const std::vector<NodeId> gone = shared_state_->fleet.Tick(now, shared_state_->unread);
   for (const NodeId node : gone) shared_state_->placement.Forget(node);
   if (tick) shared_state_->stragglers.Tick(now);
   const uint64_t generations = shared_state_->namespaces.clears_version();

@@ -48,6 +48,8 @@ class Shards : public Replicated {
   void HearOfAwaitedNode(const wire::AwaitedNode& report);
   // The server is behind, so for a while it does without what can be done without (SharedState::overwhelmed).
   void Overwhelmed();
+  // As in wire/actor.h.
+  void HasUnread(Duration period);
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 

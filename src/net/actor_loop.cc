@@ -34,7 +34,7 @@ constexpr Duration kBehind = 5ms;
 constexpr Duration kFarBehind = 25ms;
 constexpr size_t kParsingBytes = 256 << 10;
 // So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
-// pool that is all of them, and in a large one it is usually the other servers', which come first.
+// pool that is all of them. The other servers' always do, or their rounds would wait behind a crowd.
 constexpr size_t kOwnLines = 64;
 // With fewer, no thread spins: the cores are worth more than the latency.
 constexpr size_t kLinesOfACrowd = 512;
@@ -122,6 +122,8 @@ class ActorLoop::Impl {
     asio::io_context& io;
     IoThread io_thread;
     Shipment shipment;
+    std::atomic<size_t> unsent_shipments = 0;
+    std::deque<Instant> posted_at;  // Of those, and perhaps of a few before them.
     std::jthread thread;
   };
 
@@ -133,7 +135,9 @@ class ActorLoop::Impl {
     const uint64_t id = ++last_line_;
     const size_t threads = stations_.size() - 1;
     const Address& onward = caller.hello.forward_to();
-    const bool own = threads == 0 || (stations_.front()->io_thread.size() < kOwnLines && onward.empty());
+    const bool from_server = caller.hello.metadata_server() && caller.rights.unlimited();
+    const bool own =
+        threads == 0 || ((from_server || stations_.front()->io_thread.size() < kOwnLines) && onward.empty());
     const size_t io_thread = own ? 0 : 1 + id % threads;
     Station& station = *stations_[io_thread];
     if (!onward.empty()) {
@@ -145,6 +149,7 @@ class ActorLoop::Impl {
     line->id = id;
     line->peer = kInboundMark + std::to_string(id);
     line->io_thread = io_thread;
+    line->from_server = from_server;
     line->rights = std::move(caller.rights);
     line->buffered = std::move(caller.buffered);
     line->host = DigestOfPeerHost(caller.stream->socket());
@@ -164,12 +169,13 @@ class ActorLoop::Impl {
     const size_t dropped = inbox_.Collect(now);
     if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
     for (const Urgency urgency :
-         {kReplication, kNewLookups, kWorkUnderWay, kHeartbeats, kNewPuts, kMonitoring}) {
+         {kReplication, kNewLookups, kWorkUnderWay, kNodesWork, kHeartbeats, kNewPuts, kMonitoring}) {
       for (const Instant end = now + SliceOf(now, urgency); inbox_.Has(urgency) && now < end; now = Now()) {
         Receive(now, inbox_.Take(urgency));
       }
       if (inbox_.Has(urgency)) ScheduleTurn();
     }
+    actor_->HasUnread(inbox_.WaitOfNodes(now) + WaitOfShipments(now));
     const Instant wake = actor_->Poll(now);
     for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
     Ship();
@@ -179,15 +185,30 @@ class ActorLoop::Impl {
   Duration SliceOf(Instant now, Urgency urgency) const {
     // A caller that polled with answers still unread would send their requests again.
     if (!serving_) return Timing().resend / 10;
+    // A server that falls behind the others' logs is dropped as a backup, and then has to be sent everything.
+    if (urgency == kReplication && inbox_.LongestWait(now, urgency) > kBehind) return kFarBehind;
     if (urgency == kReplication || urgency == kNewLookups) return kUrgentSlice;
-    // Each Put that is begun brings several more frames, so few are while those are behind.
+    if (urgency <= kNodesWork && inbox_.LongestWait(now, urgency) > kFarBehind) return kUrgentSlice;
+    // Each Put that is begun brings several more frames, so few are while those are behind. None is begun
+    // while the proposals to evict that come with heartbeats are about to be dropped.
+    if (urgency == kNewPuts && inbox_.LongestWait(now, kHeartbeats) > 2 * kFarBehind) return 0ns;
     if (urgency == kNewPuts && WaitOfWorkUnderWay(now) > kFarBehind) return 1ns;
     return inbox_.LongestWait(now, urgency) > kBehind ? kCatchUpSlice : kBriefSlice;
   }
 
   // A large node's evictions come with its heartbeats.
   Duration WaitOfWorkUnderWay(Instant now) const {
-    return std::max(inbox_.LongestWait(now, kWorkUnderWay), inbox_.LongestWait(now, kHeartbeats));
+    return std::max(inbox_.LongestWait(now, kWorkUnderWay), inbox_.WaitOfNodes(now));
+  }
+
+  // An I/O thread that is late with its sending is as late with its reading.
+  Duration WaitOfShipments(Instant now) {
+    Duration longest{};
+    for (const auto& station : stations_) {
+      while (station->posted_at.size() > station->unsent_shipments) station->posted_at.pop_front();
+      if (!station->posted_at.empty()) longest = std::max(longest, now - station->posted_at.front());
+    }
+    return longest;
   }
 
   void Receive(Instant now, const Inbox::Arrival& arrival) {
@@ -258,7 +279,12 @@ class ActorLoop::Impl {
       Shipment& shipment = station.shipment;
       if (shipment.parcels.empty()) continue;
       if (station.own_io) {
-        asio::post(station.io, [&station, shipment] { station.io_thread.Send(shipment); });
+        station.posted_at.push_back(Now());
+        ++station.unsent_shipments;
+        asio::post(station.io, [&station, shipment] {
+          station.io_thread.Send(shipment);
+          --station.unsent_shipments;
+        });
       } else {
         station.io_thread.Send(shipment);
       }

@@ -144,6 +144,7 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   if (!way.relay.empty()) hello.set_forward_to(way.server);
   hello.set_name_space(identity.name_space);
   hello.set_scope(credential.scope);
+  hello.set_metadata_server(identity.metadata_server);
   if (!tokens.empty()) hello.set_nonce(NonceFor(stream, address));
   wire::Welcome welcome;
   const bool welcomed = co_await Exchange(stream, hello, welcome);

@@ -1,6 +1,7 @@
 #include "net/inbox.h"
 
 #include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include "base/timing.h"
 #include "net/seats.h"
@@ -9,7 +10,7 @@ namespace kvtarn::net {
 namespace {
 
 // A client's share is about a millisecond's work, so one that floods the server delays the others by no more.
-constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20,  32 << 10, 256 << 10,
+constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20,  32 << 10, 256 << 10, 256 << 10,
                                                         32 << 10, 32 << 10, 1 << 10};
 // Counted for each frame, so that empty ones are bounded too.
 constexpr size_t kOverheadBytes = 128;
@@ -37,6 +38,34 @@ bool HasHeartbeat(std::string_view frame) {
          input.ReadTag() >> 3 == wire::Message::kHeartbeatFieldNumber;
 }
 
+// How long an item of a node's stays worth serving. The node goes on sending these for as long as they
+// matter, and to serve one is far dearer than to skip it. Those that begin work go before those that finish
+// it.
+Duration LongestWaitOf(uint32_t field) {
+  switch (field) {
+    case wire::Message::kEvictionsFieldNumber:
+    case wire::Message::kCopyRequestsFieldNumber:
+      return Timing().resend;
+    case wire::Message::kCopyProgressFieldNumber:
+    case wire::Message::kVerdictRequestsFieldNumber:
+      return Timing().verdict_wait;
+    default:
+      return Duration::max();
+  }
+}
+
+// A malformed frame is left as it is, for the parser to refuse.
+std::string WithoutStaleRequests(std::string_view frame, Duration waited) {
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(frame.data()), frame.size());
+  std::string kept;
+  for (size_t begin = 0; begin < frame.size(); begin = input.CurrentPosition()) {
+    const uint32_t tag = input.ReadTag();
+    if (!google::protobuf::internal::WireFormatLite::SkipField(&input, tag)) return std::string(frame);
+    if (waited <= LongestWaitOf(tag >> 3)) kept.append(frame, begin, input.CurrentPosition() - begin);
+  }
+  return kept;
+}
+
 // Protobuf writes fields in the order of their numbers, so the first byte names the lowest that is present.
 Urgency UrgencyOf(std::string_view frame) {
   switch (frame.empty() ? 0 : static_cast<uint8_t>(frame.front()) >> 3) {
@@ -48,7 +77,7 @@ Urgency UrgencyOf(std::string_view frame) {
     case wire::Message::kClaimsFieldNumber:
       return kNewPuts;
     case wire::Message::kNodeFieldNumber:
-      return HasHeartbeat(frame) ? kHeartbeats : kWorkUnderWay;
+      return HasHeartbeat(frame) ? kHeartbeats : kNodesWork;
     default:
       return kWorkUnderWay;
   }
@@ -59,7 +88,7 @@ Urgency UrgencyOf(std::string_view frame) {
 void Inbox::Add(const LinePtr& line, std::string_view frame) {
   // A status is dear, and a queue of them would hold up the nodes' heartbeats.
   const Urgency urgency = line->rights.monitors() ? kMonitoring : UrgencyOf(frame);
-  const bool impostor = urgency <= kHeartbeats && !line->rights.unlimited();
+  const bool impostor = urgency <= kNodesWork && !line->rights.unlimited();
   Add({line, impostor ? kNewPuts : urgency, /*ended=*/false, frame.size()}, frame);
 }
 
@@ -85,7 +114,12 @@ bool Inbox::IsFull(const Line& line) {
 }
 
 size_t Inbox::Collect(Instant now) {
-  const size_t shed = Shed(now, kNewLookups) + Shed(now, kNewPuts);
+  now_ = now;
+  taken_ = {};
+  const size_t shed = Shed(now, kNewLookups) + Shed(now, kNewPuts) + std::exchange(trimmed_, 0);
+  for (const Urgency urgency : {kHeartbeats, kNodesWork}) {
+    if (collected_[urgency].size() <= kShortQueueFrames) short_at_[urgency] = now;
+  }
   std::unique_lock lock(mutex_);
   spare_.swap(added_);
   spare_frames_.swap(added_frames_);
@@ -113,11 +147,25 @@ size_t Inbox::Shed(Instant now, Urgency urgency) {
   size_t shed = 0;
   // It is left long, so that it counts as short only once the actor has gained on it.
   for (; queue.size() > 2 * kShortQueueFrames && now - queue.front().collected_at > kLongestWait; ++shed)
-    Take(urgency);
+    Pop(urgency);
   return shed;
 }
 
 Inbox::Arrival Inbox::Take(Urgency urgency) {
+  Arrival arrival = Pop(urgency);
+  const Duration waited = now_ - arrival.collected_at;
+  const bool from_node = urgency == kHeartbeats || urgency == kNodesWork;
+  // One in each turn stays whole, or a queue that was long with inventories would stop eviction altogether.
+  const bool first = !std::exchange(taken_[urgency], true);
+  if (!from_node || first || std::min(waited, now_ - short_at_[urgency]) <= kLongestBurst) return arrival;
+  auto kept = std::make_shared<const std::string>(WithoutStaleRequests(arrival.frame, waited));
+  trimmed_ += kept->size() < arrival.frame.size();
+  arrival.frame = *kept;
+  arrival.storage = std::move(kept);
+  return arrival;
+}
+
+Inbox::Arrival Inbox::Pop(Urgency urgency) {
   Arrival arrival = std::move(collected_[urgency].front());
   collected_[urgency].pop_front();
   arrival.line->waiting_bytes[urgency] -= arrival.frame.size() + kOverheadBytes;

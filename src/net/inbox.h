@@ -5,6 +5,7 @@
 // spend its time on those that had been given up or sent again, and never catch up.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <deque>
@@ -21,7 +22,16 @@
 
 namespace kvtarn::net {
 
-enum Urgency { kReplication, kHeartbeats, kWorkUnderWay, kNewLookups, kNewPuts, kMonitoring, kUrgencies };
+enum Urgency {
+  kReplication,
+  kHeartbeats,
+  kNodesWork,  // What a node sends between its heartbeats.
+  kWorkUnderWay,
+  kNewLookups,
+  kNewPuts,
+  kMonitoring,
+  kUrgencies
+};
 
 class Buffered;
 
@@ -34,9 +44,10 @@ struct Line {
   size_t io_thread = 0;
   bool known = false;  // To the actor's thread, which alone uses these two.
   bool hung_up = false;
-  Rights rights;      // These four are fixed before its first frame.
+  Rights rights;      // These five are fixed before its first frame.
   uint64_t host = 0;  // For Message.sender_host.
   uint32_t agreed_version = 0;
+  bool from_server = false;            // Another metadata server has opened it.
   std::shared_ptr<Buffered> buffered;  // Null unless the peer called with a narrow token.
 };
 
@@ -61,12 +72,18 @@ class Inbox {
   static bool IsFull(const Line& line);
 
   // Makes what has been added available to Take. Drops new requests that have waited in a queue that does not
-  // drain, and returns how many frames of them.
+  // drain. Returns how many frames have lost requests, here or in Take, since the last call.
   size_t Collect(Instant now);
   bool Has(Urgency urgency) const { return !collected_[urgency].empty(); }
   Duration LongestWait(Instant now, Urgency urgency) const {
     return Has(urgency) ? now - collected_[urgency].front().collected_at : Duration{};
   }
+  // How long the oldest frame from a node has waited.
+  Duration WaitOfNodes(Instant now) const {
+    return std::max(LongestWait(now, kHeartbeats), LongestWait(now, kNodesWork));
+  }
+  // A node's frame that has waited for too long comes without requests that the node will repeat. Its
+  // heartbeat and its answers stay.
   Arrival Take(Urgency urgency);
 
  private:
@@ -79,6 +96,7 @@ class Inbox {
 
   void Add(Added added, std::string_view frame);
   size_t Shed(Instant now, Urgency urgency);
+  Arrival Pop(Urgency urgency);
 
   const std::function<void()> wake_;
   std::mutex mutex_;
@@ -90,6 +108,9 @@ class Inbox {
   std::string spare_frames_;
   std::array<std::deque<Arrival>, kUrgencies> collected_;
   std::array<Instant, kUrgencies> short_at_{};  // When each queue was last short.
+  Instant now_{};                               // Of the last Collect.
+  std::array<bool, kUrgencies> taken_{};        // Whether a frame has been since then.
+  size_t trimmed_ = 0;                          // Nodes' frames that have lost requests since then.
 };
 
 }  // namespace kvtarn::net

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRedialPause = 25ms;
 constexpr Duration kSweepInterval = 500ms;
 constexpr size_t kReadBytes = 64 << 10;
+// A line is read once between two turns. But one turn of another server can add more than that to its logs.
+constexpr size_t kReadsOfAServer = 16;
 // A peer that takes nothing for this long, or lets this much pile up, loses its connection.
 constexpr Duration kSendTimeout = 5s;
 constexpr size_t kMaxUnsentBytes = 64 << 20;
@@ -71,12 +73,13 @@ Task<void> IoThread::ReceiveAll(LinkPtr link) {
   link->abort_at = kNever;
   StartSending(link);
   std::string partial;
+  size_t reads = 0;
   for (bool drained = false;;) {
     const std::span<const std::byte> bytes = co_await link->stream->ReadSome(kReadBytes, drained);
     const std::string_view received(reinterpret_cast<const char*>(bytes.data()), bytes.size());
     if (bytes.empty() || !Deliver(*link, received, partial)) co_return;
     drained = bytes.size() < kReadBytes;
-    if (!drained) co_await Yield();
+    if (!drained && (!link->line->from_server || ++reads % kReadsOfAServer == 0)) co_await Yield();
     Duration pause = 500us;
     while (Inbox::IsFull(*link->line) || (link->inbound && link->unsent.size() > kPushBackBytes)) {
       co_await Sleep(pause);

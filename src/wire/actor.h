@@ -27,6 +27,9 @@ class Actor {
   // Frames come faster than they are served. The shell has dropped so many of new requests unread, if any.
   virtual void Overwhelmed(size_t /*frames*/) {}
 
+  // Before each Poll: what nodes have sent in the last `period` may not have been read yet.
+  virtual void HasUnread(Duration /*period*/) {}
+
   // Ends a turn: called after each batch of events, and again no later than the instant that it returns.
   // The shell then empties the outbox.
   virtual Instant Poll(Instant now) = 0;

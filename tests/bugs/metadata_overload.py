@@ -14,7 +14,8 @@ It takes up to ten minutes, and needs 32 cores, 40 GB of memory and nothing else
 cases.txt.
 Passes if no witness is called absent, and within 90 s of the load's end every shard has all its copies and
 answers a real client. With the argument `control`, the load is half the brief's, which is what the docs
-advise for three servers.
+advise for three servers. With `small` it needs four cores and five minutes: the pool and its load are
+smaller, and the three servers share one core.
 """
 
 import json
@@ -30,9 +31,13 @@ from pathlib import Path
 import kvtarn
 from verdict import verdict
 
-OBJECTS, SHARE = 30_000_000, 0.5 if sys.argv[1:] == ["control"] else 1
+SMALL = sys.argv[1:] == ["small"]
+NODES, OBJECTS, LEASES, DRIVERS = (600, 1_000_000, 20_000, 2) if SMALL else (1800, 30_000_000, 200_000, 8)
+SHARE = 0.3 if SMALL else 0.5 if sys.argv[1:] == ["control"] else 1
+CORES = sorted(os.sched_getaffinity(0))
+SERVERS_CORES, OTHER_CORES = (CORES[:1], CORES[1:]) if SMALL else (CORES, CORES)
 PROGRAM = os.environ.get("KVTARN_TEST_BINARY", "build/release/kvtarn")
-DRIVERS, WITNESSES, LOADED_S, RECOVERY_S = 8, 4, 90, 90
+WITNESSES, LOADED_S, RECOVERY_S = 4, 90, 90
 began = time.monotonic()
 
 
@@ -66,6 +71,11 @@ def in_sync(seen):
     )
 
 
+def confine(pid, cores):
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        os.sched_setaffinity(int(thread.name), cores)
+
+
 def watch(phase, seconds, until=lambda seen: False):
     end = time.monotonic() + seconds
     while time.monotonic() < end:
@@ -83,8 +93,8 @@ def watch(phase, seconds, until=lambda seen: False):
     return False
 
 
-load = ["--nodes=1800", f"--objects={OBJECTS}", "--leases=200000", "--seconds=3000", f"--drivers={DRIVERS}"]
-load += [f"--lookups={120_000 * SHARE:.0f}", f"--puts={15_000 * SHARE:.0f}"]
+load = [f"--nodes={NODES}", f"--objects={OBJECTS}", f"--leases={LEASES}", "--seconds=3000"]
+load += [f"--drivers={DRIVERS}", f"--lookups={120_000 * SHARE:.0f}", f"--puts={15_000 * SHARE:.0f}"]
 bench = subprocess.Popen([PROGRAM, "bench", "meta", *load])
 time.sleep(8)
 (folder,) = Path(os.environ["TMPDIR"]).glob("kvtarn-bench-*")
@@ -107,21 +117,28 @@ assert sum(node["name"].startswith("witness") for node in status()["nodes"]) == 
     "the witnesses did not join"
 )
 
+# The benchmark's last children are its drivers: one for clients, one for nodes, and so on.
+children = sorted(
+    int(pid) for pid in Path(f"/proc/{bench.pid}/task/{bench.pid}/children").read_text().split()
+)
+for pid in children[-2 * DRIVERS :]:
+    confine(pid, OTHER_CORES)
+for process in pool["processes"]:
+    confine(process["pid"], SERVERS_CORES if process["name"].startswith("meta") else OTHER_CORES)
+watch("steady", 10 if SMALL else 0)
+
 kills = 0
 for name in ("meta-a", "meta-b", "meta-c"):
     processes = json.loads((folder / "pool.json").read_text())["processes"]
     os.kill(next(process["pid"] for process in processes if process["name"] == name), signal.SIGKILL)
     kills += 1
     time.sleep(5)
-    subprocess.Popen([PROGRAM, "restart", name, "--dir", folder], stdout=subprocess.DEVNULL)
+    on_its_cores = ["taskset", "-c", ",".join(map(str, SERVERS_CORES))]
+    subprocess.Popen([*on_its_cores, PROGRAM, "restart", name, "--dir", folder], stdout=subprocess.DEVNULL)
     watch("loaded", 30)
     if not watch("loaded", LOADED_S - 30, in_sync):
         break
 
-# The benchmark's last children are its drivers: one for clients, one for nodes, and so on.
-children = sorted(
-    int(pid) for pid in Path(f"/proc/{bench.pid}/task/{bench.pid}/children").read_text().split()
-)
 for pid in children[-2 * DRIVERS :: 2]:
     os.kill(pid, signal.SIGSTOP)
 load_ended = time.monotonic()

@@ -31,6 +31,10 @@ struct SharedState {
   // It then promotes nothing, which costs only reads from SSD.
   bool overwhelmed() const { return now < overwhelmed_until; }
 
+  // The server has read what the nodes sent until this moment. An answer is overdue only by this clock. A
+  // server that repeated its questions while the answers stood in its own queue would never catch up.
+  Instant heard_until() const { return now - unread; }
+
   // A node has offered an object that etcd cannot account for. It is asked again and again.
   void NoteLostHistory() { lost_history_until = now + 2 * timing.node_absent; }
 
@@ -71,6 +75,7 @@ struct SharedState {
   absl::btree_map<uint32_t, Instant> unplaced{};
   uint32_t repairs = 0;  // In progress.
   Instant overwhelmed_until{};
+  Duration unread{};
   Instant lost_history_until{};
   Instant now{};  // Of the event being handled.
 };

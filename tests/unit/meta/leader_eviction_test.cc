@@ -79,6 +79,51 @@ TEST_F(LeaderTest, ALostFreeIsRepeatedThoughItsNodeIsNeverMissedAndItsLeaderDies
   }
 }
 
+TEST_F(LeaderTest, AFreeIsNotRepeatedWhileItsAnswerMayBeInTheServersOwnQueue) {
+  AddNodes({"a", "b"});
+  const auto replicas = Put(1);
+  PlayedNode& node = nodes_[replicas[1].node()];
+  node.silent = true;
+  EXPECT_EQ(Evict(1, replicas[0]).outcome(), Verdict::FREE);
+  node.silent = false;
+  leader_->HasUnread(5s);
+  Pass(5s);
+  EXPECT_TRUE(Holds(replicas[1]));
+  Pass(2 * timing_.verdict_wait);
+  EXPECT_FALSE(Holds(replicas[1]));
+}
+
+TEST_F(LeaderTest, AServerThatIsBehindCallsANodeAbsentOnlyOnceItHasReadItsSilence) {
+  AddNodes({"a", "b"});
+  Put(1);
+  nodes_["b"].silent = true;
+  leader_->HasUnread(20s);
+  Pass(20s);
+  EXPECT_EQ(Readable(1), (std::set<std::string>{"a", "b"}));
+  Pass(2 * timing_.node_absent);
+  EXPECT_EQ(Readable(1), std::set<std::string>{"a"});
+
+  Pass(timing_.grace + 5s);
+  EXPECT_EQ(Status().counters().at("sessions_dropped"), 0);
+  leader_->HasUnread(0s);
+  Pass(timing_.node_heartbeat);
+  EXPECT_EQ(Status().counters().at("sessions_dropped"), 1);
+}
+
+TEST_F(LeaderTest, AServerThatIsBehindAsksNoMoreNodesForInventoriesThanItHasAskedAlready) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) nodes_[name].pages = 0;
+  const auto asked = [&] {
+    return std::ranges::count_if(nodes_, [](const auto& node) { return node.second.session != 0; });
+  };
+  leader_->HasUnread(3s);
+  AddNodes({});
+  Pass(3s);
+  EXPECT_EQ(asked(), 2);
+  leader_->HasUnread(0s);
+  Pass(3s);
+  EXPECT_EQ(asked(), 6);
+}
+
 TEST_F(LeaderTest, ALookupThatTheNodeDidNotSeeRefreshesIt) {
   AddNodes({"a", "b"});
   const auto replicas = Put(1);

@@ -8,6 +8,8 @@
 #include <latch>
 #include <thread>
 
+#include "net/clock.h"
+
 namespace kvtarn::net {
 namespace {
 
@@ -50,6 +52,78 @@ TEST(ActorLoop, RetransmitsPromptlyOnlyIfItExpectsLosses) {
     serving.Stop();
     calling.Stop();
   }
+}
+
+constexpr int kBacklog = 200;
+
+struct Flooder : Greeter {
+  Instant Poll(Instant now) override {
+    if (left == 0) return kNever;
+    if (--left == 0) {
+      sent.count_down();
+      return kNever;
+    }
+    outbox().To(peer).CopyFrom(frame);
+    return now;
+  }
+
+  wire::Message frame;
+  int left = kBacklog + 1;
+  std::latch sent{1};
+};
+
+// Takes a millisecond over each frame, and does not get past the first until all have been sent.
+struct SlowServer : Greeter {
+  void Receive(Instant, const Address&, const wire::Message&) override {
+    flooder->sent.wait();
+    for (const Instant end = Now() + 1ms; Now() < end;) {
+    }
+    worked = true;
+    if (++frames == kBacklog) greeted.count_down();
+  }
+  void HasUnread(Duration period) override { most_unread = std::max(most_unread, period); }
+  Instant Poll(Instant) override {
+    turns += std::exchange(worked, false);
+    return kNever;
+  }
+
+  void Serve(const wire::Message& frame) {
+    Fd listener = *Listen("127.0.0.1:0");
+    Flooder caller;
+    caller.peer = "127.0.0.1:" + std::to_string(LocalPort(listener));
+    caller.frame = frame;
+    flooder = &caller;
+    ActorLoop serving({}), calling({});
+    serving.Serve(std::move(listener), 1);
+    const std::jthread threads[] = {std::jthread([&] { serving.Run(*this); }),
+                                    std::jthread([&] { calling.Run(caller); })};
+    greeted.wait();
+    serving.Stop();
+    calling.Stop();
+  }
+
+  Flooder* flooder = nullptr;
+  int frames = 0;
+  int turns = 0;
+  bool worked = false;
+  Duration most_unread{};
+};
+
+TEST(ActorLoop, TakesSeveralDearFramesInATurnOnceItIsBehindAnotherServer) {
+  wire::Message frame;
+  frame.mutable_replication();
+  SlowServer server;
+  server.Serve(frame);
+  EXPECT_LT(server.turns, kBacklog);
+}
+
+TEST(ActorLoop, SaysHowLongTheNodesFramesHaveWaited) {
+  wire::Message frame;
+  frame.set_node("a");
+  frame.mutable_heartbeat();
+  SlowServer server;
+  server.Serve(frame);
+  EXPECT_GE(server.most_unread, 2ms);
 }
 
 }  // namespace

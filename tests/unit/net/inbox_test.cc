@@ -77,5 +77,45 @@ TEST_F(InboxTest, WorkUnderWayIsNeverShedAndHeartbeatsDoNotWaitBehindIt) {
   EXPECT_TRUE(inbox_.Has(kHeartbeats));
 }
 
+// The server's time is limited: in each millisecond it has 100 units, of which a frame takes one and a
+// proposal nine. Twenty frames come, each with a proposal.
+TEST_F(InboxTest, AServerThatIsBehindDropsNodesProposalsAndStaysCloseToTheirHeartbeatsAndAnswers) {
+  for (const Urgency urgency : {kHeartbeats, kNodesWork}) {
+    int answers = 0, proposals = 0;
+    Duration longest{};
+    for (int millis = 0; millis < 3'200; ++millis, now_ += 1ms) {
+      Add(millis < 3'000 ? 20 : 0, [&](wire::Message& message) {
+        message.set_node("a");
+        if (urgency == kHeartbeats) message.mutable_heartbeat()->set_name("a");
+        message.add_evictions();
+        message.add_copy_progress();
+        message.add_replica_reports();
+      });
+      inbox_.Collect(now_);
+      longest = std::max(longest, inbox_.WaitOfNodes(now_));
+      for (int units = 100; units > 0 && inbox_.Has(urgency);) {
+        wire::Message message;
+        ASSERT_TRUE(message.ParseFromString(std::string(inbox_.Take(urgency).frame)));
+        ASSERT_EQ(message.heartbeat().name(), urgency == kHeartbeats ? "a" : "");
+        ASSERT_EQ(message.copy_progress_size(), 1);
+        answers += message.replica_reports_size();
+        proposals += message.evictions_size();
+        units -= 1 + 9 * message.evictions_size();
+      }
+    }
+    EXPECT_LE(longest, 110ms);
+    EXPECT_EQ(answers, 3'000 * 20);
+    EXPECT_GE(proposals, 3'000 * 8);
+    EXPECT_EQ(line_->waiting_bytes[urgency], 0);
+  }
+}
+
+TEST_F(InboxTest, ANarrowTokenCannotMakeTheNodesSeemToWait) {
+  line_->rights = Rights(Scope{Scope::Level::kWrite, {"a"}}, "a", "");
+  Add(1, [](wire::Message& message) { message.set_node("a"); });
+  inbox_.Collect(now_);
+  EXPECT_EQ(inbox_.WaitOfNodes(now_ + 1s), 0s);
+}
+
 }  // namespace
 }  // namespace kvtarn::net

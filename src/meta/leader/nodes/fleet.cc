@@ -239,7 +239,7 @@ void Fleet::Disconnected(const Address& connection) {
   reconnection_due_ = listened_ + 3 * timing_.node_heartbeat;
 }
 
-std::vector<NodeId> Fleet::Tick(Instant now) {
+std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   if (now < next_tick()) return {};
   // Silence counts only while this server is listening: if it was paused, the heartbeats are still queued.
   const Duration elapsed = std::min<Duration>(now - std::exchange(last_tick_, now), timing_.node_heartbeat);
@@ -269,13 +269,13 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
     if (node.name.empty()) continue;
     node.silence += doubtful && !node.present() ? elapsed / 10 : elapsed;
     if (was_deaf && node.presence == Node::Presence::kAbsent) node.silence = {};
-    if (node.present() && node.silence >= timing_.node_absent) {
+    if (node.present() && node.silence - unread >= timing_.node_absent) {
       node.presence = Node::Presence::kAbsent;
       node.silence = timing_.node_absent;  // Its whole grace period lies ahead, however late this tick is.
       --heard_;
       KVTARN_LOG(kWarn, "node is absent", {"node", node.name});
     } else if (node.presence == Node::Presence::kAbsent &&
-               (node.silence >= std::max(timing_.node_absent + timing_.grace, node.back_within) ||
+               (node.silence - unread >= std::max(timing_.node_absent + timing_.grace, node.back_within) ||
                 KVTARN_MUTANT("absent_means_gone"))) {
       if (doubtful) KVTARN_REACHED("node_gone_while_most_are_unheard");
       node.presence = Node::Presence::kGone;

@@ -113,8 +113,9 @@ class Fleet {
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
 
-  // Lets time pass for the silent. Returns the nodes that have just gone.
-  std::vector<NodeId> Tick(Instant now);
+  // Lets time pass for the silent. Returns the nodes that have just gone. The last `unread` of a silence does
+  // not count, since a heartbeat from then may be waiting in this server's own queue.
+  std::vector<NodeId> Tick(Instant now, Duration unread = {});
   Instant next_tick() const { return last_tick_ + timing_.node_heartbeat / 2; }
 
   // How many nodes are present.

@@ -164,7 +164,7 @@ Instant Inventories::Poll() {
   std::vector<NodeId> interrupted;
   std::erase_if(taking_, [&](Taking& taking) {
     const std::optional<Slot> slot = SlotOf(taking);
-    if (slot && taking.ask_at <= now) Ask(*slot, taking);
+    if (slot && taking.ask_at <= leadership_.shared_state().heard_until()) Ask(*slot, taking);
     if (!slot) interrupted.push_back(taking.node);
     return !slot;
   });
@@ -188,7 +188,8 @@ Instant Inventories::Poll() {
     Ask(slot, taking_.emplace_back(Taking{.node = node, .session = sessions_.IdOf(slot)}));
     ++awaited;
   }
-  return taking_.empty() ? kNever : std::ranges::min(taking_, {}, &Taking::ask_at).ask_at;
+  if (taking_.empty()) return kNever;
+  return std::ranges::min(taking_, {}, &Taking::ask_at).ask_at + leadership_.shared_state().unread;
 }
 
 // Nothing if the inventory can no longer be finished.

@@ -10,7 +10,9 @@ namespace {
 
 constexpr size_t kDeparturesRemembered = 1024;
 constexpr size_t kMaxStranded = 4096;
-constexpr int kRemindersPerTurn = 64;
+// Of one leader, and of all on a server together. A long turn keeps the server from reading the answers.
+constexpr uint32_t kRemindersPerTurn = 64;
+constexpr uint32_t kServersRemindersPerTurn = 256;
 constexpr size_t kMaxFreesDue = 256;  // For one node.
 
 uint64_t& CounterOf(Counters& counters, Cause cause) {
@@ -184,12 +186,14 @@ std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
 
 Instant Removals::Poll() {
   const Instant now = leadership_.now();
+  const SharedState& shared_state = leadership_.shared_state();
   for (Timers<ReplicaId>* timers : {&repeats_, &lagging_, &stranded_, &restarting_}) {
-    while (const std::optional<ReplicaId> replica = timers->TakeDue(now)) {
+    while (const std::optional<ReplicaId> replica = timers->TakeDue(shared_state.heard_until())) {
       if (leadership_.index().tombstones().contains(*replica)) reminders_.emplace(now, *replica);
     }
   }
-  for (int i = 0; i < kRemindersPerTurn && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
+  const uint32_t most = std::clamp(kServersRemindersPerTurn / shared_state.shards_led, 1U, kRemindersPerTurn);
+  for (uint32_t i = 0; i < most && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
     if (!leadership_.Admits(Leadership::Priority::kBackground))
       return now + leadership_.timing().copy_heartbeat;
     const ReplicaId replica = reminders_.begin()->second;
