@@ -106,6 +106,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A node that had been drained and stopped made the next roll evict a full pool](bug-drained-ends-wait.md)
 - [A drive that changed nodes put two pieces on one](bug-drive-changes-node.md)
 - [An etcd at its quota was taken for a healthy one](bug-etcd-full.md)
+- [A failover that a full etcd refused left its shards down](bug-etcd-full-at-swap.md)
 - [The metadata servers did not trust etcd's new authority](bug-etcd-new-authority.md)
 - [An older etcd disk had the nodes free every newer object](bug-etcd-rollback.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)

@@ -8,7 +8,7 @@ second had the same effect, and it lasted.
 **The fix.** With those reads, a server asks for etcd's alarms, at most twice a second. While etcd is full it makes no plan, as when etcd is down, and `status` says why. And before
 the gate lets a metadata server restart, each of the others must have gone through etcd's log since the question, which a full or hung etcd refuses.
 
-etcd raises its alarm at the first write that it refuses. If that is the very swap of a failover, those shards wait until it has room, as if it had died at that moment.
+etcd raises its alarm at the first write that it refuses. If that is the very swap of a failover, those shards used to wait until it had room: see [the next bug](bug-etcd-full-at-swap.md).
 
 **The tests.** `tests/bugs/etcd_full.py`, also with `pause`, and `test_a_metadata_server_may_not_restart_from_the_moment_that_etcd_hangs`.
 

@@ -29,6 +29,12 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
            .answered =
                [this](Instant) {
                  if (copies_) copies_->EtcdAnswered();
+               },
+           // As after a swap that lost to another, the backups that resigned for it take batches again.
+           .refused =
+               [this](Instant now) {
+                 review_due_ = true;
+                 if (copies_) copies_->FollowRecord(now);
                }}),
       membership_(config_, peers_, random),
       clears_(record_store_.record(), peers_, random, outbox),

@@ -31,6 +31,8 @@ class Etcd {
 
   // Whether etcd said lately that it is at its quota. It then refuses reads and swaps, but answers a glance.
   virtual bool full() const { return false; }
+  // Whether the last call was a swap that failed for that reason, has not taken effect, and never will.
+  virtual bool refused() const { return false; }
 };
 
 }  // namespace kvtarn::meta

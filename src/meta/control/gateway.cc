@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
@@ -62,12 +63,19 @@ class Attempt {
   const std::string& url() const { return url_; }
 
   absl::StatusOr<std::string> Outcome(CURLcode code) {
+    may_land_ = code != CURLE_COULDNT_CONNECT && code != CURLE_COULDNT_RESOLVE_HOST;
     if (code != CURLE_OK) return absl::UnavailableError(absl::StrCat(url_, ": ", curl_easy_strerror(code)));
     long http_status = 0;
     curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &http_status);
     if (http_status == 200) return std::move(answer_);
-    return absl::UnavailableError(absl::StrCat(url_, ": HTTP ", http_status, " ", answer_.substr(0, 300)));
+    const bool full = absl::StrContains(answer_, "database space exceeded");
+    may_land_ = !full;
+    return absl::Status(full ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kUnavailable,
+                        absl::StrCat(url_, ": HTTP ", http_status, " ", answer_.substr(0, 300)));
   }
+
+  // After a failure: whether the request may yet take effect.
+  bool may_land() const { return may_land_; }
 
  private:
   static size_t Collect(char* bytes, size_t, size_t size, std::string* answer) {
@@ -79,6 +87,7 @@ class Attempt {
   const std::string& url_;
   CURL* easy_;
   std::string answer_;
+  bool may_land_ = true;
 };
 
 std::string Base64(std::string_view bytes) { return absl::Base64Escape(std::string(bytes)); }
@@ -95,6 +104,15 @@ absl::StatusOr<std::string> ValueIn(const json& answer, const std::string& where
   return value;
 }
 
+std::optional<int64_t> RevisionOf(const json& answer) {
+  const json::json_pointer at("/header/revision");
+  int64_t revision = 0;
+  if (!answer.is_object() || !answer.contains(at) || !answer[at].is_string() ||
+      !absl::SimpleAtoi(answer[at].get<std::string>(), &revision))
+    return std::nullopt;
+  return revision;
+}
+
 }  // namespace
 
 // The attempts of one call that are in progress.
@@ -106,6 +124,8 @@ class Gateway::Race {
   }
 
   bool empty() const { return attempts_.empty(); }
+  // Whether some attempt has taken effect or may yet, for all that is known.
+  bool may_land() const { return may_land_ || !empty(); }
   const std::string* last_url() const { return last_url_; }
 
   void Enter(const std::string& url, const std::string& tls_dir, std::string_view path,
@@ -122,6 +142,7 @@ class Gateway::Race {
         const auto attempt = std::ranges::find(attempts_, ended->easy_handle, &Attempt::easy);
         auto outcome = attempt->Outcome(ended->data.result);
         last_url_ = &attempt->url();
+        may_land_ |= attempt->may_land();
         curl_multi_remove_handle(multi_, attempt->easy());
         attempts_.erase(attempt);
         return outcome;
@@ -134,6 +155,7 @@ class Gateway::Race {
   CURLM* multi_;
   std::list<Attempt> attempts_;
   const std::string* last_url_ = nullptr;
+  bool may_land_ = false;
 };
 
 Gateway::Gateway(EtcdAccess etcd)
@@ -158,7 +180,12 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
         preferred_ = race.last_url() - urls_.data();
         return *std::move(outcome);
       }
-      failure = outcome->status();
+      if (absl::IsResourceExhausted(outcome->status())) {
+        // One more attempt might hang, and leave in doubt what is now certain.
+        if (!race.may_land()) return outcome->status();
+        if (!race.empty()) continue;
+      }
+      failure = absl::UnavailableError(outcome->status().message());
       if (!all_tried || race.empty()) break;  // Otherwise members that refuse at once would be hammered.
     }
   }
@@ -168,6 +195,20 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
 // etcd logs a transaction that could write, whether or not it does. No record is this short, so this one
 // never does, and leaves no revision behind.
 absl::StatusOr<std::string> Gateway::Read(Duration timeout) { return Swap("?", "?", timeout); }
+
+// A full etcd still logs a deletion. This one is of a key that never exists, and its answer has the revision
+// that a read must have reached.
+absl::StatusOr<std::string> Gateway::ReadWhileFull(Duration timeout) {
+  const Instant deadline = Now() + timeout;
+  const auto logged = Post("/v3/kv/deleterange", json{{"key", Base64("kvtarn/nothing")}}.dump(), timeout);
+  if (!logged.ok()) return logged;
+  const auto text = Post("/v3/kv/range", json{{"key", Base64(kPoolKey)}}.dump(), deadline - Now());
+  if (!text.ok()) return text;
+  const json answer = json::parse(*text, nullptr, false);
+  const std::optional<int64_t> least = RevisionOf(json::parse(*logged, nullptr, false));
+  if (!least || RevisionOf(answer) < least) return absl::UnavailableError("etcd answered from the past");
+  return ValueIn(answer, "");
+}
 
 absl::StatusOr<std::string> Gateway::Glance(Duration timeout, std::string_view path) {
   const auto answer = Post("/v3/kv/range", json{{"key", Base64(path)}}.dump(), timeout);

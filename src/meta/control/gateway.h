@@ -24,7 +24,8 @@ class Gateway {
   ~Gateway();
 
   // Posts JSON and returns the first successful answer. It asks the member that answered last, and one more
-  // whenever an attempt fails or is slow, so a request may take effect more than once.
+  // whenever an attempt fails or is slow, so a request may take effect more than once. The error is
+  // ResourceExhausted if etcd is full, and no attempt can still take effect.
   absl::StatusOr<std::string> Post(std::string_view path, const std::string& body, Duration timeout);
 
   // The register that control/etcd.h describes, or another key in the same way.
@@ -33,6 +34,8 @@ class Gateway {
   absl::StatusOr<std::string> Glance(Duration timeout, std::string_view path = kPoolKey);
   absl::StatusOr<std::string> Swap(std::string_view expected, std::string_view desired, Duration timeout,
                                    std::string_view path = kPoolKey);
+  // As fresh as Read, which a full etcd refuses, at the cost of two requests.
+  absl::StatusOr<std::string> ReadWhileFull(Duration timeout);
   // Whether some member has a pool's record on its own disk. That takes no quorum.
   bool HasHeldPool(Duration timeout);
   // Whether some member takes connections, and leaves a request unanswered for so long. One that starts

@@ -26,12 +26,24 @@ void GatewayEtcd::Glance(Done done) {
 }
 
 void GatewayEtcd::Swap(std::string expected, std::string desired, Done done) {
-  Submit([this, from = std::move(expected),
-          to = std::move(desired)] { return AfterWrite(gateway_.Swap(from, to, kCallTimeout)); },
+  Submit([this, from = std::move(expected), to = std::move(desired)] { return TrySwap(from, to); },
          std::move(done));
 }
 
+// etcd checks its quota both before a write enters the log and after it has been applied, and gives the same
+// error for either. So only a read can tell whether a swap that it has turned down took effect.
+absl::StatusOr<std::string> GatewayEtcd::TrySwap(const std::string& expected, const std::string& desired) {
+  absl::StatusOr<std::string> result = gateway_.Swap(expected, desired, kCallTimeout);
+  if (absl::IsResourceExhausted(result.status())) {
+    SetFull(true);
+    const absl::StatusOr<std::string> held = gateway_.ReadWhileFull(kCallTimeout);
+    refused_ = held.ok() && *held == expected;
+  }
+  return AfterWrite(std::move(result));
+}
+
 void GatewayEtcd::Submit(Call call, Done done) {
+  refused_ = false;
   {
     const std::lock_guard lock(mutex_);
     call_ = std::move(call);

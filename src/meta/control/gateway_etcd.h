@@ -21,6 +21,7 @@ class GatewayEtcd : public Etcd {
   void Glance(Done done) override;
   void Swap(std::string expected, std::string desired, Done done) override;
   bool full() const override { return full_; }
+  bool refused() const override { return refused_; }
 
  private:
   using Call = std::function<absl::StatusOr<std::string>()>;
@@ -30,6 +31,7 @@ class GatewayEtcd : public Etcd {
   // These run on the thread, and pass the result on.
   absl::StatusOr<std::string> AfterGlance(absl::StatusOr<std::string> result);
   absl::StatusOr<std::string> AfterWrite(absl::StatusOr<std::string> result);
+  absl::StatusOr<std::string> TrySwap(const std::string& expected, const std::string& desired);
   void SetFull(bool full);
 
   Gateway gateway_;
@@ -39,6 +41,7 @@ class GatewayEtcd : public Etcd {
   Call call_;
   Done done_;
   std::atomic<bool> full_ = false;
+  std::atomic<bool> refused_ = false;
   Instant alarms_due_{};
   std::jthread thread_;
 };

@@ -33,9 +33,16 @@ void RecordStore::Glance() {
 void RecordStore::Propose(PoolRecord next) {
   if (next == record_ && !undecided_) return;
   if (undecided_) KVTARN_REACHED("swap_outcome_unknown");
-  undecided_ = true;
+  const bool only_one = !std::exchange(undecided_, true);
   ++next.version;
-  etcd_.Swap(bytes_, Serialize(next), BeginCall());
+  etcd_.Swap(bytes_, Serialize(next),
+             [this, only_one, done = BeginCall()](Instant now, std::optional<std::string> value) {
+               const bool decided = !value && only_one && etcd_.refused();
+               done(now, std::move(value));
+               if (!decided) return;
+               undecided_ = false;
+               events_.refused(now);
+             });
 }
 
 Etcd::Done RecordStore::BeginCall(bool logged) {

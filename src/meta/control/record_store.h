@@ -19,6 +19,8 @@ class RecordStore {
     std::function<void(Instant now, const PoolRecord& previous)> changed;
     // A call has ended well. If it brought a new record, `changed` came first.
     std::function<void(Instant now)> answered;
+    // A full etcd has refused a swap, and no other that this server has sent can still take effect.
+    std::function<void(Instant now)> refused;
   };
 
   RecordStore(Etcd& etcd, const Timing& timing, Events events)

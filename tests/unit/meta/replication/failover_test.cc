@@ -55,6 +55,36 @@ TEST(Failover, ServiceReturnsSoonAfterEachFault) {
   }
 }
 
+TEST(Failover, ShardsGoOnWithTheirOldLeaderIfAFullEtcdRefusesTheSwap) {
+  TestPool pool(3, 64);
+  ASSERT_TRUE(pool.Settle());
+  pool.etcd_full = pool[0].paused = true;
+  pool.Run(1s);
+  ASSERT_TRUE(pool.etcd_alarmed);
+  pool.Heal();
+  EXPECT_LT(pool.RunUntilServing(), 100ms);
+  pool.etcd_full = false;
+  pool.Kill(0);
+  EXPECT_LT(pool.RunUntilServing(), 100ms);
+}
+
+TEST(Failover, ARefusalDoesNotDecideAnEarlierSwapThatTimedOut) {
+  TestPool pool(3, 64);
+  ASSERT_TRUE(pool.Settle());
+  pool[0].paused = pool[1].swaps_are_held = pool[2].swaps_are_held = true;
+  pool.Run(1s);
+  ASSERT_FALSE(pool.held_swaps.empty());
+  pool.etcd_full = true;
+  pool[1].swaps_are_held = pool[2].swaps_are_held = false;
+  pool.Run(1s);
+  ASSERT_TRUE(pool.etcd_alarmed);
+  pool.Heal();
+  EXPECT_EQ(pool.RunUntilServing(2s), Duration::max());
+  pool.etcd_full = false;
+  pool.LandHeldSwaps();
+  EXPECT_TRUE(pool.Settle());
+}
+
 TEST(Failover, TheLargerSideOfAPartitionKeepsEveryShard) {
   for (int seed = 0; seed < 20; ++seed) {
     TestPool pool(3, 12, seed);

@@ -13,6 +13,9 @@ Address AddressOf(int server) { return std::to_string(server); }
 
 void TestPool::Server::Swap(std::string expected, std::string desired, Done done) {
   const bool held = swaps_are_held && !desired.empty();
+  was_refused = pool->etcd_full && !held && !desired.empty();
+  pool->etcd_alarmed |= was_refused;
+  if (was_refused) return pool->Deliver(*this, kStep, [done](Instant now) { done(now, std::nullopt); });
   if (held) pool->held_swaps.emplace_back(expected, desired);
   if (held || cut_from_etcd)
     return pool->Deliver(*this, 200ms, [done](Instant now) { done(now, std::nullopt); });

@@ -16,6 +16,8 @@ class TestPool {
     void Read(Done done) override { Swap("never stored", "", std::move(done)); }
     void Glance(Done done) override { Read(std::move(done)); }
     void Swap(std::string expected, std::string desired, Done done) override;
+    bool full() const override { return pool->etcd_full && pool->etcd_alarmed; }
+    bool refused() const override { return was_refused; }
 
     TestPool* pool = nullptr;
     Outbox outbox;
@@ -28,6 +30,7 @@ class TestPool {
     bool paused = false;
     bool cut_from_etcd = false;
     bool swaps_are_held = false;  // They time out, and wait in held_swaps.
+    bool was_refused = false;
     std::set<int> unheard_by;
     Duration extra_delay{};  // Of what it sends.
   };
@@ -69,6 +72,8 @@ class TestPool {
   Random random;
   std::string etcd_value;
   std::vector<std::pair<std::string, std::string>> held_swaps;
+  bool etcd_full = false;  // Nobody knows that until it has refused a swap.
+  bool etcd_alarmed = false;
   double loss = 0;  // Also the chance that a frame is repeated.
   Duration jitter{};
   Duration etcd_delay{};      // Of each answer.
