@@ -124,8 +124,6 @@ class Gateway::Race {
   }
 
   bool empty() const { return attempts_.empty(); }
-  // Whether some attempt has taken effect or may yet, for all that is known.
-  bool may_land() const { return may_land_ || !empty(); }
   const std::string* last_url() const { return last_url_; }
 
   void Enter(const std::string& url, const std::string& tls_dir, std::string_view path,
@@ -149,6 +147,17 @@ class Gateway::Race {
       }
       if (Now() >= until) return std::nullopt;
     }
+  }
+
+  // After etcd has refused an attempt for lack of space. The refusal stands only if no other may yet take
+  // effect, so those in progress are waited for.
+  absl::StatusOr<std::string> Finish(const absl::Status& refusal, Instant deadline) {
+    while (!empty()) {
+      const auto outcome = Await(deadline);
+      if (!outcome) break;
+      if (outcome->ok()) return *outcome;
+    }
+    return may_land_ || !empty() ? absl::UnavailableError(refusal.message()) : refusal;
   }
 
  private:
@@ -180,12 +189,8 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
         preferred_ = race.last_url() - urls_.data();
         return *std::move(outcome);
       }
-      if (absl::IsResourceExhausted(outcome->status())) {
-        // One more attempt might hang, and leave in doubt what is now certain.
-        if (!race.may_land()) return outcome->status();
-        if (!race.empty()) continue;
-      }
-      failure = absl::UnavailableError(outcome->status().message());
+      failure = outcome->status();
+      if (absl::IsResourceExhausted(failure)) return race.Finish(failure, deadline);
       if (!all_tried || race.empty()) break;  // Otherwise members that refuse at once would be hammered.
     }
   }
