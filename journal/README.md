@@ -194,6 +194,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [Metadata servers that fell behind did not recover](bug-metadata-overload.md)
+- [Each Clear stays in etcd's memory](bug-etcd-growth.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
 - [A server gave up on an etcd member that had just started](bug-start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
