@@ -111,6 +111,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node that had been drained and stopped made the next roll evict a full pool](bug-drained-ends-wait.md)
 - [A drive that changed nodes put two pieces on one](bug-drive-changes-node.md)
 - [An etcd at its quota was taken for a healthy one](bug-etcd-full.md)
+- [A failover that a full etcd refused left its shards down](bug-etcd-full-at-swap.md)
 - [The metadata servers did not trust etcd's new authority](bug-etcd-new-authority.md)
 - [An older etcd disk had the nodes free every newer object](bug-etcd-rollback.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
@@ -212,6 +213,8 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Readers in line for an SSD gave up](bug-ssd-line-taken-for-death.md)
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
+- [Metadata servers that fell behind did not recover](bug-metadata-overload.md)
+- [Each Clear stays in etcd's memory](bug-etcd-growth.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
 - [A server gave up on an etcd member that had just started](bug-start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)

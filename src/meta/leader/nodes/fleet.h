@@ -117,8 +117,9 @@ class Fleet {
   // gone.
   void Recall(const std::string& name, const std::string& rack, bool draining);
 
-  // Lets time pass for the silent. Returns the nodes that have just gone.
-  std::vector<NodeId> Tick(Instant now);
+  // Lets time pass for the silent. Returns the nodes that have just gone. The last `unread` of a silence does
+  // not count, since a heartbeat from then may be waiting in this server's own queue.
+  std::vector<NodeId> Tick(Instant now, Duration unread = {});
   Instant next_tick() const { return last_tick_ + timing_.node_heartbeat / 2; }
 
   // How many nodes are present.
