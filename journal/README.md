@@ -123,6 +123,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
+- [One full file system stopped every Remove of a shard](bug-full-drive-blocks-removes.md)
 - [A full file system failed its SSD at the first start after an upgrade](bug-full-drive-fails-upgrade.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
 - [The gate said yes just after another node had failed](bug-gate-at-once.md)
@@ -231,6 +232,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Two nodes of one server could leave their link idle](bug-turn-two-nodes-idle.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
+- [A node that was upgraded from 0.2.0 discarded all that it held](bug-upgrade-after-removes.md)
 - [One user got the answer about another's image](bug-vllm-counted-images.md)
 - [An embedding server with mean pooling died at its first hit](bug-vllm-mean-pooling.md)
 - [Under MultiConnector the first request killed the server](bug-vllm-multi-connector.md)

@@ -35,7 +35,7 @@ struct KeptMemory {
   // The catalogue knows only when a replica came. Without these, the whole SSD would seem just used, and
   // placement would take the node for a crowded one.
   Standings on_ssd;
-  Horizons horizons{};
+  std::optional<Horizons> horizons = Horizons();  // Nothing if it comes from release 0.2.0.
 };
 
 // Every replica in memory that an inventory would list, unless it is known to be damaged.

@@ -33,6 +33,7 @@ class Sessions {
   // Whether the shard has checked an inventory since this process started.
   bool ServesReads(const Key& key) const;
   std::vector<ShardId> Unattached() const;
+  bool AllOpen() const { return shard_count() > 0 && Unattached().empty(); }
   bool IsIn(ShardId shard, const Key& key) const { return ShardOf(key, shard_count()) == shard; }
 
   // These are for a key whose shard is attached.

@@ -23,7 +23,9 @@ void Withdrawals::Begin(Instant now, const Address& from, const wire::Withdrawal
 void Withdrawals::Review(Instant now, ShardId shard, Birth horizon, Replica& replica) {
   if (replica.object.birth() >= horizon || reached_.Of(shard) >= horizon || KVTARN_MUTANT("horizon_ignored"))
     return;
-  const Horizons& own = replica.tier == wire::SSD ? ssd_.store(replica.drive).horizons() : memory_horizons_;
+  const SsdStore* store = replica.tier == wire::SSD ? &ssd_.store(replica.drive) : nullptr;
+  if (store != nullptr ? store->lacks_horizons() : !memory_horizons_) return;
+  const Horizons& own = store != nullptr ? store->horizons() : *memory_horizons_;
   if (own.Of(shard) >= horizon || replica.state < ReplicaState::kSealed) return;
   KVTARN_REACHED("replica_behind_horizon");
   Withdraw(now, replica);
@@ -33,7 +35,7 @@ void Withdrawals::Review(Instant now, ShardId shard, Birth horizon, Replica& rep
 void Withdrawals::Reach(ShardId shard, Birth horizon) {
   if (horizon <= reached_.Of(shard)) return;
   reached_.Raise(shard, horizon);
-  memory_horizons_.Raise(shard, horizon);
+  if (memory_horizons_) memory_horizons_->Raise(shard, horizon);
   erasing_.try_emplace(shard);
 }
 
@@ -66,18 +68,29 @@ bool Withdrawals::Poll() {
     const auto durable = [&](const auto& removed) { return IsDurable(removed); };
     if (!std::ranges::all_of(request.removed(), durable) && !KVTARN_MUTANT("withdrawal_not_durable"))
       return false;
-    if (!DrivesHaveReached(ShardId{entry.first}, FromWire(request.horizon()))) return false;
-    sessions_.TellLeaderOf(key, &wire::Message::add_withdrawn).set_id(request.id());
+    bool unnoted = !memory_horizons_;
+    for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+      const SsdStore& store = ssd_.store(static_cast<DriveId>(i));
+      if (!store.usable() || store.horizons().Of(ShardId{entry.first}) >= FromWire(request.horizon()))
+        continue;
+      if (store.can_store_horizons()) return false;
+      unnoted = true;
+    }
+    wire::Withdrawal& answer = sessions_.TellLeaderOf(key, &wire::Message::add_withdrawn);
+    answer.set_id(request.id());
+    answer.set_horizon_unnoted(unnoted);
     return true;
   });
-  return raised;
+  return EndTrust() || raised;
 }
 
-bool Withdrawals::DrivesHaveReached(ShardId shard, Birth horizon) const {
-  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
-    const SsdStore& store = ssd_.store(static_cast<DriveId>(i));
-    if (store.usable() && store.horizons().Of(shard) < horizon) return false;
-  }
+bool Withdrawals::EndTrust() {
+  bool trusts = !memory_horizons_;
+  for (size_t i = 0; i < ssd_.drive_count(); ++i)
+    trusts |= ssd_.store(static_cast<DriveId>(i)).lacks_horizons();
+  if (!trusts || !erasing_.empty() || !sessions_.AllOpen()) return false;
+  if (!memory_horizons_) memory_horizons_ = reached_;
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) ssd_.store(static_cast<DriveId>(i)).NoteHorizons();
   return true;
 }
 

@@ -3,7 +3,7 @@
 //
 // It also keeps the horizons of the memory and of each drive (meta/leader/removal/bars.h). One is raised only
 // once all that it speaks for has been durably withdrawn, so it may be too low after a crash, but never too
-// high.
+// high. What release 0.2.0 has left has none, and is taken on trust until every shard has attached.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -34,14 +34,15 @@ class Withdrawals {
   void Review(Instant now, ShardId shard, Birth horizon, Replica& replica);
   // Every replica of the shard has been reviewed against this horizon, or has seen the Removes up to it.
   void Reach(ShardId shard, Birth horizon);
-  void RestoreMemoryHorizons(Horizons horizons) { memory_horizons_ = std::move(horizons); }
-  const Horizons& memory_horizons() const { return memory_horizons_; }
+  void RestoreMemoryHorizons(std::optional<Horizons> horizons) { memory_horizons_ = std::move(horizons); }
+  const std::optional<Horizons>& memory_horizons() const { return memory_horizons_; }
 
  private:
   void Withdraw(Instant now, Replica& replica);
   bool IsDurable(const wire::Withdrawal::Removed& removed) const;
   bool IsDurable(ReplicaId id) const;
-  bool DrivesHaveReached(ShardId shard, Birth horizon) const;
+  // Returns whether the drives have new work.
+  bool EndTrust();
 
   ReplicaTable& table_;
   Sessions& sessions_;
@@ -51,7 +52,7 @@ class Withdrawals {
   // By shard. A leader has one batch out at a time, so a new one replaces the last.
   absl::btree_map<uint32_t, wire::Withdrawal> unanswered_;
   Horizons reached_;  // By all that this process holds.
-  Horizons memory_horizons_;
+  std::optional<Horizons> memory_horizons_ = Horizons();
   // By shard: what must leave the catalogues before the drives are told what has been reached.
   absl::btree_map<ShardId, std::vector<ReplicaId>> erasing_;
 };

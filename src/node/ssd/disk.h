@@ -58,6 +58,8 @@ struct DiskContents {
   std::vector<CatalogueEntry> entries;  // In the order in which they were stored.
   // Its last user stopped in good order with nothing unchecked, and nobody has touched it since.
   bool closed_cleanly = false;
+  // It is new, or was last used by release 0.2.0, which erases them.
+  bool lacks_horizons = false;
 };
 
 // A range of a replica as it streams off the disk. It may be dropped at any time.

@@ -106,6 +106,8 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
                       std::shared_ptr<const Standings> standings) {
   if (!contents.ok()) return Fail(contents.status());
   state_ = State::kRestoring;
+  lacks_horizons_ = contents->lacks_horizons;
+  if (contents->entries.empty()) NoteHorizons();
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
@@ -268,7 +270,10 @@ void SsdStore::StoreHorizons(ReplicaId entry, const Horizons& horizons) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
     if (status.ok() && entry == kSpareHorizonsEntry) return StoreHorizons(kHorizonsEntry, horizons);
     storing_horizons_ = status.ok() ? Storing::kNo : Storing::kAgainAtTick;
-    if (status.ok()) horizons_ = horizons;
+    horizons_refused_ = !status.ok();
+    if (!status.ok()) return;
+    horizons_ = horizons;
+    horizons_unstored_ = false;
   };
   disk_.Store({.replica = entry, .horizons = horizons}, {}, stored);
 }
@@ -288,7 +293,8 @@ Instant SsdStore::Poll(Instant now) {
   }
 
   if (!usable()) return walked_ ? now : kNever;
-  if (storing_horizons_ == Storing::kNo && wanted_horizons_ != horizons_)
+  if (storing_horizons_ == Storing::kNo && !lacks_horizons_ &&
+      (horizons_unstored_ || wanted_horizons_ != horizons_))
     StoreHorizons(kSpareHorizonsEntry, wanted_horizons_);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   return scrubber_.doubting() ? now : scrubber_.due();

@@ -78,6 +78,11 @@ class SsdStore {
   const Horizons& horizons() const { return horizons_; }
   // The catalogue must list nothing that a Remove up to there took. It is tried until it succeeds.
   void RaiseHorizon(ShardId shard, Birth horizon) { wanted_horizons_.Raise(shard, horizon); }
+  // Its replicas come from release 0.2.0, so nothing says what they have missed. No horizon is stored until
+  // NoteHorizons, since one shard's would make all the others seem behind.
+  bool lacks_horizons() const { return lacks_horizons_; }
+  void NoteHorizons() { horizons_unstored_ |= std::exchange(lacks_horizons_, false); }
+  bool can_store_horizons() const { return takes_writes() && !lacks_horizons_ && !horizons_refused_; }
 
   // Returns when to call again.
   Instant Poll(Instant now);
@@ -135,6 +140,9 @@ class SsdStore {
   absl::btree_set<ReplicaId> withdrawing_;
   Horizons horizons_;
   Horizons wanted_horizons_;
+  bool lacks_horizons_ = false;
+  bool horizons_unstored_ = false;  // The catalogue needs their entries, even if they are all zero.
+  bool horizons_refused_ = false;   // At the last attempt.
   enum class Storing { kNo, kYes, kAgainAtTick } storing_horizons_ = Storing::kNo;
   absl::btree_set<ReplicaId> to_check_;
   int checks_ = 0;

@@ -31,6 +31,8 @@ void Withdrawals::Await(const Key& key, Birth cutoff, const Caller& remover) {
 
 void Withdrawals::Withdrawn(Slot from, const wire::Withdrawal& answer) {
   if (!batch_ || batch_->id != answer.id() || !sessions_.IsOpen(from)) return;
+  if (answer.horizon_unnoted())
+    batch_->horizon.reset();  // Or that node would lose what it holds at its next start.
   batch_->answered.resize(leadership_.fleet().size());
   batch_->answered[Raw(sessions_.NodeIdOf(from))] = true;
 }

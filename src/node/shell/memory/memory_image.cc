@@ -369,7 +369,10 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
     stored.set_rank_us(ToMicros(standing.rank));
     stored.set_merit(standing.merit);
   }
-  for (const Birth& horizon : kept.horizons.by_shard()) ToWire(horizon, table.add_horizons());
+  table.set_has_horizons(kept.horizons.has_value());
+  if (kept.horizons) {
+    for (const Birth& horizon : kept.horizons->by_shard()) ToWire(horizon, table.add_horizons());
+  }
   table.set_origin(Origin(owner.name));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
@@ -407,7 +410,7 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
     }
     std::vector<Birth> horizons;
     for (const wire::Birth& horizon : table->horizons()) horizons.push_back(FromWire(horizon));
-    kept.horizons = Horizons(std::move(horizons));
+    kept.horizons = table->has_horizons() ? std::optional(Horizons(std::move(horizons))) : std::nullopt;
   }
   Delete();
   if (table.ok()) {

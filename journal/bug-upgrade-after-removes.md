@@ -1,0 +1,13 @@
+# A node that was upgraded from 0.2.0 discarded all that it held
+
+**How it showed.** Once a shard had had 4,352 Removes, an upgrade lost 600 of 600 objects. So did a rollback and a second upgrade. No release had this bug.
+
+**Found by** a tester of [the fix for Removes](bug-removed-returns-for-good.md), which caused it.
+
+**Cause.** Release 0.2.0 notes no horizon, and erases any that it finds. Its successor took that for a horizon of zero, and so for having missed every Remove.
+
+**Fix.** A catalogue and a memory image now say that they have horizons, even if all are zero. One that does not is trusted until every shard has attached.
+
+**Test.** `tests/upgrade/test_horizons.py`.
+
+**Cost.** A node of 0.2.0 that has missed more Removes than a shard remembers can bring those objects back, also as it is upgraded.
