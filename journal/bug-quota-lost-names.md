@@ -13,6 +13,7 @@ of 64. Found by the outside review of 3cd7f4d.
 A name proves itself, since its digest is in the key. What is left needs a rebuild, and that no holder was ever told the name: [the guide](../docs/tenants.md#who-holds-what) says when.
 
 **Tests.** `tests/bugs/one quota_lost_names`, also with `rebuild` and `ssd`; and `AQuotaStillCoversInheritedObjectsWhoseNamesOnlyTheFirstLeaderHeard`.
+On a busy machine the `ssd` case at first failed to set itself up in 3 runs of 36, since it did not repeat a Put that was not stored. It now does.
 
 **Cost.** Each copy of a shard, and each node, keeps a name for each namespace in which it has objects. A row of the catalogue that a narrow token wrote grows by its namespace's name, of 512 bytes
 at most, and so does the memory that a node needs for each row while it starts. Speed was not measured.

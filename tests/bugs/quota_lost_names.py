@@ -11,6 +11,7 @@ the objects that can have lasted.
 """
 
 import contextlib
+import functools
 import itertools
 import json
 import signal
@@ -19,12 +20,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness import MIB, Pool
+from harness import MIB, Pool, wait_until
 from harness.wire import namespace_id
 from lib import TOKEN, Key, Message, Raw, quota
 from raw_writer import put
 from verdict import verdict
 
+REBUILD = "rebuild" in sys.argv or "ssd" in sys.argv
 tiers = dict(memory="16MiB", ssd="256MiB") if "ssd" in sys.argv else dict(memory="256MiB")
 pool = Pool(Path(tempfile.mkdtemp()), meta=3, nodes=3, token=TOKEN, **tiers)
 pool.up()
@@ -37,7 +39,11 @@ def store(leader, count, size):
     name = next(names)
     with contextlib.suppress(ConnectionError), Raw(leader, token, name) as meta:
         for i in range(count):
-            put(meta, token, name, Key(name_space=namespace_id(name), low=i), bytes(size))
+            key = Key(name_space=namespace_id(name), low=i)
+            attempt = functools.partial(put, meta, token, name, key, bytes(size))
+            # A leader puts a writer off while it is unsure of the nodes' room.
+            if not attempt() and REBUILD:
+                wait_until(attempt, "a Put to be stored")
 
 
 def store_and_displace():
@@ -52,17 +58,20 @@ def store_and_displace():
     return leader
 
 
-if "rebuild" in sys.argv or "ssd" in sys.argv:
+def held_bytes():
+    return pool.total("memory_used_bytes") + pool.total("ssd_used_bytes")
+
+
+if REBUILD:
     store_and_displace()
     stop = signal.SIGKILL if "ssd" in sys.argv else signal.SIGTERM
     pool.kill(*pool.names("node"), number=stop)
     pool.kill(*pool.names("meta"))
     pool.up()
-    held = pool.total("memory_used_bytes") + pool.total("ssd_used_bytes")
-    assert held >= 12 * MIB, "some objects should have outlasted the restart"
+    wait_until(lambda: held_bytes() >= 12 * MIB, "the objects that outlast the restart")
     for _ in range(30):
         counted = json.loads(pool.run("quota", "--json").stdout)[0]["used_bytes"]
-        held = pool.total("memory_used_bytes") + pool.total("ssd_used_bytes")
+        held = held_bytes()
         if counted >= held:
             break
         time.sleep(1)
