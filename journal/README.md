@@ -171,6 +171,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)
 - [A read-only token took a metadata server's memory](bug-reader-takes-memory.md)
+- [With the write budget spent, reading alone evicted saved objects](bug-reading-evicts-on-tight-budget.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
 - [A node with no metadata server stayed ready](bug-readyz-stale.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)

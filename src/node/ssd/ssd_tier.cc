@@ -118,6 +118,7 @@ uint64_t SsdTier::DemotionWindow() const {
 
 uint64_t SsdTier::RoomForDemotions() const {
   if (inflow_.flowing()) return UINT64_MAX;
+  if (!admits_all_) return 0;
   uint64_t most = 0;
   for (const Drive& drive : drives_) {
     const uint64_t room = drive.store.takes_writes() ? RoomOn(drive.id) : 0;
@@ -129,10 +130,16 @@ uint64_t SsdTier::RoomForDemotions() const {
 // With no inflow, what a promotion takes may not come back. So the rest of the headroom is kept for Puts.
 uint64_t SsdTier::RoomForPromotions() const {
   const auto has_room = [&](const Drive& drive) { return drive.store.takes_writes() && !IsFull(drive.id); };
-  if (inflow_.flowing() || std::ranges::any_of(drives_, has_room)) return UINT64_MAX;
+  if (inflow_.flowing() || (admits_all_ && std::ranges::any_of(drives_, has_room))) return UINT64_MAX;
   const ExtentAllocator& memory = table_.memory();
   const uint64_t kept = DemotionHeadroom(memory.capacity_bytes()) - MostBorrowed(memory.capacity_bytes());
   return memory.free_bytes() - std::min(memory.free_bytes(), kept);
+}
+
+bool SsdTier::AdmitsAll(Instant now) const {
+  return !behind() && std::ranges::all_of(drives_, [&](const Drive& drive) {
+    return !drive.store.takes_writes() || Budget(drive.id, now).IsAmple(now);
+  });
 }
 
 wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now) const {
@@ -262,6 +269,7 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Reader reade
 Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool writers_wait) {
   if (writers_wait) inflow_.Press(now);
   inflow_.Poll(now);
+  admits_all_ = AdmitsAll(now);
   Instant next = kNever;
   for (Drive& drive : drives_) {
     next = std::min(next, drive.store.Poll(now));

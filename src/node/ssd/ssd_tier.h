@@ -51,7 +51,7 @@ class SsdTier {
   // How much of the memory's headroom need not be restored yet (promoter.h).
   uint64_t borrowed_bytes() const { return promoter_.borrowed_bytes(); }
   // How much may be demoted before a writer needs its space. Unless new replicas are coming in, that is only
-  // what a drive can take without evicting (inflow.h).
+  // what a drive can take without evicting (inflow.h), and nothing unless every replica would be admitted.
   uint64_t RoomForDemotions() const;
   // Whether Puts must not wait for demotions (write_pace.h).
   bool behind() const { return pace_.behind(); }
@@ -104,6 +104,8 @@ class SsdTier {
   bool IsFull(DriveId drive) const;
   // How much of the memory promotions may take just now.
   uint64_t RoomForPromotions() const;
+  // Whether no replica would be turned away for want of budget, or of the disk's time.
+  bool AdmitsAll(Instant now) const;
   bool Any(bool (SsdStore::*is)() const) const;
   // Whether there are drives, and none takes writes, through a fault of their own.
   bool Ailing() const;
@@ -126,6 +128,7 @@ class SsdTier {
   Promoter promoter_;
   Inflow inflow_;
   WritePace pace_;
+  bool admits_all_ = true;       // As of the last Poll.
   uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
   // Eviction is not exact, so while only repairs arrive they answer for all of it.
   Instant only_repairs_until_{};

@@ -1,0 +1,15 @@
+# With the write budget spent, reading alone evicted saved objects
+
+**How it showed.** At the default budget, ten seconds of Gets lost 24 of 110 objects, with no Put, no fault, and the SSDs 5% full.
+
+**Found by** a tester of the clients and the data path.
+
+**Cause.** With nothing coming in, promotions and demotions were limited by the drives' room alone. Each promotion pushed a replica out of memory,
+the budget did not admit it, and its whole object was evicted.
+
+**Fix.** A drive's room counts only while every replica would be admitted: the budget is ample, and the disk is not behind. Otherwise a node
+with nothing coming in acts as one whose SSD is full. It demotes nothing, and promotes only into half of the memory that it keeps free.
+
+**Test.** `tests/bugs/reading_evicts_on_tight_budget.py` loses 0 of 110.
+
+**Cost.** While nobody writes and the bucket is under 90%, what becomes hot is mostly read from the SSD.
