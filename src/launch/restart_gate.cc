@@ -69,6 +69,28 @@ Findings FindStale(const Survey& before, const Survey& after, bool needs_etcd) {
   return findings;
 }
 
+// Nothing from a metadata server of release 0.2.0.
+std::optional<uint64_t> ProbeRounds(const wire::MetaStatus& status) {
+  const auto found = status.counters().find("drive_probe_rounds");
+  return found == status.counters().end() ? std::nullopt : std::optional(found->second);
+}
+
+// The nodes that have yet to answer a round of some server's probes which is later than `rounds_before`.
+// Until that round has begun, those are all the nodes that may be in it.
+Names FindUnprobed(const Survey& survey, const std::map<std::string, uint64_t>& rounds_before) {
+  Names names;
+  for (const Survey::Meta& server : survey.meta) {
+    const auto before = rounds_before.find(server.name);
+    const std::optional<uint64_t> rounds = ProbeRounds(server.status);
+    if (!rounds || before == rounds_before.end()) continue;
+    for (const wire::NodeStatus& node : server.status.nodes()) {
+      if (node.up() && node.stats().ssd_used_bytes() > 0 && *rounds <= before->second + node.drives_probing())
+        names.insert(node.name());
+    }
+  }
+  return names;
+}
+
 Address WayTo(const Survey::Meta& server, const Survey& survey) {
   const auto relay = std::ranges::find_if(survey.meta, [](const auto& m) { return m.up && !m.indirect; });
   return server.indirect && relay != survey.meta.end() ? Via(relay->address, server.address) : server.address;
@@ -129,10 +151,12 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
     KVTARN_TRY(latest.status());
     survey = *std::move(latest);
     findings = FindStale(before, survey, question.of_meta);
+    if (question.of_nodes) findings.unprobed = FindUnprobed(survey, question.probe_rounds);
     const auto is_awaited = [&](const std::string& name) {
       return !question.names.contains(name) && !question.silent.contains(name);
     };
     const bool waits =
+        std::ranges::any_of(findings.unprobed, is_awaited) ||
         std::ranges::any_of(findings.unproven, is_awaited) ||
         std::ranges::any_of(findings.unheard, [&](const auto& n) { return is_awaited(n.first); });
     if (!waits || Now() >= give_up_at) break;
@@ -154,11 +178,11 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
   return ObjectionToRestart(asked, question.names, findings, question.nodes_only);
 }
 
-absl::StatusOr<std::string> RestartGate::Announce(const Question& question, const Survey& survey,
+absl::StatusOr<std::string> RestartGate::Announce(Question& question, const Survey& survey,
                                                   std::vector<wire::Leave>& earlier) {
   const bool reserves = asker_ != Asker::kOnlooker;
   wire::StatusRequest request;
-  request.set_probe(question.of_meta);
+  request.set_probe(true);
   if (reserves) *request.mutable_leave() = leave_;
   for (const Survey::Meta& server : survey.meta) {
     if (!server.up) continue;
@@ -169,6 +193,8 @@ absl::StatusOr<std::string> RestartGate::Announce(const Question& question, cons
       return absl::StrCat(server.name, " has stopped answering.");
 
     const wire::MetaStatus& status = answer->meta_status();
+    if (const std::optional<uint64_t> rounds = ProbeRounds(status))
+      question.probe_rounds[server.name] = *rounds;
     const auto own = std::ranges::find(status.leaves(), leave_.id(), &wire::Leave::id);
     const bool keeps_leaves = status.incarnation() != 0;  // Release 0.2.0 does not.
     if (reserves && keeps_leaves && own == status.leaves().end()) return "Too many are asking at once.";

@@ -10,7 +10,9 @@
 //   3. It waits until every metadata server has had a new heartbeat of every node. If one of them is to
 //   restart, the
 //      others must also have gone through etcd's log.
-//   4. If nodes are to restart, it asks every node, which first reads from each of its drives.
+//   4. If nodes are to restart, it asks every node, which first reads from each of its drives. One of
+//   release 0.2.0 does not, so the metadata servers have it read in step 3
+//   (meta/leader/nodes/drive_probes.h).
 //
 // After a no, the leave is taken back. After a yes, it lapses by itself, or ends for each server that has
 // restarted.
@@ -59,12 +61,13 @@ class RestartGate {
     bool of_meta = false;
     bool of_nodes = false;
     Names silent;  // Nodes that have kept it waiting once, and now count as not answering.
+    std::map<std::string, uint64_t> probe_rounds;  // That each metadata server had begun when it was told.
   };
 
   // Steps 2 to 4. `survey` is the latest, before and after.
   absl::StatusOr<std::string> Confirm(Question& question, Survey& survey);
   // Step 2. Adds the leaves that came before its own to `earlier`. Returns why not, or nothing.
-  absl::StatusOr<std::string> Announce(const Question& question, const Survey& survey,
+  absl::StatusOr<std::string> Announce(Question& question, const Survey& survey,
                                        std::vector<wire::Leave>& earlier);
   absl::StatusOr<wire::Message> Tell(const Address& way, const wire::StatusRequest& request) const;
 

@@ -86,6 +86,7 @@ void ListNodes(Survey& survey) {
       const uint32_t unreachable_by = std::max(best.unreachable_by(), node.unreachable_by());
       if (worth(node) > worth(best)) best = node;
       best.set_unreachable_by(unreachable_by);
+      best.clear_drives_probing();  // That server's own probes.
       NoteUnchecked(node, survey);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "meta/leader/leader.h"
+#include "meta/leader/nodes/drive_probes.h"
 #include "meta/node_register.h"
 #include "wire/convert.h"
 #include "wire/version.h"
@@ -33,6 +34,7 @@ void Count(const wire::Message& message, Counters& counters) {
 Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random,
                ShardLog& log, Outbox& outbox)
     : shared_state_(new SharedState{shard_count, default_replicas, timing, random, log, outbox}),
+      drive_probes_(std::make_unique<DriveProbes>(*shared_state_)),
       indexes_(shard_count),
       leaders_(shard_count),
       polls_due_(shard_count, kNever),
@@ -184,7 +186,10 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
     leader.inventories.Receive(slot, item);
     if (!item.replicas().empty()) leader.repairs.HoldOff();
   });
-  each(message.replica_reports(), Report);
+  each(message.replica_reports(), [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) {
+    drive_probes_->Hear(ReplicaId{item.replica()});
+    Report(leader, slot, item);
+  });
   each(message.copy_progress(), [&](Leader& leader, Slot slot, const wire::CopyProgress& item) {
     if (!leader.copies.Progress(slot, item)) give_verdict(leader, slot, item);
   });
@@ -294,7 +299,7 @@ Instant Shards::Poll(Instant now) {
     }
     next = std::min(next, polls_due_[shard]);
   }
-  return std::min(next, DoChores(now));
+  return std::min({next, drive_probes_->Poll(leaders_), DoChores(now)});
 }
 
 // The leaders that have chores take turns, a step each.
@@ -348,6 +353,8 @@ Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
 bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }
 
+void Shards::ProbeDrives() { drive_probes_->Want(); }
+
 void Shards::TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnation self) {
   if (now < next_news_of_nodes_) return;
   next_news_of_nodes_ = now + shared_state_->timing.node_heartbeat;
@@ -366,6 +373,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   shared_state_->unapplied.Flush();
   shared_state_->fleet.Report(status);
   shared_state_->reachability.Report(now, status);
+  drive_probes_->Report(status);
   shared_state_->counters.Report(status);
   shared_state_->namespaces.ReportTenants(status);
   shared_state_->quotas.List("*", *status.mutable_quotas());
