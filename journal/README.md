@@ -181,6 +181,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Removed objects came back after a rebuild or from a failed SSD, and a dead node blocked Removes](bug-removed-returns-for-good.md)
 - [Removes of other keys freed objects whose nodes came back](bug-removes-destroy-returning.md)
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
+- [Repairs into one small node evicted most of a pool that had room](bug-repair-evicts-beside-room.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)

@@ -32,6 +32,11 @@ bool FindsEtcdBehind(const Survey::Meta& server) {
   return found != server.status.counters().end() && found->second > 0;
 }
 
+bool WaitsForRoom(const Survey::Meta& server) {
+  const auto found = server.status.counters().find("waits_for_room");
+  return found != server.status.counters().end() && found->second > 0;
+}
+
 bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
 
 // A line for each rack with nodes that clients cannot reach. The clients in a rack that is cut off blame all
@@ -170,6 +175,15 @@ std::vector<std::string> Problems(const Survey& survey) {
         "It is unknown whether every object would outlive a rack. That is counted after a failover or a "
         "change of labels, "
         "and needs every metadata server to have release 0.3.0.");
+  }
+  const bool drains = std::ranges::any_of(
+      survey.nodes, [](const auto& n) { return n.up() && n.draining() && n.stats().replicas() > 0; });
+  if ((drains || survey.under_replicated + survey.rack_exposed.value_or(0) > 0) &&
+      std::ranges::any_of(survey.meta, WaitsForRoom)) {
+    problems.emplace_back(
+        "Repairs or a drain wait for room: the nodes that could take the replicas are full, and would have "
+        "to "
+        "evict saved objects. Give those nodes more space, or add a node beside them.");
   }
   if (DrainsIntoSharedRacks(survey))
     problems.emplace_back(

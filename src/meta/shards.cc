@@ -387,6 +387,8 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
 
   // Gauges: of all the copies here, then of the shards that this server leads.
   auto& gauges = *status.mutable_counters();
+  gauges["waits_for_room"] =
+      now < shared_state_->repairs_lacked_room_at + 5 * shared_state_->timing.claim_term;
   for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
     const Leader* leader = leaders_[shard].get();
     gauges["records_held"] += indexes_[shard]->records().size();

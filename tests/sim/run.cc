@@ -72,9 +72,19 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   // Before anybody reads, since a reader would find the damage for the node.
   Require(world, "damage on an SSD stays unnoticed",
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Scrubbed); });
-  const auto replicated = [&] { return world.Ready() && world.UnderReplicated() == 0; };
+  // A repair that would have to evict beside nodes with room may wait for Puts, if its server says so.
+  const auto mended = [&](uint64_t objects_left) {
+    const auto waits = [](const MetaHost& server) {
+      if (!server.running()) return false;
+      const wire::MetaStatus status = server.Status();
+      return status.counters().contains("waits_for_room") && status.counters().at("waits_for_room") > 0;
+    };
+    if (objects_left > 0 && std::ranges::any_of(world.metas, waits)) world.Put(client, world.NewItem(), 1s);
+    return objects_left == 0;
+  };
+  const auto replicated = [&] { return world.Ready() && mended(world.UnderReplicated()); };
   Require(world, "objects stay short of replicas", replicated);
-  Require(world, "objects stay in too few racks", [&] { return world.RackExposed() == 0; });
+  Require(world, "objects stay in too few racks", [&] { return mended(world.RackExposed()); });
   Require(world, "a tenant stays over its quota", [&] {
     return world.QuotaLimit() == 0 || world.BytesHeld(kLimitedNamespace) <= world.QuotaLimit();
   });

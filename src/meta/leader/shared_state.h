@@ -75,6 +75,7 @@ struct SharedState {
   // When a Put for so many whole copies last found too few nodes or racks.
   absl::btree_map<uint32_t, Instant> unplaced{};
   uint32_t repairs = 0;  // In progress.
+  Instant repairs_lacked_room_at = Instant::min();
   Instant overwhelmed_until{};
   Instant lost_history_until{};
   Instant now{};  // Of the event being handled.

@@ -13,6 +13,13 @@ constexpr size_t kMaxQueued = 4'096;
 constexpr uint32_t kRowsPerStep = 512;
 constexpr size_t kJobsPerStep = 16;
 
+// A node hands out its space in sectors.
+uint64_t SpaceFor(const Object& object) { return (uint64_t{object.piece_bytes()} + 4'095) / 4'096 * 4'096; }
+
+bool HasRoom(const Node& node, const Object& object) {
+  return node.room_bytes() >= object.piece_bytes() || node.stats.replicas() == 0;
+}
+
 }  // namespace
 
 void Repairs::MakeWayFor(const Record& record, ReplicaId leaving) { Enqueue(record, leaving); }
@@ -185,8 +192,8 @@ void Repairs::MakeWay(const Record& record, const Replica& duplicate) {
                   });
 }
 
-std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica* replaced,
-                                            bool must_be_apart) {
+std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica* replaced, bool must_be_apart,
+                                            bool must_have_room) {
   const Object& object = record.object;
   const Fleet& fleet = leadership_.fleet();
   NodeList staying;
@@ -203,6 +210,7 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
     const wire::NodeStats& stats = fleet[node].stats;
     const bool declines =
         stats.ssd_ailing() && stats.memory_used_bytes() + object.piece_bytes() > stats.memory_bytes() / 8 * 7;
+    if (must_have_room && !HasRoom(fleet[node], object)) return false;
     return sessions_.OpenOf(node) && !declines && std::ranges::none_of(record.replicas, holds) &&
            !(must_be_apart && std::ranges::any_of(staying, beside));
   };
@@ -214,6 +222,16 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
     return !avoided;
   });
   return chosen || !passed_over ? chosen : placement.Choose(object, object.group, staying, suits);
+}
+
+// In a full pool, evictions leave a little room now on this node and now on that, which must not count.
+bool Repairs::PoolHasRoomFor(const Record& record, const Node& target) const {
+  const auto roomy = [&](const Replica& replica) {
+    if (!IsCountedOn(replica)) return true;
+    const Node& holder = sessions_.NodeOf(replica.slot);
+    return holder.draining || static_cast<double>(holder.room_bytes()) >= target.capacity_bytes() / 8;
+  };
+  return leadership_.fleet().half_have_room() && std::ranges::all_of(record.replicas, roomy);
 }
 
 bool Repairs::Start(const Key& key, ReplicaId leaving) {
@@ -251,13 +269,36 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
     if (drain) KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
     return true;
   }
-  if (leadership_.fleet()[*target].repairs >= kMaxRepairsPerNode) return false;
+  SharedState& shared_state = leadership_.shared_state();
+  const bool protects = IsShort(*record) || leadership_.racks().Crowded(*record) != nullptr;
+  const bool pool_has_room = PoolHasRoomFor(*record, shared_state.fleet[*target]);
+  if (const Node& first = shared_state.fleet[*target];
+      pool_has_room && !HasRoom(first, object) && first.overflow_bytes < object.piece_bytes()) {
+    // Only a piece that is lost gains by going into a shared rack.
+    target = ChooseTarget(*record, spreading ? nullptr : moving, /*must_be_apart=*/moving != nullptr,
+                          /*must_have_room=*/true);
+    if (!target) {
+      KVTARN_REACHED("repair_waits_for_room");
+      if (protects || drain) shared_state.repairs_lacked_room_at = leadership_.now();
+      return true;
+    }
+  }
+  Node& node = shared_state.fleet[*target];
+  if (node.repairs >= kMaxRepairsPerNode) return false;
+  // The other servers are filling the same room, and its heartbeats tell of that only later.
+  const uint64_t unreported = node.repair_bytes[0] + node.repair_bytes[1];
+  const uint64_t share = node.room_bytes() / shared_state.shard_count * shared_state.shards_led;
+  if (!HasRoom(node, object) || (unreported > 0 && unreported + SpaceFor(object) > share)) {
+    if (pool_has_room && node.overflow_bytes < object.piece_bytes()) return false;
+    node.overflow_bytes -= std::min<uint64_t>(node.overflow_bytes, object.piece_bytes());
+  }
+  node.repair_bytes[0] += SpaceFor(object);
   if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
   if (moving == nullptr && CountPieces(*record) == object.wanted_replicas)
     KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.
   copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR,
-                /*protects=*/IsShort(*record) || leadership_.racks().Crowded(*record) != nullptr);
+                protects);
   return true;
 }
 

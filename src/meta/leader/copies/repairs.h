@@ -3,6 +3,12 @@
 //
 // The most used objects go first. The rate is bounded by how many copies one server keeps going, in all and
 // on any one node.
+//
+// A repair into a full node evicts a whole object, and so trades a saved object for another's spare piece.
+// That is right in a pool that is full. In one that has room, the piece goes to a node with room, even in a
+// shared rack, or else waits. But an object that has no piece on the full node is never evicted, and would
+// wait for ever. So repairs may evict there as much as Puts have had to
+// (journal/bug-repair-evicts-beside-room.md).
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -68,7 +74,10 @@ class Repairs {
   bool WouldExpose(const Record& record, const Replica& leaving) const;
   // A node for a new replica, other than the holders. If possible, or if `must_be_apart`, it is in none of
   // the racks of the holders that stay. The node of `replaced`, if any, does not stay.
-  std::optional<NodeId> ChooseTarget(const Record& record, const Replica* replaced, bool must_be_apart);
+  std::optional<NodeId> ChooseTarget(const Record& record, const Replica* replaced, bool must_be_apart,
+                                     bool must_have_room = false);
+  // Whether half of the nodes have room, and each of the object's holders has an eighth of `target`'s size.
+  bool PoolHasRoomFor(const Record& record, const Node& target) const;
   // A holder whose piece another node has too.
   std::optional<Slot> FindDuplicate(const Record& record) const;
   // Frees that holder for another piece, once the other node has verified its own.

@@ -98,6 +98,10 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
     return std::nullopt;
   }
   const bool arrived = incarnation != node.incarnation || !node.present();
+  // It is forgotten once the node may have become smaller, or is half empty.
+  node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, node.room_bytes());
+  if (incarnation != node.incarnation || 2 * static_cast<double>(node.room_bytes()) > node.capacity_bytes())
+    node.overflow_bytes = 0;
   if (incarnation != node.incarnation) node.former_incarnation = std::exchange(node.incarnation, incarnation);
   if (arrived) {
     ++version_;
@@ -121,6 +125,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.draining = heartbeat.draining() || resumed;
   node.retired = node.gone_by_hearsay = false;
   node.published_bytes = 0;
+  // A repair that is under way may still be waiting for its space.
+  node.repair_bytes = {0, node.repair_bytes[0] + (node.repairs > 0 ? node.repair_bytes[1] : 0)};
   node.unhurried = heartbeat.unhurried();
   node.stamp = heartbeat.stamp();
   ++node.heartbeats;
@@ -271,6 +277,7 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
     capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;
+  half_have_room_ = roomy_less_full >= 0;
   FindUsualLink();
   IndexHosts();
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.

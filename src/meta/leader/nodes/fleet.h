@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,6 +35,14 @@ struct alignas(64) Node {
   double capacity_bytes() const {
     return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
   }
+  // What it could take, as of its last heartbeat, and be sure not to evict. A node keeps a little of its
+  // memory and of each drive free. With an SSD, demotions may run ahead by a quarter of the memory.
+  uint64_t room_bytes() const {
+    const uint64_t kept_free =
+        stats.memory_bytes() / (stats.ssd_bytes() > 0 ? 4 : 8) + stats.ssd_bytes() / 32;
+    const uint64_t usable = stats.memory_bytes() + stats.ssd_bytes() - kept_free;
+    return usable - std::min(usable, stats.memory_used_bytes() + stats.ssd_used_bytes());
+  }
 
   Presence presence = Presence::kAbsent;
   bool connected = false;
@@ -59,6 +68,12 @@ struct alignas(64) Node {
   // heartbeat. These belong to Claims.
   uint64_t claimed_bytes = 0;
   uint64_t published_bytes = 0;
+  // Of this server's repairs into it: those ordered since its last heartbeat, and earlier ones that the
+  // heartbeat may have missed.
+  std::array<uint64_t, 2> repair_bytes{};
+  // How much of this server's Puts it has had no room for, less what repairs have since evicted on the
+  // strength of that (copies/repairs.h).
+  uint64_t overflow_bytes = 0;
   Address connection;  // Where it hears this server.
   std::string name;
   std::string rack;
@@ -151,6 +166,8 @@ class Fleet {
 
   // As of the last tick, over half of the nodes that take replicas were not yet evicting.
   bool most_have_room() const { return most_have_room_; }
+  // Likewise, but half will do.
+  bool half_have_room() const { return half_have_room_; }
   // And what they can hold together.
   double capacity_bytes() const { return capacity_bytes_; }
 
@@ -198,6 +215,7 @@ class Fleet {
   bool has_racks_ = false;
   bool hurried_ = false;
   bool most_have_room_ = true;
+  bool half_have_room_ = true;
 };
 
 }  // namespace kvtarn::meta
