@@ -178,6 +178,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)
 - [A read-only token took a metadata server's memory](bug-reader-takes-memory.md)
+- [With the write budget spent, reading alone evicted saved objects](bug-reading-evicts-on-tight-budget.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
 - [A node with no metadata server stayed ready](bug-readyz-stale.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
@@ -187,6 +188,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Removed objects came back after a rebuild or from a failed SSD, and a dead node blocked Removes](bug-removed-returns-for-good.md)
 - [Removes of other keys freed objects whose nodes came back](bug-removes-destroy-returning.md)
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
+- [Repairs into one small node evicted most of a pool that had room](bug-repair-evicts-beside-room.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
