@@ -174,6 +174,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
+- [A retired node came back in a roll, and made it evict a full pool](bug-retired-node-returns.md)
 - [A revoked token stayed in force](bug-revoked-token-holds-on.md)
 - [A roll of a full pool evicted 1.8% of it](bug-roll-evicts.md)
 - [Each try of a roll took down one more node that had no rack label](bug-roll-retried-unlabelled.md)

@@ -30,5 +30,48 @@ TEST(Fleet, ALateHeartbeatFromAnEarlierLifeDoesNotMakeARunningNodeAbsent) {
   EXPECT_FALSE(fleet.Hear("stale", HeartbeatOf(kStale)));
 }
 
+void Tell(const Fleet& from, Fleet& to) {
+  wire::Message news;
+  from.ListAwaited(news);
+  for (const wire::AwaitedNode& report : news.awaited_nodes()) to.HearOf(report);
+}
+
+// It has heard a node that was drained, and then stopped and retired.
+Fleet WitnessOfRetirement() {
+  Fleet fleet{Timing()};
+  wire::Heartbeat last = HeartbeatOf(7);
+  last.set_draining(true);
+  fleet.Hear("node", last);
+  fleet.Disconnected("node");
+  EXPECT_TRUE(fleet.Retire("node"));
+  return fleet;
+}
+
+TEST(Fleet, ARetirementOutlivesEveryServerThatWasToldOfIt) {
+  for (const bool session_comes_first : {false, true}) {
+    Fleet latest = WitnessOfRetirement();
+    for (int restarts = 0; restarts < 3; ++restarts) {
+      Fleet next{Timing()};
+      if (session_comes_first) next.Expect("node");
+      Tell(latest, next);
+      const Node& node = next[next.Expect("node")];
+      EXPECT_TRUE(node.retired);
+      EXPECT_TRUE(node.draining);
+      latest = std::move(next);
+    }
+  }
+}
+
+TEST(Fleet, NewsOfARetirementDoesNotBindANodeThatHasReturned) {
+  const Fleet deaf = WitnessOfRetirement();
+  Fleet fleet{Timing()};
+  Tell(deaf, fleet);
+  const NodeId id = fleet.Hear("node", HeartbeatOf(8))->node;
+  fleet.Disconnected("node");
+  Tell(deaf, fleet);
+  EXPECT_FALSE(fleet[id].retired);
+  EXPECT_FALSE(fleet[id].draining);
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

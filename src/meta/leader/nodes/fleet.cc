@@ -166,13 +166,14 @@ Duration Fleet::BoundedRestart(uint64_t micros) const {
 void Fleet::ListAwaited(wire::Message& message) const {
   for (const Node& node : nodes_) {
     const bool drained = !node.reachable() && !MayHoldReplicas(node);
-    const bool remembered = (drained || node.presence == Node::Presence::kGone) && !node.retired;
+    const bool remembered = drained || node.retired || node.presence == Node::Presence::kGone;
     const Duration left = (remembered ? timing_.grace + kRemembered : node.back_within) - node.silence;
     if (node.name.empty() || left <= 0s) continue;
     wire::AwaitedNode& report = *message.add_awaited_nodes();
     report.set_name(node.name);
     report.set_rack(node.rack);
     report.set_drained(drained);
+    report.set_retired(node.retired);
     report.set_incarnation(Raw(node.incarnation));
     remembered ? report.set_remembered_for_us(ToMicros(left)) : report.set_back_within_us(ToMicros(left));
   }
@@ -196,7 +197,11 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   if (!id) return;
   Node& node = (*this)[*id];
   // An empty session of the node's may have come before the report.
-  if (report.drained() && node.incarnation == Incarnation{}) node.draining = true;
+  if (node.incarnation == Incarnation{}) {
+    node.draining |= report.drained();
+    // Whoever says that it is restarting has heard it since it was retired.
+    node.retired |= report.retired() && !node.restarting();
+  }
   if (report.back_within_us() == 0 || node.retired || node.presence != Node::Presence::kAbsent) return;
   // A report of another incarnation is from a server that has missed the node's return.
   if (node.incarnation != Incarnation{} && node.incarnation != Incarnation{report.incarnation()}) return;

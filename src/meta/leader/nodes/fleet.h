@@ -107,9 +107,9 @@ class Fleet {
   // heard.
   bool Retire(const std::string& name);
 
-  // A server that starts while nodes are restarting, lost or drained has missed their last heartbeats, and so
-  // may one that was cut off. So the others tell it. It believes only the first report of each node, so they
-  // cannot keep renewing each other's memories.
+  // A server that starts while nodes are restarting, lost, drained or retired has missed their last
+  // heartbeats, and so may one that was cut off. So the others tell it. It believes only the first report of
+  // each node, so they cannot keep renewing each other's memories.
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
 
