@@ -164,6 +164,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A read-only token took a metadata server's memory](bug-reader-takes-memory.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
 - [A node with no metadata server stayed ready](bug-readyz-stale.md)
+- [A recovery brought back a smaller quota, which evicted at once](bug-recovery-restores-small-quota.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)

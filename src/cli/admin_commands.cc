@@ -292,13 +292,16 @@ absl::Status Retire(AdminFlags& flags) {
 
 absl::Status Recover(const meta::EtcdAccess& etcd) {
   KVTARN_TRY(CheckEtcd(etcd));
-  const absl::StatusOr<bool> found = meta::RecoverPool(etcd, meta::Servers::kMayBeRunning);
+  const absl::StatusOr<bool> found =
+      meta::RecoverPool(etcd, meta::Servers::kMayBeRunning, meta::History::kMayLackWrites);
   KVTARN_TRY(found.status());
   if (!*found) {
     return absl::FailedPreconditionError(
         "this etcd holds no pool; a metadata server that is started on it makes a new, empty one");
   }
-  absl::PrintF("Every epoch is raised. Now start the metadata servers.\n");
+  absl::PrintF(
+      "Every epoch is raised. Now start the metadata servers.\n"
+      "Then repeat any recent `clear` or change of a quota.\n");
   return absl::OkStatus();
 }
 

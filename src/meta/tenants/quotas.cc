@@ -41,7 +41,11 @@ void Quotas::Follow(const PoolRecord& record, Incarnation self, absl::FunctionRe
   }
   const bool others_changed = std::exchange(others_, others) != others;
   const bool moved = peers_.Follow(record) || others_changed;
-  if (std::exchange(version_, record.quotas_changed_in) == record.quotas_changed_in && !moved) return;
+  const bool doubts_changed =
+      std::exchange(in_doubt_, record.quotas_in_doubt.size()) != record.quotas_in_doubt.size();
+  if (std::exchange(version_, record.quotas_changed_in) == record.quotas_changed_in && !moved &&
+      !doubts_changed)
+    return;
   if (moved) next_complete_report_ = {};
 
   for (auto it = by_prefix_.begin(); it != by_prefix_.end();) {
@@ -65,7 +69,8 @@ void Quotas::Follow(const PoolRecord& record, Incarnation self, absl::FunctionRe
       by_id_[quota.id] = &quota;
       added(quota);
     }
-    if (changed || moved) Enqueue(quota);
+    quota.in_doubt = (is_new || quota.in_doubt) && record.quotas_in_doubt.contains(pattern);
+    if (changed || moved || doubts_changed) Enqueue(quota);
   }
 }
 
@@ -93,6 +98,7 @@ void Quotas::List(std::string_view pattern, google::protobuf::RepeatedPtrField<w
     usage.set_limit_bytes(quota.limit_bytes);
     usage.set_used_bytes(quota.account.taken_bytes());
     usage.set_evictions(quota.evictions);
+    usage.set_in_doubt(quota.in_doubt);
   }
 }
 
@@ -141,6 +147,7 @@ bool Quotas::ChargeTicket(Instant now, Quota& quota, ShardId shard, const Object
   if (charges_.Find(unsent) != nullptr || charges_.Find({Charge::kTicket, Raw(object.id)}) != nullptr ||
       KVTARN_MUTANT("ticket_not_charged"))
     return false;
+  if (std::exchange(quota.in_doubt, false)) trusted_.push_back(quota.pattern);
   quota.account.NoteGrant(now);
   charges_.Add(unsent, {&quota, shard, object.stored_bytes()});
   return true;
@@ -194,6 +201,7 @@ bool Quotas::HasUnfiled() const {
 uint64_t Quotas::ShareOf(uint64_t bytes) const { return bytes / filed_at_.size() * led_.size(); }
 
 uint64_t Quotas::ExcessOf(const Quota& quota) const {
+  if (quota.in_doubt) return 0;
   const uint64_t kept = quota.account.kept_bytes() + peers_.Of(quota.id).kept_bytes;
   return std::max(kept, quota.limit_bytes) - quota.limit_bytes;
 }
