@@ -174,6 +174,8 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
+- [`up` waited for a server that had exited, and `retire` believed an empty map](bug-retire-interrupted.md)
+- [A dead node could not be retired while a metadata server had its name](bug-retire-namesake-node.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
 - [A retired node came back in a roll, and made it evict a full pool](bug-retired-node-returns.md)
 - [A revoked token stayed in force](bug-revoked-token-holds-on.md)

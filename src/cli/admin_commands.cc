@@ -235,6 +235,7 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   question.mutable_status_request();
   KVTARN_TRY(CountDown(flags, "shard copies", [&]() -> std::optional<uint64_t> {
     const wire::ShardMap map = ask(stayer->address, question).value_or(*taken).meta_status().map();
+    if (map.servers().empty()) return std::nullopt;  // It has restarted, and has yet to join the pool.
     if (std::ranges::none_of(map.servers(), [&](const auto& s) { return s.name() == leaver.name; })) return 0;
     const uint32_t copies = ask(leaver.address, question).value_or(wire::Message()).meta_status().in_sync();
     return copies > 0 ? std::optional(copies) : std::nullopt;
@@ -277,9 +278,16 @@ absl::Status Retire(AdminFlags& flags) {
   const absl::StatusOr<Survey> survey = Look(flags);
   KVTARN_TRY(survey.status());
   const auto server = std::ranges::find(survey->meta, flags.name, &Survey::Meta::name);
+  const bool is_node = std::ranges::count(survey->nodes, flags.name, &wire::NodeStatus::name) > 0;
+  if (server != survey->meta.end() && server->up && flags.dead && is_node) {
+    // Of the two, only the node can be dead. The process that --dir has under this name is the other.
+    KVTARN_TRY(RetireDeadNode(flags, *survey));
+    absl::PrintF("That was the node. The metadata server of that name is running, and stays in the pool.\n");
+    return absl::OkStatus();
+  }
   if (server != survey->meta.end()) {
     KVTARN_TRY(RetireMeta(flags, *survey, *server));
-    if (std::ranges::count(survey->nodes, flags.name, &wire::NodeStatus::name) > 0)
+    if (is_node)
       absl::PrintF("That was the metadata server. To retire the node of that name too, run this again.\n");
   } else {
     KVTARN_TRY(flags.dead ? RetireDeadNode(flags, *survey) : Drain(flags, *survey));

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <set>
 
 #include "base/files.h"
 #include "base/status.h"
@@ -168,20 +169,29 @@ absl::Status StartAndJoin(Launcher& launcher, Process& server) {
 absl::Status StartWhatIsMissing(Launcher& launcher) {
   for (const Process& process : launcher.pool().processes) Signal(process.id, SIGCONT);
   KVTARN_TRY(etcd::BringUp(launcher));
-  for (Process& process : launcher.pool().processes) {
-    if (!IsRunning(process.id))
-      KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
-  }
+  // One that runs now may be about to exit, as after a `retire` or a `restart` that was interrupted. Each is
+  // started once at most.
+  std::set<std::string> started;
+  const auto start_servers = [&]() -> absl::Status {
+    for (Process& process : launcher.pool().processes) {
+      if (process.role != Role::kEtcd && !IsRunning(process.id) && started.insert(process.name).second)
+        KVTARN_TRY(launcher.Start(process, ServerArguments(launcher.pool(), process)));
+    }
+    return absl::OkStatus();
+  };
+  absl::Status starts;
   std::string lack;
   Spread spread;
   Instant calm_since = Now();
   const absl::Status status = launcher.Await("the pool to be ready", kReadyPatience, [&] {
+    if (starts = start_servers(); !starts.ok()) return true;
     const uint64_t previous = spread.map_version;
     lack = Lack(launcher.pool(), spread);
     if (!lack.empty() || spread.map_version != previous) calm_since = Now();
     if (lack.empty()) lack = "its shards keep moving";
     return Now() - calm_since >= (spread.even ? kCalm : kCalmIfUneven);
   });
+  KVTARN_TRY(starts);
   if (absl::IsDeadlineExceeded(status))
     return absl::DeadlineExceededError(absl::StrCat(status.message(), ": ", lack));
   KVTARN_TRY(status);

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import KIB, is_running, missing, run, save, scrape, wait_until
+from harness import KIB, is_running, missing, run, save, scrape, start, wait_until
 
 
 def running(pool) -> list[str]:
@@ -243,3 +243,33 @@ def test_only_a_server_that_exists_and_is_silent_can_be_called_dead(make_pool):
     pool.kill("store-a")
     pool.run("retire", "store-a", "--dead")
     assert pool.names("node") == ["store-b"]
+
+
+def test_up_starts_a_server_that_exits_while_it_waits(make_pool):
+    """As one does whose `retire` or `restart` was interrupted."""
+    pool = make_pool(meta=1, nodes=2)
+    pool.kill("meta-a", "store-b")
+    up = pool.start("up", "--detach")  # It waits 12 s for the rebuild.
+    try:
+        wait_until(lambda: is_running(pool["store-b"].pid), "`up` to have passed store-a")
+        pool.kill("store-a")
+        assert up.wait(timeout=120) == 0
+    finally:
+        up.kill()
+
+
+def test_retire_does_not_believe_a_server_that_has_yet_to_join(make_pool):
+    pool = make_pool(meta=4, nodes=2)
+    pool.kill("meta-b", "meta-c", "meta-d")  # Some shards have no other copy, so none of these can leave.
+    retire = pool.start("retire", "meta-b", "--timeout=8s")
+    with pytest.raises(subprocess.TimeoutExpired):
+        retire.wait(timeout=3)
+    pool.kill("meta-a")
+    # One that takes a name from another address joins only after 3 s.
+    flags = "--name=meta-c", f"--listen={pool['meta-a'].listen}", f"--etcd={pool['etcd-a'].listen}"
+    newcomer = start("meta", *flags, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    said = retire.communicate()
+    newcomer.kill()
+    newcomer.wait()
+    assert retire.returncode != 0, said
+    assert "meta-b" in pool.names("meta")
