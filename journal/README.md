@@ -157,6 +157,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
 - [A server that scheduled by priority saved state that it had never computed](bug-priority-poisons-pool.md)
 - [One tenant could hold every inbound turn of a link](bug-put-turn-starve.md)
+- [A Put that was confirmed while etcd was behind lost to an earlier object](bug-put-while-etcd-behind.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)

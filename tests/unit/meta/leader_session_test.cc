@@ -181,6 +181,18 @@ TEST_F(LeaderTest, ObjectsOfAGenerationThatEtcdHasLostAreKeptUntilThePoolIsRecov
   EXPECT_TRUE(leader_->SeesLostHistory(now_));
 }
 
+TEST_F(LeaderTest, AnObjectOfAnEpochThatEtcdHasLostIsKeptAndNoPutIsTaken) {
+  AddNodes({"a"});
+  const auto saved = Put(1, 1);
+  nodes_["a"].published[saved[0].replica()].mutable_object()->set_epoch(100);
+  AddNodes({"b"});
+  Rebuild();
+  Pass(5 * timing_.grace);
+  EXPECT_TRUE(Holds(saved[0]));
+  EXPECT_TRUE(leader_->SeesLostHistory(now_));
+  EXPECT_NE(Claim(1, 1, 1).outcome(), wire::ClaimAnswer::GRANTED);
+}
+
 TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {
   AddNodes({"a", "b"});
   const wire::Publish publish = Write(Claim(1, 1));

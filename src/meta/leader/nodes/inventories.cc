@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kPagesAwaited = 2;
 constexpr int kReplicasAtOnce = 32;
 constexpr int kMaxReplicasPerPage = 1'024;
+// Any recovery raises an epoch by more than this. So an object that is further ahead may stay ahead, as when
+// a recovery went by a wrong clock, and it is adopted rather than kept waiting for ever.
+constexpr uint64_t kMostLostEpochs = 1 << 23;
 
 }  // namespace
 
@@ -49,10 +52,13 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto taking = std::ranges::find(taking_, sessions_.IdOf(from), &Taking::session);
   if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
     return;
-  // Such an object can be neither adopted, since a Clear might miss it, nor freed. So the node waits, with
-  // all that it holds, for the pool to be recovered.
+  // Such an object can be neither adopted, since a Clear or a Remove might miss it and it would outrank any
+  // later Put, nor freed. So the node waits, with all that it holds, for the pool to be recovered.
   const auto from_lost_history = [&](const wire::Inventory::Replica& offered) {
-    return leadership_.IsFromLostHistory(FromWire(offered.object()));
+    const Object object = FromWire(offered.object());
+    return leadership_.IsFromLostHistory(object) ||
+           (object.epoch > leadership_.epoch() &&
+            Raw(object.epoch) - Raw(leadership_.epoch()) <= kMostLostEpochs);
   };
   if (std::ranges::any_of(page.replicas(), from_lost_history))
     return leadership_.shared_state().NoteLostHistory();

@@ -18,8 +18,9 @@ namespace kvtarn::meta {
 void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   Leadership& leadership = leader.leadership;
   const Caller caller{from, request.tag()};
-  if (leadership.rebuilding()) {
-    // The nodes that are still to report would all count as absent, and bring the key back.
+  if (leadership.rebuilding() || leadership.now() < leadership.shared_state().lost_history_until) {
+    // The nodes that are still to report would all count as absent, and bring the key back. And while etcd is
+    // behind, a cutoff would be too early for objects of the epochs that it has lost.
     KVTARN_REACHED("remove_deferred_while_rebuilding");
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   }

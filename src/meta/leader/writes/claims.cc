@@ -81,7 +81,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return Defer(leadership_.shared_state().outbox, writer.caller.peer, writer.caller.tag,
                  wire::Deferral::NOT_LEADER);
   }
-  if (leadership_.rebuilding()) {
+  // While etcd is behind, so are the epochs, and a new object might rank below an earlier one of its key.
+  if (leadership_.rebuilding() || leadership_.now() < leadership_.shared_state().lost_history_until) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }
