@@ -27,6 +27,8 @@ using launch::Survey;
 // In a larger pool, the table lists only nodes that need attention, and only so many.
 constexpr size_t kMaxListedNodes = 40;
 constexpr Duration kAskAgainAfter = 500ms;
+// For the gate to say yes once etcd is back. It also rides out a survey that fails.
+constexpr Duration kWaitAfterEtcd = 10s;
 
 struct StatusFlags {
   PoolFlags pool;
@@ -37,6 +39,7 @@ struct StatusFlags {
   std::string may_restart;
   bool of_node = false;  // It is known to be a node's name, whoever else has it.
   Duration wait{};
+  Duration wait_for_etcd{};
 };
 
 Json NodeJson(const wire::NodeStatus& node) {
@@ -157,9 +160,30 @@ std::string NodeTable(const Survey& survey, bool all) {
          (unlisted > 0 ? Count(unlisted, "more node") + "; --all lists them.\n" : "");
 }
 
+// Whether one of these metadata servers keeps a pool serving that could not fail over without it. A pool that
+// is being taken down on purpose soon has no nodes, or serves no shard.
+bool WouldStopThePool(const StatusFlags& flags, const std::set<std::string>& names) {
+  const absl::StatusOr<Survey> survey =
+      launch::SurveyMeta(flags.pool.address, flags.pool.identity(), flags.patience);
+  if (!survey.ok() || survey->unserved_shards() == survey->shards) return false;
+  const auto is_needed = [&](const Survey::Meta& server) {
+    return server.up && names.contains(server.name) && server.status.in_sync() > 0;
+  };
+  const auto could_take_over = [&](const Survey::Meta& server) {
+    return server.up && !names.contains(server.name) && server.status.etcd_reachable();
+  };
+  const auto is_another = [&](const Survey::Meta& server) {
+    return server.up && !names.contains(server.name);
+  };
+  return std::ranges::any_of(survey->meta, is_needed) && std::ranges::any_of(survey->meta, is_another) &&
+         std::ranges::none_of(survey->meta, could_take_over) &&
+         std::ranges::any_of(survey->nodes, &wire::NodeStatus::up);
+}
+
 absl::Status AnswerMayRestart(const StatusFlags& flags) {
   const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
-  const Instant give_up_at = Now() + flags.wait;
+  Instant give_up_at = Now() + flags.wait;
+  const Instant at_the_latest = Now() + flags.wait_for_etcd;
   absl::StatusOr<std::string> objection;
   using Asker = launch::RestartGate::Asker;
   launch::RestartGate gate(flags.pool.address, flags.pool.identity(),
@@ -167,7 +191,10 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     objection = gate.Ask(names, flags.of_node);
     KVTARN_TRY(objection.status());
-    if (objection->empty() || *objection == launch::kOnlyMetaServer || Now() >= give_up_at) break;
+    if (objection->empty() || *objection == launch::kOnlyMetaServer) break;
+    if (give_up_at < at_the_latest && !flags.of_node && WouldStopThePool(flags, names))
+      give_up_at = std::clamp(Now() + kWaitAfterEtcd, give_up_at, at_the_latest);
+    if (Now() >= give_up_at) break;
   }
   if (flags.json) {
     const Json json = {{"may_restart", objection->empty()}, {"objection", *objection}};
@@ -200,6 +227,7 @@ absl::Status ShowStatus(StatusFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   if (!flags.may_restart.empty()) return AnswerMayRestart(flags);
   if (flags.wait > 0s) return absl::InvalidArgumentError("--wait goes with --may-restart");
+  if (flags.wait_for_etcd > 0s) return absl::InvalidArgumentError("--wait-for-etcd goes with --may-restart");
   if (flags.no_reserve) return absl::InvalidArgumentError("--no-reserve goes with --may-restart");
   const absl::StatusOr<Survey> survey =
       launch::TakeSurvey(flags.pool.address, flags.pool.identity(), flags.patience);
@@ -241,6 +269,10 @@ void AddStatusCommand(Command& kvtarn) {
   status.AddCustom({"--may-restart-config", "The same for the server that has this --config, in its pool",
                     "FILE", "", [&flags](const std::string& file) { return AskAboutServer(file, flags); }});
   status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
+  status.Add("--wait-for-etcd", flags.wait_for_etcd,
+             "With --may-restart, wait this long if the pool is serving, and would stop since etcd cannot "
+             "record a failover",
+             0s);
   status.Add("--no-reserve", flags.no_reserve,
              "With --may-restart, only look: a yes then holds up no other restart");
   status.Run([&flags] { return ShowStatus(flags); });

@@ -54,6 +54,7 @@ try:
 except subprocess.TimeoutExpired:
     verdict(False, "after 20 s the hook is still waiting")
 said, before = " ".join((ran.stdout + ran.stderr).split()), unreadable()
+assert said.startswith(("Yes", "No.")), said
 
 pool.send_signal(signal.SIGTERM, meta.name)
 if not within(10, lambda: not is_running(meta.pid)):

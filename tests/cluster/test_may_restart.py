@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -156,3 +157,22 @@ def test_nodes_without_labels_and_metadata_servers_go_one_at_a_time(pool):
 def test_a_name_that_the_pool_does_not_know_is_an_error(pool, name):
     pool.wait_healthy()
     pool.run("status", "--may-restart", name, code=2)
+
+
+@pytest.mark.parametrize("ending", ["etcd returns", "the nodes stop", "another server stops"])
+def test_the_wait_for_etcd_lasts_only_while_a_serving_pool_is_at_stake(make_pool, ending):
+    pool = make_pool(meta=3, nodes=2)
+    pool.pause(*pool.names("etcd"))
+    wait_until(lambda: not any(meta["etcd_reachable"] for meta in pool.status()["meta"]), "it to be noticed")
+    hook = pool.start("status", "--may-restart=meta-a", "--wait=1s", "--wait-for-etcd=1h")
+    try:
+        with pytest.raises(subprocess.TimeoutExpired):
+            hook.wait(timeout=5)
+        if ending == "etcd returns":
+            pool.resume(*pool.names("etcd"))
+        else:
+            pool.kill(*(pool.names("node") if ending == "the nodes stop" else ["meta-b"]))
+        assert hook.wait(timeout=90) in ([0, 3] if ending == "etcd returns" else [3])
+    finally:
+        hook.kill()
+        pool.resume(*pool.names("etcd"))

@@ -110,9 +110,11 @@ readinessProbe:
 livenessProbe:
   httpGet: {path: /healthz, port: http}
   timeoutSeconds: 5
-# Whoever deletes or evicts the pod, it first waits up to a minute until the pool can spare it.
+  terminationGracePeriodSeconds: 180
+# Whoever deletes or evicts the pod, it first waits up to a minute until the pool can spare it. A metadata
+# server waits up to an hour while its stop would halt the pool for want of etcd.
 lifecycle:
   preStop:
     exec:
-      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s || true']
+      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s --wait-for-etcd 1h || true']
 {{- end }}

@@ -35,7 +35,8 @@ spec:
       {{- include "kvtarn.pod" . | nindent 6 }}
       {{- include "kvtarn.spread" $meta | nindent 6 }}
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 90
+      # The longest that its stop hook waits, and time to stop.
+      terminationGracePeriodSeconds: 3690
       containers:
         - name: meta
           {{- include "kvtarn.container" . | nindent 10 }}
