@@ -89,6 +89,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
 - [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)
 - [A forked child's client could move to another pool](bug-child-changes-pool.md)
+- [A token that made up tenants held all the claims of a shard](bug-claim-hog-tenants.md)
 - [One tenant held all the claims of a shard](bug-claim-hog.md)
 - [A Clear that was confirmed after etcd had lost writes was undone by the recovery](bug-clear-while-etcd-behind.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
@@ -101,6 +102,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A pipeline of eight stages hung on long prompts](bug-deep-pipeline-hangs.md)
 - [A claim in doubt told of another tenant's namespaces](bug-doubt-tells-of-others.md)
 - [A node that restarted in mid-drain was called empty](bug-drain-after-crash.md)
+- [A drained node took Puts again after a restart](bug-drain-forgotten.md)
 - [A piece of a lost object kept a drain from ending](bug-drain-fragment.md)
 - [A copy of a hot chunk kept a drain from ending](bug-drain-hot-copy.md)
 - [A drain evicted objects beside an empty node](bug-drain-ignores-room.md)
@@ -127,11 +129,14 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [The gate took nodes of release 0.2.0 at their word](bug-gate-old-nodes.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
 - [Two askers were both told yes for different racks](bug-gate-two-askers.md)
+- [`GetAsync` aborted the process if `allocate` threw an exception of its own kind](bug-get-allocate-throws.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A tenant could test guesses at a prompt that was being read](bug-guess-by-demand.md)
+- [A tenant could count others' reads by what a shard forgot](bug-guess-by-forgetting.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
+- [An idle client lost the pool when its metadata servers were replaced](bug-idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
@@ -143,6 +148,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
+- [Metadata servers that had all restarted missed no node](bug-status-forgets-nodes.md)
 - [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)
 - [A node with a metadata server's name could not restart while another such server was down](bug-namesake-node-meta-down.md)
 - [An array of Python objects was taken for plain memory](bug-object-array-buffer.md)
@@ -158,7 +164,10 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A server that scheduled by priority saved state that it had never computed](bug-priority-poisons-pool.md)
 - [One tenant could hold every inbound turn of a link](bug-put-turn-starve.md)
 - [A Put that was confirmed while etcd was behind lost to an earlier object](bug-put-while-etcd-behind.md)
+- [In a nearly full pool, a tenant could aim its whole quota at one node](bug-quota-aimed-full.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
+- [A tenant could take its objects out of its quota](bug-quota-lost-names.md)
+- [A quota evicts a prompt from its head](bug-quota-order.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](bug-quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](bug-rack-exposure.md)
 - [A token that may only read killed the engine](bug-read-only-token-kills-engine.md)
@@ -170,6 +179,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)
 - [Removed objects came back with an absent node](bug-removed-returns.md)
+- [Removed objects came back after a rebuild or from a failed SSD, and a dead node blocked Removes](bug-removed-returns-for-good.md)
 - [Removes of other keys freed objects whose nodes came back](bug-removes-destroy-returning.md)
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
@@ -179,6 +189,8 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A dead node could not be retired while a metadata server had its name](bug-retire-namesake-node.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
 - [A retired node came back in a roll, and made it evict a full pool](bug-retired-node-returns.md)
+- [A restore that outlasted two steps of a roll failed](bug-restore-spans-two-restarts.md)
+- [The pool's token could outlive its replacement](bug-revoked-pool-token-holds-on.md)
 - [A revoked token stayed in force](bug-revoked-token-holds-on.md)
 - [A roll of a full pool evicted 1.8% of it](bug-roll-evicts.md)
 - [Each try of a roll took down one more node that had no rack label](bug-roll-retried-unlabelled.md)
@@ -207,6 +219,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
+- [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
 - [One tenant with two tokens could stop another's restores](bug-turn-starve-one-tenant.md)
 - [A reading token could stop its tenant's owner while another tenant kept the link busy](bug-turn-starve-owner-busy.md)

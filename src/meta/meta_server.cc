@@ -19,18 +19,22 @@ bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
 
 }  // namespace
 
-MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Executor backups)
-    : replicator_(config, random, etcd, outbox(),
-                  [this, &random, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
-                    shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
-                                    outbox());
-                    shards_->ApplyBackupsWith(backups);
-                    if (config.no_fan_out) shards_->DisableFanOut();
-                    if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
-                    for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
-                      Greeted(peer, name_space.first, name_space.second);
-                    return *shards_;
-                  }) {}
+MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive,
+                       Executor backups)
+    : replicator_(
+          config, random, etcd, outbox(),
+          [this, &random, &archive, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
+            shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
+                            outbox());
+            shards_->UseArchive(archive, record.id);
+            if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
+            shards_->ApplyBackupsWith(backups);
+            if (config.no_fan_out) shards_->DisableFanOut();
+            if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
+            for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
+              Greeted(peer, name_space.first, name_space.second);
+            return *shards_;
+          }) {}
 
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (outcome()) return;
@@ -56,6 +60,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   }
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request()) {
+    have_map_from_here_.insert(from);
     // Every client that waits for an answer asks, so this is cheap just when the server is behind.
     wire::ShardMap& answer = *outbox().To(from).mutable_map();
     if (!HasMap(message.map_request().pool(), message.map_request().version(), record())) answer = map();
@@ -114,6 +119,7 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
   if (outcome()) return;
   replicator_.Disconnected(now, peer);
   detoured_at_.erase(peer);
+  have_map_from_here_.erase(peer);
   early_clients_.erase(peer);
   if (shards_) shards_->Disconnected(now, peer);
 }
@@ -151,6 +157,12 @@ Instant MetaServer::Poll(Instant now) {
 // it is sent the new one as soon as there is one.
 void MetaServer::Redirect() {
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
+  // An idle client may know of no server but this one, which is about to go for good.
+  if (const ServerRecord* self = news ? record().Server(replicator_.self()) : nullptr;
+      self && self->retiring) {
+    for (const Address& client : std::exchange(have_map_from_here_, {}))
+      *outbox().To(client).mutable_map() = map();
+  }
   if (!news && replicator_.BetweenLeaders()) return;
   for (const Address& client : shards_->TakeMisdirected()) *outbox().To(client).mutable_map() = map();
 }

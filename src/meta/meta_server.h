@@ -9,9 +9,9 @@ namespace kvtarn::meta {
 
 class MetaServer : public Actor {
  public:
-  // No call to `etcd` may end after this object has been destroyed. `backups`, if given, applies the
-  // entries of the shards that this server does not lead.
-  MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Executor backups = {});
+  // No call to `etcd` or `archive` may end after this object has been destroyed. `backups`, if given, applies
+  // the entries of the shards that this server does not lead.
+  MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive, Executor backups = {});
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Greeted(const Address& peer, NamespaceId id, const std::string& name) override;
@@ -48,6 +48,7 @@ class MetaServer : public Actor {
   uint64_t redirected_in_ = 0;  // A version of the record.
   uint64_t frames_shed_ = 0;
   absl::flat_hash_map<Address, Instant> detoured_at_;  // By connection.
+  absl::btree_set<Address> have_map_from_here_;        // Likewise.
   // Of the latest spell in which nodes have had a newer map than this version of the record.
   uint64_t ahead_of_version_ = 0;
   Instant node_ahead_since_{};

@@ -15,8 +15,10 @@
 
 namespace kvtarn::meta {
 
+class Archive;
 class Index;
 class Namespaces;
+class NodeRegister;
 enum class NodeId : uint32_t;
 struct SharedState;
 struct Leader;
@@ -29,12 +31,16 @@ class Shards : public Replicated {
          Outbox& outbox);
   ~Shards() override;
 
+  // Before any shard is led. Without one, nothing outlives the shards' copies.
+  void UseArchive(Archive& archive, PoolId pool);
   // The entries of the shards that this server does not lead are then applied by the executor.
   void ApplyBackupsWith(Executor executor);
   // For comparison: readers then go to an object's replicas, however many they are.
   void DisableFanOut();
   // For tests, whose objects are tiny.
   void SetLeastPieceBytes(uint32_t bytes);
+  // For tests, whose Removes are few.
+  void SetBarsKept(uint32_t count);
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.
@@ -86,6 +92,7 @@ class Shards : public Replicated {
   void SendWithdrawals();
 
   std::unique_ptr<SharedState> shared_state_;
+  std::unique_ptr<NodeRegister> node_register_;  // If there is an archive.
   std::vector<std::unique_ptr<Index>> indexes_;
   std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
   std::vector<Instant> polls_due_;                // By shard.

@@ -66,6 +66,10 @@ class StorageNode final : public Actor {
   // A writer whose token is `narrow` is not trusted to use its ticket once, and in time.
   std::unique_ptr<Reservation> BeginWrite(Instant now, const wire::Write& request, ReservationEvents events,
                                           bool narrow = false);
+  // Says whose a write is, and so whose the other replicas of its namespace are (replicas/owners.h).
+  void NoteOwner(const Reservation& write, uint64_t tenant, std::string_view name_space) {
+    table_.owners().Learn(write.replica().object.key.name_space, name_space, tenant);
+  }
   // Seals the replica if the bytes that arrived, which sum to `received_sum`, are those that were sent.
   wire::WriteAnswer FinishWrite(std::unique_ptr<Reservation> reservation, const Checksum& received_sum,
                                 const wire::WriteEnd& end);
@@ -105,7 +109,7 @@ class StorageNode final : public Actor {
   void Join(Instant now, PoolId pool);
   bool taking_up() const { return pool_ != PoolId{} && !kept_.replicas.empty(); }
   void TakeUpKept(Instant now);
-  void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
+  void OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
   void Free(Replica& replica);
@@ -151,6 +155,7 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
+  bool drain_unknown_ = true;  // Until it has had an order.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

@@ -114,6 +114,12 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
 }
 
 void SsdStore::Restore(const CatalogueEntry& entry) {
+  if (HoldsHorizons(entry.replica)) {
+    for (uint32_t i = 0; i < entry.horizons.by_shard().size(); ++i)
+      horizons_.Raise(ShardId{i}, entry.horizons.Of(ShardId{i}));
+    wanted_horizons_ = horizons_;
+    return;
+  }
   Replica* replica =
       table_.Restore(wire::SSD, entry.replica, entry.object, entry.payload_sum, entry.extents, drive_);
   if (replica == nullptr) {
@@ -122,6 +128,7 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     if (same == nullptr || !same->IsOn(drive_)) Erase(entry.replica);
     return;
   }
+  table_.owners().Learn(entry.object.key.name_space, entry.name_space);
   replica->last_used = replica->rank = restoring_.used -= 1us;
   if (const auto kept = restoring_.standings->find(replica->id); kept != restoring_.standings->end()) {
     replica->last_used = restoring_.began - kept->second.idle;
@@ -168,8 +175,8 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents}, AsConst(in_memory.bytes(0, size)),
-                std::move(done));
+    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name},
+                AsConst(in_memory.bytes(0, size)), std::move(done));
   } else {
     disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
                std::move(done));
@@ -254,6 +261,18 @@ void SsdStore::Withdraw(ReplicaId id) {
   });
 }
 
+void SsdStore::StoreHorizons(ReplicaId entry, const Horizons& horizons) {
+  storing_horizons_ = Storing::kYes;
+  const auto stored = [this, entry, horizons, operation = health_.Begin()](Instant,
+                                                                           const absl::Status& status) {
+    health_.End(operation, DiskHealth::Kind::kErase, status);
+    if (status.ok() && entry == kSpareHorizonsEntry) return StoreHorizons(kHorizonsEntry, horizons);
+    storing_horizons_ = status.ok() ? Storing::kNo : Storing::kAgainAtTick;
+    if (status.ok()) horizons_ = horizons;
+  };
+  disk_.Store({.replica = entry, .horizons = horizons}, {}, stored);
+}
+
 Instant SsdStore::Poll(Instant now) {
   if (state_ == State::kRestoring) RestoreSome();
   if (giving_up()) GiveUpSome();
@@ -269,6 +288,8 @@ Instant SsdStore::Poll(Instant now) {
   }
 
   if (!usable()) return walked_ ? now : kNever;
+  if (storing_horizons_ == Storing::kNo && wanted_horizons_ != horizons_)
+    StoreHorizons(kSpareHorizonsEntry, wanted_horizons_);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   return scrubber_.doubting() ? now : scrubber_.due();
 }
@@ -285,6 +306,7 @@ void SsdStore::Tick(Instant now) {
   }
   if (takes_writes()) {
     for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
+    if (storing_horizons_ == Storing::kAgainAtTick) storing_horizons_ = Storing::kNo;
   }
   for (const auto& [name, wake] : readers_) wake();
 }

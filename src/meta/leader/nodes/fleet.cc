@@ -114,7 +114,11 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.back_within = BoundedRestart(heartbeat.back_within_us());
   node.said_it_restarts = node.restarting();
   node.replace_now = false;
-  node.draining = heartbeat.draining();
+  // A drain outlives the node's process. It ends when it is cancelled, or the node is retired or forgotten.
+  node.drain_unknown = heartbeat.drain_unknown();
+  const bool resumed =
+      node.drain_unknown && node.draining && !node.retired && !KVTARN_MUTANT("drain_forgotten");
+  node.draining = heartbeat.draining() || resumed;
   node.retired = node.gone_by_hearsay = false;
   node.published_bytes = 0;
   node.unhurried = heartbeat.unhurried();
@@ -212,6 +216,17 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   node.back_within = node.silence + BoundedRestart(report.back_within_us());
 }
 
+void Fleet::Recall(const std::string& name, const std::string& rack, bool draining) {
+  wire::AwaitedNode report;
+  report.set_name(name);
+  report.set_rack(rack);
+  report.set_drained(draining);
+  report.set_remembered_for_us(ToMicros(kRemembered));
+  HearOf(report);
+  if (const std::optional<NodeId> id = Find(name); id && (*this)[*id].drain_unknown)
+    (*this)[*id].draining |= draining;
+}
+
 bool Fleet::Retire(const std::string& name) {
   const std::optional<NodeId> id = Find(name);
   if (!id) return true;
@@ -253,9 +268,12 @@ std::vector<NodeId> Fleet::Tick(Instant now) {
 
   size_t expected = 0;
   ptrdiff_t roomy_less_full = 0;
+  capacity_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
-    if (node.takes_replicas()) roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
+    if (!node.takes_replicas()) continue;
+    roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
+    capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;
   FindUsualLink();

@@ -74,6 +74,7 @@ struct alignas(64) Node {
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;
+  bool drain_unknown = false;     // To the node itself, as of its last heartbeat.
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
 };
@@ -112,6 +113,9 @@ class Fleet {
   // each node, so they cannot keep renewing each other's memories.
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
+  // What the archive says of a node (meta/node_register.h). One that this server does not know is listed as
+  // gone.
+  void Recall(const std::string& name, const std::string& rack, bool draining);
 
   // Lets time pass for the silent. Returns the nodes that have just gone.
   std::vector<NodeId> Tick(Instant now);
@@ -147,6 +151,8 @@ class Fleet {
 
   // As of the last tick, over half of the nodes that take replicas were not yet evicting.
   bool most_have_room() const { return most_have_room_; }
+  // And what they can hold together.
+  double capacity_bytes() const { return capacity_bytes_; }
 
   // As of the last tick, the median of the present nodes' links, of those that are known. Zero if none is.
   uint64_t usual_link_bytes_per_s() const { return usual_link_bytes_per_s_; }
@@ -188,6 +194,7 @@ class Fleet {
   uint64_t usual_link_bytes_per_s_ = 0;
   uint64_t version_ = 0;
   uint64_t racks_version_ = 0;
+  double capacity_bytes_ = 0;
   bool has_racks_ = false;
   bool hurried_ = false;
   bool most_have_room_ = true;

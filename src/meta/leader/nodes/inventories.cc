@@ -50,7 +50,8 @@ void Inventories::Unattached(NodeId node) {
 
 void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto taking = std::ranges::find(taking_, sessions_.IdOf(from), &Taking::session);
-  if (taking == taking_.end() || taking->page != page.page() || page.replicas_size() > kMaxReplicasPerPage)
+  if (taking == taking_.end() || taking->page != page.page() ||
+      std::max(page.replicas_size(), page.names_size()) > kMaxReplicasPerPage)
     return;
   // Such an object can be neither adopted, since a Clear or a Remove might miss it and it would outrank any
   // later Put, nor freed. So the node waits, with all that it holds, for the pool to be recovered.
@@ -71,6 +72,12 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
       prefetcher.Add(leadership_.index().records(), FromWire(page.replicas(i).object().key()));
     prefetcher.Finish();
     for (int i = begin; i < end; ++i) Adopt(from, page.replicas(i));
+  }
+  for (const std::string& name : page.names()) {
+    if (name.size() > kMaxKeyBytes) continue;
+    const NamespaceId id = HashNamespace(name);
+    leadership_.namespaces().Found(id, name);
+    leadership_.LogName(id);
   }
 
   if (!page.last()) {
@@ -163,7 +170,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
 
 Instant Inventories::Poll() {
   const Instant now = leadership_.now();
-  if (settled()) return kNever;
+  if (settled() || !bars_.known()) return kNever;
   if (!leadership_.Admits(Leadership::Priority::kBackground))
     return now + leadership_.timing().copy_heartbeat;
 
@@ -210,6 +217,7 @@ void Inventories::Ask(Slot slot, Taking& taking) {
   auto& request = sessions_.Tell<wire::InventoryRequest>(slot);
   request.set_incarnation(Raw(leadership_.index().session(slot).incarnation));
   request.set_page(taking.page);
+  if (bars_.horizon() != Birth{}) ToWire(bars_.horizon(), request.mutable_horizon());
   taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
   ++taking.asks;
 }
