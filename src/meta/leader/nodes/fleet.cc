@@ -195,6 +195,7 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
     node.presence = Node::Presence::kGone;
     node.gone_by_hearsay = true;
     node.draining = report.drained();
+    node.retired = report.retired();
     node.silence =
         timing_.grace + kRemembered - std::min<Duration>(FromMicros(report.remembered_for_us()), kRemembered);
   }
