@@ -57,6 +57,7 @@ If you read only three, read the first of each of the first three tables.
 | [model-checking](model-checking.md) | What did modelling the protocol change in it? |
 | [simulator](simulator.md) | What does the simulator check, and would it notice a bug? |
 | [promises-check-0.3](promises-check-0.3.md) | Which of [the 113 frozen promises](promises-list.md) does this release keep, by an outside check? |
+| [limits](limits.md) | Which of the limits that were written down after a failing run are allowed? |
 | [promises-check](promises-check.md) | Do real pools keep each promise under faults? Are the tests that were changed still strict? |
 | [promises-check-0.1](promises-check-0.1.md) | The same for release 0.1, whose runs on real machines did not pass. |
 | [fuzzing](fuzzing.md) | Can any input crash a process? |
@@ -76,7 +77,7 @@ If you read only three, read the first of each of the first three tables.
 
 ## Bugs, one by one
 
-Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
+Those that were fixed for release 0.3.0, and a few that are open. Earlier ones are in [bugs](bugs.md).
 
 - [`kvtarn add` returned before the server had joined](bug-add-returns-early.md)
 - [Adding a drive erased part of the first](bug-added-drive-drops-replicas.md)
@@ -110,6 +111,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A node that had been drained and stopped made the next roll evict a full pool](bug-drained-ends-wait.md)
 - [A drive that changed nodes put two pieces on one](bug-drive-changes-node.md)
 - [An etcd at its quota was taken for a healthy one](bug-etcd-full.md)
+- [A failover that a full etcd refused left its shards down](bug-etcd-full-at-swap.md)
 - [The metadata servers did not trust etcd's new authority](bug-etcd-new-authority.md)
 - [An older etcd disk had the nodes free every newer object](bug-etcd-rollback.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
@@ -142,6 +144,7 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
+- [Behind LMCache, the adapter believed what it was told of the engine](bug-lmcache-believes-engine.md)
 - [Behind LMCache, a step that failed was saved](bug-lmcache-failed-step.md)
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
@@ -158,6 +161,9 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
 - [A pause failed while a loaded request waited for room in a step](bug-pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](bug-pause-during-load.md)
+- [vLLM could not reset its running requests while a hit was being loaded](bug-reset-during-load.md)
+- [A replica that had failed a step went on to the next](bug-failed-replica-goes-on.md)
+- [Some accepted models, and SGLang's server, had never been run](bug-accepted-never-run.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](bug-planted-pool-file.md)
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](bug-pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
@@ -212,12 +218,15 @@ Those that were fixed for release 0.3.0. Earlier ones are in [bugs](bugs.md).
 - [Readers in line for an SSD gave up](bug-ssd-line-taken-for-death.md)
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
+- [Metadata servers that fell behind did not recover](bug-metadata-overload.md)
+- [Each Clear stays in etcd's memory](bug-etcd-growth.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
 - [A server gave up on an etcd member that had just started](bug-start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
 - [A stop hook gave up while etcd was down, and so stopped the pool](bug-stop-hook-gives-up.md)
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
+- [In a surge, links carry restores that do not end (open)](bug-surge-wasted.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
