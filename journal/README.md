@@ -170,6 +170,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A user who bound a server's port could take over its callers' logins](bug-port-squatter.md)
 - [A server that scheduled by priority saved state that it had never computed](bug-priority-poisons-pool.md)
 - [One tenant could hold every inbound turn of a link](bug-put-turn-starve.md)
+- [A Put that was confirmed while etcd was behind lost to an earlier object](bug-put-while-etcd-behind.md)
 - [In a nearly full pool, a tenant could aim its whole quota at one node](bug-quota-aimed-full.md)
 - [A tenant with a quota could evict another's objects](bug-quota-evicts-others.md)
 - [A tenant could take its objects out of its quota](bug-quota-lost-names.md)
@@ -181,6 +182,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [With the write budget spent, reading alone evicted saved objects](bug-reading-evicts-on-tight-budget.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
 - [A node with no metadata server stayed ready](bug-readyz-stale.md)
+- [A recovery brought back a smaller quota, which evicted at once](bug-recovery-restores-small-quota.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)
@@ -192,8 +194,11 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
-- [A restore that outlasted two steps of a roll failed](bug-restore-spans-two-restarts.md)
+- [`up` waited for a server that had exited, and `retire` believed an empty map](bug-retire-interrupted.md)
+- [A dead node could not be retired while a metadata server had its name](bug-retire-namesake-node.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](bug-retire-too-soon.md)
+- [A retired node came back in a roll, and made it evict a full pool](bug-retired-node-returns.md)
+- [A restore that outlasted two steps of a roll failed](bug-restore-spans-two-restarts.md)
 - [The pool's token could outlive its replacement](bug-revoked-pool-token-holds-on.md)
 - [A revoked token stayed in force](bug-revoked-token-holds-on.md)
 - [A roll of a full pool evicted 1.8% of it](bug-roll-evicts.md)
@@ -221,6 +226,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
 - [A server gave up on an etcd member that had just started](bug-start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
+- [A stop hook gave up while etcd was down, and so stopped the pool](bug-stop-hook-gives-up.md)
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [In a surge, links carry restores that do not end (open)](bug-surge-wasted.md)
