@@ -1,6 +1,9 @@
 """A shard forgets its oldest Removes. That must cost a node nothing, unless it has missed them."""
 
+import base64
+import json
 import shutil
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import KIB, free_address, missing, save
@@ -51,3 +54,36 @@ def test_only_a_drive_that_is_behind_loses_what_it_held(make_pool):
     node = start()
     pool.wait_healthy()
     assert [client.lookup([key]) for key in removed] == [0] * len(removed)
+
+
+def test_a_rebuild_reads_more_from_etcd_than_one_answer_holds(make_pool):
+    pool = make_pool(nodes=0, meta=1, replicas=1, memory="16MiB", meta_flag=["--shards=1"])
+    listen = free_address()
+
+    def etcd(path, request):
+        body = json.dumps(request, default=lambda raw: base64.b64encode(raw).decode()).encode()
+        with urllib.request.urlopen(
+            f"http://{pool['etcd-a'].listen}/v3/kv/{path}", body, timeout=60
+        ) as answer:
+            return json.load(answer)
+
+    node = pool.add_node("only", listen=listen)
+    client = pool.client(timeout=30)
+    objects = save(client, "key", 2, KIB)
+    node.terminate()
+    node.wait()
+    assert client.remove("key-0")
+
+    # These sort before the Remove's own key, and each is a record of no Remove, padded by an unknown field.
+    keys = etcd("range", {"key": b"kvtarn/", "range_end": b"kvtarn0", "keys_only": True})["kvs"]
+    (bar,) = [key for each in keys if b"/bars/" in (key := base64.b64decode(each["key"]))]
+    folder, padding = bar[: bar.rindex(b"/") + 1], b"\x7a\x80\x20" + bytes(4096)
+    for at in range(0, 2500, 100):
+        puts = [{"request_put": {"key": folder + b"!%d" % i, "value": padding}} for i in range(at, at + 100)]
+        etcd("txn", {"success": puts})
+
+    pool.kill("meta-a")
+    pool.restart("meta-a")
+    pool.add_node("only", listen=listen)
+    pool.wait_healthy()
+    assert missing(client, objects) == ["key-0"]

@@ -13,6 +13,9 @@ constexpr Duration kCallTimeout = 1s;
 // etcd takes 128 operations and 1.5 MB in a transaction, and an edit is two operations.
 constexpr size_t kMostCalls = 64;
 constexpr size_t kMostBytes = 128 << 10;
+// A shard may have thousands of keys, which a busy etcd could not give in the time of one call.
+constexpr int kKeysPerPage = 500;
+constexpr int kTriesPerPage = 3;
 // Every write stays on etcd's disk until it next compacts, and any tenant can remove keys.
 constexpr int64_t kWrittenBytesPerSecond = 256 << 10;
 
@@ -43,17 +46,27 @@ std::optional<json> ReadRanges(Gateway& gateway, const std::vector<json>& ranges
   return responses;
 }
 
-std::optional<std::vector<std::string>> ReadValues(Gateway& gateway, const std::string& prefix) {
-  std::optional<json> responses = ReadRanges(gateway, {RangeOf(prefix)});
-  if (!responses) return std::nullopt;
+std::optional<std::vector<std::string>> ReadValues(Gateway& gateway, const std::string& prefix,
+                                                   const std::stop_token& stop) {
   std::vector<std::string> values;
-  for (const json& pair : responses->front()["kvs"]) {
-    if (!pair.contains("value")) continue;
-    if (!pair["value"].is_string() ||
-        !absl::Base64Unescape(pair["value"].get<std::string>(), &values.emplace_back()))
-      return std::nullopt;
+  json range = RangeOf(prefix);
+  range["limit"] = kKeysPerPage;
+  for (int failures = 0; failures < kTriesPerPage && !stop.stop_requested();) {
+    std::optional<json> responses = ReadRanges(gateway, {range});
+    failures = responses ? 0 : failures + 1;
+    if (!responses) continue;
+    std::string key;
+    for (const json& pair : responses->front()["kvs"]) {
+      const auto decode = [&](const char* field, std::string& into) {
+        return pair[field].is_string() && absl::Base64Unescape(pair[field].get<std::string>(), &into);
+      };
+      if (!pair.contains("key") || !decode("key", key)) return std::nullopt;
+      if (pair.contains("value") && !decode("value", values.emplace_back())) return std::nullopt;
+    }
+    if (key.empty() || responses->front()["more"] != true) return values;
+    range["key"] = absl::Base64Escape(key + '\0');
   }
-  return values;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -123,7 +136,7 @@ void GatewayArchive::Run(Lists lists, const std::stop_token& stop) {
     if (counts && (*counts)[i].value("count", json("0")) == "0") {
       values.emplace();
     } else if (!failed) {
-      values = ReadValues(gateway_, lists[i].first);
+      values = ReadValues(gateway_, lists[i].first, stop);
       failed = !values;
     }
     loop_.Post([done = std::move(lists[i].second), values = std::move(values)](Instant) { done(values); });

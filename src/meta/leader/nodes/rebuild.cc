@@ -41,10 +41,10 @@ void Rebuild::CountTime() {
   const Duration listened = KVTARN_MUTANT("rebuild_ends_by_the_clock")
                                 ? gap
                                 : std::min<Duration>(gap, leadership_.timing().node_heartbeat);
-  if (leadership_.shared_state().log.Stuck(leadership_.shard()) || !bars_.known()) return;
+  if (leadership_.shared_state().log.Stuck(leadership_.shard())) return;
   left_ -= std::min(left_, listened);
   // Otherwise it is not asking for any.
-  if (leadership_.Admits(Leadership::Priority::kBackground)) fruitless_ += listened;
+  if (bars_.known() && leadership_.Admits(Leadership::Priority::kBackground)) fruitless_ += listened;
 }
 
 Instant Rebuild::Poll() {
