@@ -1,10 +1,26 @@
 cmake_minimum_required(VERSION 3.25)
 project(kvtarn VERSION 0.3.0 DESCRIPTION "A shared cache for attention state" LANGUAGES CXX)
 
+# Gives the unit tests and the simulator. Off, since they need GoogleTest and more time to build (not
+# measured), and a pool runs without them. Turn it on to test a change, as the preset `check` does. No journal
+# entry covers the option; journal/bugs.md says what each kind of test has found.
 option(KVTARN_TESTS "Build the unit tests and the simulator" OFF)
+# Gives the Python client and the engines' adapters; there is no gain to measure. Off, since it needs Python's
+# headers, and servers and C++ clients do not. Turn it on to work on the package; building a wheel does so by
+# itself. No journal entry covers the option; journal/packaging.md covers the package.
 option(KVTARN_PYTHON "Build the Python package" OFF)
+# Lets tests check invariants, see which rare branches they reach, and prove that they catch planted bugs (30
+# of 32 in 2,000 simulated runs). Off, since a variable can then switch on such a bug. Turn it on only for
+# tests, as the preset `check` does. See journal/simulator.md.
 option(KVTARN_PROBES "Compile in branch marks and deliberate bugs; never for production" OFF)
+# Finds memory errors, undefined behaviour and races: so far undefined behaviour under the fuzzers, and
+# nothing in real pools. Off, since it slows the programs (by how much was not measured) and stops them at the
+# first report. Turn it on after a change to threads, buffers or parsing, with the presets `asan`, `tsan` and
+# `fuzz`. See journal/fuzzing.md.
 set(KVTARN_SANITIZE "" CACHE STRING "A list for -fsanitize=")
+# Finds risky code: two lines in its first hour, though none of a wider trial's 137 findings was a bug. Off,
+# since a first run takes ten minutes of processor time. Turn it on before a commit, as `./dev lint` does. See
+# journal/packaging.md.
 set(KVTARN_CLANG_TIDY "" CACHE FILEPATH "A clang-tidy to run on every source")
 
 include(cmake/compiler.cmake)

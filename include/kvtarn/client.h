@@ -78,10 +78,13 @@ struct ClientOptions {
   int replicas = 0;
   std::chrono::nanoseconds timeout = std::chrono::seconds(5);
   // For a pool that has a token: that, or a narrower one. A file is better, as the client follows its
-  // changes.
+  // changes. Empty, since a pool has no token unless it is given one. A narrow token confines a client to its
+  // namespaces (a gain with no figure), for about a third more CPU. See journal/credentials.md.
   std::string token;
   std::string token_file;
-  // For a pool that uses TLS: a folder with ca.crt, the authority that signed the servers' certificates.
+  // For a pool that uses TLS: a folder with ca.crt, the authority that signed the servers' certificates. TLS
+  // keeps the traffic private, which has no figure. Off, as it is on the servers, since it more than doubles
+  // the CPU that a byte costs. Set it if and only if the pool uses it. See journal/credentials.md.
   std::string tls_dir;
   // The storage node on this machine, through which hot chunks are relayed. It need be named only if it and
   // this client have different addresses.
@@ -95,7 +98,9 @@ struct ClientOptions {
 struct CallOptions {
   // Replaces the client's timeout.
   std::optional<std::chrono::nanoseconds> timeout;
-  // Restore only: also read the keys after the first that fails, for batches that are not a prefix.
+  // Restore only: also read the keys after the first that fails, so that one miss does not cost the rest;
+  // that gain was not measured. Off, since a prompt's chunks are of no use after a gap. Turn it on for
+  // batches that are not a prefix. No journal entry covers it.
   bool past_gaps = false;
   // Publish only: the keys that come before these in the prompt, whether or not they are cached. With them
   // the pool knows how deep each chunk lies, and keeps a prompt on few nodes. They are read before the call

@@ -23,6 +23,9 @@ class Client:
         namespace: str = "default",
         replicas: int | None = None,
         timeout: float = 5.0,
+        # The token and TLS are off, as they are on the servers: give them if the pool uses them.
+        # ClientOptions in include/kvtarn/client.h says what each gains and costs, from
+        # journal/credentials.md.
         token: str | None = None,
         *,
         token_file: str | os.PathLike[str] | None = None,
@@ -80,6 +83,9 @@ class Client:
         keys: Iterable[Key],
         buffers: Iterable[Buffer],
         *,
+        # One miss then does not cost the keys after it; that gain was not measured. Off, since a prompt's
+        # chunks are of no use after a gap. Turn it on for batches that are not a prefix. No journal entry
+        # covers it.
         past_gaps: bool = False,
         timeout: float | None = None,
     ) -> ReadResult:

@@ -31,6 +31,9 @@ void NoteReached(std::string_view branch) {
   ++it->second;
 }
 
+// KVTARN_MUTANT switches on one deliberate bug, to show whether the tests would notice it: 2,000 simulated
+// runs caught 30 of 32. Unset, since it breaks the pool on purpose. Set it only to try the tests, as `./dev
+// test mutants` does. See journal/simulator.md.
 bool MutantIsOn(std::string_view bug) {
   static const char* const kChosen = std::getenv("KVTARN_MUTANT");
   return kChosen != nullptr && bug == kChosen;

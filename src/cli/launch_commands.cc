@@ -118,6 +118,8 @@ void AddUp(Command& kvtarn) {
       &up.Add("--node-flag", spec.node_flags, "Passed to each node; both may be repeated").Shown("FLAG"),
   };
   AddTokenFlags(up, spec.token);
+  // Sets --tls-dir on every server. AddTlsFlag in pool_flags.cc has the gain and the cost. Off, since a local
+  // pool's traffic stays on loopback. Turn it on to try out or measure TLS. See journal/credentials.md.
   up.Add("--tls", spec.tls, "Encrypt every connection, with certificates that it makes in DIR/tls");
   up.Add("--detach", flags.detach, "Return once the pool is ready, and leave it running");
   up.Run([&flags] { return Up(flags); });

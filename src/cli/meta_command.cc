@@ -46,10 +46,17 @@ void AddMetaCommand(Command& kvtarn) {
               meta::kMaxShards);
   command.Add("--replicas", config.replicas,
               "For a new pool: whole copies of each object; 0 for pieces with parity", 0, kMaxReplicas);
+  // Fan-out copies a prompt that many want at once to more nodes. Going without can spare other traffic:
+  // beside 100 readers of one 40 MB chunk, its p99 was 94 ms, against 745-903 ms. Off, since 98 of those
+  // readers then failed (15 after a later fix), where with fan-out the slowest took 2.6 times as long as a
+  // lone one. Turn it on only to measure fan-out. See journal/fan-out.md.
   command.Add("--no-fan-out", config.no_fan_out, "Make no extra copies of a hot prompt; for comparison");
   command.AddSize("--least-piece", flags.least_piece_bytes,
                   "Cut no object into smaller pieces; for benchmarks whose chunks are scaled down",
                   kLeastScaledPieceBytes, kLeastPieceBytes);
+  // Lets one server go on leading every shard, so that a benchmark can time the worst failover: 262 ms for a
+  // Put, against 237 ms with even shares (docs/results/metadata.md). No gain to a pool was measured. Off,
+  // since it leaves the load uneven. Turn it on only for that benchmark. No journal entry covers it.
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
   command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);
   command.Footer("SIGTERM hands this server's shards to the others before it exits.");

@@ -119,8 +119,16 @@ void AddNodeCommand(Command& kvtarn) {
   node.Add("--memory-dir", flags.options.memory_folder,
            "Where they wait: a folder on a tmpfs, for this node alone (default: one in /dev/shm)")
       .Shown("DIR");
+  // A cap keeps the link from filling. While a crowd read one prompt, other reads had a p99 two to six times
+  // shorter with it (on different machines and builds); the gain to an inference server was not measured.
+  // Off, since the right cap depends on the link, and the crowd was slower. Set it where the node shares its
+  // link, or a full link drops its heartbeats. See journal/fan-out.md.
   node.AddSize("--max-rate", flags.options.max_bytes_per_s,
                "The most that it sends, and receives, in a second; 0 is no cap");
+  // An SSD keeps what leaves memory, even through a power cut. In a model of chat traffic, one of four times
+  // the memory raised hits from 7.9% to 27.9%, or to 11-22% on a tight write budget. Off, since it needs a
+  // folder, takes its space at once and wears the drive. Turn it on when the prompts worth keeping outgrow
+  // memory. See journal/ssd-admission.md and journal/ssd-tier.md.
   node.AddSize("--ssd", flags.options.ssd_bytes,
                "How much SSD to donate, split evenly between the folders; it is preallocated");
   node.AddCustom({"--dir", "A folder on each SSD, for this node alone; may be repeated", "DIR[,...]", "",
@@ -129,6 +137,9 @@ void AddNodeCommand(Command& kvtarn) {
            "The write budget, in multiples of --ssd; 0 is no limit");
   node.AddChoice("--ssd-admission", flags.admission, "Which objects a tight write budget is spent on",
                  {"likeliest", "first-come"});
+  // With labels, objects outlive a whole rack and not just one node; the gain over a pool without them was
+  // not measured. Off, since only you know which machines fail together. Turn it on with five racks or more:
+  // with fewer, a byte takes 1.33 to 2 bytes of room, not 1.25 (docs/pieces.md). See journal/pieces.md.
   node.Add("--rack", flags.options.rack, "A label: objects outlive the loss of all nodes that share one");
   node.Add("--threads", flags.options.threads,
            "Threads that move bytes; 0 is one a core, up to 4 (8 with TLS)", 0, 256);

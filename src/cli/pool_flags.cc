@@ -14,7 +14,12 @@
 namespace kvtarn::cli {
 
 void AddTokenFlags(Command& command, std::string& token, std::string* token_file) {
-  // The two are one setting, so the first source that gives either wins.
+  // A token keeps out callers who do not know it; that gain has no figure. Off, since you must make the
+  // secret, and servers listen only on loopback by default. Give one for any other address, or on a shared
+  // machine. Its cost was within the noise: 0.77 CPU-seconds per GB, against 0.70. See
+  // journal/credentials.md.
+  //
+  // The two flags are one setting, so the first source that gives either wins.
   const auto take = [&token](const std::string& text) {
     if (!text.empty() && absl::StripAsciiWhitespace(text).empty())
       return absl::InvalidArgumentError("it is blank");
@@ -35,6 +40,10 @@ void AddTokenFlags(Command& command, std::string& token, std::string* token_file
   command.AddCustom({"--token-file", "A file that holds the token", "FILE", "", read}).FromVariable();
 }
 
+// TLS keeps whoever is on the network from reading or altering the traffic, which a token alone does not;
+// that gain has no figure. Off, since it needs certificates and more than doubles the cost of a byte: 1.76
+// CPU-seconds per GB, against 0.77. Turn it on, for all servers and clients at once, where the network is not
+// trusted. See journal/credentials.md.
 void AddTlsFlag(Command& command, std::string& tls_dir) {
   command
       .Add("--tls-dir", tls_dir, "Use TLS, with this folder's ca.crt and, to serve, its tls.crt and tls.key")
@@ -49,6 +58,9 @@ void AddEtcdFlags(Command& command, meta::EtcdAccess& etcd) {
     return urls.status();
   };
   command.AddCustom({"--etcd", "The client URL of each etcd member", "URL[,...]", "", set_urls}).Required();
+  // Lets etcd admit only callers with a certificate; whoever can write to etcd decides who leads the pool.
+  // Neither gain nor cost was measured. Off, since etcd must be set up for it. Turn it on wherever others can
+  // reach etcd. journal/credentials.md says why `kvtarn up` does so for a pool with a token.
   command
       .Add("--etcd-tls-dir", etcd.tls_dir,
            "For https: a folder with etcd's ca.crt, and our tls.crt and tls.key")

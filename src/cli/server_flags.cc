@@ -85,10 +85,16 @@ void AddServerFlags(Command& command, ServerFlags& flags) {
       .Shown("NAME");
   AddAddress(command, "--listen", flags.listen, "Where to take the pool's connections");
   AddAddress(command, "--advertise", flags.advertise, "Where others reach this server (default: --listen)");
+  // Gives metrics, health probes and the status page; that gain was not measured. Off, since it opens one
+  // more port, whose address you must choose. Turn it on for any pool that is monitored or supervised. With
+  // 1,800 stand-in nodes, a scrape took 7-8 ms. See journal/watching-a-pool.md.
   AddAddress(command, "--http", flags.http,
              "Where to serve /metrics, /healthz, /readyz and any status page (default: nowhere)");
   AddTokenFlags(command, flags.identity.token, &flags.identity.token_file);
   AddTlsFlag(command, flags.identity.tls_dir);
+  // Saves handing out a token. No gain in speed could be measured: a token's cost was within the noise
+  // (journal/credentials.md; no entry covers this flag itself). Off, since anyone who can connect could read
+  // and forge every chunk. Turn it on only where you trust all who can reach the port.
   command.Add("--insecure", flags.insecure, "Listen beyond loopback even without a token");
   command.AddChoice("--log-level", flags.log_level, "debug, info, warn, error or off", kLogLevels)
       .Shown("LEVEL");

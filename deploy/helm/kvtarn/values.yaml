@@ -14,7 +14,9 @@ tokenSecret: kvtarn
 etcd:
   # The client URLs of an etcd cluster of your own. With none, the chart runs three members.
   urls: []
-  # For your own, if its URLs are https: a Secret with ca.crt, tls.crt and tls.key.
+  # For your own, if its URLs are https: a Secret with ca.crt, tls.crt and tls.key. etcd can then keep out
+  # callers with no certificate, who could otherwise take over the pool; the gain was not measured. Off, since
+  # the chart's etcd has no TLS. No journal entry covers this value; journal/credentials.md gives the danger.
   tlsSecret: ""
   # For the chart's. With no class, the cluster's default is used.
   storageClass: ""
@@ -53,14 +55,18 @@ node:
     limits: {memory: 100G}
 
 monitoring:
-  # A PodMonitor and the alerts for the Prometheus Operator, which must be installed, and the dashboard for
-  # Grafana's sidecar.
+  # A PodMonitor and the alerts for the Prometheus Operator, and the dashboard for Grafana's sidecar; the gain
+  # was not measured. Off, since the operator must be installed first. Turn it on if it is. No journal entry
+  # covers this value; journal/watching-a-pool.md covers the metrics.
   enabled: false
   # Whatever your Prometheus selects them by, such as {release: prometheus}.
   labels: {}
 
 # An example: vLLM's own image, with kvtarn's client copied in beside it.
 engine:
+  # Gives vLLM servers that already use the pool; the gain was not measured, and the example has never run on
+  # a cluster. Off, since it takes GPUs and needs a model. Turn it on to try the pool, or to copy from. No
+  # journal entry covers this value; journal/packaging.md says how the client gets into the pod.
   enabled: false
   image: vllm/vllm-openai:v0.32.0
   replicas: 2

@@ -26,6 +26,9 @@ class Settings:
     address: str
     revision: str
     tenant: str = "default"
+    # Servers that differ only in the engine settings named here share state; the gain in hits was not
+    # measured. Empty, since naming one that does change the state gives wrong answers. Name one only when it
+    # keeps servers apart and you know it to be harmless for your model. See journal/engine-adapters.md.
     harmless: Sequence[str] = ()
     replicas: int | None = None
     timeout: float = 5.0
@@ -134,6 +137,9 @@ class Transfer:
 
 def check_version(engine: str, version: str, tested: Sequence[str]) -> None:
     """Engines change the meaning of their interfaces from one minor release to the next, and say nothing."""
+    # KVTARN_TRUST_VERSION lets an untested release of an engine run without waiting for a new kvtarn; there
+    # is no gain to measure. Unset, since a changed interface could give wrong answers. Set it to run `./dev
+    # test engines` with that release, and for the engine once that passes. No journal entry covers it.
     if ".".join(version.split(".")[:2]) not in tested and os.environ.get("KVTARN_TRUST_VERSION") != version:
         raise ValueError(
             f"kvtarn was tested with {engine} {' and '.join(tested)}, and this is {version}. Upgrade kvtarn; "

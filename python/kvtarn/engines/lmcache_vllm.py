@@ -53,6 +53,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
                 "kvtarn: add --no-async-scheduling, or if one rank failed a step, the others might "
                 "store nonsense"
             )
+        # The guard's own `harmless`. Settings in _cache.py says why it is empty, and when to add to it.
         self._harmless = vllm_config.kv_transfer_config.get_from_extra_config("kvtarn.harmless", [])
         if not isinstance(self._harmless, list) or not all(isinstance(name, str) for name in self._harmless):
             raise ValueError("kvtarn: kvtarn.harmless must be a list of the names of vLLM's settings")

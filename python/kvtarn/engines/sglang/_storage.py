@@ -31,6 +31,10 @@ from kvtarn.engines.sglang._reuse import check_server
 class SGLangSettings(Settings):
     """docs/sglang.md describes it."""
 
+    # Cuts each page by KV head into this many objects, so that servers whose tensor-parallel sizes divide it
+    # share state; the gain was not measured. Off, since it needs --hicache-mem-layout page_head and can make
+    # more, smaller objects. Set it when servers of one model differ in that size. No journal entry covers it;
+    # journal/engines-first-token.md weighs the same cut for vLLM.
     head_shards: int | None = None
 
     def __post_init__(self) -> None:

@@ -21,7 +21,14 @@ class VllmSettings(Settings):
     chunk_tokens: int = 256
     head_shards: int = 8
     staging_mib: int = 1024
+    # Loads every hit, which spares the GPU the prompt's computation; that gain was not measured. Off, since a
+    # hit can be slower than a miss: an H200 computes 4,096 tokens of Llama-3-8B in 110 ms, and their state
+    # needs 172 ms at 25 Gbit/s. Turn it on for servers that only decode what others have prefilled. See
+    # "Load, or recompute" in journal/engines-first-token.md.
     always_load: bool = False
+    # Holds an answer until its prompt is in the pool, so that the next server finds all of it. Without that,
+    # 5 of 10 immediate hand-offs were partial. Off, since the wait holds up the whole step, other requests'
+    # tokens included. Turn it on for servers that only prefill. See journal/engines-first-token.md.
     wait_for_saves: bool = False
 
     def __post_init__(self) -> None:
