@@ -35,11 +35,13 @@ struct alignas(64) Node {
   double capacity_bytes() const {
     return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
   }
-  // What it could take, as of its last heartbeat, and be sure not to evict. A node keeps a little of its
-  // memory and of each drive free. With an SSD, demotions may run ahead by a quarter of the memory.
+  // What it could take, as of its last heartbeat, and be sure not to evict. That leaves out twice what a node
+  // keeps free (node/eviction/headroom.cc and node/ssd/ssd_tier.cc), and more on a small drive.
   uint64_t room_bytes() const {
-    const uint64_t kept_free =
-        stats.memory_bytes() / (stats.ssd_bytes() > 0 ? 4 : 8) + stats.ssd_bytes() / 32;
+    const uint64_t memory = stats.memory_bytes(), ssd = stats.ssd_bytes();
+    const uint64_t kept_free = ssd == 0 ? memory / 32
+                                        : std::min(memory / 4, uint64_t{4} << 30) +
+                                              std::max(ssd / 128, std::min(ssd / 32, uint64_t{256} << 20));
     const uint64_t usable = stats.memory_bytes() + stats.ssd_bytes() - kept_free;
     return usable - std::min(usable, stats.memory_used_bytes() + stats.ssd_used_bytes());
   }
