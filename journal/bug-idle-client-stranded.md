@@ -7,7 +7,7 @@
 **Cause.** A client asked for the map only when a call needed it.
 
 **Fix.** A server that is retired sends the map to the clients that have had it from there. And a client asks another server for the map when one
-hangs up on it, also while it is idle.
+hangs up on it, also while it is idle. If nobody answers that, its next call still gets its time. At first it did not, and a deliberate bug survived its scenario.
 
 **Test.** `tests/bugs/idle_client_stranded.py`, also with `one`.
 

@@ -22,6 +22,8 @@ void PendingRequests::BelongTo(const Whereabouts& known) {
 }
 
 Tag PendingRequests::Ask(Instant now, const Key& key, Writer writer, Listener listener, Epoch meant_for) {
+  // A silence in which no call has waited is no reason to give the first one no time.
+  if (!std::exchange(call_has_waited_, true)) routes_.ForgetSilence();
   const Tag tag{++last_tag_};
   open_.emplace(tag, std::make_unique<PendingRequest>(
                          PendingRequest{key, std::move(writer), std::move(listener), now, now, now}));
@@ -63,6 +65,7 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
   if (IsFromAnotherPool(now, connection, message)) return;
   const Address from = routes_.Receive(connection, message);
   refusing_.erase(from);
+  call_has_waited_ = false;
   // If the server that was asked is dead too, Routes pings the others.
   if (std::exchange(wants_map_, false) && !message.has_map()) leaders_.Ask(from, outbox_);
   if (message.has_map() && leaders_.Learn(message.map())) {
@@ -183,6 +186,7 @@ Instant PendingRequests::Poll(Instant now) {
       gave_up = true;
     }
   }
+  call_has_waited_ |= !open_.empty();
   Instant wake = gave_up ? now : leaders_.Poll(now, outbox_);  // A call that was given up on needs a turn.
   if (!schedule_.empty()) wake = std::min(wake, schedule_.begin()->first);
   wake = std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));

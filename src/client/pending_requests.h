@@ -97,7 +97,8 @@ class PendingRequests {
   Leaders leaders_;
   Routes routes_;
   uint64_t last_tag_;
-  bool wants_map_ = false;  // From the next server that speaks.
+  bool call_has_waited_ = false;  // Since a server last spoke.
+  bool wants_map_ = false;        // From the next server that speaks.
   absl::btree_map<Tag, std::unique_ptr<PendingRequest>> open_;
   absl::btree_set<std::pair<Instant, Tag>> schedule_;
   // When a server's connection first failed, if it has not spoken since.

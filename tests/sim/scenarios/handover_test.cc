@@ -97,6 +97,19 @@ TEST_F(Handover, LoneLeaderWakesReplacedAndEtcdShowsItThePast) {
   EXPECT_NE(Lookup(item), StopReason::kNone);
 }
 
+TEST_F(Handover, IdleClientThatHasAskedInVainStillGivesItsNextCallTime) {
+  Boot({});
+  const Item item = Saved();
+  MetaHost& lone = leader();
+  for (Process* other : MetasBut({&lone})) other->Kill();
+  ASSERT_TRUE(RunUntil([&] { return shard().backups.empty(); }));
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  lone.Pause();
+  RunFor(5s);
+  lone.Resume();
+  EXPECT_EQ(Lookup(item), StopReason::kNone);
+}
+
 TEST_F(Handover, NewcomerLeavesASoleServersShardsAloneUntilItIsGone) {
   Boot({});
   MetaHost& sole = leader();
