@@ -162,11 +162,17 @@ Instant MetaServer::Poll(Instant now) {
 // it is sent the new one as soon as there is one.
 void MetaServer::Redirect() {
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
-  // An idle client may know of no server but this one, which is about to go for good.
-  if (const ServerRecord* self = news ? record().Server(replicator_.self()) : nullptr;
-      self && self->retiring) {
-    for (const Address& client : std::exchange(have_map_from_here_, {}))
-      *outbox().To(client).mutable_map() = map();
+  // An idle client may be in touch with no server but this one. So it is told of each new address, while the
+  // old ones still work.
+  bool has_newcomer = false;
+  if (news) {
+    absl::btree_set<Address> addresses;
+    for (const ServerRecord& server : record().servers) addresses.insert(server.address);
+    has_newcomer = !std::ranges::includes(addresses_told_, addresses);
+    if (has_newcomer) addresses_told_ = std::move(addresses);
+  }
+  if (has_newcomer) {
+    for (const Address& client : have_map_from_here_) *outbox().To(client).mutable_map() = map();
   }
   if (!news && replicator_.BetweenLeaders()) return;
   for (const Address& client : shards_->TakeMisdirected()) *outbox().To(client).mutable_map() = map();

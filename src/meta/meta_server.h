@@ -50,6 +50,7 @@ class MetaServer : public Actor {
   uint64_t frames_shed_ = 0;
   absl::flat_hash_map<Address, Instant> detoured_at_;  // By connection.
   absl::btree_set<Address> have_map_from_here_;        // Likewise.
+  absl::btree_set<Address> addresses_told_;            // To those, of the servers.
   // Of the latest spell in which nodes have had a newer map than this version of the record.
   uint64_t ahead_of_version_ = 0;
   Instant node_ahead_since_{};

@@ -5,11 +5,13 @@ docs/operations.md says that running clients follow. But a client asks for the m
 a server hangs up on it, so it knows none of the new servers. Every call then fails until its process is
 restarted.
 Passes if it reads everything. With `one`, the pool has only one metadata server at a time. With `control`, it makes one call after each replacement.
+With `unused`, the client has never made a call.
 """
 
 import sys
 import time
 
+import kvtarn
 import racked
 from harness import run, start
 from verdict import verdict
@@ -19,6 +21,8 @@ if "one" in sys.argv:
     racked.ADDRESS = racked.METAS["m0"]
 pool = racked.RackedPool(6, 0, "64MiB")
 keys = pool.store(20)
+if "unused" in sys.argv:
+    pool.client = kvtarn.Client(racked.ADDRESS)
 time.sleep(5)
 for i, old in enumerate(racked.METAS):
     new = f"127.0.0.1:{7011 + i}"

@@ -14,14 +14,14 @@ constexpr int kBehindTerms = 10;
 
 void ReadQueue::Join(Instant now, Awaits what, uint64_t bytes_left) {
   CountBusyTime(now);
-  all_ = {all_.reads + 1, all_.bytes + bytes_left};
-  if (what == Awaits::kDisk) for_disk_ = {for_disk_.reads + 1, for_disk_.bytes + bytes_left};
+  ++all_.reads, all_.bytes += bytes_left;
+  if (what == Awaits::kDisk) ++for_disk_.reads, for_disk_.bytes += bytes_left;
 }
 
 void ReadQueue::Leave(Instant now, Awaits what, uint64_t bytes_left) {
   CountBusyTime(now);
-  all_ = {all_.reads - 1, all_.bytes - bytes_left};
-  if (what == Awaits::kDisk) for_disk_ = {for_disk_.reads - 1, for_disk_.bytes - bytes_left};
+  --all_.reads, all_.bytes -= bytes_left;
+  if (what == Awaits::kDisk) --for_disk_.reads, for_disk_.bytes -= bytes_left;
 }
 
 void ReadQueue::CountBusyTime(Instant now) {
@@ -35,11 +35,11 @@ bool ReadQueue::LongerThan(const Waiting& waiting, Duration limit) const {
 }
 
 bool ReadQueue::Sheds(Duration waited, bool has_place) {
-  const Waiting& ahead = has_place ? for_disk_ : all_;
-  if (!behind() || ahead.reads == 0) return false;
+  Waiting& ahead = has_place ? for_disk_ : all_;
+  if (ahead.behind_for == Duration::zero() || ahead.reads == 0) return false;
   if (ahead.reads < kMostReads && !LongerThan(ahead, patience() - waited)) return false;
   ++reads_shed_;
-  if (ahead.reads > kLoneReads) behind_for_ = kBehindTerms * timing_.claim_term;
+  if (ahead.reads > kLoneReads) ahead.behind_for = kBehindTerms * timing_.claim_term;
   return true;
 }
 
@@ -51,14 +51,22 @@ void ReadQueue::Tick(Instant now) {
     busy_s_ = memory_s;
   }
 
-  behind_for_ = std::max(Duration::zero(), behind_for_ - passed);
+  const bool was_behind = behind();
+  Age(all_, passed);
+  Age(for_disk_, passed);
+  if (behind() && !was_behind)
+    KVTARN_LOG(kWarn, "SSD cannot keep up with the restores; some will stop short");
+}
+
+void ReadQueue::Age(Waiting& waiting, Duration passed) const {
+  waiting.behind_for = std::max(Duration::zero(), waiting.behind_for - passed);
   const bool is_long =
-      all_.reads > 2 * kMostReads || (all_.reads > kLoneReads && LongerThan(all_, patience()));
-  long_for_ = is_long ? long_for_ + passed : std::max(Duration::zero(), long_for_ - passed);
-  if (long_for_ < timing_.claim_term / 2) return;
-  if (!behind()) KVTARN_LOG(kWarn, "SSD cannot keep up with the restores; some will stop short");
-  behind_for_ = kBehindTerms * timing_.claim_term;
-  long_for_ = {};
+      waiting.reads > 2 * kMostReads || (waiting.reads > kLoneReads && LongerThan(waiting, patience()));
+  waiting.long_for =
+      is_long ? waiting.long_for + passed : std::max(Duration::zero(), waiting.long_for - passed);
+  if (waiting.long_for < timing_.claim_term / 2) return;
+  waiting.behind_for = kBehindTerms * timing_.claim_term;
+  waiting.long_for = {};
 }
 
 }  // namespace kvtarn::node

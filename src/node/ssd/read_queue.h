@@ -30,22 +30,25 @@ class ReadQueue {
   bool Sheds(Duration waited, bool has_place);
   void Tick(Instant now);
 
-  bool behind() const { return behind_for_ > Duration::zero(); }
+  bool behind() const { return std::max(all_.behind_for, for_disk_.behind_for) > Duration::zero(); }
   uint64_t reads_shed() const { return reads_shed_; }
 
  private:
   struct Waiting {
     size_t reads = 0;
     uint64_t bytes = 0;
+    Duration long_for{};
+    Duration behind_for{};
   };
 
   Duration patience() const { return 2 * timing_.resend; }
   void CountBusyTime(Instant now);
+  void Age(Waiting& waiting, Duration passed) const;
   bool LongerThan(const Waiting& waiting, Duration limit) const;
 
   Timing timing_;
   Waiting all_;
-  Waiting for_disk_;
+  Waiting for_disk_;  // Apart, since one token can make the line for places as long as it likes.
 
   // The disk's pace is the ratio of these two, which fade together.
   double delivered_bytes_ = 0;
@@ -53,8 +56,6 @@ class ReadQueue {
   Instant counted_until_{};
 
   AwakeClock clock_{timing_};
-  Duration long_for_{};
-  Duration behind_for_{};
   uint64_t reads_shed_ = 0;
 };
 
