@@ -241,6 +241,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [One token for two tenants could hold every turn of a link](bug-turn-starve-wide-token.md)
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Two nodes of one server could leave their link idle](bug-turn-two-nodes-idle.md)
+- [Two engines that were refused a seal shared state in one LMCache server](bug-unsealed-engines-share.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [A node that was upgraded from 0.2.0 discarded all that it held](bug-upgrade-after-removes.md)
 - [One user got the answer about another's image](bug-vllm-counted-images.md)

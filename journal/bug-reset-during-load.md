@@ -9,3 +9,6 @@
 **Test.** `test_a_reset_of_running_requests_succeeds_in_mid_load` and the one after it, in `test_vllm_sleep.py`.
 
 **Cost.** The reset waits for the loads, and the engine takes no step meanwhile.
+
+**Still open** with several steps in flight, as in a pipeline: a tester of this fix had 94 of 170 resets fail, with no wrong answer. vLLM then puts off freeing blocks.
+Making it free them at once cured that on a CPU. It was not kept, since on a GPU the workers would first have to wait for the device, and that was not tried.

@@ -10,6 +10,7 @@ the reader took it for dead, and after 2 s the node took its own disk for stalle
 
 **Fix.** A read needs one of 32 places before it takes a buffer, and as many buffers are reserved (`node/ssd/read_places.h`). So the only long
 wait comes before the answer, where the node can remind the reader that it is in line. That wait is ended only if the drive delivers nothing to anybody for 2 s.
+The reminders stop after half a second of that, or they would keep readers at a drive that has hung.
 
 **Test.** `tests/bugs/ssd_readers_deadlock.py slow`, and `AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot`.
 

@@ -16,3 +16,5 @@ Every other no still ends after a minute: a stop against it cannot be told from 
 **The tests.** `tests/bugs/stop_hook_gives_up.py`, and `test_the_wait_for_etcd_lasts_only_while_a_serving_pool_is_at_stake`.
 
 **The cost.** Whoever stops etcd first, and then one metadata server while the nodes run, waits up to an hour. And the lingering pod above.
+
+**Still open.** A tester of this fix paused another metadata server for 14 s. The hook took the stall for a pool that is being taken down, and gave up: `tests/bugs/stop_hook_after_blip.py`.

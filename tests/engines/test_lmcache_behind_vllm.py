@@ -284,3 +284,20 @@ def test_a_request_whose_keys_would_not_name_its_state_goes_without_lmcache(tmp_
         server.ask(second)
         wait_until(lambda: pool.status()["objects"] >= 2, "the base model's prompt is in the pool")
         assert server.ask(first).cached_tokens == server.ask(second, model="tuned").cached_tokens == 0
+
+
+def test_two_engines_without_a_seal_share_nothing_in_one_lmcache_server(tmp_path, make_pool):
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    with LMCacheServer(tmp_path / "lmcache.log", kvtarn_adapter(pool)) as cache:
+        wait_until(lambda: cache.metrics() is not None, "LMCache is up", timeout=300)
+        flags = "--dtype=float32", "--scheduling-policy=priority"
+        with running(
+            Server(
+                model, tmp_path / "0.log", cache.connector(), *flags, '--hf-overrides={"rms_norm_eps": 0.5}'
+            ),
+            Server(model, tmp_path / "1.log", cache.connector(), *flags),
+        ) as (first, second):
+            first.ask(prompt := new_prompt(2 * CHUNK + 9, "flag"))
+            time.sleep(3)  # For LMCache to store it.
+            answer = second.ask(prompt)
+            assert agree(answer, second.ask(prompt, cache_salt="computed afresh")), answer

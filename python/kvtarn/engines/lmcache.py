@@ -212,7 +212,7 @@ class KvtarnConnector:
             return _WEAK_HASH
         for name in {key.split("@")[0] for key in keys} if self._has_engine else ():
             model, _, seal = name.partition(_identity.SEAL_MARK)
-            if seal == _identity.NO_SEAL:
+            if seal.startswith(_identity.NO_SEAL):
                 return LookupError(f"the state of {model} is not shared. Its engine's log says why")
             if not seal and not self._settings.trust_engine:
                 return LookupError(

@@ -7,6 +7,7 @@ key would still not name: some requests, a step that has failed, and everything 
 """
 
 import itertools
+import secrets
 from typing import Any
 
 import torch
@@ -104,12 +105,13 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             own: _identity.Facts | str = self._facts(caches)
         except ValueError as refusal:
             own = str(refusal)
-        ranks = [own] * group.world_size
+        gathered = [(own, secrets.token_hex(8))] * group.world_size
         if group.world_size > 1:
-            torch.distributed.all_gather_object(ranks, own, group.cpu_group)
+            torch.distributed.all_gather_object(gathered, gathered[0], group.cpu_group)
+        ranks = [facts for facts, _ in gathered]
         if refusals := [one for one in ranks if isinstance(one, str)]:
             log.error("%s. So LMCache shares none of this server's state through the pool", refusals[0])
-            return _identity.NO_SEAL
+            return _identity.NO_SEAL + gathered[0][1]  # Nor with another engine of the same LMCache server.
         return _identity.seal("vllm", config.model_config.model, _identity.merged(ranks))
 
     def _facts(self, caches: dict[str, torch.Tensor]) -> _identity.Facts:

@@ -31,7 +31,8 @@ class Reading {
     Checksum payload_sum;        // Of the whole object. Set with the first bytes.
     bool lendable = false;       // The bytes are the whole range, in memory that Expose can make safe.
     bool awaits_source = false;  // There are none yet because this node is itself waiting for them.
-    bool in_line = false;        // Or because other reads are ahead. That happens only before the first byte.
+    bool in_line = false;  // Or because other reads are ahead, and are getting on. That happens only before
+                           // the first byte.
   };
 
   virtual ~Reading() = default;

@@ -32,9 +32,11 @@ class SsdStore::SsdReading final : public Reading {
   Slice Next(Instant now) override {
     if (!store_.places_.Take(name_, reader_, store_.readers_.at(name_))) {
       Await(now, Awaits::kPlace);
-      // A line that moves is waited in, however long it is.
-      const bool moves = now - std::max(waiting_since_, store_.delivered_at_) < store_.timing_.write_stall;
-      return moves ? Slice{.in_line = true} : Slice{wire::BUSY};
+      // A line that moves is waited in, however long it is. While it stands, silence sends the reader
+      // elsewhere.
+      if (now - std::max(waiting_since_, store_.delivered_at_) >= store_.timing_.write_stall)
+        return {wire::BUSY};
+      return {.in_line = now - store_.delivered_at_ < 2 * store_.timing_.node_heartbeat};
     }
     const absl::StatusOr<std::span<const std::byte>> bytes = read_->Next();
     if (bytes.ok() && !bytes->empty()) {

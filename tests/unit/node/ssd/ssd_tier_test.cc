@@ -188,7 +188,9 @@ TEST_F(SsdTest, AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot) {
     EXPECT_TRUE(AllAre(readings[ReadPlaces::kPlaces - 1]->Next(now_).bytes, 1));
     EXPECT_TRUE(readings.back()->Next(now_).in_line);
   }
-  Pass(2s);
+  Pass(1s);
+  EXPECT_FALSE(readings.back()->Next(now_).in_line);
+  Pass(1s);
   EXPECT_EQ(readings.back()->Next(now_).status, wire::BUSY);
 }
 
