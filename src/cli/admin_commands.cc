@@ -301,16 +301,13 @@ absl::Status Retire(AdminFlags& flags) {
 
 absl::Status Recover(const meta::EtcdAccess& etcd) {
   KVTARN_TRY(CheckEtcd(etcd));
-  const absl::StatusOr<bool> found =
-      meta::RecoverPool(etcd, meta::Servers::kMayBeRunning, meta::History::kMayLackWrites);
+  const absl::StatusOr<bool> found = meta::RecoverPool(etcd, meta::Servers::kMayBeRunning);
   KVTARN_TRY(found.status());
   if (!*found) {
     return absl::FailedPreconditionError(
         "this etcd holds no pool; a metadata server that is started on it makes a new, empty one");
   }
-  absl::PrintF(
-      "Every epoch is raised. Now start the metadata servers.\n"
-      "Then repeat any recent `clear` or change of a quota.\n");
+  absl::PrintF("Every epoch is raised. Now start the metadata servers.\n");
   return absl::OkStatus();
 }
 

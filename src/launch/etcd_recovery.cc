@@ -80,15 +80,10 @@ absl::StatusOr<bool> StartWithPartner(Launcher& launcher, Process& newest, std::
 // While it exists, this file is etcd's contents, and the members' disks mean nothing.
 std::string SalvageFile(Launcher& launcher) { return launcher.pool().dir + "/etcd-salvage.json"; }
 
-// This one exists from when a lone disk is salvaged until the pool has been recovered. Two disks of three
-// have every write between them, but one may not.
-std::string LossFile(Launcher& launcher) { return launcher.pool().dir + "/etcd-may-lack-writes"; }
-
 // Copies every key out of a lone disk. The member is not kept: being forced to serve alone cuts its log back
 // to the last commit that was flushed, and its database may be ahead of that. New members would replay the
 // log, and silently come to hold other values than it does.
 absl::Status Salvage(Launcher& launcher, Process& member) {
-  KVTARN_TRY(ReplaceFile(LossFile(launcher), ""));
   KVTARN_TRY(Start(launcher, member, {"--force-new-cluster"}));
   std::optional<Json> all;
   const absl::Status status = launcher.Await(member.name + " to serve alone", kStepPatience, [&] {
@@ -171,10 +166,7 @@ absl::Status BringUp(Launcher& launcher) {
   // This is also safe, and needed, after a recovery that was cut short with etcd already running.
   const auto is_running = [](const Process* server) { return IsRunning(server->id); };
   if (std::ranges::none_of(launcher.All(Role::kMeta), is_running)) {
-    const auto history =
-        fs::exists(LossFile(launcher)) ? meta::History::kMayLackWrites : meta::History::kWhole;
-    KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped, history).status());
-    fs::remove(LossFile(launcher));
+    KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped).status());
   }
   for (Process* member : members) {
     if (!IsRunning(member->id) || IsLearner(launcher, *member)) KVTARN_TRY(Rejoin(launcher, *member));

@@ -3,7 +3,6 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
-#include "base/namespaces.h"
 #include "base/object.h"
 #include "base/units.h"
 
@@ -205,22 +204,6 @@ std::vector<std::string> Remarks(const Survey& survey) {
     remarks.push_back(debtors +
                       ": repairs or a drain have borrowed from the SSD's write budget, half of which goes to "
                       "pay that back.");
-  }
-  std::map<std::string, std::pair<uint64_t, uint64_t>> in_doubt;  // What each tenant takes, and its limit.
-  for (const Survey::Meta& server : survey.meta) {
-    for (const wire::QuotaUsage& quota : server.status.quotas()) {
-      if (!quota.in_doubt()) continue;
-      auto& [used, limit] = in_doubt[quota.pattern()];
-      used += quota.used_bytes();
-      limit = quota.limit_bytes();
-    }
-  }
-  for (const auto& [pattern, bytes] : in_doubt) {
-    if (bytes.first <= bytes.second) continue;
-    remarks.push_back(absl::StrCat(
-        "'", Printable(pattern), "' takes ", FormatSize(bytes.first),
-        ", but etcd was recovered with a limit of ", FormatSize(bytes.second),
-        ". It keeps its objects, and its Puts may be refused, until you set the limit with `kvtarn quota`."));
   }
   return remarks;
 }

@@ -143,10 +143,7 @@ Instant MetaServer::Poll(Instant now) {
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
-  if (shards_) {
-    shards_->FollowQuotas(record(), replicator_.self());
-    for (std::string& pattern : shards_->TakeTrustedQuotas()) replicator_.TrustQuota(std::move(pattern));
-  }
+  if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   if (const bool behind = EtcdIsBehindNodes(now); std::exchange(said_behind_, behind) != behind && behind) {
     KVTARN_LOG(kError,

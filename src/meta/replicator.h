@@ -25,7 +25,6 @@ class Replicator {
   void Clear(const Address& from, const wire::ClearNamespace& request) {
     review_due_ |= clears_.Receive(from, request);
   }
-  void TrustQuota(std::string pattern) { quota_changes_.Trust(std::move(pattern)); }
   void SetQuota(const Address& from, const wire::SetQuota& request) {
     review_due_ = true;
     quota_changes_.Receive(from, request);

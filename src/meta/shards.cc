@@ -253,8 +253,6 @@ void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
     shared_state_->namespaces.FollowQuotas(record, self);
 }
 
-std::vector<std::string> Shards::TakeTrustedQuotas() { return shared_state_->quotas.TakeTrusted(); }
-
 void Shards::HearQuotaReport(Instant now, const wire::QuotaReport& report) {
   shared_state_->quotas.Hear(now, report);
 }

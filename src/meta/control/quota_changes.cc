@@ -40,14 +40,11 @@ std::string QuotaChanges::Objection(const Request& request, const PoolRecord& re
 // Even a request that changes nothing makes a swap. That proves that this server's record was not out of
 // date.
 void QuotaChanges::Plan(PoolRecord& next) {
-  absl::erase_if(next.quotas_in_doubt,
-                 [&](const std::string& pattern) { return trusted_.contains(pattern); });
   for (const Request& request : waiting_) {
     const bool overtaken = record_.quotas_changed_in > request.as_of;
     if (overtaken || request.as_of > record_.version || !Objection(request, next).empty()) continue;
     next.quotas[request.pattern] = request.limit_bytes;
     if (request.limit_bytes == 0) next.quotas.erase(request.pattern);
-    next.quotas_in_doubt.erase(request.pattern);
     next.quotas_changed_in = next.version + 1;
   }
 }
@@ -61,8 +58,7 @@ bool QuotaChanges::Answer(const Request& request) {
   const std::string objection = Objection(request, record_);
   if (objection.empty() && record_.quotas_changed_in <= request.as_of) return false;
   const auto found = record_.quotas.find(request.pattern);
-  const bool met = (found == record_.quotas.end() ? 0 : found->second) == request.limit_bytes &&
-                   !record_.quotas_in_doubt.contains(request.pattern);
+  const bool met = (found == record_.quotas.end() ? 0 : found->second) == request.limit_bytes;
   if (!met && objection.empty()) KVTARN_REACHED("quota_change_overtaken");
   wire::QuotaAnswer& answer = *outbox_.To(request.from).mutable_quota_answer();
   answer.set_refusal(objection);

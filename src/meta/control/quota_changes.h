@@ -18,8 +18,6 @@ class QuotaChanges {
       : record_(record), peers_(peers), outbox_(outbox) {}
 
   void Receive(const Address& from, const wire::SetQuota& request);
-  // This server has found that the tenant fits in its limit, which is therefore no longer in doubt.
-  void Trust(std::string pattern) { trusted_.insert(std::move(pattern)); }
   // Edits the record that is about to be proposed.
   void Plan(PoolRecord& next);
   void Answer();
@@ -42,7 +40,6 @@ class QuotaChanges {
   const Peers& peers_;
   Outbox& outbox_;
   std::vector<Request> waiting_;
-  absl::btree_set<std::string> trusted_;  // No process outlives a recovery, so these stay true.
 };
 
 }  // namespace kvtarn::meta

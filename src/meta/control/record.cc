@@ -56,7 +56,6 @@ std::string Serialize(const PoolRecord& record) {
     out.set_limit_bytes(limit_bytes);
   }
   pool.set_quotas_changed_in(record.quotas_changed_in);
-  for (const std::string& pattern : record.quotas_in_doubt) pool.add_quotas_in_doubt(pattern);
   return pool.SerializeAsString() + record.unknown_fields;
 }
 
@@ -92,7 +91,6 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   record.clear_nonce = pool.clear_nonce();
   for (const auto& in : pool.quotas()) record.quotas[in.pattern()] = in.limit_bytes();
   record.quotas_changed_in = pool.quotas_changed_in();
-  record.quotas_in_doubt.insert(pool.quotas_in_doubt().begin(), pool.quotas_in_doubt().end());
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <array>
 #include <optional>
@@ -72,8 +71,6 @@ struct PoolRecord {
   uint64_t clear_nonce = 0;
   absl::btree_map<std::string, uint64_t> quotas;  // Limits in bytes, by pattern. No two overlap.
   uint64_t quotas_changed_in = 0;                 // A version.
-  // Those whose limits a recovery may have put back (tenants/quotas.h).
-  absl::btree_set<std::string> quotas_in_doubt;
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
   // written back with every swap, or a server that is yet to be upgraded would erase them.
   std::string unknown_fields;

@@ -40,11 +40,6 @@ PoolRecord Recovered(PoolRecord record, uint64_t floor) {
   return record;
 }
 
-PoolRecord WithQuotasInDoubt(PoolRecord record) {
-  for (const auto& [pattern, limit_bytes] : record.quotas) record.quotas_in_doubt.insert(pattern);
-  return record;
-}
-
 bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous) {
   const auto emptied = [](const ShardRecord& now, const ShardRecord& before) {
     return now.leader == Incarnation{} || now.emptied_in > before.epoch;
@@ -53,7 +48,7 @@ bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous) {
          std::ranges::equal(record.shards, previous.shards, emptied);
 }
 
-absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers, History history) {
+absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers) {
   Gateway gateway(etcd);
   absl::Status failure =
       absl::UnavailableError("the pool's record keeps changing: stop every metadata server");
@@ -86,8 +81,7 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers, Histor
       }
       if (Now() < unanswered_by) continue;
     }
-    recovered =
-        Serialize(Recovered(history == History::kWhole ? *record : WithQuotasInDoubt(*record), Floor()));
+    recovered = Serialize(Recovered(*record, Floor()));
     const auto result = gateway.Swap(*current, recovered, 2s);
     if (result.ok() && *result == recovered) return true;
     if (!result.ok()) failure = result.status();

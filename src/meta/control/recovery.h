@@ -16,18 +16,14 @@ namespace kvtarn::meta {
 // ahead of the clock leaps instead.
 PoolRecord Recovered(PoolRecord record, uint64_t floor);
 
-// For a record that may not be the last: any of its limits may since have been raised or removed.
-PoolRecord WithQuotasInDoubt(PoolRecord record);
-
 // Whether a server that had `previous` can have come to `record` only by a recovery.
 bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous);
 
 enum class Servers { kKnownStopped, kMayBeRunning };
-enum class History { kWhole, kMayLackWrites };
 
 // Blocks. Every metadata server must have been stopped first, for that is what fences the shards (R10).
 // Unless the caller knows that, they are asked for a sign of life, and it fails if one gives it. An etcd that
 // holds no pool is left alone, and the result is then false.
-absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers, History history);
+absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers);
 
 }  // namespace kvtarn::meta

@@ -46,11 +46,7 @@ void Quotas::Follow(const PoolRecord& record, Incarnation self, absl::FunctionRe
   }
   const bool others_changed = std::exchange(others_, others) != others;
   const bool moved = peers_.Follow(record) || others_changed;
-  const bool doubts_changed =
-      std::exchange(in_doubt_, record.quotas_in_doubt.size()) != record.quotas_in_doubt.size();
-  if (std::exchange(version_, record.quotas_changed_in) == record.quotas_changed_in && !moved &&
-      !doubts_changed)
-    return;
+  if (std::exchange(version_, record.quotas_changed_in) == record.quotas_changed_in && !moved) return;
   if (moved) next_complete_report_ = {};
 
   for (auto it = by_prefix_.begin(); it != by_prefix_.end();) {
@@ -74,8 +70,7 @@ void Quotas::Follow(const PoolRecord& record, Incarnation self, absl::FunctionRe
       by_id_[quota.id] = &quota;
       added(quota);
     }
-    quota.in_doubt = (is_new || quota.in_doubt) && record.quotas_in_doubt.contains(pattern);
-    if (changed || moved || doubts_changed) Enqueue(quota);
+    if (changed || moved) Enqueue(quota);
   }
 }
 
@@ -103,7 +98,6 @@ void Quotas::List(std::string_view pattern, google::protobuf::RepeatedPtrField<w
     usage.set_limit_bytes(quota.limit_bytes);
     usage.set_used_bytes(quota.account.taken_bytes());
     usage.set_evictions(quota.evictions);
-    usage.set_in_doubt(quota.in_doubt);
   }
 }
 
@@ -155,7 +149,6 @@ bool Quotas::ChargeTicket(Instant now, Quota& quota, ShardId shard, const Object
   if (charges_.Find(unsent) != nullptr || charges_.Find({Charge::kTicket, Raw(object.id)}) != nullptr ||
       KVTARN_MUTANT("ticket_not_charged"))
     return false;
-  if (std::exchange(quota.in_doubt, false)) trusted_.push_back(quota.pattern);
   quota.account.NoteGrant(now);
   charges_.Add(unsent, {&quota, shard, object.stored_bytes()});
   return true;
@@ -209,7 +202,6 @@ bool Quotas::HasUnfiled() const {
 uint64_t Quotas::ShareOf(uint64_t bytes) const { return bytes / filed_at_.size() * led_.size(); }
 
 uint64_t Quotas::ExcessOf(const Quota& quota) const {
-  if (quota.in_doubt) return 0;
   const uint64_t kept = quota.account.kept_bytes() + peers_.Of(quota.id).kept_bytes;
   return std::max(kept, quota.limit_bytes) - quota.limit_bytes;
 }

@@ -18,10 +18,6 @@
 // Lookups do no work for any of this. An object stays in the eviction order under the time at which it was
 // filed. Only when it comes first is its record looked at, and if it has been used since, it is filed again.
 //
-// After a recovery of etcd a limit is in doubt, since the tenant may have saved its objects under a larger
-// one that etcd has lost. It then evicts nothing, and still admits no claim without room. The doubt ends when
-// the operator sets the limit, or when a claim is granted, which shows that the tenant fits.
-//
 // Nothing here is replicated. A new leader has the counts at once, from its copy of the index, and the order
 // once the sweeper has walked that.
 #pragma once
@@ -64,11 +60,10 @@ struct Quota {
   // at anybody's lookup, so for as long as that demand counts, no copy is charged.
   Instant read_only_demand_until = Instant::min();
 
-  bool in_doubt = false;
   bool due = false;         // It is in the queue for a review.
   bool unreported = false;  // It has changed since the last report.
 
-  bool EvictsForCopies(Instant now) const { return now >= read_only_demand_until && !in_doubt; }
+  bool EvictsForCopies(Instant now) const { return now >= read_only_demand_until; }
   // Until all its objects are in the order, nobody knows which is the coldest.
   bool ordered() const { return order.size() == account.held.objects; }
 };
@@ -84,8 +79,6 @@ class Quotas {
   void Follow(const PoolRecord& record, Incarnation self, absl::FunctionRef<void(Quota&)> removed,
               absl::FunctionRef<void(Quota&)> added);
   bool empty() const { return by_prefix_.empty(); }
-  // Those in doubt under which a claim has been granted since the last call.
-  std::vector<std::string> TakeTrusted() { return std::exchange(trusted_, {}); }
   // Null if no quota covers the namespace.
   Quota* Covering(std::string_view name);
 
@@ -164,8 +157,6 @@ class Quotas {
   Incarnation self_{};
   std::vector<Address> others_;
   uint64_t version_ = 0;  // Of the record in which the limits last changed.
-  size_t in_doubt_ = 0;   // How many are, by the record. That only falls.
-  std::vector<std::string> trusted_;
 
   std::map<std::string, Quota, std::less<>> by_prefix_;
   absl::flat_hash_map<uint64_t, Quota*> by_id_;

@@ -1,6 +1,5 @@
 // A tenant is held to its quota by evicting its own coldest objects, and never for space that it does not
 // take.
-#include "meta/control/recovery.h"
 #include "sim/scenarios/scenario.h"
 
 namespace kvtarn::sim {
@@ -158,35 +157,6 @@ TEST_F(Quota, ItHoldsAfterEveryServerHasRestarted) {
   const Items after = Save(20);
   RunFor(1s);
   EXPECT_EQ(Held(before) + Held(after), Picture(20, 20));
-}
-
-TEST_F(Quota, ASmallerOneThatARecoveryBringsBackEvictsNothingUntilItIsSetAgain) {
-  BootWithLimit(10);
-  const meta::PoolRecord backup = world().etcd.record();
-  Limit(100 * kStoredBytes);
-  const Items saved = Save(80);
-  world().Recover(meta::WithQuotasInDoubt(backup));
-  Restart(Metas());
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_NE(Put(world().NewItem(kLimitedNamespace)), PutResult::kStored);
-  RunFor(5s);
-  EXPECT_EQ(Held(saved), Picture(0, 80));
-
-  Limit(10 * kStoredBytes);
-  RunFor(20s);
-  EXPECT_LE(world().BytesHeld(kLimitedNamespace), 10 * kStoredBytes);
-}
-
-TEST_F(Quota, OneThatTheTenantFitsInHoldsAfterARecovery) {
-  BootWithLimit(20);
-  const Items before = Save(20);
-  world().Recover(meta::WithQuotasInDoubt(world().etcd.record()));
-  Restart(Metas());
-  ASSERT_TRUE(AwaitReady());
-  const Items after = Save(20);
-  RunFor(1s);
-  EXPECT_EQ(Held(before) + Held(after), Picture(20, 20));
-  EXPECT_TRUE(world().etcd.record().quotas_in_doubt.empty());
 }
 
 TEST_F(Quota, ItHoldsWhileEtcdIsDown) {
