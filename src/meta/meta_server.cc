@@ -28,6 +28,7 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Arc
                             outbox());
             shards_->UseArchive(archive, record.id);
             if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
+            shards_->SetRecoveryFloor(config.recovery_floor);
             shards_->ApplyBackupsWith(backups);
             if (config.no_fan_out) shards_->DisableFanOut();
             if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);

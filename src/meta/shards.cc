@@ -53,6 +53,8 @@ void Shards::UseArchive(Archive& archive, PoolId pool) {
 
 void Shards::SetBarsKept(uint32_t count) { shared_state_->bars_kept = count; }
 
+void Shards::SetRecoveryFloor(uint64_t floor) { shared_state_->recovery_floor = floor; }
+
 void Shards::ApplyBackupsWith(Executor executor) {
   shared_state_->unapplied.set_executor(std::move(executor));
 }

@@ -42,6 +42,8 @@ class Shards : public Replicated {
   void SetLeastPieceBytes(uint32_t bytes);
   // For tests, whose Removes are few.
   void SetBarsKept(uint32_t count);
+  // What RecoveryFloor() gave when the server started.
+  void SetRecoveryFloor(uint64_t floor);
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.

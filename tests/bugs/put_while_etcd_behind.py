@@ -4,6 +4,7 @@ Objects are ordered by their leaders' epochs, and those have gone back. Running 
 restarted does not, and the leader overlooks that its objects are of later epochs. So Puts are taken, and `status` says nothing.
 Two other nodes are away with earlier objects of those keys. After the recovery those count as the younger.
 Passes if every Put that was confirmed can be read. With the argument `control`, etcd keeps its disk.
+With `same`, the lost history has one new leader, whose epoch is then used again. With `recovery`, it has a `kvtarn recover`.
 """
 
 import json
@@ -58,8 +59,10 @@ wait_until(lambda: serves(0), "the pool")
 stop(etcd)
 shutil.copytree(f"{folder}/etcd", f"{folder}/backup")
 etcd = start_etcd()
-for _ in range(3):  # Each start is a new epoch.
+for _ in range(1 if {"same", "recovery"} & set(sys.argv) else 3):  # Each start is a new epoch.
     stop(meta)
+    if "recovery" in sys.argv:
+        run("recover", ETCD)
     meta = start_meta()
     wait_until(lambda: any(server["leads"] for server in status().get("meta", [])), "the server to lead")
 away = start_nodes(0, 1)

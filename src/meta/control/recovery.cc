@@ -17,13 +17,6 @@ constexpr Duration kSignOfLife = 3s;
 
 uint64_t Beyond(uint64_t number, uint64_t floor) { return floor > number ? floor : number + kLeap; }
 
-// 128 a second outruns any shard's epochs, and stays below 2^40 until the year 2242. A clock that has not
-// been set counts for nothing.
-uint64_t Floor() {
-  const double seconds = ToSeconds(std::chrono::system_clock::now().time_since_epoch());
-  return seconds < 1.7e9 ? 0 : std::min(static_cast<uint64_t>(seconds * 128), uint64_t{1} << 39);
-}
-
 // Asks every server for a sign of life, as its peers would (membership.h).
 PoolRecord Challenged(PoolRecord record) {
   ++record.version;
@@ -32,6 +25,13 @@ PoolRecord Challenged(PoolRecord record) {
 }
 
 }  // namespace
+
+// 128 a second outruns any shard's epochs, and stays below 2^40 until the year 2242. A clock that has not
+// been set counts for nothing.
+uint64_t RecoveryFloor() {
+  const double seconds = ToSeconds(std::chrono::system_clock::now().time_since_epoch());
+  return seconds < 1.7e9 ? 0 : std::min(static_cast<uint64_t>(seconds * 128), uint64_t{1} << 39);
+}
 
 PoolRecord Recovered(PoolRecord record, uint64_t floor) {
   record.version = Beyond(record.version, floor * kVersionsPerEpoch);
@@ -81,7 +81,7 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers) {
       }
       if (Now() < unanswered_by) continue;
     }
-    recovered = Serialize(Recovered(*record, Floor()));
+    recovered = Serialize(Recovered(*record, RecoveryFloor()));
     const auto result = gateway.Swap(*current, recovered, 2s);
     if (result.ok() && *result == recovered) return true;
     if (!result.ok()) failure = result.status();

@@ -8,6 +8,9 @@
 
 namespace kvtarn::meta {
 
+// The `floor` of a recovery that is made now, by this machine's clock.
+uint64_t RecoveryFloor();
+
 // The record may be older than some that were used, so this one's epochs and version go beyond them. It has
 // no servers, and every shard must be rebuilt.
 //

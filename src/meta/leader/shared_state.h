@@ -70,6 +70,7 @@ struct SharedState {
   std::string archive_root{};               // Of this pool's keys.
   std::vector<ShardId> archive_answered{};  // Since the last poll.
   uint32_t bars_kept = 4'096;
+  uint64_t recovery_floor = 0;  // Any recovery from now on passes the epochs below this.
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};

@@ -193,6 +193,34 @@ TEST_F(LeaderTest, AnObjectOfAnEpochThatEtcdHasLostIsKeptAndNoPutIsTaken) {
   EXPECT_NE(Claim(1, 1, 1).outcome(), wire::ClaimAnswer::GRANTED);
 }
 
+TEST_F(LeaderTest, AnObjectOfThisEpochThatAnotherLeaderIssuedShowsThatEtcdIsBehind) {
+  AddNodes({"a"});
+  const auto saved = Put(1, 1);
+  auto& object = *nodes_["a"].published[saved[0].replica()].mutable_object();
+  object.set_epoch(object.epoch() + 1);
+  object.set_id(uint64_t{1} << 63);
+  Rebuild();
+  Pass(5 * timing_.grace);
+  EXPECT_TRUE(Holds(saved[0]));
+  EXPECT_TRUE(leader_->SeesLostHistory(now_));
+}
+
+TEST_F(LeaderTest, AnObjectFromAfterALostRecoveryShowsThatEtcdIsBehindIfAnotherWouldPassIt) {
+  constexpr uint64_t kRecoveredTo = uint64_t{1} << 37;
+  AddNodes({"a"});
+  const auto saved = Put(1, 1);
+  nodes_["a"].published[saved[0].replica()].mutable_object()->set_epoch(kRecoveredTo);
+  for (const uint64_t floor : {kRecoveredTo - 1, kRecoveredTo + 1}) {
+    nodes_["a"].silent = true;
+    Rebuild();
+    leader_->SetRecoveryFloor(floor);
+    nodes_["a"].silent = false;
+    Pass(5 * timing_.grace);
+    EXPECT_TRUE(Holds(saved[0]));
+    EXPECT_EQ(leader_->SeesLostHistory(now_), floor > kRecoveredTo);
+  }
+}
+
 TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {
   AddNodes({"a", "b"});
   const wire::Publish publish = Write(Claim(1, 1));

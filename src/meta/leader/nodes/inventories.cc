@@ -10,9 +10,18 @@ namespace {
 constexpr size_t kPagesAwaited = 2;
 constexpr int kReplicasAtOnce = 32;
 constexpr int kMaxReplicasPerPage = 1'024;
-// Any recovery raises an epoch by more than this. So an object that is further ahead may stay ahead, as when
-// a recovery went by a wrong clock, and it is adopted rather than kept waiting for ever.
+// Any recovery raises an epoch by more than this, or to the clock's floor. An object that is ahead of both
+// may stay ahead, as when a recovery went by a wrong clock, and it is adopted rather than kept waiting for
+// ever.
 constexpr uint64_t kMostLostEpochs = 1 << 23;
+
+// Whether the object was born after anything that this leader has issued, and a recovery would pass it.
+bool IsOfLostEpoch(const Object& object, Epoch epoch, const SharedState& shared_state) {
+  // An epoch has one leader, so an id that this server has not reached is from another use of the epoch.
+  if (object.epoch == epoch) return Raw(object.id) > shared_state.last_object_id;
+  return object.epoch > epoch && (Raw(object.epoch) - Raw(epoch) <= kMostLostEpochs ||
+                                  Raw(object.epoch) < shared_state.recovery_floor);
+}
 
 }  // namespace
 
@@ -58,8 +67,7 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   const auto from_lost_history = [&](const wire::Inventory::Replica& offered) {
     const Object object = FromWire(offered.object());
     return leadership_.IsFromLostHistory(object) ||
-           (object.epoch > leadership_.epoch() &&
-            Raw(object.epoch) - Raw(leadership_.epoch()) <= kMostLostEpochs);
+           IsOfLostEpoch(object, leadership_.epoch(), leadership_.shared_state());
   };
   if (std::ranges::any_of(page.replicas(), from_lost_history))
     return leadership_.shared_state().NoteLostHistory();
