@@ -28,6 +28,7 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Arc
                             outbox());
             shards_->UseArchive(archive, record.id);
             if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
+            shards_->SetRecoveryFloor(config.recovery_floor);
             shards_->ApplyBackupsWith(backups);
             if (config.no_fan_out) shards_->DisableFanOut();
             if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
@@ -143,10 +144,7 @@ Instant MetaServer::Poll(Instant now) {
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
-  if (shards_) {
-    shards_->FollowQuotas(record(), replicator_.self());
-    for (std::string& pattern : shards_->TakeTrustedQuotas()) replicator_.TrustQuota(std::move(pattern));
-  }
+  if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   if (const bool behind = EtcdIsBehindNodes(now); std::exchange(said_behind_, behind) != behind && behind) {
     KVTARN_LOG(kError,

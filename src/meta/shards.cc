@@ -53,6 +53,8 @@ void Shards::UseArchive(Archive& archive, PoolId pool) {
 
 void Shards::SetBarsKept(uint32_t count) { shared_state_->bars_kept = count; }
 
+void Shards::SetRecoveryFloor(uint64_t floor) { shared_state_->recovery_floor = floor; }
+
 void Shards::ApplyBackupsWith(Executor executor) {
   shared_state_->unapplied.set_executor(std::move(executor));
 }
@@ -252,8 +254,6 @@ void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
   if (std::exchange(record_version_, record.version) != record.version)
     shared_state_->namespaces.FollowQuotas(record, self);
 }
-
-std::vector<std::string> Shards::TakeTrustedQuotas() { return shared_state_->quotas.TakeTrusted(); }
 
 void Shards::HearQuotaReport(Instant now, const wire::QuotaReport& report) {
   shared_state_->quotas.Hear(now, report);
