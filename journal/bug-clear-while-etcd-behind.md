@@ -10,8 +10,8 @@ recovery, 100 of 100 cleared objects could be read again.
 **Fix.** No cutoff is given while a node knows of a later version than the record's, by its map or by the objects that it kept through a restart.
 Every metadata server restarts after such a loss, so none gives a cutoff before its rebuild has ended, by when the nodes have reported.
 
-**What no fix can cover.** If every node that knows of the lost history stays away until after the rebuild, nothing in the pool shows that etcd is behind.
-So docs/operations.md still says to repeat a recent Clear, and now says to do it after the recovery.
+**Still open.** If every node that knows of the lost history stays away until after the rebuild, nothing in the pool shows that etcd is behind: the test's `away`.
+What is left to try is to confirm no Clear until some node that etcd lists has been heard. Meanwhile docs/operations.md says to repeat a recent Clear after the recovery.
 
 **Test.** `tests/bugs/clear_while_etcd_behind.py`.
 

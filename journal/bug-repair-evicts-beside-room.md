@@ -29,7 +29,7 @@ At first that forgot repairs after two heartbeats, and left no margin for demoti
 
 **Tests.** `tests/bugs/dead_drive_empties_pool.py`, with `pulled` and `racks pulled`, loses 0 of 400. `tests/bugs/repair_evicts_beside_room.py` gives a node
 a smaller SSD, and also checks that nothing stays short or exposed under Puts. The simulator still demands that every object is mended after its faults, but
-puts new objects for as long as a server says that repairs wait for room.
+puts new objects for as long as a server says that repairs wait for room. That is weaker than before, as a reviewer showed: it missed [repairs that waited needlessly](bug-repair-stops-short.md).
 
-**Cost.** A lopsided pool stays unhealthy until it is given space or Puts, and while objects are short the restart gate says no. Repairs slow down as they
+**Cost.** A lopsided pool stays unhealthy until it is given space or Puts, and while objects are short the restart gate says no. A drain can wait so too, as with six equal nodes in three racks, 60% full, while nobody writes. Repairs slow down as they
 come near to filling a node. The messages are unchanged.

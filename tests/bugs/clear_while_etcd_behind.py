@@ -6,10 +6,12 @@ that were put since the backup. So the documented recovery brings them all back,
 after the restore, and etcd has kept it.
 Passes if the Clear is not confirmed, or if nothing that it cleared can be read. With the argument `control`,
 the Clear comes after the recovery.
+With `away`, every node is paused until the Clear has returned.
 """
 
 import json
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -51,7 +53,7 @@ def put_back_old_disk():
 
 
 etcd, meta = start_etcd(), start_meta()
-for i in range(3):
+nodes = [
     start(
         "node",
         f"--name=n{i}",
@@ -60,6 +62,8 @@ for i in range(3):
         "--memory=64MiB",
         **quiet,
     )
+    for i in range(3)
+]
 wait_until(lambda: not problems(), "a healthy pool")
 stop(etcd)
 shutil.copytree(f"{folder}/etcd", f"{folder}/backup")
@@ -70,14 +74,19 @@ wait_until(lambda: not problems(), "a healthy pool")
 for _ in range(10):  # Any changes to the record would do, so long as the last is a Clear of this namespace.
     assert client.clear()
 objects = save(client, "k", 100, 16 * KIB)
+if "away" in sys.argv:
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
 etcd = put_back_old_disk()
 if meta.wait(timeout=30) not in (0, 2):  # As the packaged unit does.
     time.sleep(1)
     meta = start_meta()
-time.sleep(7)
+time.sleep(20 if "away" in sys.argv else 7)
 print("status says:", problems())
 if "control" not in sys.argv and not client.clear():
     verdict(False, "the Clear was not confirmed")
+for node in nodes:
+    node.send_signal(signal.SIGCONT)
 stop(meta)
 run("recover", ETCD)
 meta = start_meta()

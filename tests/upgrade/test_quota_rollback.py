@@ -6,7 +6,9 @@ from harness import KIB, missing, save, wait_until
 from releases import NEW, OLD
 from test_rolling_upgrade import replace, start_pool
 
-LIMIT = 1000 * KIB
+# Two metadata servers may each evict for the same excess. An object takes 64 KiB, which must therefore be well
+# within the 5% by which the tenant may fall short.
+LIMIT = 4000 * KIB
 
 
 def test_a_quota_waits_for_the_upgrade_and_outlasts_a_rollback(make_pool):
