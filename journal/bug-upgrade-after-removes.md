@@ -8,6 +8,10 @@
 
 **Fix.** A catalogue and a memory image now say that they have horizons, even if all are zero. One that does not is trusted until every shard has attached.
 
+A second tester lost 300 of 300 objects by putting the metadata servers back too. A leader of 0.2.0 gives no horizon, while etcd still has one. So a node that attaches to such
+a leader, or comes from 0.2.0 itself, now notes the start of that leader's epoch, which is past every earlier Remove.
+
 **Test.** `tests/upgrade/test_horizons.py`.
 
 **Cost.** A node of 0.2.0 that has missed more Removes than a shard remembers can bring those objects back, also as it is upgraded.
+So can a drive that was last used by 0.2.0 and is put back later. That is **open**, and its test is expected to fail.

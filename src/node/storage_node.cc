@@ -51,7 +51,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
     if (const std::optional<Birth> horizon = sessions_.OnAttached(from, attached))
-      withdrawals_.Reach(ShardId{attached.scope().shard()}, *horizon);
+      withdrawals_.Attached(attached.scope(), *horizon, wire::VersionOf(message));
   }
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;

@@ -18,6 +18,8 @@ inline constexpr uint32_t kOldestProtocolVersion = 4;
 inline constexpr uint32_t kQuotasVersion = 5;
 // The first in which a node answers a RECHECK with ReplicaReport.verified_sum.
 inline constexpr uint32_t kVerifiedSumsVersion = 5;
+// The first whose leaders keep a horizon of Removes.
+inline constexpr uint32_t kHorizonsVersion = 5;
 // The first whose nodes obey StatusRequest.probe.
 inline constexpr uint32_t kDriveProbesVersion = 5;
 // The first version whose leaders let their claims end before they hand a shard over.

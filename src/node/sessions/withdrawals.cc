@@ -1,6 +1,7 @@
 #include "node/sessions/withdrawals.h"
 
 #include "base/probe.h"
+#include "wire/version.h"
 
 namespace kvtarn::node {
 
@@ -30,6 +31,14 @@ void Withdrawals::Review(Instant now, ShardId shard, Birth horizon, Replica& rep
   KVTARN_REACHED("replica_behind_horizon");
   Withdraw(now, replica);
   if (replica.tier == wire::SSD) erasing_[shard].push_back(replica.id);
+}
+
+// Where release 0.2.0 has had a hand, the leader may not know the horizon that etcd keeps. No Remove from
+// before its epoch can bind this node any further, so the node counts as having seen them all.
+void Withdrawals::Attached(const wire::Scope& scope, Birth horizon, uint32_t version) {
+  if (version < wire::kHorizonsVersion || Trusts())
+    horizon = std::max(horizon, Birth{.epoch = Epoch{scope.epoch()}});
+  Reach(ShardId{scope.shard()}, horizon);
 }
 
 void Withdrawals::Reach(ShardId shard, Birth horizon) {
@@ -66,9 +75,15 @@ bool Withdrawals::Poll() {
     const Key key = FromWire(request.removed(0).key());
     if (!sessions_.IsOpen(key)) return true;
     const auto durable = [&](const auto& removed) { return IsDurable(removed); };
-    if (!std::ranges::all_of(request.removed(), durable) && !KVTARN_MUTANT("withdrawal_not_durable"))
+    const auto own_end =
+        request.removed().end() - std::min<int64_t>(request.earlier_removes(), request.removed_size());
+    if (!std::all_of(request.removed().begin(), own_end, durable) && !KVTARN_MUTANT("withdrawal_not_durable"))
       return false;
     bool unnoted = !memory_horizons_;
+    if (!std::all_of(own_end, request.removed().end(), durable)) {
+      if (ssd_.prompt()) return false;
+      unnoted = true;
+    }
     for (size_t i = 0; i < ssd_.drive_count(); ++i) {
       const SsdStore& store = ssd_.store(static_cast<DriveId>(i));
       if (!store.usable() || store.horizons().Of(ShardId{entry.first}) >= FromWire(request.horizon()))
@@ -84,11 +99,15 @@ bool Withdrawals::Poll() {
   return EndTrust() || raised;
 }
 
+bool Withdrawals::Trusts() const {
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+    if (ssd_.store(static_cast<DriveId>(i)).lacks_horizons()) return true;
+  }
+  return !memory_horizons_;
+}
+
 bool Withdrawals::EndTrust() {
-  bool trusts = !memory_horizons_;
-  for (size_t i = 0; i < ssd_.drive_count(); ++i)
-    trusts |= ssd_.store(static_cast<DriveId>(i)).lacks_horizons();
-  if (!trusts || !erasing_.empty() || !sessions_.AllOpen()) return false;
+  if (!Trusts() || !erasing_.empty() || !sessions_.AllOpen()) return false;
   if (!memory_horizons_) memory_horizons_ = reached_;
   for (size_t i = 0; i < ssd_.drive_count(); ++i) ssd_.store(static_cast<DriveId>(i)).NoteHorizons();
   return true;

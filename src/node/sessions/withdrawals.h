@@ -32,12 +32,14 @@ class Withdrawals {
   // For each replica of an inventory. Withdraws it if a Remove that the shard has forgotten may have taken
   // it.
   void Review(Instant now, ShardId shard, Birth horizon, Replica& replica);
-  // Every replica of the shard has been reviewed against this horizon, or has seen the Removes up to it.
-  void Reach(ShardId shard, Birth horizon);
+  // Every replica of the shard has been reviewed against this horizon, by a leader of that version.
+  void Attached(const wire::Scope& scope, Birth horizon, uint32_t version);
   void RestoreMemoryHorizons(std::optional<Horizons> horizons) { memory_horizons_ = std::move(horizons); }
   const std::optional<Horizons>& memory_horizons() const { return memory_horizons_; }
 
  private:
+  void Reach(ShardId shard, Birth horizon);
+  bool Trusts() const;
   void Withdraw(Instant now, Replica& replica);
   bool IsDurable(const wire::Withdrawal::Removed& removed) const;
   bool IsDurable(ReplicaId id) const;

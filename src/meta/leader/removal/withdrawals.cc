@@ -48,6 +48,7 @@ size_t Withdrawals::Ask(NodeId node) {
   if (!slot || !Owes(node)) return 0;
   auto& withdrawal = sessions_.Tell<wire::Withdrawal>(*slot);
   withdrawal.set_id(batch_->id);
+  withdrawal.set_earlier_removes(batch_->earlier_removes);
   if (batch_->horizon) ToWire(*batch_->horizon, withdrawal.mutable_horizon());
   for (const auto& [key, cutoff] : batch_->names) {
     wire::Withdrawal::Removed& removed = *withdrawal.add_removed();
@@ -67,6 +68,7 @@ void Withdrawals::BeginBatch() {
   for (const auto& [stamp, bar] : bars_.Surplus()) {
     batch_->names.emplace_back(bar.key, bar.cutoff);
     batch_->horizon = stamp;
+    ++batch_->earlier_removes;
   }
 }
 

@@ -56,9 +56,10 @@ class Withdrawals {
     std::optional<Birth> horizon;  // To which it brings the nodes.
     bool complete = false;         // It now waits for the archive.
     std::vector<Name> names;
-    std::vector<bool> answered;  // By node.
-    uint32_t laggard = 0;        // Where the search for a node that owes its answer goes on.
-    uint32_t visited = 0;        // Nodes, since it last rested.
+    uint32_t earlier_removes = 0;  // The last so many names are of bars that are to be forgotten.
+    std::vector<bool> answered;    // By node.
+    uint32_t laggard = 0;          // Where the search for a node that owes its answer goes on.
+    uint32_t visited = 0;          // Nodes, since it last rested.
     Instant ask_at = kLongAgo;
   };
 
