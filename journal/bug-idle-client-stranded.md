@@ -11,6 +11,6 @@ hangs up on it, also while it is idle. If nobody answers that, its next call sti
 
 **Still open** for a client that has never made a call. It has connected to nobody, so it knows only the addresses that it was given.
 
-**Test.** `tests/bugs/idle_client_stranded.py`, also with `one`. With `unused` it is expected to fail.
+**Test.** `tests/bugs/idle_client_stranded.py`, also with `one`, and `idle_client_address_returns.py` for a server that comes back to an address which had left the pool. With `unused` it is expected to fail.
 
 **Cost.** When a metadata server stops, each of its idle clients sends one small request. While all of them are down, an idle client pings them, as a busy one does.

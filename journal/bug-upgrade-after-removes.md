@@ -10,6 +10,7 @@
 
 A second tester lost 300 of 300 objects by putting the metadata servers back too. A leader of 0.2.0 gives no horizon, while etcd still has one. So a node that attaches to such
 a leader, or comes from 0.2.0 itself, now notes the start of that leader's epoch, which is past every earlier Remove.
+A third lost 100 of 100 through a shard that 0.2.0 had rebuilt and then handed over. So a leader that inherits a log with no horizon in it reads etcd before it takes an inventory.
 
 **Test.** `tests/upgrade/test_horizons.py`.
 

@@ -12,7 +12,7 @@ checked that it left the test as strict as before.
 | `test_fan_out.py`, without fan-out | One read of the parity took a share below its exact quarter. And the crowd was too small to call for fan-out | It asks that no other node moved a byte, and has a control with fan-out |
 | `test_storm.py`, one writer wins | A chance failover lawfully costs a Put its claim | The old checks hold unless a failover was counted. A case with one metadata server is new |
 | `test_quotas.py`, three poolfuls | The same | Each counted failover excuses the Puts that were under way, up to a tenth of all. That is weaker, so it also runs with one metadata server, where every count must be exact |
-| `test_quota_rollback.py` | Two servers may both evict for the last Put, as in 1 run of 46. One object was 6.4% of the limit, and the test allows 5% | The limit is four times as large. The 5% and the Puts are the same |
+| `test_quota_rollback.py` | Two servers may both evict for the last Put, as in 1 run of 46. One object was 6.4% of the limit, and the test allows 5% | The limit is four times as large. The 5% and the Puts are the same. It now allows the object or two that docs/tenants.md does |
 | The fuzzer of a node's connection | Its disk never carried out the read that a status request can ask for | The disk now does |
 
 The four cluster and fault tests that were changed passed 20 runs of 20 each on busy cores. The tiny pool's first round was added after that.

@@ -307,7 +307,9 @@ absl::Status Recover(const meta::EtcdAccess& etcd) {
     return absl::FailedPreconditionError(
         "this etcd holds no pool; a metadata server that is started on it makes a new, empty one");
   }
-  absl::PrintF("Every epoch is raised. Now start the metadata servers.\n");
+  absl::PrintF(
+      "Every epoch is raised. Now start the metadata servers.\nThen repeat any recent `clear` or change of a "
+      "quota.\n");
   return absl::OkStatus();
 }
 

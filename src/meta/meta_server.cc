@@ -167,7 +167,7 @@ void MetaServer::Redirect() {
     absl::btree_set<Address> addresses;
     for (const ServerRecord& server : record().servers) addresses.insert(server.address);
     has_newcomer = !std::ranges::includes(addresses_told_, addresses);
-    if (has_newcomer) addresses_told_ = std::move(addresses);
+    addresses_told_ = std::move(addresses);
   }
   if (has_newcomer) {
     for (const Address& client : have_map_from_here_) *outbox().To(client).mutable_map() = map();

@@ -177,19 +177,24 @@ def test_an_engine_in_its_callers_process_can_sleep_after_a_save(ranks, model, t
     assert "It slept." in log.read_text(), log.read_text()[-6000:]
 
 
-@pytest.mark.xfail(reason="an open bug: vLLM has yet to free the blocks of the steps that are in flight")
+@pytest.mark.xfail(
+    reason="an open bug: vLLM has yet to free the blocks of the steps that are in flight",
+    raises=requests.HTTPError,
+)
 def test_a_reset_succeeds_while_a_pipeline_has_steps_in_flight(tmp_path, make_pool):
     pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
     flags = "--dtype=float32", "--pipeline-parallel-size=2"
     server = Server(model, tmp_path / "log", connector(pool.address), *flags, VLLM_CPU_SIM_MULTI_NUMA="0")
     with running(server), ThreadPoolExecutor(4) as threads:
+        if vllm.__version__.startswith("0.32."):  # On a CPU it skips a stage's warm-up.
+            server.post("/collective_rpc", method="execute_dummy_batch")
         asked = [threads.submit(server.ask, new_prompt(3 * CHUNK + 9, n), 8) for n in range(60)]
-        statuses = set()
+        resets = []
         while not all(each.done() for each in asked):
-            statuses.add(
-                requests.post(
-                    f"{server.url}/reset_prefix_cache?reset_running_requests=true", timeout=60
-                ).status_code
+            resets.append(
+                requests.post(f"{server.url}/reset_prefix_cache?reset_running_requests=true", timeout=60)
             )
             time.sleep(0.5)
-    assert statuses == {200}
+        assert not any(each.exception() for each in asked)
+    for reset in resets:
+        reset.raise_for_status()

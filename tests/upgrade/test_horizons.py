@@ -4,7 +4,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import KIB, missing, save
+from harness import KIB, missing, save, wait_until
 from releases import NEW, OLD
 
 
@@ -38,6 +38,36 @@ def test_a_rollback_of_the_metadata_server_and_a_second_upgrade_lose_nothing(mak
     for role, release in (("meta", OLD), ("node", OLD), ("node", NEW), ("meta", NEW)):
         release.run("restart", pool.names(role)[0], "--dir", pool.dir)
         pool.wait_healthy()
+    assert not missing(client, objects)
+
+
+def test_a_shard_that_the_last_release_rebuilt_gives_new_nodes_its_horizon(make_pool):
+    pool = make_pool(meta=3, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
+
+    def restart_metadata_servers(release, together):
+        if together:
+            pool.kill(*pool.names("meta"))
+        for name in pool.names("meta"):
+            release.run("restart", name, "--dir", pool.dir)
+            if not together:
+                pool.wait_healthy()
+
+    client = pool.client(timeout=60)
+    objects = save(client, "key", 100, 64 * KIB)
+    remove_thousands(client)
+    restart_metadata_servers(OLD, together=True)
+    pool.wait_healthy()
+    restart_metadata_servers(NEW, together=False)
+    (old,) = pool.names("node")
+    pool.add_node("new", "--ssd=128MiB")
+    pool.run("drain", old)
+    pool.kill(old, number=signal.SIGTERM)
+    restart_metadata_servers(NEW, together=True)
+    wait_until(
+        lambda: client.put("after", bytes(KIB)).value in ("stored", "exists"),
+        "the rebuild to end",
+        timeout=120,
+    )
     assert not missing(client, objects)
 
 

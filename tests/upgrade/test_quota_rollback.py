@@ -6,7 +6,7 @@ from harness import KIB, missing, save, wait_until
 from releases import NEW, OLD
 from test_rolling_upgrade import replace, start_pool
 
-# Two metadata servers may each evict for the same excess. An object takes 64 KiB, which must therefore be well
+# Two metadata servers may each evict for the same excess. An object takes 64 KiB, which must be well
 # within the 5% by which the tenant may fall short.
 LIMIT = 4000 * KIB
 

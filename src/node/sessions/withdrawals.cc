@@ -88,7 +88,7 @@ bool Withdrawals::Poll() {
       const SsdStore& store = ssd_.store(static_cast<DriveId>(i));
       if (!store.usable() || store.horizons().Of(ShardId{entry.first}) >= FromWire(request.horizon()))
         continue;
-      if (store.can_store_horizons()) return false;
+      if (!unnoted && store.can_store_horizons()) return false;
       unnoted = true;
     }
     wire::Withdrawal& answer = sessions_.TellLeaderOf(key, &wire::Message::add_withdrawn);

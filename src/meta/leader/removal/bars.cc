@@ -35,10 +35,13 @@ bool MayReturn(const Node& node) {
 
 }  // namespace
 
-Bars::Bars(Leadership& leadership)
-    : leadership_(leadership),
-      loading_(leadership.rebuilding() && leadership.shared_state().archive != nullptr &&
-               !KVTARN_MUTANT("bars_lost_in_rebuild")) {
+Bars::Bars(Leadership& leadership) : leadership_(leadership) {
+  // A log with objects and no bounds may be one that release 0.2.0 rebuilt, without reading the archive.
+  const Index& index = leadership.index();
+  const bool may_lack_them =
+      leadership.rebuilding() || (index.records().size() > 0 && !index.tombstones().contains(kBoundsId));
+  loading_ =
+      may_lack_them && leadership.shared_state().archive != nullptr && !KVTARN_MUTANT("bars_lost_in_rebuild");
   for (const auto& [id, tombstone] : leadership.index().tombstones()) {
     if (!IsBar(tombstone)) continue;
     std::array<Birth, 2> births;
