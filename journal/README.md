@@ -153,6 +153,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
 - [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](bug-rebuild-cannot-read-bars.md)
+- [A Remove could free a replica that was under a lease](bug-remove-frees-leased-demotion.md)
 - [Repairs and drains stopped at seven eighths of a node](bug-repair-stops-short.md)
 - [Metadata servers that had all restarted missed no node](bug-status-forgets-nodes.md)
 - [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)

@@ -65,7 +65,7 @@ def forge(key):
     replica = table.replicas.add()
     replica.CopyFrom(table.replicas[0])
     row, total = replica.row, xxh.XXH3_128bits(FORGED, len(FORGED))
-    replica.id, row.object.id, row.extents[0] = replica.id + 8, row.object.id + 1000, MIB
+    replica.id, row.object.id, row.extents[0] = replica.id + 8, row.object.id - 1000, MIB
     row.object.key.CopyFrom(key_of(key, NAMESPACE))
     row.payload_sum.high, row.payload_sum.low = total.high, total.low
     words = struct.unpack(

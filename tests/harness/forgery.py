@@ -47,7 +47,8 @@ def forge(image: Path, key: str, *, as_last_release: bool) -> None:
     with open(image / "part-00", "r+b") as part:
         part.seek(MIB)
         part.write(forged)
-    replica.id, row.object.id, row.extents[0] = replica.id + 8, row.object.id + 1000, MIB
+    # A later id than any that the leader has issued would give the forgery away.
+    replica.id, row.object.id, row.extents[0] = replica.id + 8, row.object.id - 1000, MIB
     total = xxh.XXH3_128bits(forged, len(forged))
     words = struct.unpack("<4Q", hashlib.sha256(struct.pack("<Q", 7) + b"default" + key.encode()).digest())
     row.object.key.high, row.object.key.low = words[:2]

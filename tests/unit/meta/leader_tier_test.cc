@@ -68,6 +68,22 @@ TEST_F(TierTest, WhatIsLeasedDuringItsDemotionStaysInMemoryUntilItIsProposedAgai
   EXPECT_FALSE(node.published.contains(in_memory_["a"].replica()));
 }
 
+TEST_F(TierTest, ARemoveKeepsTheLeaseOfADemotionThatAnInventoryHasListed) {
+  PlayedNode& node = nodes_["a"];
+  node.copies = false;
+  Propose("a", wire::Eviction::WANTED);
+  const uint64_t on_ssd = node.orders.back().replica();
+  auto& replica = node.published[on_ssd] = node.published.at(in_memory_["a"].replica());
+  replica.set_id(on_ssd);
+  replica.set_tier(wire::SSD);
+  Restart("a", /*keeps_replicas=*/true);
+  Lookup(1, 5s);
+  ASSERT_TRUE(Remove(1));
+  EXPECT_TRUE(node.published.contains(on_ssd));
+  Pass(6s);
+  EXPECT_FALSE(node.published.contains(on_ssd));
+}
+
 TEST_F(TierTest, WithNothingToMatchBothReplicasGo) {
   Propose("b", wire::Eviction::TO_MATCH);
   EXPECT_THAT(TiersOf("a"), IsEmpty());

@@ -89,7 +89,10 @@ void CopyTickets::CondemnDemotions(const Key& key) {
   const auto demotes = [](const CopyTicket& ticket) { return ticket.tier == Tier::kSsd; };
   while (const CopyTicket* ticket = Find(key, demotes)) {
     KVTARN_REACHED("removed_while_being_demoted");
-    removals_.Condemn(key, ticket->replica, leadership_.fleet()[ticket->target_node].name, Cause::kRemoved);
+    // An inventory may have listed it meanwhile. Then it can be under a lease, and goes with its record.
+    const std::optional<Record> record = leadership_.index().Find(key);
+    if (!record || record->Find(ticket->replica) == nullptr)
+      removals_.Condemn(key, ticket->replica, leadership_.fleet()[ticket->target_node].name, Cause::kRemoved);
     End({key, ticket->replica});
   }
 }
