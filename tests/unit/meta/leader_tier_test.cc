@@ -78,7 +78,9 @@ TEST_F(TierTest, ARemoveKeepsTheLeaseOfADemotionThatAnInventoryHasListed) {
   replica.set_tier(wire::SSD);
   Restart("a", /*keeps_replicas=*/true);
   Lookup(1, 5s);
-  ASSERT_TRUE(Remove(1));
+  Remove(1);
+  ASSERT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
+  Pass(4s);
   EXPECT_TRUE(node.published.contains(on_ssd));
   Pass(6s);
   EXPECT_FALSE(node.published.contains(on_ssd));
