@@ -18,7 +18,8 @@ constexpr uint64_t kMostLostEpochs = 1 << 23;
 // Whether the object was born after anything that this leader has issued, and a recovery would pass it.
 bool IsOfLostEpoch(const Object& object, Epoch epoch, const SharedState& shared_state) {
   // An epoch has one leader, so an id that this server has not reached is from another use of the epoch.
-  if (object.epoch == epoch) return Raw(object.id) > shared_state.last_object_id;
+  if (object.epoch == epoch)
+    return Raw(object.id) > std::max(shared_state.last_object_id, shared_state.first_object_id);
   return object.epoch > epoch && (Raw(object.epoch) - Raw(epoch) <= kMostLostEpochs ||
                                   Raw(object.epoch) < shared_state.recovery_floor);
 }

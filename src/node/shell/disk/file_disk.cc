@@ -103,8 +103,9 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
   committer_ = std::make_unique<Committer>(*segments_, *std::move(catalogue));
   KVTARN_LOG(kInfo, "SSD is open", {"folder", path}, {"bytes", contents.capacity_bytes},
-             {"replicas", contents.entries.size()}, {"io", has_ring ? "io_uring" : "threads"},
-             {"direct", segments_->direct() ? "yes" : "no"});
+             {"replicas", std::ranges::count(contents.entries, false,
+                                             [](const auto& each) { return HoldsHorizons(each.replica); })},
+             {"io", has_ring ? "io_uring" : "threads"}, {"direct", segments_->direct() ? "yes" : "no"});
   return contents;
 }
 
