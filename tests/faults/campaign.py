@@ -14,11 +14,11 @@ from pathlib import Path
 
 import checker
 import network
-from cluster import AUDITOR, CLIENTS, OPERATED, SHAPES, Cluster
+from cluster import AUDITOR, CLIENTS, OPERATED, SHAPES, SPACIOUS, Cluster
 from nemesis import Nemesis
 from operations import Operator
 
-POOLS = SHAPES | OPERATED
+POOLS = SHAPES | OPERATED | SPACIOUS
 
 
 def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
@@ -60,7 +60,9 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
     command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
     ran = subprocess.run([*command, f"--inside={folder}"]).returncode == 0
     shape = POOLS[name]
-    passed, page = checker.report(folder, full=shape.full, quota=bool(options.quota), acts=shape.acts)
+    passed, page = checker.report(
+        folder, full=shape.full, quota=bool(options.quota), budget=shape.has_budget, acts=shape.acts
+    )
     if ran and passed and not options.keep:
         shutil.rmtree(folder)
     else:

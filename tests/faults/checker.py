@@ -18,7 +18,7 @@ from history import History
 from key import Key, keys_of
 from keys import STATUS_S, KeyCheck, Violation
 from links import Links
-from outages import LOSES_MEMORY, NOTICED_S, Outages, stalled
+from outages import LOSES_MEMORY, LOSES_SSD, NOTICED_S, Outages, stalled
 
 LATE_S = 1  # How long after its deadline a call may be seen to end, by a Python thread on a busy machine.
 SETTLED_S = 20  # A node has heard of a publish by then, since no fault on its links lasts that long.
@@ -65,16 +65,24 @@ def _deadlines(history: History, tally: Counter) -> Iterator[Violation]:
 
 def _replicas(history: History, outages: Outages, tally: Counter, skew: float) -> Iterator[Violation]:
     """The log is believed about a loss only if a fault can have caused it."""
+    stored_at = {store.object: store.time for store in sorted(history.stores, key=lambda store: -store.time)}
     for drop in history.drops:
         if not drop.node:
             continue
         tally[f"replicas dropped: {drop.reason}"] += 1
         time = drop.time + skew
-        if drop.reason not in ("lost", "damaged") or drop.node in outages.nodes_hit({"rot"}, 0, time):
+        # Rot harms only what is on the disk by then.
+        is_rotten = drop.node in outages.nodes_hit({"rot"}, stored_at.get(drop.object, 0) - SETTLED_S, time)
+        if drop.reason == "damaged":
+            is_explained = is_rotten or drop.node in outages.nodes_hit({"torn"}, drop.time - skew, time)
+        elif drop.reason == "lost":
+            tally["replicas dropped: lost from SSD"] += drop.tier == "ssd"
+            kinds = LOSES_SSD if drop.tier == "ssd" else LOSES_MEMORY
+            # A node that finds damage may restart before it has said so.
+            is_explained = outages.may_have_lost(drop.node, time, LOSES_MEMORY if is_rotten else kinds)
+        else:
             continue
-        if drop.reason == "damaged" and drop.node in outages.nodes_hit({"torn"}, drop.time - skew, time):
-            continue
-        if drop.reason == "damaged" or not outages.may_have_lost(drop.node, time):
+        if not is_explained:
             yield "replicas", f"{drop.digest}: {drop.reason} on {drop.node} at {time:.3f}, for no reason"
 
 
@@ -107,7 +115,9 @@ def _kept(key: Key, history: History, outages: Outages, tally: Counter, skew: fl
             yield "kept", f"{key.name}: lost on {drop.node} at {time:.3f}, which was only asked to stop"
 
 
-def gaps(history: History, tally: Counter, full: bool, quota: bool) -> Iterator[Violation]:
+def gaps(
+    history: History, tally: Counter, full: bool, quota: bool, budget: bool = False
+) -> Iterator[Violation]:
     """A run that tried too little proves nothing."""
     needed = ["hits", "puts: stored", "puts: exists", "hits late in a lease"]
     for name in needed + ["misses of saved keys: evicted"] * full:
@@ -123,7 +133,7 @@ def gaps(history: History, tally: Counter, full: bool, quota: bool) -> Iterator[
         yield "coverage", "the pool filled, so the evictions may not have been the quota's"
     if full and quota and (count := _evictions_while_whole(history)) < 10:
         yield "coverage", f"only {count} evictions while every node was up and the pool had room"
-    if full and not quota and not filled:
+    if full and not quota and not budget and not filled:
         yield "coverage", f"the pool was never {FULL:.0%} full"
     for name in AUDITS - {audit["audit"] for audit in history.audits}:
         yield "coverage", f"no audit of {name}"
@@ -137,12 +147,18 @@ def _evictions_while_whole(history: History) -> int:
 
 
 def report(
-    folder: Path, *, skew: float = 0, full: bool, quota: bool = False, acts: Sequence[str] = ()
+    folder: Path,
+    *,
+    skew: float = 0,
+    full: bool,
+    quota: bool = False,
+    budget: bool = False,
+    acts: Sequence[str] = (),
 ) -> tuple[bool, str]:
     """Whether the run passed, and a page that says so."""
     history = histories.read(folder)
     violations, tally = check(history, skew=skew + history.skew, full=full)
-    violations += gaps(history, tally, full, quota)
+    violations += gaps(history, tally, full, quota, budget)
     violations += gate.gaps(history, acts, FULL)
 
     groups = defaultdict(list)
@@ -170,8 +186,11 @@ def main() -> None:
     parser.add_argument("--skew", type=float, default=0, help="seconds between clocks that were not compared")
     parser.add_argument("--roomy", action="store_true", help="the pool never filled, so may not have evicted")
     parser.add_argument("--quota", action="store_true", help="a quota did the evicting, so it never filled")
+    parser.add_argument("--budget", action="store_true", help="the write budget did, so it never filled")
     options = parser.parse_args()
-    passed, page = report(options.folder, skew=options.skew, full=not options.roomy, quota=options.quota)
+    passed, page = report(
+        options.folder, skew=options.skew, full=not options.roomy, quota=options.quota, budget=options.budget
+    )
     print(page)
     sys.exit(not passed)
 

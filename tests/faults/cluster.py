@@ -33,6 +33,7 @@ class Shape:
     ssd: str
     prompts_per_s: float
     full: bool = True
+    has_budget: bool = False  # Its SSDs have the default write budget. So it evicts long before it is full.
     nodes_in_a_rack: int = 1  # There are five racks, which are labelled only if this is more than 1.
     threads: int = 2  # That move bytes, in each node and client. 0 leaves that to them.
     acts: tuple[str, ...] = ()  # What an operator does to it, in place of the nemesis. The first comes first.
@@ -94,6 +95,13 @@ OPERATED = {
         nodes_in_a_rack=2,
         acts=("roll", "ask_each", "drain_rack", "retire"),
     ),
+}
+
+# A mixed pool is not held to these, since release 0.2.0 evicts in them for reasons that have been mended.
+SPACIOUS = {
+    # Most replicas go to SSD, and nothing may be evicted, whatever becomes of the drives.
+    "shelved": Shape(memory="48MiB", ssd="512MiB", prompts_per_s=2, full=False),
+    "budget": Shape(memory="32MiB", ssd="256MiB", prompts_per_s=8, has_budget=True),
 }
 
 
@@ -269,7 +277,9 @@ class Cluster:
                 settings["rack"] = self.labels[name]
             if self.shape.ssd:
                 drives = ",".join(map(str, self.drives(name)))
-                settings |= {"ssd": self.shape.ssd, "dir": drives, "ssd-writes-per-day": 0}
+                settings |= {"ssd": self.shape.ssd, "dir": drives}
+            if self.shape.ssd and not self.shape.has_budget:
+                settings["ssd-writes-per-day"] = 0
             return [binary, "node", *_flags(settings)]
         settings |= {"out": self.folder, "prompts": self.shape.prompts_per_s, "movers": self.shape.threads}
         if name == AUDITOR:

@@ -27,7 +27,8 @@ OPERATOR = "client-operator"
 _OBJECT = r'time=(?P<time>\S+) .*msg="%s" key=(?P<digest>\w+) object=(?P<object>\w+)'
 _STORE = re.compile(_OBJECT % "object stored" + r" pieces=(?P<pieces>\d+) nodes=(?P<nodes>\S*)")
 _DROP = re.compile(
-    _OBJECT % "(?:replica|object) dropped" + r" .*?(?:node=(?P<node>\S+) )?reason=(?P<reason>\w+)"
+    _OBJECT % "(?:replica|object) dropped"
+    + r" .*?(?:node=(?P<node>\S+) )?reason=(?P<reason>\w+)(?: tier=(?P<tier>\w+))?"
 )
 _CRASH = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 
@@ -75,6 +76,7 @@ class Drop:
     node: str | None
     reason: str
     object: str
+    tier: str | None = None  # Of a replica: "memory" or "ssd". Release 0.2.0 does not say.
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,4 +1,4 @@
-"""The promises that concern one key: bytes, losers, one winner, misses, leases, remove and clear."""
+"""The promises that concern one key: bytes, losers, one winner, misses, leases, refusals, remove and clear."""
 
 import bisect
 import math
@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import accumulate, combinations, pairwise
 
-from history import Call
+from history import Call, rack_of
 from key import Key
 from links import Links
 from outages import GRACE_S, LOSES_MEMORY, Outages
@@ -14,6 +14,7 @@ from outages import GRACE_S, LOSES_MEMORY, Outages
 LEASE_S = 2
 TICKET_S = 5  # An object was placed at most this long before it was stored.
 STATUS_S = 2  # Within this, the pool's status has asked every server.
+REBUILD_S = 15  # A shard that has lost every copy takes no Puts for this long.
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
@@ -65,6 +66,7 @@ class KeyCheck:
             self._winners,
             self._successions,
             self._misses,
+            self._refusals,
         ):
             for promise, text in check():
                 yield promise, f"{self._key.name}: {text}"
@@ -262,6 +264,36 @@ class KeyCheck:
             lease = self._leased.before(call.begin)
             if write is not True and lease and lease.begin + LEASE_S / 2 < call.begin < lease.begin + LEASE_S:
                 self._tally["hits late in a lease"] += 1
+
+    def _refusals(self) -> Iterator[Violation]:
+        """A pool that has room takes a Put that has time, whatever has become of one rack."""
+        for call, result in self._key.puts.values():
+            if result != "refused" or self._full or call.timeout < HURRIED_S:
+                continue
+            if excuse := self._why_refused(call):
+                self._tally[f"refused Puts: {excuse}"] += 1
+            else:
+                yield "refused", f"the pool had room, yet it refused {call}"
+
+    def _why_refused(self, call: Call) -> str | None:
+        begin, end = call.begin - self._skew, call.end + self._skew
+        if self._outages.cuts_off(call):
+            return "cut off"
+        if self._outages.frozen(begin, end):
+            return "machine stalled"
+        if self._outages.rebuilding(begin - REBUILD_S, end):
+            return "rebuilding"
+        out = self._outages.nodes_out_of_reach(begin, end)
+        if len(set(map(rack_of, out))) > 1:
+            return "racks out"
+        # The key may hold an object that can be neither read nor given up yet.
+        if out and self._key.cannot_outlive(out | self._gone(self._born(call.begin), call.end), end):
+            return "too many holders out"
+        if self._outages.slowed(begin, end):
+            return "slow links"
+        if any(e.begin <= end and begin <= e.end for e in self._key.removes + self._key.clears):
+            return "removed or cleared meanwhile"
+        return None
 
     def _excuse(self, call: Call, reason: str | None, witness: Call, leased: bool = False) -> str | None:
         excuse = self._explanation(call, reason, witness, leased)

@@ -16,6 +16,7 @@ SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 FROZEN_S = 1  # A node that stalls this long may seem absent.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
+LOSES_SSD = {"power", "wipe", "rewind", "torn"}  # A machine that loses power may be given new disks.
 # With these, the metadata servers go on hearing every process.
 HEARD = {"rot", "torn", "slow", "strand", "split", "upgrade", "rollback"}
 _METAS = {"meta-a", "meta-b", "meta-c"}
@@ -140,6 +141,11 @@ class Outages:
     def frozen(self, begin: float, end: float) -> bool:
         """Whether the machine stood still for so long that every node may have seemed absent."""
         return overlaps(self._frozen, begin, end)
+
+    def slowed(self, begin: float, end: float) -> bool:
+        """Whether any link was capped."""
+        slow = [(f.begin, f.end) for faults in self._faults.values() for f in faults if f.kind == "slow"]
+        return overlaps(_lingering(slow), begin, end)
 
     def rebuilding(self, begin: float, end: float) -> bool:
         """Whether a shard may have had no copy, and so have known only what the nodes had told it since."""

@@ -43,10 +43,10 @@ class Story:
     def miss(self, time: float, reason: str = "miss", **more):
         return self.call("restore", time, None, stopped_by=reason, **more)
 
-    def drop(self, time: float, reason: str, *nodes: str | None, write: int | None = None):
+    def drop(self, time: float, reason: str, *nodes: str | None, write: int | None = None, **more):
         """None stands for the object, which is that of the latest Put so far unless `write` names another."""
         name = str(write or self._latest)
-        self.history.drops += [Drop(time, self._digest, node, reason, name) for node in nodes]
+        self.history.drops += [Drop(time, self._digest, node, reason, name, **more) for node in nodes]
         return self
 
     def evict(self, time: float, write: int | None = None):
@@ -622,6 +622,52 @@ def test_exists_needs_another_put():
 
 def test_a_pool_with_room_may_not_evict():
     assert Story().evict(1).miss(2).broken(full=False) == {"saved"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "tier", "broken"),
+    [
+        ("kill", "memory", set()),
+        ("kill", "ssd", {"replicas"}),
+        ("wipe", "ssd", set()),
+        ("rewind", "ssd", set()),
+    ],
+)
+def test_a_restart_alone_loses_nothing_from_ssd(kind, tier, broken):
+    assert Story().fault(kind, 1, 2, "store-a").drop(3, "lost", "store-a", tier=tier).broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("rot", "reason", "broken"),
+    [(1, "damaged", set()), (-30, "damaged", {"replicas"}), (1, "lost", {"replicas"})],
+)
+def test_rot_explains_only_damage_to_what_was_there(rot, reason, broken):
+    assert Story().fault("rot", rot, rot + 1, "store-a").drop(50, reason, "store-a").broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("targets", "broken"),
+    [
+        (["store-a"], {"refused"}),
+        (["store-a1", "store-a2"], {"refused"}),
+        (["meta-a", "meta-b"], {"refused"}),
+        (["store-a", "store-b"], set()),
+        (["client-a"], set()),
+        (METAS, set()),
+    ],
+)
+def test_a_pool_with_room_may_refuse_a_put_only_in_an_outage(targets, broken):
+    story = Story().fault("kill", 1, 9, *targets).put(2, 2, "refused")
+    assert (story.broken(full=False), story.broken(full=True)) == (broken, set())
+
+
+def test_a_put_may_be_refused_while_the_only_holder_of_its_key_is_out():
+    def refused(node: str) -> set[str]:
+        return (
+            Story("a", namespace="single").fault("pause", 1, 9, node).put(2, 2, "refused").broken(full=False)
+        )
+
+    assert (refused("store-a"), refused("store-b")) == (set(), {"refused"})
 
 
 def test_a_call_that_never_ends_is_late_unless_its_process_died():
