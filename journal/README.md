@@ -146,10 +146,12 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
 - [Behind LMCache, the adapter believed what it was told of the engine](bug-lmcache-believes-engine.md)
+- [Behind LMCache, a pause of its server put another request's state into the pool](bug-lmcache-copies-late.md)
 - [Behind LMCache, a step that failed was saved](bug-lmcache-failed-step.md)
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
+- [Behind LMCache, a half-computed chunk was saved for the whole fleet](bug-lmcache-stores-too-soon.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
 - [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](bug-rebuild-cannot-read-bars.md)

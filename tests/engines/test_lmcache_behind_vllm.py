@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -301,3 +302,57 @@ def test_two_engines_without_a_seal_share_nothing_in_one_lmcache_server(tmp_path
             time.sleep(3)  # For LMCache to store it.
             answer = second.ask(prompt)
             assert agree(answer, second.ask(prompt, cache_salt="computed afresh")), answer
+
+
+def test_a_hit_that_vllm_discards_is_not_taken_for_computed(tmp_path, make_pool):
+    """It discards that of a request for prompt_logprobs, whose lookup is answered while it waits for blocks."""
+    pool = make_pool(meta=1, nodes=2, memory="256MiB")
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    engine = ({}, ["--num-gpu-blocks-override=28"])
+    with (
+        behind_lmcache(tmp_path, pool, model, engine, engine) as (_, (first, second)),
+        ThreadPoolExecutor() as threads,
+    ):
+        for seed in range(2):
+            head = new_prompt(2 * CHUNK, f"system {seed}")
+            before = pool.status()["objects"]
+            first.ask([*head, 7])
+            prompt = head + new_prompt(3 * CHUNK + 9, f"tail {seed}")
+            # Others decode, so that steps do not end on blocks. One fills the cache.
+            others = [threads.submit(first.ask, new_prompt(9, f"{seed} {n}"), 500) for n in range(3)]
+            others.append(threads.submit(first.ask, new_prompt(1900, f"{seed} long"), 100))
+            wait_until(lambda: first.metric("kv_cache_usage_perc") > 0.64, "the cache is nearly full")
+            first.ask(prompt, prompt_logprobs=0)
+            for other in others:
+                other.result()
+            wait_until(lambda n=before: pool.status()["objects"] >= n + 12, "both prompts are in the pool")
+            restored = second.ask(prompt)
+            assert restored.cached_tokens == 5 * CHUNK
+            assert agree(restored, second.ask(prompt, cache_salt="computed afresh"))
+
+
+@pytest.mark.parametrize("mode", ["lmcache_driven", "engine_driven"])
+def test_an_lmcache_server_that_was_paused_shares_no_block_that_was_reused(
+    mode, tmp_path, make_pool, monkeypatch
+):
+    monkeypatch.setenv("LMCACHE_MP_TRANSFER_MODE", mode)
+    pool = make_pool(meta=1, nodes=2, memory="256MiB")
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    engine = ({}, ["--num-gpu-blocks-override=28", "--max-num-batched-tokens=64"])
+    with (
+        behind_lmcache(tmp_path, pool, model, engine, engine) as ((cache, _), (first, second)),
+        ThreadPoolExecutor() as threads,
+    ):
+        answers = [threads.submit(first.ask, prompt := new_prompt(7 * CHUNK + 9, "paused"))]
+        while "Stored" not in cache.log.read_text() and not answers[0].done():
+            time.sleep(0.002)
+        os.killpg(cache.process.pid, signal.SIGSTOP)
+        answers += [threads.submit(first.ask, new_prompt(1900, f"other {n}")) for n in range(3)]
+        time.sleep(28)  # The engine gives the server up after two heartbeats.
+        os.killpg(cache.process.pid, signal.SIGCONT)
+        for answer in answers:
+            answer.result()
+        time.sleep(12)  # For the saves, and the engine's next heartbeat.
+        restored = second.ask(prompt)
+        assert agree(restored, second.ask(prompt, cache_salt="computed afresh"))
+        assert (restored.cached_tokens > 0) == (mode == "engine_driven")

@@ -16,6 +16,7 @@ import torch
 from lmcache.integration.vllm import lmcache_mp_connector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestState, LMCacheMPRequestTracker
 from lmcache.integration.vllm.utils import vllm_layout_hints
+from lmcache.v1.multiprocess.transfer_context.worker_transfer import EngineDrivenTransferContext
 from vllm import envs
 from vllm.distributed import get_tp_group
 from vllm.distributed.kv_transfer import get_kv_transfer_group
@@ -34,6 +35,7 @@ from kvtarn.engines.vllm._worker import hardware, watched_steps
 _HARMLESS = (
     *(f"connector.lmcache.mp.{name}" for name in ("host", "port", "server_urls", "autostart*", "*timeout")),
     *(f"connector.lmcache.mp.{name}" for name in ("heartbeat_*", "eager_prefetch", "*lookup*", "*_ipc")),
+    "connector.lmcache.mp.mp_transfer_mode",  # Only one mode gets a seal.
     "connector.kvtarn.harmless",
 )
 # The scheduler's calls to its workers in each step. Any other may change the weights.
@@ -86,6 +88,14 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         return not self._workers.have_new_weights() and may_share(request, self._harmless)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
+        # LMCache takes a hit for computed even if vLLM made no use of it, and would store that much too soon.
+        cached = scheduler_output.scheduled_cached_reqs
+        computed = dict(zip(cached.req_ids, cached.num_computed_tokens, strict=True))
+        computed |= {new.req_id: new.num_computed_tokens for new in scheduler_output.scheduled_new_reqs}
+        for request_id, tokens in computed.items():
+            tracker = self._get_request_tracker(request_id)
+            hit = max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens)
+            tracker.num_scheduled_tokens = tokens - hit
         metadata = super().build_connector_meta(scheduler_output)
         metadata.kvtarn_step = next(self._step_numbers) if scheduler_output.num_scheduled_tokens else 0
         return metadata
@@ -95,6 +105,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         self._steps = watched_steps(self._vllm_config)
         watch_weights(self._vllm_config)
+        self._copies_in_step = _copy_in_step(self.worker_adapter, kv_caches)
         self.worker_adapter.model_name += _identity.SEAL_MARK + self._seal(kv_caches)
         super().register_kv_caches(kv_caches)
 
@@ -123,6 +134,11 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         check_layers(layers.values())
         if self.lazy_offload:
             raise ValueError("kvtarn has not been run with lmcache.mp.lazy_offload")
+        if not self._copies_in_step:
+            raise ValueError(
+                "kvtarn needs lmcache.mp.mp_transfer_mode to be engine_driven, or else a late copy may meet "
+                "blocks that another request has taken over"
+            )
         settings = settings_of(config) | {
             "ranks": config.parallel_config.world_size,
             "hardware": hardware(),
@@ -142,6 +158,22 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         self._steps.end(self._get_connector_metadata().kvtarn_step)
         if not self._steps.has_failed and not _weights.have_changed():
             super().wait_for_save()
+
+
+def _copy_in_step(adapter: Any, caches: dict[str, torch.Tensor]) -> bool:
+    """Has the worker finish each copy to or from its blocks before it goes on. False if the server copies.
+
+    LMCache lets vLLM reuse the blocks of any copy that a silent server has left waiting, and does not call
+    that copy off.
+    """
+    chosen = adapter._create_transfer_context(caches)
+    chosen.close()
+    if not isinstance(chosen, EngineDrivenTransferContext):
+        return False
+    adapter._create_transfer_context = lambda _: EngineDrivenTransferContext(
+        adapter.instance_id, adapter.req_client
+    )
+    return True
 
 
 class _Workers:
