@@ -86,9 +86,11 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [An exception from a signal's handler could leave coroutines waiting for ever](bug-async-wake-interrupted.md)
 - [A test's attack began only by chance](bug-attack-never-began.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
+- [A publish of 16,384 keys collapsed under its own claims](bug-big-publish-lapses.md)
 - [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
 - [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)
+- [The fault suite's checker excused too much](bug-checkers-excuse-too-much.md)
 - [A forked child's client could move to another pool](bug-child-changes-pool.md)
 - [A token that made up tenants held all the claims of a shard](bug-claim-hog-tenants.md)
 - [One tenant held all the claims of a shard](bug-claim-hog.md)
@@ -154,6 +156,8 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](bug-lmcache-stores-too-soon.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
+- [After a power cut, a repair evicted objects that were wholly on SSD](bug-power-cut-evicts.md)
+- [Two tests asked for `/readyz` too soon](bug-readyz-after-up.md)
 - [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](bug-rebuild-cannot-read-bars.md)
 - [A Remove could free a replica that was under a lease](bug-remove-frees-leased-demotion.md)
 - [Repairs and drains stopped at seven eighths of a node](bug-repair-stops-short.md)
@@ -245,6 +249,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A read-only token stopped another tenant's restores](bug-turn-starve.md)
 - [Two nodes of one server could leave their link idle](bug-turn-two-nodes-idle.md)
 - [Two engines that were refused a seal shared state in one LMCache server](bug-unsealed-engines-share.md)
+- [After many Removes, `kvtarn up` could not recover etcd from its last disk](bug-up-after-removes.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [A node that was upgraded from 0.2.0 discarded all that it held](bug-upgrade-after-removes.md)
 - [One user got the answer about another's image](bug-vllm-counted-images.md)
@@ -253,5 +258,6 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A model whose attention is not causal was accepted, and answered wrongly](bug-vllm-not-causal.md)
 - [A retrained LoRA adapter got the old one's state](bug-vllm-retrained-adapter.md)
 - [Waking vLLM 0.36 killed it](bug-wake-up.md)
+- [Restarting all the nodes, seconds apart, evicted a quarter of the pool](bug-whole-restart-evicts.md)
 - [Ranks with different heads were taken for copies](bug-window-heads.md)
 - [A key's earlier object won over the saved one](bug-younger-freed.md)

@@ -23,7 +23,8 @@ were not in sync 40 s after the load.
 
 **Tests.** With a server whose time is limited: `InboxTest.AServerThatIsBehind*`, and `ActorLoop.TakesSeveral*` and `SaysHowLong*`. For the clock:
 `LeaderTest.AServerThatIsBehind*` and `AFreeIsNotRepeatedWhile*`. On real processes, by hand: `tests/bugs/metadata_overload.py`, also with `small`.
-The simulator's servers still take no time.
+At full size it passed 3 runs of 3 at 534f031: the servers were in sync 17, 13 and 31 s after the load had ended, and no node was called absent. Each run had one kill,
+since they did not get back in sync under the load. The simulator's servers still take no time.
 
 **Cost.** A server that is behind notices a dead node later by that much, and a Remove waits for such a node as much longer. Puts and evictions are
 shed sooner. While a backup catches up, a lookup can wait 25 ms for a turn. `Hello` has one more field. The servers carry no more than before: in the

@@ -10,6 +10,9 @@ constexpr size_t kStreamsAtANode = 3;
 // But the others go only this many Puts further, since sealed copies hold space and are of no use by
 // themselves.
 constexpr size_t kLookahead = 16;
+// Each claim is renewed four times a term. With too many at once, that takes longer than a term, and all
+// lapse.
+constexpr size_t kMostOpenPuts = 1'024;
 // Small objects for one node share a transfer, up to these bounds.
 constexpr uint64_t kStreamBytes = 1 << 20;
 constexpr size_t kMaxCopiesPerStream = 128;
@@ -52,8 +55,9 @@ Instant PublishCall::Advance(Instant now) {
   }
   Instant wake = streams_.empty() ? kNever : now + timing().resend / 2;
   wake = std::min(wake, search_.Poll(now));
-  for (size_t i = ended_puts_; i < puts_.size(); ++i) {
+  for (size_t i = ended_puts_, open = 0; i < puts_.size() && open < kMostOpenPuts; ++i) {
     wake = std::min(wake, puts_[i].Poll(now, advancing, deadline() - timing().claim_term));
+    open += !puts_[i].result();
     if (i == ended_puts_ && puts_[i].result()) ++ended_puts_;
   }
 

@@ -1,5 +1,6 @@
 #include "launch/etcd_recovery.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 
 #include <filesystem>
@@ -15,6 +16,12 @@ namespace kvtarn::launch::etcd {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Removes leave keys by the hundred thousand, and a call has a second.
+constexpr int kKeysPerPage = 500;
+// etcd takes 128 operations and 1.5 MB in a transaction.
+constexpr size_t kPutsPerCall = 128;
+constexpr size_t kBytesPerCall = 256 << 10;
 
 // The term and index at which a log ends. Of two logs, Raft calls the greater of these the newer.
 using LogEnd = std::pair<uint64_t, uint64_t>;
@@ -80,19 +87,36 @@ absl::StatusOr<bool> StartWithPartner(Launcher& launcher, Process& newest, std::
 // While it exists, this file is etcd's contents, and the members' disks mean nothing.
 std::string SalvageFile(Launcher& launcher) { return launcher.pool().dir + "/etcd-salvage.json"; }
 
+absl::StatusOr<Json> ReadEveryKey(Launcher& launcher, const Process& member) {
+  Json all = Json::array(), range = {{"key", "AA=="}, {"range_end", "AA=="}};
+  for (bool more = true; more;) {
+    std::optional<Json> page;
+    int limit = kKeysPerPage;
+    KVTARN_TRY(launcher.Await(member.name + " to serve alone", kStepPatience, [&] {
+      range["limit"] = limit;
+      page = Call(member, "/v3/kv/range", range);
+      limit = std::max(limit - limit / 4, 16);  // The values may be too large for one answer.
+      return page.has_value();
+    }));
+    for (Json& entry : page->value("kvs", Json::array())) all.push_back(std::move(entry));
+    more = page->value("more", false);
+    std::string last;
+    if (more && (all.empty() || !absl::Base64Unescape(all.back().value("key", ""), &last)))
+      return absl::InternalError(member.name + " gave a page of keys that cannot be read");
+    range["key"] = absl::Base64Escape(last + '\0');
+  }
+  return all;
+}
+
 // Copies every key out of a lone disk. The member is not kept: being forced to serve alone cuts its log back
 // to the last commit that was flushed, and its database may be ahead of that. New members would replay the
 // log, and silently come to hold other values than it does.
 absl::Status Salvage(Launcher& launcher, Process& member) {
   KVTARN_TRY(Start(launcher, member, {"--force-new-cluster"}));
-  std::optional<Json> all;
-  const absl::Status status = launcher.Await(member.name + " to serve alone", kStepPatience, [&] {
-    all = Call(member, "/v3/kv/range", {{"key", "AA=="}, {"range_end", "AA=="}});
-    return all.has_value();
-  });
+  const absl::StatusOr<Json> all = ReadEveryKey(launcher, member);
   KVTARN_TRY(launcher.Stop({&member}, 0s));
-  KVTARN_TRY(status);
-  return ReplaceFile(SalvageFile(launcher), all->value("kvs", Json::array()).dump());
+  KVTARN_TRY(all.status());
+  return ReplaceFile(SalvageFile(launcher), all->dump());
 }
 
 // Makes a new cluster, which holds what was salvaged, if anything was.
@@ -106,10 +130,17 @@ absl::Status Bootstrap(Launcher& launcher) {
   }
   const Process& first = *members.front();
   KVTARN_TRY(launcher.Await("etcd to elect a leader", kStepPatience, [&] { return IsInQuorum(first); }));
-  for (const Json& entry : salvaged) {
-    const Json put = {{"key", entry.value("key", "")}, {"value", entry.value("value", "")}};
-    KVTARN_TRY(launcher.Await("etcd to take a key", kStepPatience,
-                              [&] { return Call(first, "/v3/kv/put", put).has_value(); }));
+  for (auto entry = salvaged.begin(); entry != salvaged.end();) {
+    Json puts = Json::array();
+    for (size_t bytes = 0; entry != salvaged.end() && puts.size() < kPutsPerCall && bytes < kBytesPerCall;
+         ++entry) {
+      const std::string value = entry->value("value", "");
+      bytes += value.size();
+      puts.push_back({{"request_put", {{"key", entry->value("key", "")}, {"value", value}}}});
+    }
+    KVTARN_TRY(launcher.Await("etcd to take some keys", kStepPatience, [&] {
+      return Call(first, "/v3/kv/txn", {{"success", puts}}).has_value();
+    }));
   }
   fs::remove(SalvageFile(launcher));
   return absl::OkStatus();

@@ -15,7 +15,7 @@ from verdict import verdict
 
 pool = new_pool(nodes=2, memory="32MiB")
 meta, http = pool.names("meta")[0], pool.servers("node")[0].http
-assert fetch(http, "/readyz")[0] == 200
+wait_until(lambda: fetch(http, "/readyz")[0] == 200, "the node to have the answer to a heartbeat", 5)
 pool.kill(meta)
 time.sleep(20)
 alone = fetch(http, "/readyz")[0]

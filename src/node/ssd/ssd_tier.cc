@@ -202,7 +202,10 @@ void SsdTier::Published(Replica& replica, Instant now) {
     return;
   }
 
-  if (source == nullptr) inflow_.Arrived(table_.memory().Footprint(replica.object.piece_bytes()), now);
+  // What lands in empty memory pushes nothing toward the drives.
+  const ExtentAllocator& memory = table_.memory();
+  if (source == nullptr && memory.free_bytes() < 2 * DemotionHeadroom(memory.capacity_bytes()))
+    inflow_.Arrived(memory.Footprint(replica.object.piece_bytes()), now);
   memory_evictor_.Published(replica, now);
   if (replica.cold && DriveFor(replica.object)) memory_evictor_.Shun(replica);
   if (source != nullptr) GiveUp(*source, now);

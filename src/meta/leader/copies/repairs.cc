@@ -271,7 +271,10 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   }
   SharedState& shared_state = leadership_.shared_state();
   const bool protects = IsShort(*record) || leadership_.racks().Crowded(*record) != nullptr;
-  const bool pool_has_room = PoolHasRoomFor(*record, shared_state.fleet[*target]);
+  // The nodes that are up may be full only because the others have yet to return.
+  const bool precaution = moving == nullptr && CountPieces(*record) >= object.wanted_replicas;
+  const bool pool_has_room = precaution || shared_state.fleet.may_be_starting() ||
+                             PoolHasRoomFor(*record, shared_state.fleet[*target]);
   if (const Node& first = shared_state.fleet[*target];
       pool_has_room && !HasRoom(first, object) && first.overflow_bytes < object.piece_bytes()) {
     // Only a piece that is lost gains by going into a shared rack.
@@ -294,8 +297,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   }
   node.repair_bytes[0] += SpaceFor(object);
   if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
-  if (moving == nullptr && CountPieces(*record) == object.wanted_replicas)
-    KVTARN_REACHED("restarting_node_replaced_at_once");
+  if (precaution) KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.
   copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR,
                 protects);

@@ -284,6 +284,10 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   }
   most_have_room_ = roomy_less_full > 0;
   half_have_room_ = roomy_less_full >= 0;
+  may_be_starting_ =
+      listened_ < timing_.longest_restart && std::ranges::any_of(nodes_, [](const Node& node) {
+        return !node.name.empty() && node.incarnation == Incarnation{} && !node.retired && !node.draining;
+      });
   FindUsualLink();
   IndexHosts();
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.
@@ -323,8 +327,8 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
 
 // Waiting for a restart saves a repair, which in a full pool evicts other objects. It is a fair bet only
 // while the rest of the pool is whole, since an object can spare one rack and no more. So while a node of
-// another rack is absent too, the replicas of those that are restarting are made again at once; and if that
-// node is given up, so is the wait.
+// another rack is absent too, the replicas of those that are restarting are made again at once, where there
+// is room; and if that node is given up, so is the wait.
 void Fleet::WeighRestarts(const std::vector<NodeId>& gone) {
   RackSet absent, lost;
   for (const Node& node : nodes_) {

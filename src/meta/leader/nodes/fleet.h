@@ -171,7 +171,9 @@ class Fleet {
   bool most_have_room() const { return most_have_room_; }
   // Likewise, but half will do.
   bool half_have_room() const { return half_have_room_; }
-  // And what they can hold together.
+  // Whether this server is young, and knows of a node that it has never heard, as after a power cut.
+  bool may_be_starting() const { return may_be_starting_; }
+  // What the nodes that take replicas can hold together.
   double capacity_bytes() const { return capacity_bytes_; }
 
   // As of the last tick, the median of the present nodes' links, of those that are known. Zero if none is.
@@ -219,6 +221,7 @@ class Fleet {
   bool hurried_ = false;
   bool most_have_room_ = true;
   bool half_have_room_ = true;
+  bool may_be_starting_ = false;
 };
 
 }  // namespace kvtarn::meta
