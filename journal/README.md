@@ -153,6 +153,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
+- [Behind LMCache, a sliding window's empty blocks were saved as a prompt's head](bug-lmcache-stores-null-block.md)
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](bug-lmcache-stores-too-soon.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)

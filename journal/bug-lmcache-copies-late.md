@@ -1,6 +1,7 @@
 # Behind LMCache, a pause of its server put another request's state into the pool
 
 **How it showed.** LMCache's server was paused for 28 s in `lmcache_driven` mode, which is its default on a GPU. Another engine then restored 1,792 tokens of a different prompt, in 2 runs of 2.
+With a sliding window a pause of a second was enough, since vLLM reuses the blocks that leave it while their request still runs.
 
 **Found by** a tester of the clients and connectors.
 

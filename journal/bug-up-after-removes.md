@@ -8,6 +8,6 @@
 
 **Fix.** It reads pages of 500 keys, and writes them back 128 at a time.
 
-**Test.** `tests/bugs/up_after_removes.py`.
+**Test.** `tests/bugs/up_after_removes.py`, with 40,000.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ After a power cut, nodes that started 15 s apart cost 6 of 946.
 evicted, and each eviction took a whole object, with its sound replicas on the nodes that were about to return.
 
 **Fix.** The pool counts as having room, so that a repair waits rather than evict, in two more cases: if the object lacks only replicas on nodes that are restarting; and while a metadata server that is
-under ten minutes old knows of a node that it has never heard. As before, repairs may evict as much as Puts have had to.
+under ten minutes old knows of a node that has yet to tell it what it holds. As before, repairs may evict as much as Puts have had to.
 
 **Tests.** `tests/bugs/whole_restart_evicts.py`, both ways round, and `slow_start_evicts.py`.
 

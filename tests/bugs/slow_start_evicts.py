@@ -12,7 +12,7 @@ from verdict import verdict
 
 pool = new_pool(nodes=4, memory="16MiB", ssd="64MiB")
 client, nodes = pool.client(), pool.names("node")
-objects = save(client, "key", 640, 200 * KIB)
+objects = save(client, "key", 730, 200 * KIB)
 time.sleep(5)
 objects = {
     key: data

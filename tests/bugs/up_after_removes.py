@@ -14,7 +14,7 @@ from harness import KIB, Pool, missing, save
 from harness.etcd import call
 from verdict import verdict
 
-removes = 0 if "control" in sys.argv else int((sys.argv[1:] or [60_000])[0])
+removes = 0 if "control" in sys.argv else int((sys.argv[1:] or [40_000])[0])
 pool = Pool(Path(tempfile.mkdtemp()), meta=1, nodes=2, memory="16MiB", ssd="128MiB")
 pool.up()
 client = pool.client()

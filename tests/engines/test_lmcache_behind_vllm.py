@@ -3,11 +3,13 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -210,7 +212,16 @@ def behind_lmcache(tmp_path, pool, model, *engines: tuple[dict, list[str]]):
             Server(model, tmp_path / f"vllm{n}.log", cache.connector() | changes, "--dtype=float32", *flags)
             for n, (cache, (changes, flags)) in enumerate(zip(caches, engines, strict=True))
         ]
+        stack.callback(remove_shared_blocks, servers)
         yield caches, stack.enter_context(running(*servers))
+
+
+def remove_shared_blocks(servers: list[Server]) -> None:
+    """A killed worker in `lmcache_driven` mode leaves them, and the next with its process id cannot start."""
+    for log in (server.log for server in servers if server.log.exists()):
+        for pid in set(re.findall(r"Worker pid=(\d+)", log.read_text())):
+            for path in Path("/dev/shm").glob(f"lmcache_kv_{pid}_*"):
+                path.unlink()
 
 
 def has_offered(cache: LMCacheServer) -> bool:
@@ -356,3 +367,28 @@ def test_an_lmcache_server_that_was_paused_shares_no_block_that_was_reused(
         restored = second.ask(prompt)
         assert agree(restored, second.ask(prompt, cache_salt="computed afresh"))
         assert (restored.cached_tokens > 0) == (mode == "engine_driven")
+
+
+def test_blocks_that_have_left_the_window_are_not_saved(tmp_path, make_pool):
+    """After an outage the worker stores before the scheduler looks up, and so from the head of a local hit."""
+    pool = make_pool(meta=1, nodes=2, memory="512MiB")
+    model = tiny_models.save(tiny_models.build("mistral"), tmp_path / "model")
+    with behind_lmcache(tmp_path, pool, model, ({}, []), ({}, [])) as ((cache, _), (first, second)):
+        # The scheduler's heartbeats begin with its first lookup, and the worker's with its first store.
+        first.ask(new_prompt(9, "short"))
+        time.sleep(5)
+        first.ask(new_prompt(CHUNK + 9, "long"))
+        os.killpg(cache.process.pid, signal.SIGSTOP)
+        wait_until(lambda: "is unhealthy" in first.log.read_text(), "the scheduler gives it up")
+        resume_at = time.time() + 21  # The worker's heartbeat then finds it first.
+        wait_until(lambda: first.log.read_text().count("is unhealthy") == 2, "so does the worker")
+        for prompt in (prompts := [new_prompt(4 * CHUNK + 9, f"outage {n}") for n in range(10)]):
+            first.ask(prompt)
+        time.sleep(max(0, resume_at - time.time()))
+        os.killpg(cache.process.pid, signal.SIGCONT)
+        for prompt in prompts:  # Each conversation's next turn.
+            first.ask(prompt + new_prompt(CHUNK, "more"))
+            time.sleep(0.5)
+        for prompt in prompts:
+            question = prompt[: 2 * CHUNK] + new_prompt(9, "another question")
+            assert agree(second.ask(question), second.ask(question, cache_salt="computed afresh"))

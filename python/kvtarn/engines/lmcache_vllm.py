@@ -40,6 +40,7 @@ _HARMLESS = (
 )
 # The scheduler's calls to its workers in each step. Any other may change the weights.
 _CALLS_OF_A_STEP = ("execute_model", "sample_tokens", "take_draft_token_ids", "execute_dummy_batch")
+_NULL_BLOCK = 0  # What vLLM puts in a block table where it has no state.
 
 
 class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
@@ -97,6 +98,12 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             hit = max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens)
             tracker.num_scheduled_tokens = tokens - hit
         metadata = super().build_connector_meta(scheduler_output)
+        # A hit in vLLM's own cache has no state from before a layer's window.
+        metadata.requests = [
+            one
+            for one in metadata.requests
+            if one.direction != "STORE" or _NULL_BLOCK not in one.op.flat_block_ids
+        ]
         metadata.kvtarn_step = next(self._step_numbers) if scheduler_output.num_scheduled_tokens else 0
         return metadata
 

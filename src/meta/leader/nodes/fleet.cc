@@ -284,10 +284,12 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   }
   most_have_room_ = roomy_less_full > 0;
   half_have_room_ = roomy_less_full >= 0;
-  may_be_starting_ =
-      listened_ < timing_.longest_restart && std::ranges::any_of(nodes_, [](const Node& node) {
-        return !node.name.empty() && node.incarnation == Incarnation{} && !node.retired && !node.draining;
-      });
+  const auto may_bring_more = [&](const Node& node) {
+    if (node.present())
+      return node.unattached_shards > 0 || listened_ < node.arrived_after + timing_.node_absent;
+    return !node.name.empty() && node.incarnation == Incarnation{} && !node.retired && !node.draining;
+  };
+  may_be_starting_ = listened_ < timing_.longest_restart && std::ranges::any_of(nodes_, may_bring_more);
   FindUsualLink();
   IndexHosts();
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.

@@ -171,7 +171,8 @@ class Fleet {
   bool most_have_room() const { return most_have_room_; }
   // Likewise, but half will do.
   bool half_have_room() const { return half_have_room_; }
-  // Whether this server is young, and knows of a node that it has never heard, as after a power cut.
+  // Whether this server is young, and knows of a node that has yet to say what it holds, as after a power
+  // cut.
   bool may_be_starting() const { return may_be_starting_; }
   // What the nodes that take replicas can hold together.
   double capacity_bytes() const { return capacity_bytes_; }
