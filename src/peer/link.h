@@ -72,6 +72,8 @@ class Pace {
   net::Task<bool> NextTurn(Instant until, uint64_t bytes);
   // The far end has all the bytes of this turn.
   void EndTurn();
+  // The far end has gone, and may have taken none of them.
+  void AbandonTurn() { turn_.reset(); }
   bool has_turn() const { return turn_.has_value(); }
   bool has_unused_turn() const { return turn_ && moved_bytes_ == 0; }
   uint64_t StepOf(uint64_t bytes) const { return path_.queue.StepOf(bytes); }

@@ -32,6 +32,10 @@ constexpr Duration kLongestGivingWay = 2s;
 // Each look at how long the line is pays for counting this many places. So a line up to this long is counted
 // afresh for every look, and a longer one after every sixty-fourth of its places has looked.
 constexpr size_t kPlacesWalkedPerLook = 64;
+// A token's lane goes by about this much of the time for which it has held turns.
+constexpr double kUsageMemorySeconds = 0.5;
+// Any further tokens are judged together.
+constexpr size_t kMostUsages = 1 << 16;
 
 Duration TimeAt(uint64_t bytes_per_s, uint64_t bytes) {
   return bytes_per_s == 0 ? Duration::zero()
@@ -46,6 +50,13 @@ uint32_t MostTurns(Priority priority) {
 
 size_t Index(Priority priority) { return static_cast<size_t>(priority); }
 
+void ForEachTokensFirst(const auto& by_token, const auto& visit) {
+  for (auto it = by_token.begin(); it != by_token.end();
+       it = by_token.upper_bound({it->first.first, {kNever, UINT64_MAX}})) {
+    visit(*it->second);
+  }
+}
+
 }  // namespace
 
 void LinkQueue::Turn::End(Instant now, uint64_t bytes) {
@@ -56,6 +67,8 @@ void LinkQueue::Turn::End(Instant now, uint64_t bytes) {
   --queue.unended_turns_;
   const bool lapsed = std::erase_if(queue.turns_, [&](const OpenTurn& turn) { return turn.id == id_; }) == 0;
   queue.rate_.TurnEnded(queue.now_, bytes, queue.now_ - began_at_, lapsed);
+  queue.best_ever_bytes_per_s_ = std::max(queue.best_ever_bytes_per_s_, queue.rate_.bytes_per_s());
+  queue.Charge(*usage_, Duration::zero(), bytes);
   queue.Changed();
 }
 
@@ -73,10 +86,11 @@ void LinkQueue::Book(OpenTurn& turn, uint64_t bytes) {
   if (StepTime() <= Window() / kRestoreTurns) return;
   Instant begins = now_;
   for (const Priority priority : {Priority::kRestore, turn.priority})
-    begins = std::max({begins, BookedUntil(priority), others_booked_until_[Index(priority)]});
+    begins =
+        std::max({begins, BookedUntil(priority, turn.usage->lane), others_booked_until_[Index(priority)]});
   // Turns that have lapsed may be a paused peer's, so together they count as one.
   const auto is_overdue = [&](const OpenTurn& other) {
-    return &other != &turn && other.booked_until <= now_;
+    return &other != &turn && other.usage->lane == turn.usage->lane && other.booked_until <= now_;
   };
   const int64_t overdue =
       std::ranges::count_if(turns_, is_overdue) + (unended_turns_ > turns_.size() ? 1 : 0);
@@ -89,6 +103,7 @@ void LinkQueue::Book(OpenTurn& turn, uint64_t bytes) {
 void LinkQueue::Place::Join(Instant now, Instant time, uint64_t wanted_bytes) {
   const std::lock_guard lock(queue_.mutex_);
   queue_.Advance(now);
+  if (usage_ == nullptr) usage_ = &queue_.UsageOf(party_.token);
   if (priority_ == Priority::kRestore)
     queue_.waiting_bytes_ += wanted_bytes - std::exchange(wanted_bytes_, wanted_bytes);
   if (time == time_ && rank_) return;
@@ -125,27 +140,31 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   Advance(now);
   const Priority priority = place.priority_;
   const Instant due = place.rank_->first;
-  Place& next = First(priority);
-  const bool first_here = &next == &place;
-  // A turn that lapses can make another the first, and nobody has told it.
-  if (!first_here && next.retry_at_ == kNever) next.wake_();
+  const size_t lane = place.usage_->lane;
+  const std::array<Place*, kLanes> firsts = Firsts(priority);
+  const bool first_here = firsts[lane] == &place;
+  // A turn that lapses, or a change of lane, can make another the first, and nobody has told it.
+  for (const Place* next : firsts) {
+    if (next != nullptr && next != &place && next->retry_at_ == kNever) next->wake_();
+  }
   const bool sleeps = !first_here && place.wanted_bytes_ == 0;
   place.retry_at_ = sleeps ? kNever : now_;
   if (sleeps) return std::nullopt;
 
   Others others = ReadOthers(due);
-  if (now_ >= place.gives_way_until_ && TurnsOf(priority) == 0) others = {};
+  if (now_ >= place.gives_way_until_ && TurnsOf(priority, lane) == 0) others = {};
   const bool first = first_here && FirstDue(priority) <= others.traffic[Index(priority)].first_due;
 
   std::optional<Turn> turn;
   const Instant room_at = first ? RoomAt(place, others) : kNever;
   if (room_at <= now_) {
-    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_, place.party_});
+    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_, place.party_, place.usage_});
+    place.usage_->turn_at = now_;
     others_booked_until_ = {others.traffic[0].booked_until, others.traffic[1].booked_until};
     ++unended_turns_;
     place.has_had_turn_ = true;
     if (priority == Priority::kBackground) background_turn_at_ = now_;
-    turn.emplace(Turn(*this, last_id_));
+    turn.emplace(Turn(*this, *place.usage_, last_id_));
   } else {
     // Within a process, whoever frees a turn wakes the first in line. But nobody says when a turn lapses, or
     // when another process ends one, so the first in line looks for itself. A client's other restores only
@@ -160,7 +179,8 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
 
 uint32_t LinkQueue::TurnsHeld(const Place& place, uint64_t Party::*whose) const {
   const auto its = [&](const OpenTurn& turn) {
-    return turn.party.*whose == place.party_.*whose && turn.priority == place.priority_;
+    return turn.party.*whose == place.party_.*whose && turn.priority == place.priority_ &&
+           turn.usage->lane == place.usage_->lane;
   };
   return place.party_.*whose == 0 ? 0 : std::ranges::count_if(turns_, its);
 }
@@ -170,50 +190,84 @@ Instant LinkQueue::FirstDue(Priority priority) const {
   return line.empty() ? kNever : line.begin()->first.first;
 }
 
-LinkQueue::Place& LinkQueue::First(Priority priority) const {
-  Place* first = lines_[Index(priority)].begin()->second;
-  if (first->party_.token == 0) return *first;
+std::array<LinkQueue::Place*, LinkQueue::kLanes> LinkQueue::Firsts(Priority priority) const {
+  std::array<Place*, kLanes> firsts{};
   const auto prefer_least = [&](const auto& standing) {
-    const auto& places = by_token_[Index(priority)];
-    for (auto it = places.begin(); it != places.end();
-         it = places.upper_bound({it->first.first, {kNever, UINT64_MAX}})) {
-      if (standing(*it->second) < standing(*first)) first = it->second;
-    }
+    ForEachTokensFirst(by_token_[Index(priority)], [&](Place& each) {
+      Place*& first = firsts[each.usage_->lane];
+      if (first == nullptr || standing(each) < standing(*first)) first = &each;
+    });
+  };
+  const auto order = [&](const Place& each) {
+    return std::pair(Dawdles(each.usage_->lane) ? each.usage_->turn_at : Instant{}, each.rank_);
   };
   const uint32_t half = MostTurns(priority) / 2;
   prefer_least([&](const Place& each) {
     return std::tuple(TurnsHeld(each, &Party::tenant) >= half, TurnsHeld(each, &Party::token) >= half,
-                      each.rank_);
+                      order(each));
   });
   // That was the tenant. One of its tokens alone could fill its half, so the one that holds least goes first.
-  const uint64_t tenant = first->party_.tenant;
   prefer_least([&](const Place& each) {
-    return std::tuple(each.party_.tenant != tenant, TurnsHeld(each, &Party::token), each.rank_);
+    return std::tuple(each.party_.tenant != firsts[each.usage_->lane]->party_.tenant,
+                      TurnsHeld(each, &Party::token), order(each));
   });
-  return *first;
+  return firsts;
+}
+
+// A newcomer is credited with the bytes of its first turns, which are counted only as they end.
+LinkQueue::Usage& LinkQueue::UsageOf(uint64_t token) {
+  if (usages_.size() >= kMostUsages && token != 0 && !usages_.contains(token)) token = UINT64_MAX;
+  return usages_.try_emplace(token, Usage{.bytes = static_cast<double>(kRestoreTurns * StepBytes())})
+      .first->second;
+}
+
+// The first lane is for all who take less than kLateness times as long as they would on a full link. Each
+// further one is that much slower again.
+void LinkQueue::Charge(Usage& usage, Duration held, uint64_t bytes) const {
+  const double kept = std::exp(-ToSeconds(held) / kUsageMemorySeconds);
+  usage.held_s = usage.held_s * kept + kUsageMemorySeconds * (1 - kept);
+  usage.bytes = usage.bytes * kept + static_cast<double>(bytes);
+  double allowed_s = usage.bytes * kRestoreTurns / StandardBytesPerSecond();
+  usage.lane = 0;
+  while (usage.lane + 1 < kLanes && usage.held_s > (allowed_s *= kLateness)) ++usage.lane;
+}
+
+// A link that has only ever served those who sit on their turns looks as slow as they like.
+double LinkQueue::StandardBytesPerSecond() const {
+  return static_cast<double>(
+      std::max(best_ever_bytes_per_s_, given_bytes_per_s_ > 0 ? 0 : kAssumedBytesPerSecond));
+}
+
+bool LinkQueue::Dawdles(size_t lane) const {
+  return lane > 0 && std::pow(kLateness, lane - 1) * static_cast<double>(best_ever_bytes_per_s_) >=
+                         StandardBytesPerSecond();
 }
 
 Instant LinkQueue::RoomAt(const Place& place, const Others& others) const {
   const Instant last_turn_at = std::max(background_turn_at_, others.background_turn_at);
   const bool owed = place.time_ <= now_ - kBackgroundPatience &&
                     now_ - last_turn_at >= kStepsPerBackgroundTurn * StepTime();
+  const size_t lane = place.usage_->lane;
   uint32_t turns = 0;
   Instant booked_until = now_;
   for (const Priority kind : {Priority::kRestore, Priority::kBackground}) {
     if (kind != place.priority_ && (kind == Priority::kBackground || owed)) continue;
-    turns += TurnsOf(kind) + others.traffic[Index(kind)].turns;
-    booked_until = std::max({booked_until, BookedUntil(kind), others.traffic[Index(kind)].booked_until});
+    turns += TurnsOf(kind, lane) + others.traffic[Index(kind)].turns;
+    booked_until =
+        std::max({booked_until, BookedUntil(kind, lane), others.traffic[Index(kind)].booked_until});
   }
   const uint32_t most = MostTurns(place.priority_);
   // What another tenant has beyond its half keeps nobody waiting, since it may be sitting on those turns.
   // The same goes for another token.
   for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
     const Party& holder = turn->party;
-    if (holder.token == 0 || holder.token == place.party_.token || turn->priority != place.priority_)
+    if (holder.token == 0 || holder.token == place.party_.token || turn->priority != place.priority_ ||
+        turn->usage->lane != lane)
       continue;
     const auto beyond_half = [&](uint64_t Party::*whose) {
       const auto alike = [&](const OpenTurn& other) {
-        return other.party.*whose == holder.*whose && other.priority == turn->priority;
+        return other.party.*whose == holder.*whose && other.priority == turn->priority &&
+               other.usage->lane == lane;
       };
       return holder.*whose != place.party_.*whose && std::count_if(turns_.begin(), turn, alike) >= most / 2;
     };
@@ -276,6 +330,7 @@ LinkQueue::Others LinkQueue::ReadOthers(Instant due) {
 void LinkQueue::Advance(Instant now) {
   if (now <= now_) return;
   if (unended_turns_ > 0 || !lines_[0].empty() || !lines_[1].empty()) rate_.WasBusy(now, now - now_);
+  for (const OpenTurn& turn : turns_) Charge(*turn.usage, std::min(now, turn.lapses_at) - now_, 0);
   now_ = now;
   if (lines_[Index(Priority::kRestore)].empty()) no_restore_waited_at_ = now;
   std::erase_if(turns_, [&](const OpenTurn& turn) { return turn.lapses_at <= now_; });
@@ -283,11 +338,10 @@ void LinkQueue::Advance(Instant now) {
 
 void LinkQueue::Changed() {
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
-    const Line& line = lines_[Index(priority)];
-    if (line.empty()) continue;
-    // One that has slept until now must begin to look for itself.
-    const Place& first = First(priority);
-    if (RoomAt(first, {}) <= now_ || first.retry_at_ == kNever) first.wake_();
+    for (const Place* first : Firsts(priority)) {
+      // One that has slept until now must begin to look for itself.
+      if (first != nullptr && (RoomAt(*first, {}) <= now_ || first->retry_at_ == kNever)) first->wake_();
+    }
   }
   Post();
 }
@@ -301,21 +355,38 @@ void LinkQueue::Post() {
                     .background_turn_at = background_turn_at_,
                     .measured_at = rate_.measured_at(),
                     .bytes_per_s = rate_.bytes_per_s()};
+  // A notice has no lanes, so it leaves out the narrow tokens that would keep the others waiting for little.
+  const auto counts = [&](const Party& party, const Usage& usage) {
+    return party.token == 0 || !Dawdles(usage.lane);
+  };
   for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
-    notice.traffic[Index(priority)] = {TurnsOf(priority), LowMicros(BookedUntil(priority)),
-                                       FirstDue(priority)};
+    LinkNotice::Traffic& traffic = notice.traffic[Index(priority)];
+    Instant booked_until = now_;
+    for (const OpenTurn& turn : turns_) {
+      if (turn.priority != priority || !counts(turn.party, *turn.usage)) continue;
+      ++traffic.turns;
+      booked_until = std::max(booked_until, turn.booked_until);
+    }
+    traffic.booked_until_us = LowMicros(booked_until);
+    ForEachTokensFirst(by_token_[Index(priority)], [&](const Place& each) {
+      if (counts(each.party_, *each.usage_))
+        traffic.first_due = std::min(traffic.first_due, each.rank_->first);
+    });
   }
   board_->Post(notice);
 }
 
-uint32_t LinkQueue::TurnsOf(Priority priority) const {
-  return static_cast<uint32_t>(std::ranges::count(turns_, priority, &OpenTurn::priority));
+uint32_t LinkQueue::TurnsOf(Priority priority, size_t lane) const {
+  const auto counts = [&](const OpenTurn& turn) {
+    return turn.priority == priority && turn.usage->lane == lane;
+  };
+  return static_cast<uint32_t>(std::ranges::count_if(turns_, counts));
 }
 
-Instant LinkQueue::BookedUntil(Priority priority) const {
+Instant LinkQueue::BookedUntil(Priority priority, size_t lane) const {
   Instant until = now_;
   for (const OpenTurn& turn : turns_) {
-    if (turn.priority == priority) until = std::max(until, turn.booked_until);
+    if (turn.priority == priority && turn.usage->lane == lane) until = std::max(until, turn.booked_until);
   }
   return until;
 }

@@ -18,6 +18,12 @@
 // A reader says for itself when it is due, and ends its own turns. So a tenant gets no more than half of
 // the turns while anybody else is waiting, and nor does one of its narrow tokens while another is.
 //
+// No such share stops many tokens that all sit on their turns. So tokens are sorted into *lanes*, by how long
+// they have lately held a turn for each byte that they moved, and each lane has turns and bookings of its
+// own. Those who fill a link share it evenly, and so are in one lane. To keep somebody waiting, a token must
+// move bytes about as fast as he does. In a lane that is far slower than the link, due times are not believed
+// either, and tokens take turns.
+//
 // A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
 // waiting. That is the whole defence against a peer that is slow or paused, and against another process on
 // this server that is.
@@ -28,6 +34,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <array>
 #include <functional>
@@ -80,6 +87,14 @@ class NoticeBoard {
 
 // Thread-safe. It must outlive its places and turns.
 class LinkQueue {
+  // What one token has made of its latest turns. All who are trusted count as one token.
+  struct Usage {
+    double held_s = 0;  // Until each turn ended or lapsed.
+    double bytes = 0;
+    size_t lane = 0;
+    Instant turn_at{};
+  };
+
  public:
   static constexpr uint32_t kRestoreTurns = 8;
   // Background work begins a turn only while fewer than this many are open, of either priority. With
@@ -89,7 +104,10 @@ class LinkQueue {
   class Turn {
    public:
     Turn(Turn&& other) noexcept
-        : queue_(std::exchange(other.queue_, nullptr)), id_(other.id_), began_at_(other.began_at_) {}
+        : queue_(std::exchange(other.queue_, nullptr)),
+          usage_(other.usage_),
+          id_(other.id_),
+          began_at_(other.began_at_) {}
     Turn& operator=(Turn&&) = delete;
     ~Turn() { End(Instant::min(), 0); }
 
@@ -101,9 +119,11 @@ class LinkQueue {
 
    private:
     friend class LinkQueue;
-    Turn(LinkQueue& queue, uint64_t id) : queue_(&queue), id_(id), began_at_(queue.now_) {}
+    Turn(LinkQueue& queue, Usage& usage, uint64_t id)
+        : queue_(&queue), usage_(&usage), id_(id), began_at_(queue.now_) {}
 
     LinkQueue* queue_;
+    Usage* usage_;
     uint64_t id_;
     Instant began_at_;
   };
@@ -148,6 +168,7 @@ class LinkQueue {
     const Priority priority_;
     const Party party_;
     const std::function<void()> wake_;
+    Usage* usage_ = nullptr;    // Once it has been in line.
     std::optional<Rank> rank_;  // While in line.
     Instant time_;
     Instant gives_way_until_;   // To other processes.
@@ -160,7 +181,7 @@ class LinkQueue {
 
   // `board` is null for a link that this process has to itself. A rate is given only if it is known.
   explicit LinkQueue(NoticeBoard* board = nullptr, uint64_t bytes_per_s = 0)
-      : board_(board), rate_(bytes_per_s) {}
+      : board_(board), rate_(bytes_per_s), given_bytes_per_s_(bytes_per_s) {}
 
   // A connection's least round trip. A long one needs more bytes on their way to keep the link full.
   void NoteRoundTrip(Duration round_trip);
@@ -200,7 +221,9 @@ class LinkQueue {
     Instant lapses_at;
     Instant booked_until;
     Party party;
+    Usage* usage;
   };
+  static constexpr size_t kLanes = 8;
   // What the other processes' notices add up to.
   struct Others {
     struct Traffic {
@@ -222,8 +245,14 @@ class LinkQueue {
   std::optional<Turn> Take(Instant now, Place& place);
   // Of a server's processes, the one for which this is earliest has the next turn.
   Instant FirstDue(Priority priority) const;
-  // Who in this process is to have its next turn. Somebody must be in that line.
-  Place& First(Priority priority) const;
+  // Who in this process is to have the next turn of each lane. Null where nobody waits.
+  std::array<Place*, kLanes> Firsts(Priority priority) const;
+  Usage& UsageOf(uint64_t token);
+  void Charge(Usage& usage, Duration held, uint64_t bytes) const;
+  // The rate by which lanes are drawn. No peer can lower it.
+  double StandardBytesPerSecond() const;
+  // Whether the link has shown that it is far faster than those in this lane.
+  bool Dawdles(size_t lane) const;
   uint32_t TurnsHeld(const Place& place, uint64_t Party::*whose) const;
   void Book(OpenTurn& turn, uint64_t bytes);
   // When bookings will leave room for the place's next turn; kNever if open turns must end or lapse first.
@@ -233,11 +262,11 @@ class LinkQueue {
   void Advance(Instant now);
   void Changed();
   void Post();
-  uint32_t TurnsOf(Priority priority) const;
+  uint32_t TurnsOf(Priority priority, size_t lane) const;
   uint64_t BytesPerSecond() const { return std::max(rate_.bytes_per_s(), others_bytes_per_s_); }
   uint64_t RecentBytesPerSecond() const;
   uint64_t PresentBytesPerSecond() const;
-  Instant BookedUntil(Priority priority) const;
+  Instant BookedUntil(Priority priority, size_t lane) const;
   Duration Window() const;
   uint64_t StepBytes() const;
   Duration StepTime() const { return StepTimeAt(PresentBytesPerSecond()); }
@@ -260,6 +289,10 @@ class LinkQueue {
   uint64_t last_id_ = 0;
   Instant background_turn_at_{};
   LinkRate rate_;
+  const uint64_t given_bytes_per_s_;
+  uint64_t best_ever_bytes_per_s_ = given_bytes_per_s_;
+  absl::node_hash_map<uint64_t, Usage>
+      usages_;  // By token. None is forgotten, or a rest would clear its name.
   uint64_t others_bytes_per_s_ = 0;
   std::array<Instant, 2> others_booked_until_{};  // By priority, as of the latest turn.
   std::optional<Duration> round_trip_;

@@ -5,6 +5,7 @@ Once the socket is full, the answers wait in Flush, and each connection holds on
 96 staging buffers. Short reads take no turn on the link.
 
 Passes if the victim's restores are whole, and within 10 times their normal wait. `control` has no attacker.
+With `crowd` there are eight tokens, each of another tenant, and with `tokens` eight of the victim's own.
 """
 
 import socket
@@ -16,24 +17,33 @@ from harness import KIB, MIB, payload, save
 from lib import TOKEN, NodeMessage, Raw, framed, judge_restores, key_of, new_pool, tenant, time_restores
 from verdict import verdict
 
-SHARED, STRETCH, LENGTH = "shared/prompt", 512 * KIB, 120 * KIB
+STRETCH, LENGTH = 512 * KIB, 120 * KIB
+NAMES = ["shared/prompt"]
+if "crowd" in sys.argv:
+    NAMES = [f"shared{i}/prompt" for i in range(8)]
+if "tokens" in sys.argv:
+    NAMES = [f"chat/prompt{i}" for i in range(8)]
 pool = new_pool(nodes=6, memory="64MiB", ssd="512MiB", token=TOKEN)
 victim, keys = tenant(pool, "chat", timeout=5), [f"c{i}" for i in range(40)]
 assert all(victim.put(key, payload(key, 4 * MIB)).value == "stored" for key in keys)
-owner = pool.client(namespace=SHARED)
-shared = [key_of(name, SHARED) for name in save(owner, "p", 20, 16 * MIB)]
+shared = {}
+for space in NAMES:
+    owner = pool.client(namespace=space)
+    shared[space] = [key_of(name, space) for name in save(owner, "p", 20 // len(NAMES), 16 * MIB)]
 save(owner, "filler", 80, 4 * MIB)  # Pushes all that onto the SSDs.
-token = pool.token("--read=shared/*")
-finder, lines, ranges = Raw(pool.address, token, SHARED), [], {}
-for key in shared:
-    for where in finder.locations([key])[0]:
-        ranges.setdefault(where.node, []).extend(
-            (key, where.replica, at) for at in range(0, 4 * MIB, STRETCH)
-        )
+lines, ranges = [], {}
+for space in NAMES:
+    token = pool.token(f"--read={space}")
+    finder = Raw(pool.address, token, space)
+    for key in shared[space]:
+        for where in finder.locations([key])[0]:
+            ranges.setdefault((where.node, token, space), []).extend(
+                (key, where.replica, at) for at in range(0, 4 * MIB, STRETCH)
+            )
 
 
-def hoard(node, some):
-    line = Raw(node, token, SHARED, NodeMessage)
+def hoard(caller, some):
+    line = Raw(*caller, NodeMessage)
     line.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
     reads = [
         NodeMessage(read=dict(key=key, replica=replica, offset=offset, length=LENGTH, background=True))
@@ -46,9 +56,9 @@ def hoard(node, some):
 def hoard_all():
     """A connection that takes nothing is cut off after a while, so new ones follow."""
     while True:
-        for node, some in ranges.items():
+        for caller, some in ranges.items():
             for each in some[:110]:
-                hoard(node, [each])
+                hoard(caller, [each])
         time.sleep(3)
 
 

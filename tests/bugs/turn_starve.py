@@ -3,6 +3,7 @@ sits on its turns.
 
 Passes if the victim's restores are whole, and within 10 times their normal wait (medians).
 With `0` it only sits on its turns. With `two` it has two tokens of one tenant, and with `tenants` of two.
+With `tokens` the two are of the victim's own tenant. `crowd` adds ten more, of that tenant or of others.
 """
 
 import collections
@@ -17,11 +18,19 @@ from verdict import verdict
 
 SHARED, SIZE, overdue_s = "shared/prompt", 128 * KIB, 0 if "0" in sys.argv else 3600
 pool = new_pool(nodes=6, memory="256MiB", token=TOKEN)
-victim, keys = tenant(pool, "chat", timeout=5), [f"c{i}" for i in range(8)]
+victim, keys = (
+    tenant(pool, "shared" if "tokens" in sys.argv else "chat", timeout=5),
+    [f"c{i}" for i in range(8)],
+)
 victim.publish(keys, [payload(key, 4 * MIB) for key in keys])
 readers = [(SHARED, pool.token("--read=shared/*"))]  # Each has a namespace and a token.
 if "two" in sys.argv:
     readers.append((SHARED, pool.token("--write=shared/*")))
+if "tokens" in sys.argv:
+    readers.append(("shared/other", pool.token("--read=shared/other")))
+if "crowd" in sys.argv:
+    names = [f"shared/more{i}" if "tokens" in sys.argv else f"more{i}/prompt" for i in range(10)]
+    readers += [(name, pool.token(f"--read={name}")) for name in names]
 if "tenants" in sys.argv:
     readers.append(("other/prompt", pool.token("--read=other/*")))
 for name in {name for name, _ in readers}:
@@ -46,6 +55,7 @@ def attack():
         line.token = token
         poll.register(line.socket, select.EPOLLIN)
         ask(line)
+    connected.set()
     while True:
         for fd, _ in poll.poll():
             line = lines[fd]
@@ -59,7 +69,9 @@ def attack():
 
 
 normal = time_restores(victim, keys, 4 * MIB)
+connected = multiprocessing.get_context("fork").Event()
 (attacker := multiprocessing.get_context("fork").Process(target=attack)).start()
+assert connected.wait(60)
 time.sleep(1)
 attacked = time_restores(victim, keys, 4 * MIB)
 assert attacker.is_alive(), "the attacker gave up; if the nodes now hang up on it, make it connect again"

@@ -42,6 +42,8 @@ class Reading {
   // The caller has not touched the last slice, and is going to wait for others. True if the slice has been
   // taken back, because they may need what it holds; the next call of Next then hands those bytes out again.
   virtual bool SetAside() { return false; }
+  // The last slice was empty, and the caller is going to wait for its reader, who may never take anything.
+  virtual void AwaitReader() {}
   // Lendable bytes were lent to the kernel, and nobody can say any more when it will be done with them.
   virtual void Expose() {}
 };

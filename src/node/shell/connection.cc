@@ -91,6 +91,7 @@ net::Task<void> Connection::Serve() {
   }
   batch_.reset();
   loans_.reset();
+  if (sending_) sending_->AbandonTurn();
   sending_.reset();
 }
 
@@ -218,6 +219,8 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
       Queue(reminder);
       remind_at = Now() + Timing().node_heartbeat;
     }
+    if (bytes == 0 && batch_ && !rights_.unlimited())
+      node_.With([&](StorageNode&, Instant) { reading->AwaitReader(); });
     const bool sent = co_await Flush();
     if (!sent || stream_->aborted()) co_return false;
     if (reminds) {

@@ -20,6 +20,8 @@ class SsdStore::SsdReading final : public Reading {
         reader_(reader),
         pin_(store.table_, replica),
         read_(store.disk_.Read(replica.id, replica.extents, offset, length, wake)),
+        offset_(offset),
+        length_(length),
         bytes_left_(length) {
     store_.readers_.emplace(name_, wake);
   }
@@ -36,7 +38,13 @@ class SsdStore::SsdReading final : public Reading {
       // elsewhere.
       if (now - std::max(waiting_since_, store_.delivered_at_) >= store_.timing_.write_stall)
         return {wire::BUSY};
-      return {.in_line = now - store_.delivered_at_ < 2 * store_.timing_.node_heartbeat};
+      return {.in_line =
+                  bytes_left_ == length_ && now - store_.delivered_at_ < 2 * store_.timing_.node_heartbeat};
+    }
+    if (read_ == nullptr) {
+      copy_ = std::vector<std::byte>();
+      read_ = store_.disk_.Read(pin_.replica().id, pin_.replica().extents, offset_ + length_ - bytes_left_,
+                                bytes_left_, store_.readers_.at(name_));
     }
     const absl::StatusOr<std::span<const std::byte>> bytes = read_->Next();
     if (bytes.ok() && !bytes->empty()) {
@@ -44,7 +52,8 @@ class SsdStore::SsdReading final : public Reading {
       store_.read_queue_.Delivered(bytes->size());
       store_.delivered_at_ = now;
       bytes_left_ -= last_bytes_ = bytes->size();
-      return {.bytes = {*bytes}, .payload_sum = pin_.replica().payload_sum};
+      return {.bytes = {store_.places_.Keep(name_) ? *bytes : StepOut(*bytes)},
+              .payload_sum = pin_.replica().payload_sum};
     }
     Await(now, Awaits::kDisk);
     if (bytes.ok() && now - waiting_since_ < store_.timing_.write_stall) return {};
@@ -56,15 +65,32 @@ class SsdStore::SsdReading final : public Reading {
   }
 
   bool SetAside() override {
-    if (store_.places_.Idle(name_) || !read_->SetAside()) return false;
+    if (read_ != nullptr && (store_.places_.Idle(name_) || !read_->SetAside())) return false;
+    copy_ = std::vector<std::byte>();
     store_.places_.Leave(name_, reader_);
     bytes_left_ += std::exchange(last_bytes_, 0);
     return true;
   }
 
+  // It must not hold a place meanwhile, or be given one, beyond those that may be kept.
+  void AwaitReader() override {
+    if (awaits_ == Awaits::kDisk) StopWaiting(waiting_since_);
+    if (!store_.places_.Keep(name_)) {
+      read_.reset();
+      store_.places_.Leave(name_, reader_);
+    }
+    store_.readers_.at(name_)();
+  }
+
  private:
   using Awaits = ReadQueue::Awaits;
 
+  std::span<const std::byte> StepOut(std::span<const std::byte> bytes) {
+    copy_.assign(bytes.begin(), bytes.end());
+    read_.reset();
+    store_.places_.StepOut(name_);
+    return copy_;
+  }
   void Await(Instant now, Awaits what) {
     if (awaits_ == what) return;
     StopWaiting(now);
@@ -78,7 +104,11 @@ class SsdStore::SsdReading final : public Reading {
   uint64_t name_;
   Reader reader_;
   Pin pin_;
-  std::unique_ptr<DiskRead> read_;
+  std::unique_ptr<DiskRead>
+      read_;  // Null if it has had to let go of its buffers, until it has a place again.
+  std::vector<std::byte> copy_;
+  uint64_t offset_;
+  uint64_t length_;
   uint64_t bytes_left_;
   uint64_t last_bytes_ = 0;
   std::optional<Awaits> awaits_;

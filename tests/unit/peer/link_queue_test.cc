@@ -85,6 +85,8 @@ TEST(LinkQueue, GivesATokenThatSpansTwoTenantsOnlyHalf) {
 TEST(LinkQueue, WakesATenantThatHasBecomeFirstBecauseItsTurnsLapsed) {
   LinkQueue queue(nullptr, kRate);
   Greedy holder(queue, Priority::kRestore, kStart, {.tenant = 1, .token = 1});
+  holder.place.Join(kStart, kStart);
+  holder.place.Take(kStart)->End(kStart, kRate);  // With such a record, the lapse leaves it in its lane.
   holder.TakeAll(kStart);
   holder.place.Leave(kStart);
   Greedy sleeper(queue, Priority::kRestore, kStart, {.tenant = 1, .token = 1});
@@ -95,6 +97,112 @@ TEST(LinkQueue, WakesATenantThatHasBecomeFirstBecauseItsTurnsLapsed) {
   ASSERT_EQ(sleeper.place.retry_at(), kNever);
   EXPECT_EQ(other.TakeAll(kStart + 1s), 0u);
   EXPECT_EQ(sleeper.wakes, 1);
+}
+
+// Askers who wait as a node's connections do. Each wants one turn after another, and holds it for a set time.
+struct Crowd {
+  struct Asker {
+    Asker(LinkQueue& queue, Priority priority, LinkQueue::Party party)
+        : place(
+              queue, priority, [this] { look_at = kStart; }, party) {}
+
+    LinkQueue::Place place;
+    Duration overdue{};
+    Duration holds{};
+    Instant look_at = kStart;
+    std::optional<LinkQueue::Turn> turn;
+    Instant ends_at;
+    size_t turns = 0;
+  };
+
+  Asker& Add(LinkQueue::Party party, Duration holds, Duration overdue = 0s) {
+    Asker& asker = askers.emplace_back(queue, priority, party);
+    asker.holds = holds, asker.overdue = overdue;
+    return asker;
+  }
+  // Returns the most turns that were open at once.
+  size_t Run(Duration duration) {
+    size_t most = 0;
+    for (const Instant end = now + duration; now < end; now += 1ms) {
+      for (Asker& each : askers) Step(each);
+      most = std::max<size_t>(most,
+                              std::ranges::count_if(askers, [](const Asker& each) { return !!each.turn; }));
+    }
+    return most;
+  }
+  void Step(Asker& asker) {
+    // There is a gap before it asks again, in which its turn can go to another.
+    if (asker.turn && now >= asker.ends_at) {
+      asker.turn->End(now, kBlockBytes);
+      asker.turn.reset();
+      asker.look_at = now;
+    } else if (!asker.turn && now >= asker.look_at) {
+      asker.place.Join(now, kStart - asker.overdue);
+      std::optional<LinkQueue::Turn> turn = asker.place.Take(now);
+      asker.look_at = asker.place.retry_at();
+      if (!turn) return;
+      asker.turn.emplace(*std::move(turn)).Book(now, kBlockBytes);
+      asker.place.Leave(now);
+      asker.ends_at = now + asker.holds;
+      ++asker.turns;
+    }
+  }
+
+  LinkQueue queue;
+  Priority priority = Priority::kRestore;
+  std::deque<Asker> askers{};
+  Instant now = kStart;
+};
+
+TEST(LinkQueue, NoNumberOfTokensThatSitOnTheirTurnsHoldsUpOneThatUsesIts) {
+  for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
+    for (const uint64_t given_rate : {uint64_t{0}, kRate}) {
+      for (const uint64_t tenants : {1, 2, 12}) {
+        for (const Duration sits : {Duration(30ms), Duration(2s)}) {
+          Crowd crowd{LinkQueue(nullptr, given_rate), priority};
+          for (uint64_t i = 0; i < 10 * 12; ++i) crowd.Add({1 + i % tenants, 1 + i % 12}, sits, 1h);
+          crowd.Run(3s);
+          const Crowd::Asker& victim = crowd.Add({.tenant = 1, .token = 100}, 1ms);
+          crowd.Run(1s);
+          EXPECT_GE(victim.turns, 450u) << given_rate << " " << tenants << " " << ToSeconds(sits);
+        }
+      }
+    }
+  }
+}
+
+TEST(LinkQueue, WakesATokenThatHasBecomeFirstBecauseItHasChangedLanes) {
+  LinkQueue queue(nullptr, kRate);
+  Greedy holder(queue, Priority::kRestore, kStart, {.tenant = 1, .token = 1});
+  holder.TakeAll(kStart);
+  holder.place.Leave(kStart);
+  Greedy sleeper(queue, Priority::kRestore, kStart, {.tenant = 1, .token = 1});
+  Greedy other(queue, Priority::kRestore, kStart - 1s);
+  other.TakeAll(kStart);
+  sleeper.place.Join(kStart, kStart);
+  ASSERT_FALSE(sleeper.place.Take(kStart));
+  ASSERT_EQ(sleeper.place.retry_at(), kNever);
+  EXPECT_EQ(other.TakeAll(kStart + 1s), LinkQueue::kRestoreTurns);
+  EXPECT_GT(sleeper.wakes, 0);
+  EXPECT_EQ(sleeper.TakeAll(kStart + 1s), LinkQueue::kRestoreTurns);
+}
+
+TEST(LinkQueue, ASlowReaderHasItsTurnsBesideQuickOnesAndBesideLiarsAsSlowAsItself) {
+  Crowd crowd{LinkQueue(nullptr, kRate)};
+  for (uint64_t i = 0; i < 20; ++i) crowd.Add({.tenant = 1, .token = 1}, 1ms, 1h);
+  for (uint64_t i = 0; i < 40; ++i) crowd.Add({2 + i % 4, 2 + i % 4}, 30ms, 1h);
+  const Crowd::Asker& slow = crowd.Add({.tenant = 9, .token = 9}, 30ms);
+  crowd.Run(2s);
+  const size_t before = slow.turns;
+  EXPECT_LE(crowd.Run(1s), 2 * LinkQueue::kRestoreTurns);
+  EXPECT_GE(slow.turns - before, 15u);
+}
+
+TEST(LinkQueue, TenantsThatFillALinkShareOneSetOfTurnsInTheOrderInWhichTheyAreDue) {
+  Crowd crowd{LinkQueue(nullptr, kRate)};
+  for (uint64_t i = 0; i < 100; ++i) crowd.Add({1 + i, 1 + i}, 2ms, 1s - i * 1ms);
+  EXPECT_EQ(crowd.Run(1s), LinkQueue::kRestoreTurns);
+  EXPECT_EQ(crowd.askers.back().turns, 0u);
 }
 
 TEST(LinkQueue, GivesAFreedTurnToWhoeverIsDueFirst) {
@@ -266,6 +374,16 @@ TEST(LinkQueue, TwoNodesOfOneServerDoNotGiveWayToEachOther) {
     for (Greedy* each : {&earliest, &between, &latest}) turns += each->TakeAll(now);
   }
   EXPECT_EQ(turns, LinkQueue::kRestoreTurns);
+}
+
+TEST(LinkQueue, TokensThatSitOnOneNodesTurnsDoNotHoldUpItsNeighbour) {
+  Paired one, other;
+  one.other = &other, other.other = &one;
+  Crowd crowd{LinkQueue(&one, kRate)};
+  for (uint64_t i = 0; i < 40; ++i) crowd.Add({1 + i % 2, 1 + i % 2}, 30ms, 1h);
+  crowd.Run(2s);
+  LinkQueue there(&other, kRate);
+  EXPECT_EQ(Greedy(there, Priority::kRestore, crowd.now).TakeAll(crowd.now), LinkQueue::kRestoreTurns);
 }
 
 // Three restores that always want more, in every arrangement over two nodes, two tenants and three tokens.

@@ -47,6 +47,31 @@ TEST_F(ReadPlacesTest, NeitherATokenNorATenantHasThemAll) {
   EXPECT_THAT(woken_, ElementsAre(502));
 }
 
+TEST_F(ReadPlacesTest, NoNumberOfTokensWhoseReadersTakeNothingKeepsOutAnother) {
+  for (uint64_t token = 1; token <= 100; ++token) {
+    size_t held = 0;
+    for (; Take(next_, {.tenant = 1 + token % 2, .token = token}); ++next_, ++held) {
+      if (!places_.Keep(next_)) places_.StepOut(next_);
+    }
+    ++next_;
+    ASSERT_EQ(held, 16u) << "token " << token;
+  }
+  EXPECT_EQ(Admitted({.tenant = 2, .token = 101}), 8u);
+}
+
+TEST_F(ReadPlacesTest, AReadThatHasSteppedOutHasTheNextPlaceWhateverItsTokenHolds) {
+  const Reader reader{.tenant = 1, .token = 1};
+  ASSERT_EQ(Admitted(reader), 16u);
+  Admitted({});
+  places_.StepOut(3);
+  places_.StepOut(4);
+  EXPECT_FALSE(Take(3, reader) || Take(4, reader));
+  places_.Leave(3, reader);
+  places_.Leave(100, {});
+  EXPECT_THAT(woken_, ElementsAre(116, 117, 4));
+  EXPECT_TRUE(Take(4, reader));
+}
+
 TEST_F(ReadPlacesTest, OnlyAFewKeepTheirPlacesWhileTheyWaitForTheLink) {
   Admitted({});
   for (ReadPlaces::Name name = 0; name < 8; ++name) EXPECT_TRUE(places_.Idle(name));
