@@ -230,6 +230,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A server gave up on an etcd member that had just started](bug-start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
 - [A stop hook gave up while etcd was down, and so stopped the pool](bug-stop-hook-gives-up.md)
+- [A stop hook took a silent server for the end of the pool](bug-stop-hook-after-blip.md)
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
 - [In a surge, links carry restores that do not end (open)](bug-surge-wasted.md)

@@ -17,4 +17,4 @@ Every other no still ends after a minute: a stop against it cannot be told from 
 
 **The cost.** Whoever stops etcd first, and then one metadata server while the nodes run, waits up to an hour. And the lingering pod above.
 
-**Still open.** A tester of this fix paused another metadata server for 14 s. The hook took the stall for a pool that is being taken down, and gave up: `tests/bugs/stop_hook_after_blip.py`.
+**Later.** A tester of this fix paused another metadata server, and the hook gave up. [That has its own entry](bug-stop-hook-after-blip.md).

@@ -13,6 +13,7 @@
 #include "cli/server_flags.h"
 #include "cli/settings.h"
 #include "cli/table.h"
+#include "launch/halt_watch.h"
 #include "launch/problems.h"
 #include "launch/restart_gate.h"
 #include "net/clock.h"
@@ -27,7 +28,7 @@ using launch::Survey;
 // In a larger pool, the table lists only nodes that need attention, and only so many.
 constexpr size_t kMaxListedNodes = 40;
 constexpr Duration kAskAgainAfter = 500ms;
-// For the gate to say yes once etcd is back. It also rides out a survey that fails.
+// For the gate to say yes once etcd is back.
 constexpr Duration kWaitAfterEtcd = 10s;
 
 struct StatusFlags {
@@ -160,26 +161,6 @@ std::string NodeTable(const Survey& survey, bool all) {
          (unlisted > 0 ? Count(unlisted, "more node") + "; --all lists them.\n" : "");
 }
 
-// Whether one of these metadata servers keeps a pool serving that could not fail over without it. A pool that
-// is being taken down on purpose soon has no nodes, or serves no shard.
-bool WouldStopThePool(const StatusFlags& flags, const std::set<std::string>& names) {
-  const absl::StatusOr<Survey> survey =
-      launch::SurveyMeta(flags.pool.address, flags.pool.identity(), flags.patience);
-  if (!survey.ok() || survey->unserved_shards() == survey->shards) return false;
-  const auto is_needed = [&](const Survey::Meta& server) {
-    return server.up && names.contains(server.name) && server.status.in_sync() > 0;
-  };
-  const auto could_take_over = [&](const Survey::Meta& server) {
-    return server.up && !names.contains(server.name) && server.status.etcd_reachable();
-  };
-  const auto is_another = [&](const Survey::Meta& server) {
-    return server.up && !names.contains(server.name);
-  };
-  return std::ranges::any_of(survey->meta, is_needed) && std::ranges::any_of(survey->meta, is_another) &&
-         std::ranges::none_of(survey->meta, could_take_over) &&
-         std::ranges::any_of(survey->nodes, &wire::NodeStatus::up);
-}
-
 absl::Status AnswerMayRestart(const StatusFlags& flags) {
   const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
   Instant give_up_at = Now() + flags.wait;
@@ -188,11 +169,12 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   using Asker = launch::RestartGate::Asker;
   launch::RestartGate gate(flags.pool.address, flags.pool.identity(),
                            flags.no_reserve ? Asker::kOnlooker : Asker::kRestarter, flags.patience);
+  launch::HaltWatch watch(names, flags.pool.address, flags.pool.identity(), flags.patience);
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     objection = gate.Ask(names, flags.of_node);
     KVTARN_TRY(objection.status());
     if (objection->empty() || *objection == launch::kOnlyMetaServer) break;
-    if (give_up_at < at_the_latest && !flags.of_node && WouldStopThePool(flags, names))
+    if (give_up_at < at_the_latest && !flags.of_node && watch.StopWouldHalt())
       give_up_at = std::clamp(Now() + kWaitAfterEtcd, give_up_at, at_the_latest);
     if (Now() >= give_up_at) break;
   }
