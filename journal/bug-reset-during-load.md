@@ -10,5 +10,8 @@
 
 **Cost.** The reset waits for the loads, and the engine takes no step meanwhile.
 
-**Still open** with several steps in flight, as in a pipeline: a tester of this fix had 94 of 170 resets fail, with no wrong answer. vLLM then puts off freeing blocks.
-Making it free them at once cured that on a CPU. It was not kept, since on a GPU the workers would first have to wait for the device, and that was not tried.
+**With several steps in flight,** as in a pipeline, a tester of this fix still had 94 of 170 resets fail, with no wrong answer, and none of 83 without the connector.
+Beside any connector that loads, vLLM puts off freeing a block until it has read the output of the steps that may write to it, and it reads none during a reset.
+Now the scheduler first has every worker run its queued steps and wait for its device. Nothing can then write to those blocks, so they are freed at once.
+The reset waits for those steps. The test is `test_a_reset_succeeds_while_a_pipeline_has_steps_in_flight`, on a CPU. Asynchronous scheduling takes the same
+path in vLLM, but needs a GPU and was not run.

@@ -177,10 +177,6 @@ def test_an_engine_in_its_callers_process_can_sleep_after_a_save(ranks, model, t
     assert "It slept." in log.read_text(), log.read_text()[-6000:]
 
 
-@pytest.mark.xfail(
-    reason="an open bug: vLLM has yet to free the blocks of the steps that are in flight",
-    raises=requests.HTTPError,
-)
 def test_a_reset_succeeds_while_a_pipeline_has_steps_in_flight(tmp_path, make_pool):
     pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
     flags = "--dtype=float32", "--pipeline-parallel-size=2"

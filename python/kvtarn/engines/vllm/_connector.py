@@ -134,6 +134,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             self._remote.wait_for_loads()
         return loading + self._planner.loaded_and_waiting()
 
+    def wait_for_steps(self) -> None:
+        self._remote.wait_for_steps()
+
     def request_finished(self, request: Request, block_ids: Any) -> tuple[bool, None]:
         self._planner.forget(request)
         return False, None
@@ -199,6 +202,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
 
     def wait_for_loads(self) -> None:
         self._worker.wait_for_loads()
+
+    def wait_for_device(self) -> None:
+        self._worker.wait_for_device()
 
     # Metrics, from both halves.
 

@@ -47,6 +47,10 @@ class RemoteWorkers:
     def wait_for_loads(self) -> None:
         self._call("wait_for_loads")
 
+    def wait_for_steps(self) -> None:
+        """Returns once every step that is queued has run on its device."""
+        self._call("wait_for_device")
+
     def let_go_of_blocks(self) -> int:
         """Gives the number of the first save of which some worker has not let go."""
         return min(self._call("let_go_of_blocks", self.finished_step()))

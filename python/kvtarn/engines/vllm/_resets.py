@@ -5,7 +5,9 @@ later step. An engine that runs in its caller's process takes no step after its 
 connector of a reset only after it has refused, so its own method is wrapped, to ask the workers outright.
 """
 
+import contextlib
 import functools
+from collections.abc import Iterator
 from typing import Any
 
 from vllm.v1.engine.core import EngineCore
@@ -23,14 +25,34 @@ def watch_resets() -> None:
     def watched(
         core: EngineCore, reset_running_requests: bool = False, reset_connector: bool = False
     ) -> bool:
-        if (connector := ours_in(core.scheduler.connector)) is not None:
-            if connector.has_pending_push_work():
-                connector.free_blocks_of_saves()
-            for name in connector.end_loads() if reset_running_requests else ():
-                _discard_load(core.scheduler, core.scheduler.requests[name])
-        return reset(core, reset_running_requests, reset_connector)
+        scheduler = core.scheduler
+        if (connector := ours_in(scheduler.connector)) is None:
+            return reset(core, reset_running_requests, reset_connector)
+        if connector.has_pending_push_work():
+            connector.free_blocks_of_saves()
+        for name in connector.end_loads() if reset_running_requests else ():
+            _discard_load(scheduler, scheduler.requests[name])
+        if not (scheduler.deferred_frees or (scheduler.defer_block_free and reset_running_requests)):
+            return reset(core, reset_running_requests, reset_connector)
+        connector.wait_for_steps()
+        with _freeing_at_once(scheduler):
+            return reset(core, reset_running_requests, reset_connector)
 
     EngineCore.reset_prefix_cache = watched
+
+
+@contextlib.contextmanager
+def _freeing_at_once(scheduler: Any) -> Iterator[None]:
+    """For when every queued step has run. Beside a connector, vLLM keeps a freed block until it has read the
+    output of the steps that may write to it, lest a load come first. It reads none during a reset."""
+    processed = scheduler.processed_step_seq
+    # A step without tokens has no number, and its blocks wait for the next.
+    scheduler.processed_step_seq = scheduler.sched_step_seq + 1
+    try:
+        scheduler._drain_deferred_frees()
+        yield
+    finally:
+        scheduler.processed_step_seq = processed
 
 
 def _discard_load(scheduler: Any, request: Request) -> None:

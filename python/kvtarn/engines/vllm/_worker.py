@@ -198,6 +198,9 @@ class Worker:
             self._collect_loads()
         self._failed, self._failed_blocks = set(), set()
 
+    def wait_for_device(self) -> None:
+        Mark(self._device).wait()
+
     def _collect_loads(self) -> None:
         for result in self._loader.take_results() if self._cache else ():
             load = result.load
