@@ -10,9 +10,24 @@ recovery, 100 of 100 cleared objects could be read again.
 **Fix.** No cutoff is given while a node knows of a later version than the record's, by its map or by the objects that it kept through a restart.
 Every metadata server restarts after such a loss, so none gives a cutoff before its rebuild has ended, by when the nodes have reported.
 
-**Still open.** If every node that knows of the lost history stays away until after the rebuild, nothing in the pool shows that etcd is behind: the test's `away`.
-What is left to try is to confirm no Clear until some node that etcd lists has been heard. Meanwhile docs/operations.md says to repeat a recent Clear after the recovery.
+## With the nodes away
 
-**Test.** `tests/bugs/clear_while_etcd_behind.py`.
+If every node that knew of the lost history stayed away until after the rebuild, nothing showed that etcd was behind, and the bug was back: the test's `away`.
 
-**Cost.** After all the metadata servers have restarted together, Clears wait for the rebuild, as Puts and Removes do. Heartbeats have a new field.
+**Waiting for a node cannot cure that.** The node that is heard may be new, or have restarted empty, or have been away since before the backup. Waiting for all
+that etcd lists stops Clears for one dead node, and still misses the nodes that joined in the lost history. To the server, such a pool is exactly one that lost nothing.
+
+**Fix.** So the cutoff is made right in both. A server that has started, has been paused for a second, or has failed to reach etcd raises the version to the wall clock in the
+swap of its next Clear. That is the clock by which `kvtarn recover` goes, and it runs at 131,072 versions a second, so every earlier history lies below it.
+
+- A leap would hide that the nodes are ahead. So the record keeps its last 16 leaps, and a node whose map has a version that one of them skipped proves the loss.
+- A server's fast clock could put a lost history beyond what a recovery reaches, for good. So a server notes in the record a version that the nodes have seen, if
+  it is far ahead, and the next recovery passes that.
+
+**What remains.** The Clear can miss objects as before if the nodes are away and also a clock is wrong, by more than the time since the lost history's last leap, or
+if a server of 0.2.0 gives the cutoff. With no witness and no clock, nothing orders the two histories. And after such a Clear, a node that has restarted shows the loss only by its objects' epochs.
+
+**Tests.** `tests/bugs/clear_while_etcd_behind.py`, also with `away` and `away bystander`; `Clear.TakesTheGenerationsThatEtcdHasLost` and `Recovery.PassesALostLeapThatAFastClockMade`.
+
+**Cost.** After all the metadata servers have restarted together, Clears wait for the rebuild, as Puts and Removes do. Heartbeats have a new field, and the record has two.
+Versions and generations take seven bytes, as they did after a recovery. A test that counted swaps by the version now asks etcd for the count.

@@ -44,6 +44,7 @@ void AddMetaCommand(Command& kvtarn) {
   AddEtcdFlags(command, flags.options.etcd);
   meta::MetaConfig& config = flags.options.config;
   config.recovery_floor = meta::RecoveryFloor();
+  config.recovery_clock = meta::RecoveryFloor;
   command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1,
               meta::kMaxShards);
   command.Add("--replicas", config.replicas,

@@ -58,6 +58,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     const wire::Heartbeat& heartbeat = message.heartbeat();
     replicator_.clears().NoteVersion(std::max(heartbeat.map_version(), heartbeat.newest_generation()));
     if (heartbeat.map_version() > record().version) NoteNodeAhead(now);
+    node_has_skipped_version_ |= record().Skipped(heartbeat.map_version());
   }
   if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
   if (message.has_map_request()) {
@@ -66,7 +67,10 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     wire::ShardMap& answer = *outbox().To(from).mutable_map();
     if (!HasMap(message.map_request().pool(), message.map_request().version(), record())) answer = map();
   }
-  if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), message.heartbeat().map_version(), record())) {
+  // A node that has a skipped version keeps it, as evidence for the other servers.
+  const uint64_t nodes_version = message.heartbeat().map_version();
+  const bool is_witness = nodes_pool == record().id && record().Skipped(nodes_version);
+  if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), nodes_version, record()) && !is_witness) {
     *outbox().To(from).mutable_map() = map();
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
@@ -97,7 +101,7 @@ void MetaServer::NoteNodeAhead(Instant now) {
 bool MetaServer::EtcdIsBehindNodes(Instant now) const {
   const bool maps_ahead =
       now < node_ahead_at_ + kAheadForgotten && node_ahead_at_ >= node_ahead_since_ + kAheadBelieved;
-  return maps_ahead || (shards_ && shards_->SeesLostHistory(now));
+  return maps_ahead || node_has_skipped_version_ || (shards_ && shards_->SeesLostHistory(now));
 }
 
 void MetaServer::Retire(Instant now, const Address& from, const wire::Retire& request) {
@@ -152,7 +156,8 @@ Instant MetaServer::Poll(Instant now) {
                {"version", record().version});
   }
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
-  replicator_.clears().set_nodes_have_reported(shards_ && shards_->NodesHaveReported(now));
+  replicator_.clears().set_nodes_have_reported(shards_ && shards_->NodesHaveReported(now) &&
+                                               !node_has_skipped_version_);
   return std::min(index_wakes, replicator_.Flush(now));
 }
 

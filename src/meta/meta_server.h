@@ -55,6 +55,7 @@ class MetaServer : public Actor {
   uint64_t ahead_of_version_ = 0;
   Instant node_ahead_since_{};
   Instant node_ahead_at_{};
+  bool node_has_skipped_version_ = false;  // That is proof at once, and lasts until a recovery.
   bool said_behind_ = false;
 };
 

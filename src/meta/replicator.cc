@@ -8,6 +8,8 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr Duration kHandoverLimit = 2s;
+// A server that runs has a turn at every heartbeat.
+constexpr Duration kLongestTurn = 1s;
 
 int64_t CountLed(const PoolRecord& record, Incarnation server) {
   return std::ranges::count(record.shards, server, &ShardRecord::leader);
@@ -37,7 +39,7 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
                  if (copies_) copies_->FollowRecord(now);
                }}),
       membership_(config_, peers_, random),
-      clears_(record_store_.record(), peers_, random, outbox),
+      clears_(record_store_.record(), peers_, random, outbox, config_.recovery_clock),
       quota_changes_(record_store_.record(), peers_, outbox),
       retirements_(record_store_.record(), peers_) {}
 
@@ -105,6 +107,8 @@ Instant Replicator::Flush(Instant now) {
   const bool heartbeat = peers_.Beat(now);
   review_due_ |= heartbeat;
   if (!record_store_.reachable()) membership_.EtcdFailed();
+  if (now > std::exchange(flushed_at_, now) + kLongestTurn || !record_store_.reachable())
+    clears_.NoteOutOfTouch();
   bool more = copies_ && copies_->Flush(now, heartbeat);
   if (!record_store_.busy()) more |= TalkToEtcd(now);
   if (copies_) peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever});

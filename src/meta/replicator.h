@@ -82,6 +82,7 @@ class Replicator {
   bool review_due_ = true;
   bool probe_wanted_ = false;
   Instant next_probe_{};
+  Instant flushed_at_{};
   Instant stop_by_ = kNever;
   bool stopped_ = false;
   uint64_t failovers_ = 0;

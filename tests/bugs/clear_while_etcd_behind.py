@@ -6,7 +6,8 @@ that were put since the backup. So the documented recovery brings them all back,
 after the restore, and etcd has kept it.
 Passes if the Clear is not confirmed, or if nothing that it cleared can be read. With the argument `control`,
 the Clear comes after the recovery.
-With `away`, every node is paused until the Clear has returned.
+With `away`, every node is paused until the Clear has returned. With `bystander` too, a new node that knows nothing is present
+meanwhile, and `status` must say that etcd is behind once the others are back.
 """
 
 import json
@@ -81,12 +82,16 @@ etcd = put_back_old_disk()
 if meta.wait(timeout=30) not in (0, 2):  # As the packaged unit does.
     time.sleep(1)
     meta = start_meta()
+if "bystander" in sys.argv:
+    start("node", "--name=new", "--listen=127.0.0.1:7199", f"--address={META}", "--memory=64MiB", **quiet)
 time.sleep(20 if "away" in sys.argv else 7)
 print("status says:", problems())
 if "control" not in sys.argv and not client.clear():
     verdict(False, "the Clear was not confirmed")
 for node in nodes:
     node.send_signal(signal.SIGCONT)
+if "bystander" in sys.argv:
+    wait_until(lambda: "etcd has lost writes" in str(problems()), "the pool to notice the loss")
 stop(meta)
 run("recover", ETCD)
 meta = start_meta()

@@ -1,17 +1,28 @@
 """What one tenant's token can do to the other tenants, at its worst."""
 
+import base64
+import json
+import ssl
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import KIB, MIB, Pool, missing, run, save, wait_until
-from harness.wire import Line, ask, field, frame, key_field, namespace_id
+from harness.wire import Line, field, frame, key_field, namespace_id
 
 TOKEN = "the-pool-token-of-these-tests"
 
 
 def record_version(pool: Pool) -> int:
     """How many swaps etcd has taken."""
-    return ask(pool.address, "map_request {}", token=TOKEN)["map"][0]["version"]
+    tls = ssl.create_default_context(cafile=pool.dir / "tls/ca.crt")
+    tls.load_cert_chain(pool.dir / "tls/tls.crt", pool.dir / "tls/tls.key")
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
+    )
+    query = json.dumps({"key": base64.b64encode(b"kvtarn/pool").decode()}).encode()
+    with opener.open(f"https://{pool.servers('etcd')[0].listen}/v3/kv/range", query, timeout=60) as answer:
+        return int(json.load(answer)["kvs"][0]["version"])  # etcd's own count of the writes to that key.
 
 
 def first_request_of_clear(namespace: str) -> bytes:

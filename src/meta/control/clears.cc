@@ -5,12 +5,16 @@
 #include "base/namespaces.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
+#include "meta/control/recovery.h"
 
 namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kMaxWaiting = 256;
 constexpr Duration kHeldFor = 5s;
+constexpr size_t kLeapsKept = 16;
+// Beyond any that a clock gives, and far from an overflow.
+constexpr uint64_t kIncredibleVersion = uint64_t{1} << 52;
 
 // After a burst, a server makes at most ten swaps a second for tenants, and writes at most 64 KiB a second.
 // etcd compacts every five minutes, by when that comes to 19 MiB.
@@ -96,6 +100,9 @@ bool Clears::HasPlaceFor(const Request& request) const {
 }
 
 void Clears::Plan(PoolRecord& next) {
+  // A lost leap was made by a server's clock, which may be ahead of the one that a recovery will go by.
+  if (newest_version_ > next.version + kVersionsPerEpoch && newest_version_ < kIncredibleVersion)
+    next.version_seen_by_nodes = std::max(next.version_seen_by_nodes, newest_version_);
   bool for_a_tenant = false;
   for (Request& request : waiting_) {
     if (request.recorded_by != 0 || request.refused || IsPaused(request)) continue;
@@ -108,6 +115,14 @@ void Clears::Plan(PoolRecord& next) {
   if (for_a_tenant) paced_until_ = std::max(paced_until_, peers_.awake()) + PauseAfter(next);
 }
 
+void Clears::LeapIfDue(PoolRecord& next) {
+  if (!least_version_) least_version_ = clock_ ? clock_() * kVersionsPerEpoch : 0;
+  if (next.version >= *least_version_) return;
+  if (next.leaps.size() >= kLeapsKept) next.leaps.erase(next.leaps.begin());
+  next.leaps.push_back({.from = next.version, .to = *least_version_ + 1});
+  next.version = *least_version_;
+}
+
 bool Clears::Apply(Request& request, PoolRecord& next) {
   if (EntryOf(request, next) == nullptr && !HasRoomFor(request, next)) return false;
   if (!request.first && !request.pattern.empty()) DropEntriesWithin(request.pattern, request.cutoff, next);
@@ -118,6 +133,7 @@ bool Clears::Apply(Request& request, PoolRecord& next) {
   if (request.first) {
     if (next.clear_nonce == record_.clear_nonce) next.clear_nonce = random_.NewId<uint64_t>();
     request.nonce = next.clear_nonce;
+    LeapIfDue(next);
     entry.generation = Generation{next.version + 1};
   } else {
     // The generation changes only if its entry has gone since the first request, as by a recovery of etcd.

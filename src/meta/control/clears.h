@@ -1,6 +1,7 @@
 // Clearing namespaces, by changing the pool's record.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/random.h"
@@ -28,6 +29,11 @@ namespace kvtarn::meta {
 // reach, and a cutoff would miss them. So none is given until the record has reached every version that the
 // nodes know of. Every server restarts after such a loss, so the rebuild is when the nodes say so.
 //
+// But the nodes that know may be away, and need not even be listed in that etcd. So a server that has
+// started, or has been out of touch with etcd, makes the version *leap* to the clock before it gives a
+// cutoff, as a recovery would. Whatever history it has missed was made earlier, and so has lower generations.
+// The record notes the leap, so that a node which returns from that history is still noticed.
+//
 // A tenant's token is enough to clear, so a tenant must not be able to use up what Clears need:
 //   - Room in the record, and places among the requests that wait here. A tenant may take more of either only
 //     while it has less than a sixteenth of what is still free, so some is always left for the next.
@@ -39,8 +45,10 @@ namespace kvtarn::meta {
 // A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class Clears {
  public:
-  Clears(const PoolRecord& record, const Peers& peers, Random& random, Outbox& outbox)
-      : record_(record), peers_(peers), random_(random), outbox_(outbox) {}
+  // `clock` is as MetaConfig::recovery_clock.
+  Clears(const PoolRecord& record, const Peers& peers, Random& random, Outbox& outbox,
+         std::function<uint64_t()> clock)
+      : record_(record), peers_(peers), random_(random), outbox_(outbox), clock_(std::move(clock)) {}
 
   // Returns whether there is now something to plan. What is held back by a pause waits for the next plan, of
   // which there is one at every heartbeat.
@@ -48,6 +56,8 @@ class Clears {
   // A node of this pool has seen this version of the record.
   void NoteVersion(uint64_t version) { newest_version_ = std::max(newest_version_, version); }
   void set_nodes_have_reported(bool have) { nodes_have_reported_ = have; }
+  // etcd may have been written to and set back, with this server seeing neither.
+  void NoteOutOfTouch() { least_version_.reset(); }
   // Edits the record that is about to be proposed.
   void Plan(PoolRecord& next);
   // Answers each request that every shard's leader has heard of.
@@ -74,6 +84,7 @@ class Clears {
   static bool HasRoomFor(const Request& request, const PoolRecord& record);
   bool IsPaused(const Request& request) const;
   bool HasPlaceFor(const Request& request) const;
+  void LeapIfDue(PoolRecord& next);
   // Returns false if the record has no room for it.
   bool Apply(Request& request, PoolRecord& next);
   // Returns whether the request is finished with.
@@ -84,7 +95,9 @@ class Clears {
   const Peers& peers_;
   Random& random_;
   Outbox& outbox_;
+  const std::function<uint64_t()> clock_;
   std::vector<Request> waiting_;
+  std::optional<uint64_t> least_version_;  // For a cutoff. The clock is read when the first is wanted.
   uint64_t newest_version_ = 0;
   bool nodes_have_reported_ = true;
   // Until when tenants' swaps would last, if each were followed by its pause.

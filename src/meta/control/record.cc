@@ -15,6 +15,11 @@ ServerRecord* PoolRecord::Server(Incarnation server) {
   return const_cast<ServerRecord*>(std::as_const(*this).Server(server));
 }
 
+bool PoolRecord::Skipped(uint64_t other_version) const {
+  return std::ranges::any_of(
+      leaps, [&](const Leap& leap) { return leap.from < other_version && other_version < leap.to; });
+}
+
 std::string Serialize(const PoolRecord& record) {
   stored::Pool pool;
   pool.set_id(Raw(record.id));
@@ -56,6 +61,12 @@ std::string Serialize(const PoolRecord& record) {
     out.set_limit_bytes(limit_bytes);
   }
   pool.set_quotas_changed_in(record.quotas_changed_in);
+  for (const Leap& leap : record.leaps) {
+    auto& out = *pool.add_leaps();
+    out.set_from(leap.from);
+    out.set_to(leap.to);
+  }
+  pool.set_version_seen_by_nodes(record.version_seen_by_nodes);
   return pool.SerializeAsString() + record.unknown_fields;
 }
 
@@ -91,6 +102,8 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   record.clear_nonce = pool.clear_nonce();
   for (const auto& in : pool.quotas()) record.quotas[in.pattern()] = in.limit_bytes();
   record.quotas_changed_in = pool.quotas_changed_in();
+  for (const auto& in : pool.leaps()) record.leaps.push_back({in.from(), in.to()});
+  record.version_seen_by_nodes = pool.version_seen_by_nodes();
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;
 }

@@ -59,6 +59,14 @@ struct NamespaceRecord : Generations {
   bool operator==(const NamespaceRecord&) const = default;
 };
 
+// A swap that took the version from one number to a much greater one (clears.h).
+struct Leap {
+  uint64_t from = 0;
+  uint64_t to = 0;
+
+  bool operator==(const Leap&) const = default;
+};
+
 struct PoolRecord {
   PoolId id{};
   uint64_t version = 0;  // Zero until the pool exists; grows with every swap.
@@ -71,6 +79,9 @@ struct PoolRecord {
   uint64_t clear_nonce = 0;
   absl::btree_map<std::string, uint64_t> quotas;  // Limits in bytes, by pattern. No two overlap.
   uint64_t quotas_changed_in = 0;                 // A version.
+  std::vector<Leap> leaps;                        // The latest few, since the last recovery.
+  // Far beyond `version`, if etcd has lost a leap or a recovery. The next recovery passes it.
+  uint64_t version_seen_by_nodes = 0;
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
   // written back with every swap, or a server that is yet to be upgraded would erase them.
   std::string unknown_fields;
@@ -78,6 +89,8 @@ struct PoolRecord {
   // Null for one that is gone.
   const ServerRecord* Server(Incarnation server) const;
   ServerRecord* Server(Incarnation server);
+  // Whether a leap passed over that version. Whoever has seen it has seen a history that etcd has lost.
+  bool Skipped(uint64_t other_version) const;
   bool operator==(const PoolRecord&) const = default;
 };
 

@@ -10,8 +10,6 @@ namespace {
 // A swap every second for half a year.
 constexpr uint64_t kLeap = 1 << 24;
 
-// A pool can make far more swaps than any one shard has leaders.
-constexpr uint64_t kVersionsPerEpoch = 1 << 10;
 // A running server reads the record about once a second.
 constexpr Duration kSignOfLife = 3s;
 
@@ -34,7 +32,8 @@ uint64_t RecoveryFloor() {
 }
 
 PoolRecord Recovered(PoolRecord record, uint64_t floor) {
-  record.version = Beyond(record.version, floor * kVersionsPerEpoch);
+  record.version = Beyond(std::max(record.version, record.version_seen_by_nodes), floor * kVersionsPerEpoch);
+  record.leaps.clear();
   record.servers.clear();
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{Beyond(Raw(shard.epoch), floor)}};
   return record;

@@ -140,6 +140,47 @@ TEST(Clear, IsAnsweredOnlyOnceEveryLeaderKnows) {
   EXPECT_FALSE(log.IsCleared(NamespaceId{8}, Generation{}));
 }
 
+// No node says anything here. The server is started after the loss, or sleeps through it, or is cut off.
+TEST(Clear, TakesTheGenerationsThatEtcdHasLost) {
+  constexpr NamespaceId kSpace{7};
+  for (const std::string_view way : {"started", "paused", "cut"}) {
+    TestPool pool(1);
+    pool.clock = uint64_t{1} << 37;
+    ASSERT_TRUE(pool.Settle());
+    ASSERT_EQ(Clear(pool, kSpace).cutoffs_size(), 1);
+    pool.Run(100ms);
+    const PoolRecord old_disk = pool.record();
+    const uint64_t lost = old_disk.version + 1000;
+
+    pool[0].paused = way == "paused";
+    pool[0].cut_from_etcd = way == "cut";
+    pool.Run(2s);
+    pool.clock += 256;
+    pool[0].paused = pool[0].cut_from_etcd = false;
+    if (way == "started") pool.Start(0);
+    ASSERT_TRUE(pool.Settle());
+    const uint64_t cutoff = Clear(pool, kSpace).cutoffs().at(0).generation();
+    ASSERT_EQ(Clear(pool, kSpace, cutoff).dones_size(), 1);
+    EXPECT_TRUE(pool[0].index->log().IsCleared(kSpace, Generation{lost})) << way;
+    EXPECT_TRUE(pool.record().Skipped(lost)) << way;
+    EXPECT_FALSE(pool.record().Skipped(old_disk.version) || pool.record().Skipped(cutoff));
+    EXPECT_FALSE(Recovered(pool.record(), pool.clock + 1).Skipped(lost));
+
+    pool.clock += 256;
+    EXPECT_EQ(Clear(pool, kSpace).cutoffs().at(0).generation(), cutoff + 2);  // One leap is enough.
+  }
+}
+
+TEST(Recovery, PassesALostLeapThatAFastClockMade) {
+  constexpr uint64_t kClock = uint64_t{1} << 37, kLost = 2 * kClock * kVersionsPerEpoch;
+  TestPool pool(1);
+  ASSERT_TRUE(pool.Settle());
+  pool[0].replicator->clears().NoteVersion(kLost);
+  pool.Run(1s);
+  EXPECT_LT(pool.record().version, kLost);
+  EXPECT_GT(Recovered(pool.record(), kClock).version, kLost);
+}
+
 TEST(Recovery, AServerThatFindsEtcdBehindStops) {
   for (const bool wiped : {false, true}) {
     TestPool pool(3);
