@@ -185,7 +185,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [With the write budget spent, reading alone evicted saved objects](bug-reading-evicts-on-tight-budget.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](bug-reading-evicts.md)
 - [A node with no metadata server stayed ready](bug-readyz-stale.md)
-- [A recovery brings back a smaller quota, which evicts at once (open)](bug-recovery-restores-small-quota.md)
+- [A recovery brings back a smaller quota, which evicts at once](bug-recovery-restores-small-quota.md)
 - [A rebuild ended while its leader was paused](bug-rebuild-cut-short.md)
 - [A node in a restart loop kept a rebuild open](bug-rebuild-endless.md)
 - [A server that reloaded its weights kept using the pool](bug-reload-weights.md)

@@ -56,7 +56,10 @@ bool Clears::HasRoomFor(const Request& request, const PoolRecord& record) {
     own += Covers(request.tenant, tenant_or_pattern) ? SizeOf(tenant_or_pattern) : 0;
   };
   for (const auto& [id, entry] : record.namespaces) count(entry.tenant);
-  for (const auto& [pattern, entry] : record.prefixes) count(pattern);
+  for (const auto& [pattern, entry] : record.prefixes) {
+    // Each quota has an entry (quota_changes.h), and there are only so many of those.
+    if (entry.cleared_before != Generation{} || !record.quotas.contains(pattern)) count(pattern);
+  }
   // Clearing the whole tenant is how its room is given back, so that is not refused for want of room.
   if (request.pattern == request.tenant && !request.pattern.empty() && own > 0) return true;
   return all < kMaxClearedBytes && (!request.narrow || IsFairShare(own, kMaxClearedBytes - all));

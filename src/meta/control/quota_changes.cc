@@ -11,9 +11,24 @@ namespace {
 
 constexpr size_t kMaxWaiting = 256;
 constexpr Duration kHeldFor = 5s;
+constexpr size_t kRemovalsKept = 128;
 
 // About what a quota adds to the record.
 size_t SizeOf(const std::string& pattern) { return 12 + pattern.size(); }
+
+// The generation of a quota that has been removed takes room from Clears. So all but the latest few are
+// merged into one for the whole pool, and no namespace's generation goes back.
+void MergeOldGenerations(PoolRecord& record) {
+  std::vector<std::pair<Generation, std::string>> unused;
+  for (const auto& [pattern, entry] : record.prefixes) {
+    if (entry.cleared_before == Generation{} && !record.quotas.contains(pattern) && pattern != "*")
+      unused.emplace_back(entry.generation, pattern);
+  }
+  if (unused.size() <= kRemovalsKept) return;
+  const auto [generation, pattern] = std::ranges::min(unused);
+  record.prefixes.erase(pattern);
+  record.prefixes["*"].Raise({.generation = generation});
+}
 
 }  // namespace
 
@@ -46,6 +61,8 @@ void QuotaChanges::Plan(PoolRecord& next) {
     next.quotas[request.pattern] = request.limit_bytes;
     if (request.limit_bytes == 0) next.quotas.erase(request.pattern);
     next.quotas_changed_in = next.version + 1;
+    next.prefixes[request.pattern].generation = Generation{next.quotas_changed_in};
+    if (request.limit_bytes == 0) MergeOldGenerations(next);
   }
 }
 

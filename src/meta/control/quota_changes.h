@@ -11,6 +11,10 @@ namespace kvtarn::meta {
 // A request names the version of the record that its sender last saw, and acts only if no quota has changed
 // since. So one that is repeated, or was held up in a paused server, cannot undo a later one.
 //
+// Each change also begins a generation for its pattern, and clears nothing. So an object shows whether it was
+// stored under a limit that etcd has since lost, and the earlier limit is not held against it
+// (tenants/namespaces.h).
+//
 // A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class QuotaChanges {
  public:

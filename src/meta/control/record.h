@@ -74,7 +74,7 @@ struct PoolRecord {
   std::vector<ServerRecord> servers;
   std::vector<ShardRecord> shards;
   absl::btree_map<NamespaceId, NamespaceRecord> namespaces;  // Those that have been cleared.
-  ClearedPrefixes prefixes;
+  ClearedPrefixes prefixes;                                  // Also the patterns whose quotas have been set.
   // Drawn for each swap that begins generations, so that its proposer can tell that swap from any other.
   uint64_t clear_nonce = 0;
   absl::btree_map<std::string, uint64_t> quotas;  // Limits in bytes, by pattern. No two overlap.

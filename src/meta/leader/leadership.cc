@@ -86,7 +86,7 @@ Instant Leadership::EvictableAt(const Record& record) const {
 }
 
 bool Leadership::FileUnderQuota(RecordTable::Position position, const Record& record) {
-  Quota* quota = namespaces().QuotaOf(record.object.key.name_space);
+  Quota* quota = namespaces().QuotaCharged(record.object);
   if (quota == nullptr || quota->ordered() || quotas().IsFiled(*quota, shard_, position)) return false;
   quotas().File(*quota, shard_, position, EvictableAt(record));
   CountInSpread(*quota, record, +1);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/key.h"
+#include "base/log.h"
 #include "base/namespaces.h"
 
 namespace kvtarn::meta {
@@ -83,10 +84,10 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   name_space.tenant = &tenants_[std::string(TenantOf(name))];
   name_space.tenant->digest = Raw(HashNamespace(TenantOf(name)));
   ++name_space.tenant->namespaces;
-  if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   for (const auto& [pattern, cleared] : prefixes_) {
     if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared);
   }
+  if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   if (nameless_.erase(name_space.id) == 0) return;
   ++name_space.tenant->with_objects;
   unsaved_.insert(name_space.id);
@@ -175,13 +176,38 @@ void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
     ForEachMatch(quota.pattern, [&](Namespace& name_space) { PutUnder(quota, name_space); });
   };
   quotas_.Follow(record, self, removed, added);
+  for (const NamespaceId id : std::exchange(partly_charged_, {})) {
+    if (QuotaOf(id) != nullptr) ExtendCharge(*Find(id));
+  }
 }
 
 void Namespaces::PutUnder(Quota& quota, Namespace& name_space) {
   if (name_space.quota != nullptr) return;
   name_space.quota = &quota;
-  for (const auto& [generation, holdings] : name_space.held) quotas_.Add(quota, holdings);
+  for (const auto& [generation, holdings] : name_space.held) {
+    if (generation <= name_space.charged_through) quotas_.Add(quota, holdings);
+  }
+  ExtendCharge(name_space);
   if (!name_space.held.empty()) quotas_.NoteUnfiled();
+}
+
+void Namespaces::ExtendCharge(Namespace& name_space) {
+  const Generation before = name_space.charged_through;
+  name_space.charged_through = std::max(before, CurrentGeneration(name_space.id));
+  for (const auto& [generation, holdings] : name_space.held) {
+    if (generation > name_space.charged_through) {
+      partly_charged_.insert(name_space.id);
+    } else if (generation > before) {
+      quotas_.Add(*name_space.quota, holdings);
+      quotas_.NoteUnfiled();
+    }
+  }
+}
+
+Quota* Namespaces::QuotaCharged(const Object& object) {
+  const Namespace* name_space = quotas_.empty() ? nullptr : Find(object.key.name_space);
+  return name_space == nullptr || object.generation > name_space->charged_through ? nullptr
+                                                                                  : name_space->quota;
 }
 
 Quota* Namespaces::QuotaOf(NamespaceId id) {
@@ -201,10 +227,18 @@ void Namespaces::Add(NamespaceId id, Generation generation, const Holdings& hold
     ++name_space.tenant->with_objects;
     unsaved_.insert(id);
   }
+  if (name_space.quota != nullptr && generation > name_space.charged_through) ExtendCharge(name_space);
   auto found = std::ranges::find_if(held, [&](const auto& each) { return each.first == generation; });
   if (found == held.end()) found = held.insert(found, {generation, {}});
   found->second += holdings;
-  if (name_space.quota != nullptr) quotas_.Add(*name_space.quota, holdings);
+  if (name_space.quota == nullptr) return;
+  if (generation <= name_space.charged_through) return quotas_.Add(*name_space.quota, holdings);
+  if (partly_charged_.insert(id).second) {
+    KVTARN_LOG(kWarn,
+               "etcd has lost a Clear or a change of a quota; until either is repeated, the quota does not "
+               "count what was stored after it",
+               {"namespace", Printable(name_space.name)});
+  }
 }
 
 void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings& holdings) {
@@ -213,7 +247,8 @@ void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings&
   const auto found = std::ranges::find_if(held, [&](const auto& each) { return each.first == generation; });
   KVTARN_CHECK(found != held.end());
   found->second -= holdings;
-  if (name_space.quota != nullptr) quotas_.Subtract(*name_space.quota, holdings);
+  if (name_space.quota != nullptr && generation <= name_space.charged_through)
+    quotas_.Subtract(*name_space.quota, holdings);
   if (found->second.objects == 0) held.erase(found);
   if (!held.empty()) return;
   if (name_space.tenant != nullptr) --name_space.tenant->with_objects;

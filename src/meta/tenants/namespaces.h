@@ -80,6 +80,10 @@ class Namespaces {
   void FollowQuotas(const PoolRecord& record, Incarnation self);
   // Null if it is under none, or has no name.
   Quota* QuotaOf(NamespaceId id);
+  // The same, but also null for an object of a later generation than its namespace's. That is from a history
+  // which etcd has lost, in which the limit may have been greater. Such objects are neither counted nor
+  // evicted, until the next change of the quota begins a generation that is later still.
+  Quota* QuotaCharged(const Object& object);
 
   // ---- Counts ----
 
@@ -110,6 +114,7 @@ class Namespaces {
     std::string name;  // Empty, and `tenant` null, until it is known.
     Tenant* tenant = nullptr;
     Quota* quota = nullptr;
+    Generation charged_through{};                                  // The quota counts no later generation.
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
     Generations by_prefix;  // The greatest of all the cleared prefixes of its name.
     Activity activity;
@@ -122,6 +127,8 @@ class Namespaces {
   void SetName(Namespace& name_space, const std::string& name);
   void NoteIfIdle(Namespace& name_space);
   void PutUnder(Quota& quota, Namespace& name_space);
+  // Brings `charged_through` up to the current generation.
+  void ExtendCharge(Namespace& name_space);
   void Forget(Namespace& name_space);
   Generations ByPrefix(NamespaceId id);
   void FollowClears();
@@ -133,7 +140,8 @@ class Namespaces {
   Quotas& quotas_;
   absl::node_hash_map<NamespaceId, Namespace> all_;
   absl::btree_map<std::string, Namespace*, std::less<>> by_name_;
-  absl::btree_set<NamespaceId> nameless_;  // Each holds objects.
+  absl::btree_set<NamespaceId> nameless_;        // Each holds objects.
+  absl::btree_set<NamespaceId> partly_charged_;  // Each may hold objects that its quota does not count.
   std::map<std::string, Tenant, std::less<>> tenants_;
   absl::flat_hash_map<Address, Namespace*> clients_;
   // Those that have come to have no client and no object, the earliest first. They are kept for a while,

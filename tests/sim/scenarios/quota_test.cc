@@ -1,5 +1,6 @@
 // A tenant is held to its quota by evicting its own coldest objects, and never for space that it does not
 // take.
+#include "meta/control/recovery.h"
 #include "sim/scenarios/scenario.h"
 
 namespace kvtarn::sim {
@@ -157,6 +158,33 @@ TEST_F(Quota, ItHoldsAfterEveryServerHasRestarted) {
   const Items after = Save(20);
   RunFor(1s);
   EXPECT_EQ(Held(before) + Held(after), Picture(20, 20));
+}
+
+// The lost change raised the limit, or removed it.
+class LostChange : public Quota, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Quota, LostChange, testing::Values(100, 0));
+
+TEST_P(LostChange, TheOldLimitIsNotHeldAgainstWhatWasStoredAfterIt) {
+  BootWithLimit(10);
+  const meta::PoolRecord backup = world().etcd.record();
+  Limit(GetParam() * kStoredBytes);
+  const Items saved = Save(60);
+  for (MetaHost& server : world().metas) server.Kill();
+  world().etcd.Overwrite(meta::Recovered(backup, 1 << 20));
+  Restart(Metas());
+  ASSERT_TRUE(AwaitReady());
+  Restart({&leader()});
+  ASSERT_TRUE(AwaitReady());
+
+  // The tenant is neither refused nor let off.
+  const Items after = Save(20);
+  RunFor(1s);
+  EXPECT_EQ(Held(saved), Picture(0, 60));
+  EXPECT_EQ(Held(after), Picture(10, 10));
+
+  Limit(10 * kStoredBytes);
+  RunFor(20s);
+  EXPECT_LE(world().BytesHeld(kLimitedNamespace), 10 * kStoredBytes);
 }
 
 TEST_F(Quota, ItHoldsWhileEtcdIsDown) {

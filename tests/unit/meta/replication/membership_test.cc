@@ -171,6 +171,29 @@ TEST(Clear, TakesTheGenerationsThatEtcdHasLost) {
   }
 }
 
+TEST(Clear, KeepsItsRoomHoweverManyQuotasComeAndGo) {
+  TestPool pool(1, 1);
+  ASSERT_TRUE(pool.Settle());
+  const auto set = [&](int tenant, uint64_t limit_bytes) {
+    wire::SetQuota request;
+    request.set_pattern(std::to_string(tenant) + "/*");
+    request.set_limit_bytes(limit_bytes);
+    request.set_as_of(pool.record().version);
+    pool[0].replicator->SetQuota("operator", request);
+    pool.Run(20ms);
+  };
+  set(0, 1);
+  set(0, 0);
+  const Generation first = pool.record().prefixes.at("0/*").generation;
+  for (int tenant = 1; tenant < 300; ++tenant) {
+    set(tenant, 1);
+    set(tenant, 0);
+  }
+  EXPECT_EQ(pool.record().prefixes.size(), 129);
+  EXPECT_GT(pool.record().prefixes.at("*").generation, first);
+  EXPECT_EQ(pool.record().prefixes.at("*").cleared_before, Generation{});
+}
+
 TEST(Recovery, PassesALostLeapThatAFastClockMade) {
   constexpr uint64_t kClock = uint64_t{1} << 37, kLost = 2 * kClock * kVersionsPerEpoch;
   TestPool pool(1);
