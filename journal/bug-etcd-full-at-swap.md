@@ -17,10 +17,14 @@ full etcd writes none.
 
 The backups then take batches again, as after a swap that lost to another.
 
-A swap that times out, with etcd full from then on, is still like one during which etcd died. So is the swap that ends a handover, since a leader
-that has named its successor has stopped for good. Those shards wait for etcd.
+A swap that times out, with etcd full from then on, is still like one during which etcd died. Those shards wait for etcd.
+
+**The same at a handover.** A leader stops before it names its successor, and used to stay stopped if that swap was refused, or was never sent because etcd had
+gone meanwhile. Now it calls the handover off whenever etcd can take no swap and none of its own is undecided. It goes on in the same epoch, from its own copy, as a successor
+would. That is safe because object ids follow the server's clock, and session ids and cutoffs are in the log, so none is used twice.
 
 **Tests.** `Failover.ShardsGoOnWithTheirOldLeaderIfAFullEtcdRefusesTheSwap`, `Failover.ARefusalDoesNotDecideAnEarlierSwapThatTimedOut`, and
-`tests/bugs/etcd_full_at_swap.py`.
+`tests/bugs/etcd_full_at_swap.py`. For the handover: `Failover.ALeaderKeepsAShardWhoseHandoverAFullEtcdRefuses`,
+`Failover.ALeaderStaysStoppedWhileItsHandoverMayStillLand`, and the scenario `Handover.ItIsCalledOffIfEtcdGoesMeanwhile`.
 
 **Cost.** Two more requests to etcd after a refusal.

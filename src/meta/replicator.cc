@@ -98,6 +98,8 @@ void Replicator::Disconnected(Instant now, const Address& peer) {
 void Replicator::Advance(Instant now) {
   peers_.AdvanceClock(now);
   if (copies_) review_due_ |= copies_->Advance(now);
+  // Or those shards would be down until etcd was well again.
+  if (copies_ && !record_store_.can_swap() && !record_store_.undecided()) copies_->CallOffHandovers(now);
   clears_.Answer();
   quota_changes_.Answer();
   for (Address& asker : retirements_.Answer()) retire_askers_.push_back(std::move(asker));

@@ -37,6 +37,8 @@ class RecordStore {
   bool full() const { return etcd_.full(); }
   // Whether a swap has a fair chance.
   bool can_swap() const { return reachable_ && !full(); }
+  // Whether a swap that this server has sent may yet take effect.
+  bool undecided() const { return undecided_; }
   // Reads and swaps that have ended well.
   uint64_t logged_calls() const { return logged_calls_; }
   uint64_t failed_calls() const { return failed_calls_; }

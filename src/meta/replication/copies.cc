@@ -162,7 +162,7 @@ bool Copies::Flush(Instant now, bool heartbeat) {
     Copy& copy = copies_[i];
     if (copy.leader) {
       const bool sealed = copy.leader->Seal();
-      // A leader that may have named its successor has stopped for good.
+      // A leader that may have named its successor stays stopped.
       KVTARN_INVARIANT(!copy.yielded || (!copy.serving && !sealed));
       if (KVTARN_MUTANT("answer_before_round") && sealed && copy.serving) {
         index_->RoundDone(now, ShardId{i}, Round{copy.leader->last()});
@@ -203,6 +203,18 @@ void Copies::EtcdAnswered() {
 void Copies::BeginHandover(ShardId shard, Incarnation heir) {
   copies_[Raw(shard)].heir = heir;
   copies_[Raw(shard)].handover_began = copies_[Raw(shard)].wound_down = peers_.awake();
+}
+
+void Copies::CallOffHandovers(Instant now) {
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    Copy& copy = copies_[i];
+    if (!std::exchange(copy.yielded, false)) continue;
+    KVTARN_REACHED("handover_called_off");
+    KVTARN_LOG(kWarn, "keeping a shard, since etcd cannot record its handover", {"shard", i});
+    copy.heir = {};
+    copy.serving = true;
+    index_->StartLeading(now, ShardId{i}, copy.epoch, Succession::kInherited);
+  }
 }
 
 bool Copies::BetweenLeaders() const {

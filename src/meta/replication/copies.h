@@ -37,10 +37,13 @@ class Copies : public ShardLog {
   LeaderLog* Leading(ShardId shard) { return copies_[Raw(shard)].leader.get(); }
   BackupLog* Following(ShardId shard) { return copies_[Raw(shard)].backup.get(); }
 
-  // The leader winds down, for a claim term at most. It then stops for good, at a moment when no request is
+  // The leader winds down, for a claim term at most. It then stops, at a moment when no request is
   // in progress if one comes soon. Once all that it did is committed it has Yielded, and may name a
   // successor.
   void BeginHandover(ShardId shard, Incarnation heir);
+  // Leaders that have yielded go on in the same epoch, as a successor would in the next. No swap that names a
+  // successor may still take effect.
+  void CallOffHandovers(Instant now);
   Incarnation Heir(ShardId shard) const { return copies_[Raw(shard)].heir; }
   bool Yielded(ShardId shard) const { return copies_[Raw(shard)].yielded; }
   bool BetweenLeaders() const;

@@ -39,6 +39,30 @@ TEST_F(Handover, OutsidersWaitWhileTheOldSetServesWithoutEtcd) {
   EXPECT_NE(Lookup(item), StopReason::kNone);
 }
 
+// A writer that never publishes holds the handover up for long enough that the leader finds etcd gone.
+TEST_F(Handover, ItIsCalledOffIfEtcdGoesMeanwhile) {
+  Boot({});
+  const Item item = Saved();
+  const Epoch epoch = shard().epoch;
+  Hold([](const Packet& packet) { return !packet.message->publishes().empty(); });
+  BeginPut(NewItem());
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  world().Retire(leader(), leader(), /*dead=*/false);
+  ASSERT_TRUE(RunUntil([&] { return world().etcd.record().Server(shard().leader)->retiring; }));
+  RunFor(50ms);
+  for (MetaHost& server : world().metas) world().etcd.Cut(server);
+  RunFor(3s);
+  Release();
+  EXPECT_TRUE(Reached("handover_called_off"));
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  const Item later = Saved();
+  EXPECT_EQ(shard().epoch, epoch);
+
+  for (MetaHost& server : world().metas) world().etcd.Mend(server);
+  ASSERT_TRUE(RunUntil([&] { return shard().epoch > epoch; }));
+  EXPECT_EQ(Get(later), StopReason::kNone);
+}
+
 TEST_F(Handover, OutsidersRebuildOnceAMemberIsDeclaredDead) {
   Boot({.metas = 4});
   const Item item = Saved();

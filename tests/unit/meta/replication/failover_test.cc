@@ -68,6 +68,40 @@ TEST(Failover, ShardsGoOnWithTheirOldLeaderIfAFullEtcdRefusesTheSwap) {
   EXPECT_LT(pool.RunUntilServing(), 100ms);
 }
 
+TEST(Failover, ALeaderKeepsAShardWhoseHandoverAFullEtcdRefuses) {
+  TestPool pool(3, 64);
+  ASSERT_TRUE(pool.Settle());
+  wire::Retire request;
+  request.set_server("meta-0");
+  ASSERT_EQ(pool[0].replicator->Retire("operator", request), "");
+  ASSERT_LT(pool.RunUntil([&] { return pool.record().servers[0].retiring; }), 1s);
+  pool.etcd_full = true;
+  pool.Run(1s);
+  ASSERT_TRUE(pool.etcd_alarmed);
+  ASSERT_GT(pool.Leads(0), 0);
+  EXPECT_LT(pool.RunUntilServing(2s), 100ms);
+  pool.etcd_full = false;
+  EXPECT_LT(pool.RunUntil([&] { return pool[0].outcome.has_value(); }), 5s);
+}
+
+TEST(Failover, ALeaderStaysStoppedWhileItsHandoverMayStillLand) {
+  TestPool pool(3, 64);
+  ASSERT_TRUE(pool.Settle());
+  wire::Retire request;
+  request.set_server("meta-0");
+  pool[0].swaps_are_held = true;
+  ASSERT_EQ(pool[1].replicator->Retire("operator", request), "");
+  pool.Run(1s);
+  ASSERT_FALSE(pool.held_swaps.empty());
+  pool.etcd_full = true;
+  pool[0].swaps_are_held = false;
+  pool.Run(1s);
+  EXPECT_EQ(pool.RunUntilServing(2s), Duration::max());
+  pool.etcd_full = false;
+  pool.LandHeldSwaps();
+  EXPECT_LT(pool.RunUntilServing(), 1s);
+}
+
 TEST(Failover, ARefusalDoesNotDecideAnEarlierSwapThatTimedOut) {
   TestPool pool(3, 64);
   ASSERT_TRUE(pool.Settle());
