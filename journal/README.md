@@ -150,6 +150,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Behind LMCache, the adapter believed what it was told of the engine](bug-lmcache-believes-engine.md)
 - [Behind LMCache, a pause of its server put another request's state into the pool](bug-lmcache-copies-late.md)
 - [Behind LMCache, a step that failed was saved](bug-lmcache-failed-step.md)
+- [Behind LMCache, a client that hung up in mid-load killed vLLM](bug-lmcache-hang-up.md)
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import re
 import signal
 import subprocess
@@ -392,3 +393,20 @@ def test_blocks_that_have_left_the_window_are_not_saved(tmp_path, make_pool):
         for prompt in prompts:
             question = prompt[: 2 * CHUNK] + new_prompt(9, "another question")
             assert agree(second.ask(question), second.ask(question, cache_salt="computed afresh"))
+
+
+def test_a_client_that_hangs_up_in_mid_load_leaves_the_engine_running(tmp_path, make_pool):
+    pool = make_pool(meta=1, nodes=2, memory="512MiB")
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    engine = ({}, ["--num-gpu-blocks-override=40"])
+    with behind_lmcache(tmp_path, pool, model, engine) as (_, (server,)), ThreadPoolExecutor(3) as threads:
+        # More than its own cache holds, so that they are loaded.
+        prompts, dice = [new_prompt(4 * CHUNK + 9, n) for n in range(16)], random.Random(0)
+        list(threads.map(server.ask, prompts * 2))
+        assert server.metric("external_prefix_cache_hits_total") > 0
+        for turn in range(10):
+            busy = threads.submit(server.ask, new_prompt(1900, f"keeps it busy {turn}"))
+            list(threads.map(lambda one: stress.hang_up(server, one, 0.02 + dice.random() / 4), prompts))
+            busy.result()
+        server.ask(prompts[0])
+        wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "every block is free")

@@ -64,6 +64,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         super().__init__(vllm_config, role, kv_cache_config)
         if role is KVConnectorRole.SCHEDULER:
             self._step_numbers = itertools.count(1)
+            self._loading: set[str] = set()
+            self._aborted_in_load: set[str] = set()
             # vLLM makes its scheduler once the workers have registered their caches.
             self._workers = _Workers(held_by_callers(EngineCore)[0].model_executor)
             self.scheduler_adapter.model_name = self._workers.sealed_name()
@@ -106,6 +108,24 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         ]
         metadata.kvtarn_step = next(self._step_numbers) if scheduler_output.num_scheduled_tokens else 0
         return metadata
+
+    def update_state_after_alloc(self, request: Request, blocks: Any, num_external_tokens: int) -> None:
+        super().update_state_after_alloc(request, blocks, num_external_tokens)
+        if self._get_request_tracker(request.request_id).state == LMCacheMPRequestState.WAITING_FOR_LOAD:
+            self._loading.add(request.request_id)
+
+    def request_finished(self, request: Request, block_ids: Any) -> Any:
+        if request.request_id in self._loading and self._can_store:
+            self._aborted_in_load.add(request.request_id)
+        return super().request_finished(request, block_ids)
+
+    def update_connector_output(self, connector_output: Any) -> None:
+        """The end of its load frees an aborted request. A report that it has no saves would kill vLLM."""
+        self._loading -= connector_output.finished_recving or set()
+        if needless := self._aborted_in_load & (connector_output.finished_sending or set()):
+            connector_output.finished_sending -= needless
+            self._aborted_in_load -= needless
+        super().update_connector_output(connector_output)
 
     # In each worker.
 
