@@ -16,7 +16,7 @@ namespace kvtarn::meta {
 
 struct Leader {
   Leader(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch, Succession succession)
-      : leadership(shared_state, index, shard, epoch, succession) {}
+      : leadership(shared_state, index, shard, epoch, succession), bars(leadership, succession) {}
   Leader(const Leader&) = delete;
 
   // Acts on the timers that are due, and returns when the next one is.
@@ -51,7 +51,7 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
-  Bars bars{leadership};
+  Bars bars;
   Withdrawals withdrawals{leadership, sessions, bars};
   Rebuild rebuild{leadership, sessions, bars};
   Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};

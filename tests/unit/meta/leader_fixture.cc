@@ -8,7 +8,8 @@ constexpr size_t kReplicasPerPage = 3;
 
 }  // namespace
 
-LeaderTest::LeaderTest(uint32_t default_replicas) : default_replicas_(default_replicas) {
+LeaderTest::LeaderTest(uint32_t default_replicas, Archive* archive)
+    : archive_(archive), default_replicas_(default_replicas) {
   leader_ = NewServer();
   Lead(Succession::kFirst);
 }
@@ -30,6 +31,8 @@ void LeaderTest::Lead(Succession succession) {
     more = leader_->Snapshot(now_, kShard, cursor, part);
     Append(kShard, part);
   }
+  if (archive_ != nullptr) leader_->UseArchive(*archive_, PoolId{1});
+  leader_->SetBarsKept(bars_kept_);
   leader_->StartLeading(now_, kShard, Epoch{++epoch_}, succession);
   Beat();
 }
@@ -42,6 +45,12 @@ void LeaderTest::FailOver() {
 void LeaderTest::Rebuild() {
   leader_ = NewServer();
   Lead(Succession::kRebuilt);
+}
+
+void LeaderTest::TellBackup(const Entry& entry) {
+  std::string bytes;
+  Encode(now_, entry, bytes);
+  Append(kShard, bytes);
 }
 
 void LeaderTest::ClearNamespace() { ++generation_; }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "meta/index/entries.h"
 #include "meta/shards.h"
 
 namespace kvtarn::meta {
@@ -40,7 +41,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     int withdrawals = 0;  // It answers them, and does nothing.
   };
 
-  explicit LeaderTest(uint32_t default_replicas = 2);
+  explicit LeaderTest(uint32_t default_replicas = 2, Archive* archive = nullptr);
 
   void AddNodes(std::initializer_list<std::string> names);
   void Restart(const std::string& node, bool keeps_replicas);
@@ -50,6 +51,8 @@ class LeaderTest : public testing::Test, private ShardLog {
   void FailOver();
   // Every copy is lost, and an empty one takes over.
   void Rebuild();
+  // Changes the backup's copy alone.
+  void TellBackup(const Entry& entry);
   void ClearNamespace();
   // The record forgets the last Clear.
   void RollBackEtcd() { --generation_; }
@@ -97,6 +100,8 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool rounds_finish_ = true;
   bool congested_ = false;
   bool stuck_ = false;
+  Archive* archive_;  // Of the next leader.
+  uint32_t bars_kept_ = 4'096;  // Likewise.
   std::unique_ptr<Shards> leader_;
 
  private:

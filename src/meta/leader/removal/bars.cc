@@ -13,7 +13,8 @@ namespace {
 
 // In place of a node's name, a bar's tombstone has a zero byte, its stamp and its cutoff.
 constexpr size_t kNameBytes = 1 + 2 * sizeof(Birth);
-// This one is no bar. In their place it has the horizon, and how far the bars are in the archive.
+// This one is no bar. In their place it has the horizon, and how far the bars are in the archive. The low half
+// of its key says how many those are. It is logged only by a leader that knows them all.
 constexpr ReplicaId kBoundsId{1};
 
 // The limits, as multiples of the number that is always kept.
@@ -35,13 +36,8 @@ bool MayReturn(const Node& node) {
 
 }  // namespace
 
-Bars::Bars(Leadership& leadership) : leadership_(leadership) {
-  // A log with objects and no bounds may be one that release 0.2.0 rebuilt, without reading the archive.
-  const Index& index = leadership.index();
-  const bool may_lack_them =
-      leadership.rebuilding() || (index.records().size() > 0 && !index.tombstones().contains(kBoundsId));
-  loading_ =
-      may_lack_them && leadership.shared_state().archive != nullptr && !KVTARN_MUTANT("bars_lost_in_rebuild");
+Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadership) {
+  std::optional<uint64_t> saved;
   for (const auto& [id, tombstone] : leadership.index().tombstones()) {
     if (!IsBar(tombstone)) continue;
     std::array<Birth, 2> births;
@@ -49,9 +45,17 @@ Bars::Bars(Leadership& leadership) : leadership_(leadership) {
     if (id == kBoundsId) {
       horizon_ = births[0];
       saved_through_ = births[1];
+      saved = tombstone.key.low;
     } else {
       Insert(births[0], {tombstone.key, births[1]});
     }
+  }
+  // Release 0.2.0 rebuilds a shard without reading the archive, and keeps only some of the bars that it
+  // inherits.
+  const bool may_lack_some = succession != Succession::kFirst && (!saved || CountSaved() < *saved);
+  if (leadership.shared_state().archive != nullptr) {
+    loading_ = may_lack_some && !KVTARN_MUTANT("bars_lost_in_rebuild");
+    if (!saved) LogBounds();
   }
   // A forerunner may have confirmed some while etcd was out of reach.
   SaveThrough(last_stamp());
@@ -81,7 +85,13 @@ void Bars::Log(ReplicaId id, Birth stamp, const Bar& bar) {
       SetTombstone{id, {.key = bar.key, .stays = Tombstone::Until::kFreed, .node = std::move(name)}});
 }
 
-void Bars::LogBounds() { Log(kBoundsId, horizon_, {.cutoff = saved_through_}); }
+size_t Bars::CountSaved() const {
+  return bars_.size() - static_cast<size_t>(std::distance(bars_.upper_bound(saved_through_), bars_.end()));
+}
+
+void Bars::LogBounds() {
+  if (!loading_) Log(kBoundsId, horizon_, {.key = {.low = CountSaved()}, .cutoff = saved_through_});
+}
 
 bool Bars::Add(const Key& key, Birth cutoff) {
   if (const auto latest = latest_.find(key);
@@ -96,7 +106,7 @@ bool Bars::Add(const Key& key, Birth cutoff) {
 
 Bars::ByStamp Bars::Surplus() const {
   const size_t step = std::max<size_t>(kept_ / kStepsToForgetThem, 1);
-  if (bars_.size() < kept_ + step) return {};
+  if (loading_ || bars_.size() < kept_ + step) return {};
   const Fleet& fleet = leadership_.fleet();
   for (uint32_t i = 0; i < fleet.size() && bars_.size() < kKeptWhileANodeIsGone * kept_ + step; ++i) {
     if (MayReturn(fleet[NodeId{i}])) return {};
@@ -177,6 +187,7 @@ void Bars::TakeUpSome() {
   if (!loaded_->empty()) return;
   loaded_.reset();
   loading_ = false;
+  LogBounds();
 }
 
 // Each value has a key of its own, which is later than its bars and its horizon. So whatever a write erases,
@@ -213,7 +224,7 @@ Instant Bars::Poll() {
   const Instant now = leadership_.now();
   if (call_ && !call_->ended) return kNever;
   if (const std::shared_ptr<Call> call = std::exchange(call_, nullptr)) {
-    cannot_save_ = !loading_ && !call->ok;
+    cannot_save_ = !call->ok;
     if (!call->ok) {
       next_call_ = now + leadership_.timing().resend;
     } else if (loading_) {

@@ -32,11 +32,12 @@ class Bars {
   };
   using ByStamp = absl::btree_map<Birth, Bar>;
 
-  explicit Bars(Leadership& leadership);
+  Bars(Leadership& leadership, Succession succession);
 
   static bool IsBar(const Tombstone& tombstone);
 
-  // After a rebuild they must first be read from the archive. Until then no inventory can be judged.
+  // Unless the log shows that it has them all, they must first be read from the archive. Until then no
+  // inventory can be judged, and none is forgotten.
   bool known() const { return !loading_; }
   Birth horizon() const { return horizon_; }
   Birth last_stamp() const { return bars_.empty() ? horizon_ : bars_.rbegin()->first; }
@@ -55,7 +56,7 @@ class Bars {
   // Returns whether that round has now been done.
   bool RoundDone(Round round);
   Birth saved_through() const { return saved_through_; }
-  // Whether the last attempt failed.
+  // Whether the last call to the archive failed.
   bool cannot_save() const { return cannot_save_; }
 
   Instant Poll();
@@ -71,6 +72,7 @@ class Bars {
 
   void Insert(Birth stamp, const Bar& bar);
   void Log(ReplicaId id, Birth stamp, const Bar& bar);
+  size_t CountSaved() const;
   void LogBounds();
   std::string ArchiveKey(std::optional<Birth> stamp) const;
   void BeginList();
