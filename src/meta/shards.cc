@@ -227,6 +227,12 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
   if (!heard) return;
   shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
+  if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
+    node.ran_last_release_at = shared_state_->now;
+    node.upgraded = false;
+  } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty()) {
+    node.upgraded = true;
+  }
   shared_state_->fleet[heard->node].host = message.sender_host();
   if (heartbeat.drain_unknown() && shared_state_->fleet[heard->node].draining) {
     KVTARN_REACHED("drain_resumed");

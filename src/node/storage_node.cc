@@ -51,7 +51,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
     if (const std::optional<Birth> horizon = sessions_.OnAttached(from, attached))
-      withdrawals_.Attached(attached.scope(), *horizon, wire::VersionOf(message));
+      withdrawals_.Attached(attached, *horizon, wire::VersionOf(message));
   }
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
@@ -111,7 +111,7 @@ void StorageNode::OnInventoryRequest(Instant now, const Address& from,
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
   const ShardId shard{request.scope().shard()};
   const auto review = [&](Replica& replica) {
-    withdrawals_.Review(now, shard, FromWire(request.horizon()), replica);
+    return withdrawals_.Review(now, shard, FromWire(request.horizon()), replica);
   };
   if (!sessions_.OnInventoryRequest(from, request, review)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
@@ -152,6 +152,7 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
+    if (replica != nullptr) withdrawals_.Listed(ShardId{verdict.scope().shard()}, *replica);
     const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
     if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {
@@ -249,6 +250,7 @@ Instant StorageNode::Poll(Instant now) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
     verdict_poller_.Tick(now);
+    withdrawals_.Tick();
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, ssd_.prompt());
     relays_.Tick(now, counters_.link().sent_bytes_per_s());

@@ -67,7 +67,8 @@ Pieces SimDisk::At(const node::Extents& extents, uint64_t size_bytes) {
 void SimDisk::Open(PoolId, Opened opened) {
   Step([this, opened](Instant now, bool fails) {
     if (fails) return opened(now, DiskError());
-    opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false)});
+    opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false),
+                                   !HasHorizons()});
   });
 }
 
@@ -159,6 +160,14 @@ void SimDisk::Wipe() {
   stage_.scheduler.Trace(owner_.name(), " gets an empty disk");
   LoseAll();
   now_.catalogue.clear();
+}
+
+void SimDisk::EraseHorizons() {
+  std::erase_if(now_.catalogue, [](const auto& entry) { return node::HoldsHorizons(entry.replica); });
+}
+
+bool SimDisk::HasHorizons() const {
+  return std::ranges::any_of(now_.catalogue, node::HoldsHorizons, &node::CatalogueEntry::replica);
 }
 
 void SimDisk::Damage(ReplicaId replica) {

@@ -25,6 +25,9 @@ class SimDisk final : public node::Disk {
   // A copy taken while the node ran: the catalogue and each sector are as they are now, or as in the image.
   void Tear();
   void Wipe();
+  // As release 0.2.0 leaves it.
+  void EraseHorizons();
+  bool HasHorizons() const;
   // The node has stopped in good order with nothing unchecked. Any of the harms above undoes this.
   void MarkClean() { clean_ = true; }
   // Whether the catalogue lists the replica, and its bytes are wrong.

@@ -69,13 +69,14 @@ void Sessions::SendPage(ShardId id, uint32_t page, Review review) {
   inventory.set_last(!end);
   absl::btree_set<NamespaceId> named;
   for (Replica* replica : table_.InShard(id, *begin, end)) {
-    review(*replica);
+    const wire::Inventory::Dating dating = review(*replica);
     if (replica->state != ReplicaState::kPublished || replica->withdrawn) continue;
     const std::string& name = table_.OwnerOf(*replica).name;
     if (!name.empty() && named.insert(replica->object.key.name_space).second) inventory.add_names(name);
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);
+    listed.set_dating(dating);
     ToWire(replica->object, listed.mutable_object());
   }
 }

@@ -19,7 +19,7 @@ class Sessions {
 
   // Answers with a page, whose replicas `review` may first withdraw. Returns whether the request ended a
   // session and began another.
-  using Review = absl::FunctionRef<void(Replica& replica)>;
+  using Review = absl::FunctionRef<wire::Inventory::Dating(Replica& replica)>;
   bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, Review review);
   // Returns the horizon of the session's inventory, if that opened it.
   std::optional<Birth> OnAttached(const Address& from, const wire::Attached& attached);

@@ -4,6 +4,15 @@
 #include "wire/version.h"
 
 namespace kvtarn::node {
+namespace {
+
+constexpr size_t kQuestionsPerTick = 64;
+
+bool IsOffered(const Replica& replica) {
+  return replica.state == ReplicaState::kPublished && !replica.withdrawn;
+}
+
+}  // namespace
 
 void Withdrawals::Begin(Instant now, const Address& from, const wire::Withdrawal& request) {
   const auto in_scope = [&](const auto& removed) {
@@ -21,24 +30,77 @@ void Withdrawals::Begin(Instant now, const Address& from, const wire::Withdrawal
   unanswered_[Raw(shard)] = request;
 }
 
-void Withdrawals::Review(Instant now, ShardId shard, Birth horizon, Replica& replica) {
-  if (replica.object.birth() >= horizon || reached_.Of(shard) >= horizon || KVTARN_MUTANT("horizon_ignored"))
-    return;
+wire::Inventory::Dating Withdrawals::Review(Instant now, ShardId shard, Birth horizon, Replica& replica) {
+  if (replica.object.birth() >= horizon || KVTARN_MUTANT("horizon_ignored")) return wire::Inventory::DATED;
+  if (reached_.Of(shard) >= horizon) {
+    const auto doubts = doubts_.find(shard);
+    if (doubts == doubts_.end() || doubts->second.all_taken) return wire::Inventory::DATED;
+    const auto doubt = doubts->second.replicas.find(replica.id);
+    return doubt != doubts->second.replicas.end() ? doubt->second : wire::Inventory::DATED;
+  }
   const SsdStore* store = replica.tier == wire::SSD ? &ssd_.store(replica.drive) : nullptr;
-  if (store != nullptr ? store->lacks_horizons() : !memory_horizons_) return;
-  const Horizons& own = store != nullptr ? store->horizons() : *memory_horizons_;
-  if (own.Of(shard) >= horizon || replica.state < ReplicaState::kSealed) return;
+  if (store != nullptr ? !store->lacks_horizons() : memory_horizons_.has_value()) {
+    const Horizons& own = store != nullptr ? store->horizons() : *memory_horizons_;
+    if (own.Of(shard) >= horizon) return wire::Inventory::DATED;
+  } else if (IsOffered(replica)) {
+    Doubts& doubts = doubts_[shard];
+    doubts.all_taken = false;
+    return doubts.replicas[replica.id] = DatingOfUndated(shard);
+  }
+  if (replica.state < ReplicaState::kSealed) return wire::Inventory::DATED;
   KVTARN_REACHED("replica_behind_horizon");
   Withdraw(now, replica);
   if (replica.tier == wire::SSD) erasing_[shard].push_back(replica.id);
+  return wire::Inventory::DATED;
 }
 
-// Where release 0.2.0 has had a hand, the leader may not know the horizon that etcd keeps. No Remove from
-// before its epoch can bind this node any further, so the node counts as having seen them all.
-void Withdrawals::Attached(const wire::Scope& scope, Birth horizon, uint32_t version) {
-  if (version < wire::kHorizonsVersion || Trusts())
-    horizon = std::max(horizon, Birth{.epoch = Epoch{scope.epoch()}});
-  Reach(ShardId{scope.shard()}, horizon);
+// Memory is kept only from one process to the next, so it says most about which release that was.
+wire::Inventory::Dating Withdrawals::DatingOfUndated(ShardId shard) const {
+  if (!memory_horizons_) return wire::Inventory::UPGRADED;
+  Birth latest = memory_horizons_->Of(shard);
+  for (size_t i = 0; i < ssd_.drive_count(); ++i)
+    latest = std::max(latest, ssd_.store(static_cast<DriveId>(i)).horizons().Of(shard));
+  return latest == Birth{} ? wire::Inventory::UPGRADED : wire::Inventory::STRAY;
+}
+
+// A leader of release 0.2.0 does not know the horizon that etcd keeps. No Remove from before its epoch can
+// bind this node any further, so the node counts as having seen them all.
+void Withdrawals::Attached(const wire::Attached& attached, Birth horizon, uint32_t version) {
+  const ShardId shard{attached.scope().shard()};
+  if (version < wire::kHorizonsVersion || (!memory_horizons_ || HasUndatedDrive()))
+    horizon = std::max(horizon, Birth{.epoch = Epoch{attached.scope().epoch()}});
+  if (const auto doubts = doubts_.find(shard); doubts != doubts_.end())
+    doubts->second.all_taken |= attached.took_all_undated() || KVTARN_MUTANT("dated_before_refusals");
+  Reach(shard, horizon);
+}
+
+void Withdrawals::Listed(ShardId shard, const Replica& replica) {
+  const auto doubts = doubts_.find(shard);
+  if (doubts != doubts_.end() && IsOffered(replica)) doubts->second.replicas.erase(replica.id);
+}
+
+void Withdrawals::Tick() {
+  size_t steps = 0, questions = 0;
+  for (auto shard = doubts_.begin(); shard != doubts_.end();) {
+    auto& [replicas, all_taken] = shard->second;
+    for (auto it = replicas.begin();
+         it != replicas.end() && steps < kReplicasPerStep && questions < kQuestionsPerTick; ++steps) {
+      const Replica* replica = table_.Find(it->first);
+      if (replica != nullptr && !sessions_.IsOpen(replica->object.key)) break;
+      const bool offered = replica != nullptr && IsOffered(*replica);
+      if (offered ? all_taken : IsDurable(it->first)) {
+        it = replicas.erase(it);
+        continue;
+      }
+      if (offered) {
+        KVTARN_REACHED("undated_replica_asked_about");
+        ++questions;
+        sessions_.Tell(replica->object.key, &wire::Message::add_verdict_requests).set_replica(Raw(it->first));
+      }
+      ++it;
+    }
+    shard = replicas.empty() ? doubts_.erase(shard) : std::next(shard);
+  }
 }
 
 void Withdrawals::Reach(ShardId shard, Birth horizon) {
@@ -96,21 +158,30 @@ bool Withdrawals::Poll() {
     answer.set_horizon_unnoted(unnoted);
     return true;
   });
-  return EndTrust() || raised;
+  return DateTheUndated() || raised;
 }
 
-bool Withdrawals::Trusts() const {
+bool Withdrawals::HasUndatedDrive() const {
   for (size_t i = 0; i < ssd_.drive_count(); ++i) {
     if (ssd_.store(static_cast<DriveId>(i)).lacks_horizons()) return true;
   }
-  return !memory_horizons_;
+  return false;
 }
 
-bool Withdrawals::EndTrust() {
-  if (!Trusts() || !erasing_.empty() || !sessions_.AllOpen()) return false;
-  if (!memory_horizons_) memory_horizons_ = reached_;
-  for (size_t i = 0; i < ssd_.drive_count(); ++i) ssd_.store(static_cast<DriveId>(i)).NoteHorizons();
-  return true;
+// The memory comes last. If it were dated beside a drive that cannot note its horizons, that would seem to be
+// a stray at the next start.
+bool Withdrawals::DateTheUndated() {
+  const bool drives = HasUndatedDrive();
+  if ((!drives && memory_horizons_) || !erasing_.empty() || !doubts_.empty() || !sessions_.AllOpen())
+    return false;
+  bool stored = true;
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+    SsdStore& store = ssd_.store(static_cast<DriveId>(i));
+    store.NoteHorizons();
+    stored &= !store.usable() || !store.horizons_unstored();
+  }
+  if (stored && !memory_horizons_) memory_horizons_ = reached_;
+  return drives;
 }
 
 bool Withdrawals::IsDurable(const wire::Withdrawal::Removed& removed) const {

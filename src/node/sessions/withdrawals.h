@@ -3,7 +3,8 @@
 //
 // It also keeps the horizons of the memory and of each drive (meta/leader/removal/bars.h). One is raised only
 // once all that it speaks for has been durably withdrawn, so it may be too low after a crash, but never too
-// high. What release 0.2.0 has left has none, and is taken on trust until every shard has attached.
+// high. What release 0.2.0 has left has none: it is *undated*. The leaders judge what it holds from before
+// their horizons, and it gets its own once every shard has attached, and all that they refused has gone.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -29,22 +30,34 @@ class Withdrawals {
   // Answers those that the disk has finished with. Returns whether the drives have new work.
   bool Poll();
 
+  // Asks about undated replicas that may have been refused.
+  void Tick();
+
   // For each replica of an inventory. Withdraws it if a Remove that the shard has forgotten may have taken
-  // it.
-  void Review(Instant now, ShardId shard, Birth horizon, Replica& replica);
+  // it, or else returns what to tell the leader of it.
+  wire::Inventory::Dating Review(Instant now, ShardId shard, Birth horizon, Replica& replica);
   // Every replica of the shard has been reviewed against this horizon, by a leader of that version.
-  void Attached(const wire::Scope& scope, Birth horizon, uint32_t version);
+  void Attached(const wire::Attached& attached, Birth horizon, uint32_t version);
+  // Its leader says that it is in the index.
+  void Listed(ShardId shard, const Replica& replica);
   void RestoreMemoryHorizons(std::optional<Horizons> horizons) { memory_horizons_ = std::move(horizons); }
   const std::optional<Horizons>& memory_horizons() const { return memory_horizons_; }
 
  private:
+  // Of one shard's undated replicas, those that have been offered and are not known to be listed or gone.
+  struct Doubts {
+    absl::btree_map<ReplicaId, wire::Inventory::Dating> replicas;
+    bool all_taken = false;
+  };
+
   void Reach(ShardId shard, Birth horizon);
-  bool Trusts() const;
+  bool HasUndatedDrive() const;
+  wire::Inventory::Dating DatingOfUndated(ShardId shard) const;
   void Withdraw(Instant now, Replica& replica);
   bool IsDurable(const wire::Withdrawal::Removed& removed) const;
   bool IsDurable(ReplicaId id) const;
   // Returns whether the drives have new work.
-  bool EndTrust();
+  bool DateTheUndated();
 
   ReplicaTable& table_;
   Sessions& sessions_;
@@ -57,6 +70,7 @@ class Withdrawals {
   std::optional<Horizons> memory_horizons_ = Horizons();
   // By shard: what must leave the catalogues before the drives are told what has been reached.
   absl::btree_map<ShardId, std::vector<ReplicaId>> erasing_;
+  absl::btree_map<ShardId, Doubts> doubts_;
 };
 
 }  // namespace kvtarn::node

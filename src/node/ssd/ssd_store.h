@@ -82,6 +82,7 @@ class SsdStore {
   // NoteHorizons, since one shard's would make all the others seem behind.
   bool lacks_horizons() const { return lacks_horizons_; }
   void NoteHorizons() { horizons_unstored_ |= std::exchange(lacks_horizons_, false); }
+  bool horizons_unstored() const { return horizons_unstored_; }
   bool can_store_horizons() const { return takes_writes() && !lacks_horizons_ && !horizons_refused_; }
 
   // Returns when to call again.

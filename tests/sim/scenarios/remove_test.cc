@@ -62,6 +62,23 @@ class Remove : public Scenario {
   void CutOffEtcd() {
     for (const Process* server : Metas()) world().etcd.Cut(*server);
   }
+  // The node's drive comes back as it was before the Remove, and as release 0.2.0 would have left it. The
+  // caller starts the node.
+  Item RemovedLongAgoAndOnAnUndatedDrive(bool keeps_memory) {
+    const Item removed = SavedOnSsd();
+    node().disks()[0].TakeImage();
+    EXPECT_TRUE(Removed(removed));
+    RemoveOthers(10);
+    keeps_memory ? node().Terminate() : node().Kill();
+    node().disks()[0].RollBack(/*bytes_too=*/true);
+    node().disks()[0].EraseHorizons();
+    return removed;
+  }
+  void StartNode() {
+    node().Start();
+    RunFor(1s);
+    ASSERT_TRUE(AwaitReady());
+  }
   NodeHost& node() { return world().nodes[0]; }
 
   std::optional<bool> confirmed_;
@@ -174,6 +191,60 @@ TEST_F(Remove, BindsAnSsdThatIsRolledBackAfterItsBarIsForgotten) {
   ASSERT_TRUE(AwaitReady());
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
   EXPECT_TRUE(Reached("replica_behind_horizon"));
+}
+
+TEST_F(Remove, BindsAnUndatedDriveAndLeavesItWhatTheIndexLists) {
+  Boot(kForgetful);
+  const Item other = SavedOnSsd();
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+  EXPECT_EQ(Get(other), StopReason::kNone);
+  EXPECT_TRUE(node().disks()[0].HasHorizons());
+}
+
+TEST_F(Remove, BindsAnUndatedDriveOfANodeThatWasGivenUpWhoeverLeads) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  for (Process* server : Metas()) {
+    Restart({server});
+    RunFor(2 * kTiming.grace);
+  }
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, BindsAnUndatedDriveBesideADatedMemoryInARebuild) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/true);
+  Restart(Metas());
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, UndatedDriveIsDatedOnlyOnceWhatWasRefusedHasGone) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  Hold([](const Packet& packet) { return !packet.message->verdicts().empty(); });
+  StartNode();
+  node().Terminate();
+  Restart(Metas());
+  StopHolding();
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, ThoseThatAreForgottenCostAnUpgradeOfTheWholePoolNothing) {
+  Boot(kForgetful);
+  const Item item = SavedOnSsd();
+  RemoveOthers(10);
+  node().Kill();
+  node().disks()[0].EraseHorizons();
+  Rebuild();
+  RunFor(2 * kTiming.grace);  // The node is late.
+  StartNode();
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  EXPECT_TRUE(node().disks()[0].HasHorizons());
 }
 
 TEST_F(Remove, NodeThatWasGivenUpBlocksNoneAndStaysBoundByAll) {

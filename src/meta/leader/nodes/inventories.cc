@@ -80,7 +80,13 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     for (int i = begin; i < end; ++i)
       prefetcher.Add(leadership_.index().records(), FromWire(page.replicas(i).object().key()));
     prefetcher.Finish();
-    for (int i = begin; i < end; ++i) Adopt(from, page.replicas(i));
+    for (int i = begin; i < end; ++i) {
+      const wire::Inventory::Replica& offered = page.replicas(i);
+      Adopt(from, offered);
+      if (offered.dating() != wire::Inventory::DATED &&
+          leadership_.index().tombstones().contains(ReplicaId{offered.id()}))
+        taking->refused_undated = true;
+    }
   }
   for (const std::string& name : page.names()) {
     if (name.size() > kMaxKeyBytes) continue;
@@ -96,10 +102,11 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     return Ask(from, *taking);
   }
   const NodeId node = taking->node;
+  const bool refused_undated = taking->refused_undated;
   enlisted_.erase(node);
   taking_.erase(taking);
   sessions_.Open(from);
-  sessions_.Tell<wire::Attached>(from);
+  sessions_.Tell<wire::Attached>(from).set_took_all_undated(!refused_undated);
   Review(node);  // It may have restarted again.
 }
 
@@ -109,7 +116,8 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
 //      one. But if a drive has changed nodes, this inventory may have offered another piece of the object
 //      too. Then it is dropped, and repaired elsewhere.
 //   2. It is condemned, or its object has been removed or cleared. It is refused: a FREE may be on its way,
-//      or a client may have been told that the key is gone.
+//      or a client may have been told that the key is gone. So is one that a forgotten Remove may have taken
+//      (removal/bars.h).
 //   3. The key holds another object. The younger stays, since its writer is the last that can have been told
 //      "stored".
 //   4. The record has no room for it, or its node holds another piece of the object. It is refused.
@@ -140,6 +148,12 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
   if (tombstone.stays == Tombstone::Until::kFreed || bars_.Covers(object)) {
     KVTARN_REACHED("offered_replica_was_removed");
+    return refuse(Cause::kRemoved);
+  }
+  const bool trusted = offered.dating() == wire::Inventory::DATED || KVTARN_MUTANT("undated_drive_trusted") ||
+                       (offered.dating() == wire::Inventory::UPGRADED && bars_.TrustsUpgrade(sessions_.NodeOf(slot)));
+  if (!trusted && (!record || record->object.birth() != object.birth())) {
+    KVTARN_REACHED("undated_replica_refused");
     return refuse(Cause::kRemoved);
   }
   if (tombstone.condemned() || !object.IsValid() || leadership_.IsCleared(object))

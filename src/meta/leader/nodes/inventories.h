@@ -36,6 +36,7 @@ class Inventories {
     uint32_t page = 0;
     int asks = 0;  // For this page.
     Instant ask_at;
+    bool refused_undated = false;
   };
 
   bool IsAttached(NodeId node) const;

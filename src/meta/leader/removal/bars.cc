@@ -14,7 +14,7 @@ namespace {
 // In place of a node's name, a bar's tombstone has a zero byte, its stamp and its cutoff.
 constexpr size_t kNameBytes = 1 + 2 * sizeof(Birth);
 // This one is no bar. In their place it has the horizon, and how far the bars are in the archive. The low half
-// of its key says how many those are. It is logged only by a leader that knows them all.
+// of its key says how many those are, and the high half whether there is a moved_at_. It is logged only by a leader that knows them all.
 constexpr ReplicaId kBoundsId{1};
 
 // The limits, as multiples of the number that is always kept.
@@ -46,6 +46,7 @@ Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadersh
       horizon_ = births[0];
       saved_through_ = births[1];
       saved = tombstone.key.low;
+      if (tombstone.key.high != 0) moved_at_ = kLongAgo;
     } else {
       Insert(births[0], {tombstone.key, births[1]});
     }
@@ -71,6 +72,14 @@ bool Bars::Covers(const Object& object) const {
   return latest != latest_.end() && object.birth() < bars_.at(latest->second).cutoff;
 }
 
+// The horizon passes a node only once that has been silent for longer than the grace period. A horizon from
+// the archive may be from before a time in which the whole pool ran release 0.2.0.
+bool Bars::TrustsUpgrade(const Node& node) const {
+  if (node.upgraded) return false;
+  return !moved_at_ ||
+         (node.ran_last_release_at && *moved_at_ < *node.ran_last_release_at + leadership_.timing().grace);
+}
+
 void Bars::Insert(Birth stamp, const Bar& bar) {
   bars_[stamp] = bar;
   Birth& latest = latest_.try_emplace(bar.key, stamp).first->second;
@@ -90,7 +99,7 @@ size_t Bars::CountSaved() const {
 }
 
 void Bars::LogBounds() {
-  if (!loading_) Log(kBoundsId, horizon_, {.key = {.low = CountSaved()}, .cutoff = saved_through_});
+  if (!loading_) Log(kBoundsId, horizon_, {.key = {.high = moved_at_.has_value(), .low = CountSaved()}, .cutoff = saved_through_});
 }
 
 bool Bars::Add(const Key& key, Birth cutoff) {
@@ -121,6 +130,7 @@ void Bars::ForgetThrough(Birth stamp) {
     leadership_.Commit(EraseTombstone{IdOf(bar->first)});
   }
   horizon_ = std::max(horizon_, stamp);
+  moved_at_ = loading_ ? std::nullopt : std::optional(leadership_.now());
   LogBounds();
 }
 

@@ -11,6 +11,9 @@
 // memory that turns up short of the horizon may have missed a Remove that nobody remembers. Its node
 // withdraws all that it holds there from before the horizon, and need be known to nobody meanwhile.
 //
+// What release 0.2.0 has left has no horizon. Of its replicas from before the shard's, those are taken whose
+// objects the index lists, since no Remove has taken these. The rest are refused, unless TrustsUpgrade.
+//
 // In the log, each bar travels as the tombstone of a replica that does not exist, since a backup of release
 // 0.2.0 can read no new kind of entry.
 #pragma once
@@ -45,6 +48,8 @@ class Bars {
   // Returns false if there is no room, because a node that is still awaited has missed too many.
   bool Add(const Key& key, Birth cutoff);
   bool Covers(const Object& object) const;
+  // Whether the node may have only just left release 0.2.0, with no Remove forgotten since.
+  bool TrustsUpgrade(const Node& node) const;
 
   // The oldest few, if there are more than need be kept.
   ByStamp Surplus() const;
@@ -85,6 +90,8 @@ class Bars {
   ByStamp bars_;
   absl::flat_hash_map<Key, Birth> latest_;  // The stamp of the key's bar with the greatest cutoff.
   Birth horizon_;
+  // Nothing if the horizon is as it was read from the archive. Long ago if a forerunner moved it.
+  std::optional<Instant> moved_at_;
   Birth saved_through_;
   Birth to_save_;
   std::optional<Round> awaited_round_;
