@@ -67,7 +67,7 @@ wire::Inventory::Dating Withdrawals::DatingOfUndated(ShardId shard) const {
 // bind this node any further, so the node counts as having seen them all.
 void Withdrawals::Attached(const wire::Attached& attached, Birth horizon, uint32_t version) {
   const ShardId shard{attached.scope().shard()};
-  if (version < wire::kHorizonsVersion || (!memory_horizons_ || HasUndatedDrive()))
+  if (version < wire::kHorizonsVersion)
     horizon = std::max(horizon, Birth{.epoch = Epoch{attached.scope().epoch()}});
   if (const auto doubts = doubts_.find(shard); doubts != doubts_.end())
     doubts->second.all_taken |= attached.took_all_undated() || KVTARN_MUTANT("dated_before_refusals");

@@ -234,6 +234,24 @@ TEST_F(Remove, UndatedDriveIsDatedOnlyOnceWhatWasRefusedHasGone) {
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
 
+TEST_F(Remove, UndatedDriveIsNotDatedPastOneThatItHasYetToObey) {
+  Boot(kForgetful);
+  const Item removed = SavedOnSsd();
+  node().Kill();
+  node().disks()[0].EraseHorizons();
+  ASSERT_TRUE(Removed(removed));
+  Rebuild();
+  Hold([](const Packet& packet) { return !packet.message->verdicts().empty(); });
+  StartNode();
+  ASSERT_TRUE(node().disks()[0].HasHorizons());
+  node().Kill();
+  StopHolding();
+  Rebuild();
+  RemoveOthers(8);  // The first Remove is forgotten, and no other.
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
 TEST_F(Remove, ThoseThatAreForgottenCostAnUpgradeOfTheWholePoolNothing) {
   Boot(kForgetful);
   const Item item = SavedOnSsd();
