@@ -205,6 +205,30 @@ TEST_F(LeaderTest, AnObjectOfThisEpochThatAnotherLeaderIssuedShowsThatEtcdIsBehi
   EXPECT_TRUE(leader_->SeesLostHistory(now_));
 }
 
+TEST_F(LeaderTest, SoDoesOneWhoseIdIsBelowAllThatThisLeaderCanIssue) {
+  AddNodes({"a"});
+  const auto saved = Put(1, 1);
+  auto& object = *nodes_["a"].published[saved[0].replica()].mutable_object();
+  object.set_epoch(object.epoch() + 1);
+  object.set_id(1);
+  Rebuild();
+  Pass(5 * timing_.grace);
+  EXPECT_TRUE(Holds(saved[0]));
+  EXPECT_TRUE(leader_->SeesLostHistory(now_));
+  EXPECT_NE(Claim(2, 1, 1).outcome(), wire::ClaimAnswer::GRANTED);
+}
+
+TEST_F(LeaderTest, ItsOwnFirstAndLastObjectsAndThoseOfEarlierEpochsShowALeaderNoLostHistory) {
+  AddNodes({"a"});
+  Put(1, 1);
+  FailOver();
+  Put(2, 1);
+  Put(3, 1);
+  Restart("a", /*keeps_replicas=*/true);
+  EXPECT_FALSE(leader_->SeesLostHistory(now_));
+  for (const uint64_t key : {1, 2, 3}) EXPECT_EQ(Readable(key).size(), 1) << key;
+}
+
 TEST_F(LeaderTest, AnObjectFromAfterALostRecoveryShowsThatEtcdIsBehindIfAnotherWouldPassIt) {
   constexpr uint64_t kRecoveredTo = uint64_t{1} << 37;
   AddNodes({"a"});

@@ -15,11 +15,12 @@ constexpr int kMaxReplicasPerPage = 1'024;
 // ever.
 constexpr uint64_t kMostLostEpochs = 1 << 23;
 
-// Whether the object was born after anything that this leader has issued, and a recovery would pass it.
+// Whether etcd has lost the leader that issued the object, and a recovery would pass it.
 bool IsOfLostEpoch(const Object& object, Epoch epoch, const SharedState& shared_state) {
-  // An epoch has one leader, so an id that this server has not reached is from another use of the epoch.
+  // An epoch has one leader, so an id that this server cannot have issued is from another use of the epoch.
+  // A lower one would be harmless itself, but may be the only sign of later epochs, on nodes that are away.
   if (object.epoch == epoch)
-    return Raw(object.id) > std::max(shared_state.last_object_id, shared_state.first_object_id);
+    return Raw(object.id) < shared_state.first_object_id || Raw(object.id) > shared_state.last_object_id;
   return object.epoch > epoch && (Raw(object.epoch) - Raw(epoch) <= kMostLostEpochs ||
                                   Raw(object.epoch) < shared_state.recovery_floor);
 }
