@@ -3,6 +3,7 @@
 #include "sim/nemesis.h"
 #include "sim/operator.h"
 #include "sim/workload.h"
+#include "wire/convert.h"
 
 namespace kvtarn::sim {
 namespace {
@@ -48,6 +49,38 @@ void CheckPartialPartition(World& world) {
              world.Get(client, item, 1s) == StopReason::kNone;
     });
   }
+}
+
+// A replica that no index lists is of no use, and no Clear can reach it. So in the end none may be left. This
+// asks as an operator would, since a lookup would take a lease.
+void CheckNothingLeaks(World& world) {
+  struct Heard {
+    bool answer = false;
+    std::set<ReplicaId> listed;
+  };
+  const auto heard = std::make_shared<Heard>();
+  world.network.on_sent.push_back([heard](const Packet& packet) {
+    heard->answer |= packet.message->has_explanation();
+    for (const auto& replica : packet.message->explanation().replicas())
+      heard->listed.insert(ReplicaId{replica.location().replica()});
+  });
+  const auto listed_or_gone = [&](const ReplicaFacts* replica) {
+    const MetaHost* leader = world.LeaderOf(ShardOf(replica->object->key, world.settings.shards));
+    if (leader != nullptr && !heard->listed.contains(replica->id)) {
+      auto message = std::make_unique<wire::Message>();
+      ToWire(replica->object->key, message->mutable_explain()->mutable_key());
+      heard->answer = false;
+      world.network.Send(world.clients.front(), leader->name(), std::move(message));
+      world.scheduler.RunUntil(1s, [&] { return heard->answer; });
+    }
+    return !replica->held || heard->listed.contains(replica->id);
+  };
+  Require(world, "a node keeps a replica that no index lists", [&] {
+    heard->listed.clear();
+    return std::ranges::all_of(world.nodes, [&](const NodeHost& node) {
+      return std::ranges::all_of(std::vector(node.held()), listed_or_gone);
+    });
+  });
 }
 
 RunResult RunOperated(uint64_t seed, const RunOptions& options) {
@@ -128,6 +161,8 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
 
   Require(world, "space stays reserved or pinned",
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
+
+  CheckNothingLeaks(world);
 
   // It fits only on a node from which everything else has been evicted.
   if (world.settings.replicas == 0) {

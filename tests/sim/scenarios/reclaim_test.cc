@@ -29,6 +29,28 @@ TEST_F(Reclaim, PowerReturnsAndSomeNodesStartLongAfterTheRebuild) {
   for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Reclaim, ProposalThatWasDeclinedArrivesAgainAndItsFreeIsLost) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 1000});
+  const Item item = Saved();
+  ASSERT_EQ(Lookup(item), StopReason::kNone);
+  std::vector<Packet> proposals;
+  Hold([&](const Packet& packet) {
+    if (!packet.message->evictions().empty()) proposals.push_back(packet);
+    return false;
+  });
+  ASSERT_EQ(Put(NewItem(), 200ms), PutResult::kRefused);
+  RunFor(2 * kTiming.lookup_lease);
+  ASSERT_EQ(ReplicasOf(item).size(), 1u);
+  ASSERT_FALSE(proposals.empty());
+
+  Hold([](const Packet& packet) { return Says(packet, wire::Verdict::FREE); });
+  world().network.Deliver(proposals.front());
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  StopHolding();
+  RunFor(2 * kTiming.verdict_wait);
+  EXPECT_TRUE(ReplicasOf(item).empty());
+}
+
 TEST_F(Reclaim, OldFreeArrivesAfterDemotionAndPromotion) {
   Boot({.nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 32 * node::kSectorBytes});
   const Item item = Saved();

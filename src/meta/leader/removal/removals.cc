@@ -117,9 +117,9 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
       KVTARN_REACHED("replica_lost_under_lease");
       leadership_.Commit(SetTombstone{replica.id, {.key = key, .leased_until = record.leased_until}});
     }
-  } else if (proposed && !leased) {
+  } else if (proposed && !leased && KVTARN_MUTANT("proposed_free_not_repeated")) {
     sessions_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE).set_needs_no_answer(true);
-  } else if (cause == Cause::kEvicted && !leased && CanWaitForHeartbeat(replica.slot)) {
+  } else if (cause == Cause::kEvicted && !proposed && !leased && CanWaitForHeartbeat(replica.slot)) {
     KVTARN_REACHED("free_waits_for_heartbeat");
     EraseFreed();
     leadership_.Commit(

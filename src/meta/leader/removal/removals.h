@@ -42,8 +42,8 @@ class Removals {
   bool IsTidy(const Record& record) const;
 
   // Takes the replicas that `goes` accepts out of the index, and out of `record`. The node of `proposed`
-  // has just asked to free it, and will ask until it is answered, so that one needs no tombstone unless it is
-  // leased.
+  // has asked to free it, and is told at once. That one needs its tombstone too: the proposal may be a late
+  // repeat of one that was declined, and its node would then not ask again.
   void Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes,
             std::optional<ReplicaId> proposed = std::nullopt);
   void DropOne(Record& record, Cause cause, ReplicaId replica);
