@@ -136,14 +136,13 @@ bool Withdrawals::Poll() {
     const wire::Withdrawal& request = entry.second;
     const Key key = FromWire(request.removed(0).key());
     if (!sessions_.IsOpen(key)) return true;
-    const auto durable = [&](const auto& removed) { return IsDurable(removed); };
-    const auto own_end =
-        request.removed().end() - std::min<int64_t>(request.earlier_removes(), request.removed_size());
-    if (!std::all_of(request.removed().begin(), own_end, durable) && !KVTARN_MUTANT("withdrawal_not_durable"))
-      return false;
+    const int64_t own = request.removed_size() - int64_t{request.earlier_removes()};
     bool unnoted = !memory_horizons_;
-    if (!std::all_of(own_end, request.removed().end(), durable)) {
-      if (ssd_.prompt()) return false;
+    std::vector<uint32_t> unfinished;
+    for (int i = 0; i < request.removed_size(); ++i) {
+      if (IsDurable(request.removed(i)) || (i < own && KVTARN_MUTANT("withdrawal_not_durable"))) continue;
+      if (ssd_.prompt() || (i < own && !request.may_answer_in_part())) return false;
+      if (i < own) unfinished.push_back(static_cast<uint32_t>(i));
       unnoted = true;
     }
     for (size_t i = 0; i < ssd_.drive_count(); ++i) {
@@ -156,6 +155,7 @@ bool Withdrawals::Poll() {
     wire::Withdrawal& answer = sessions_.TellLeaderOf(key, &wire::Message::add_withdrawn);
     answer.set_id(request.id());
     answer.set_horizon_unnoted(unnoted);
+    answer.mutable_unfinished()->Assign(unfinished.begin(), unfinished.end());
     return true;
   });
   return DateTheUndated() || raised;

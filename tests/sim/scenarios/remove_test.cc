@@ -352,6 +352,20 @@ TEST_F(Remove, WaitsForASilentNodeOnlyUntilItIsAbsent) {
   EXPECT_EQ(confirmed_, true);
 }
 
+TEST_F(Remove, OneThatADriveHangsOnIsNotConfirmedAndHoldsUpNoOther) {
+  Boot(kForgetful);
+  const Item stuck = SavedOnSsd();
+  RunFor(1s);
+  node().disks()[0].Sicken(1, /*hangs=*/true);
+  const auto confirmed = std::make_shared<bool>(false);
+  client(0).Remove(stuck.key.key, 20s, [confirmed](bool done) { *confirmed = done; });
+  RunFor(10ms);
+  EXPECT_TRUE(Removed(world().NewItem(), 5s));
+  EXPECT_TRUE(Removed(world().NewItem(), 200ms));
+  RunFor(20s);
+  EXPECT_FALSE(*confirmed);
+}
+
 TEST_F(Remove, RepeatAtTheNextLeaderSparesALaterPut) {
   Boot({});
   const Item item = RemovedUnheardAndSavedAgain();

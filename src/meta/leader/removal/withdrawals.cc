@@ -33,6 +33,12 @@ void Withdrawals::Withdrawn(Slot from, const wire::Withdrawal& answer) {
   if (!batch_ || batch_->id != answer.id() || !sessions_.IsOpen(from)) return;
   if (answer.horizon_unnoted())
     batch_->horizon.reset();  // Or that node would lose what it holds at its next start.
+  for (const uint32_t place : answer.unfinished()) {
+    const auto awaited = place < batch_->names.size() ? awaited_.find(batch_->names[place]) : awaited_.end();
+    if (awaited == awaited_.end() || !awaited->second.in_batch) continue;
+    KVTARN_REACHED("remove_left_out_of_its_batch");
+    awaited->second.unfinished = !KVTARN_MUTANT("unfinished_remove_confirmed");
+  }
   batch_->answered.resize(leadership_.fleet().size());
   batch_->answered[Raw(sessions_.NodeIdOf(from))] = true;
 }
@@ -48,6 +54,7 @@ size_t Withdrawals::Ask(NodeId node) {
   if (!slot || !Owes(node)) return 0;
   auto& withdrawal = sessions_.Tell<wire::Withdrawal>(*slot);
   withdrawal.set_id(batch_->id);
+  withdrawal.set_may_answer_in_part(!KVTARN_MUTANT("one_key_holds_up_its_batch"));
   withdrawal.set_earlier_removes(batch_->earlier_removes);
   if (batch_->horizon) ToWire(*batch_->horizon, withdrawal.mutable_horizon());
   for (const auto& [key, cutoff] : batch_->names) {
@@ -87,7 +94,7 @@ Instant Withdrawals::Poll() {
     const bool confirmed = saved || NobodyMissedIt();
     absl::erase_if(awaited_, [&](const auto& entry) {
       const bool done = entry.second.in_batch || KVTARN_MUTANT("remove_confirmed_by_earlier_batch");
-      if (done && confirmed && !entry.second.remover.peer.empty())
+      if (done && confirmed && !entry.second.unfinished && !entry.second.remover.peer.empty())
         leadership_.Answer<wire::Done>(entry.second.remover);
       KVTARN_INVARIANT(!HoldsEarlier(leadership_.index(), entry.first.first, entry.first.second));
       return done;

@@ -49,6 +49,7 @@ class Withdrawals {
     Caller remover;
     Instant give_up_at;
     bool in_batch = false;
+    bool unfinished = false;  // At some node, whose drive is in trouble. Its client will ask again.
   };
   struct Batch {
     uint64_t id;
