@@ -15,4 +15,4 @@ A third lost 100 of 100 through a shard that 0.2.0 had rebuilt and then handed o
 **Test.** `tests/upgrade/test_horizons.py`.
 
 **Cost.** A node of 0.2.0 that has missed more Removes than a shard remembers can bring those objects back, also as it is upgraded.
-So can a drive that was last used by 0.2.0 and is put back later. That is **open**, and its test is expected to fail.
+So could a drive that was last used by 0.2.0 and is put back later. [That fix](bug-undated-drive.md) has replaced the trust described here, and [another](bug-bars-half-read.md) the rule for reading etcd.

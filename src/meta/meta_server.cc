@@ -145,6 +145,7 @@ Instant MetaServer::Poll(Instant now) {
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
+  if (shards_) shards_->FollowUpgrade(record());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   if (const bool behind = EtcdIsBehindNodes(now); std::exchange(said_behind_, behind) != behind && behind) {
     KVTARN_LOG(kError,

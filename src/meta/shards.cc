@@ -228,7 +228,7 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   if (!heard) return;
   shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
   if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
-    node.ran_last_release_at = shared_state_->now;
+    node.ran_last_release_at = shared_state_->heard_last_release_at = shared_state_->now;
     node.upgraded = false;
   } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty()) {
     node.upgraded = true;
@@ -254,6 +254,11 @@ void Shards::Disconnected(Instant, const Address& peer) {
   shared_state_->reachability.Disconnected(peer);
   shared_state_->misdirected.erase(peer);
   shared_state_->namespaces.Disconnected(peer);
+}
+
+void Shards::FollowUpgrade(const PoolRecord& record) {
+  shared_state_->record_version = record.version;
+  shared_state_->upgraded_in = record.upgraded_in;
 }
 
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {

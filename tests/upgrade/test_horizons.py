@@ -8,6 +8,32 @@ from harness import KIB, missing, save, wait_until
 from releases import NEW, OLD
 
 
+def small_pool(make_pool):
+    return make_pool(meta=1, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
+
+
+def on_ssd(client, prefix):
+    objects = save(client, prefix, 10, 64 * KIB)
+    save(client, "filler", 400, 64 * KIB)
+    return objects
+
+
+def await_node(pool):
+    def attached():
+        return any(node["up"] and not node["unattached_shards"] for node in pool.status()["nodes"])
+
+    wait_until(attached, "the node to attach", timeout=60)
+
+
+def power_cut(pool, meanwhile=lambda: None):
+    names = pool.names("meta") + pool.names("node")
+    pool.kill(*names)
+    meanwhile()
+    for name in names:
+        pool.restart(name)
+    await_node(pool)
+
+
 def remove_thousands(client):
     with ThreadPoolExecutor(32) as threads:
         assert all(threads.map(client.remove, (f"none{i}" for i in range(4400))))
@@ -15,7 +41,7 @@ def remove_thousands(client):
 
 @pytest.mark.parametrize("during_removes", [OLD, NEW], ids=["upgrade", "rollback"])
 def test_a_node_keeps_what_it_held_after_thousands_of_removes(make_pool, during_removes):
-    pool = make_pool(meta=1, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
+    pool = small_pool(make_pool)
 
     def move_to(release):
         release.run("restart", pool.names("node")[0], "--dir", pool.dir)
@@ -31,7 +57,7 @@ def test_a_node_keeps_what_it_held_after_thousands_of_removes(make_pool, during_
 
 
 def test_a_rollback_of_the_metadata_server_and_a_second_upgrade_lose_nothing(make_pool):
-    pool = make_pool(meta=1, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
+    pool = small_pool(make_pool)
     client = pool.client(timeout=60)
     objects = save(client, "key", 200, 128 * KIB)
     remove_thousands(client)
@@ -71,29 +97,53 @@ def test_a_shard_that_the_last_release_rebuilt_gives_new_nodes_its_horizon(make_
     assert not missing(client, objects)
 
 
-def test_a_drive_of_the_last_release_that_is_put_back_later_brings_no_removed_object_back(make_pool, request):
-    pool = make_pool(meta=1, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
+@pytest.mark.parametrize("rolled_back", [["node"], ["meta", "node"]], ids=["node", "pool"])
+def test_an_upgrade_in_a_power_cut_loses_nothing_on_ssd(make_pool, rolled_back):
+    pool = small_pool(make_pool)
+    client = pool.client(timeout=60)
+    objects = on_ssd(client, "key")
+    remove_thousands(client)
+    for role in rolled_back:
+        OLD.run("restart", pool.names(role)[0], "--dir", pool.dir)
+        await_node(pool)
+    if "meta" not in rolled_back:
+        assert client.remove("one more")  # So etcd has heard of the rollback.
+    power_cut(pool)
+    assert not missing(client, objects)
+
+
+@pytest.mark.parametrize("when", ["restart", "power cut", "power cut in an upgrade"])
+def test_a_drive_of_the_last_release_that_is_put_back_later_brings_no_removed_object_back(
+    make_pool, request, when
+):
+    pool = small_pool(make_pool)
     node, shelf = pool.servers("node")[0], pool.dir / "shelf"
 
     def move_drive(source, target):
-        pool.kill(node.name, number=signal.SIGTERM)
         for pattern in ("catalogue*", "segment*"):
             for file in list(target.glob(pattern)):
                 file.unlink()
             for file in list(source.glob(pattern)):
                 file.rename(target / file.name)
-        pool.restart(node.name)
+
+    def restart_node(release, source, target):
+        pool.kill(node.name, number=signal.SIGTERM)
+        move_drive(source, target)
+        release.run("restart", node.name, "--dir", pool.dir)
         pool.wait_healthy()
 
     OLD.run("restart", node.name, "--dir", pool.dir)
     pool.wait_healthy()
     client = pool.client(timeout=60)
-    removed = save(client, "removed", 10, 64 * KIB)
-    save(client, "filler", 400, 64 * KIB)
+    removed = on_ssd(client, "removed")
     shelf.mkdir()
-    move_drive(node.dir, shelf)
+    restart_node(OLD if "upgrade" in when else NEW, node.dir, shelf)
     assert all(client.remove(key) for key in removed)
     remove_thousands(client)
-    move_drive(shelf, node.dir)
-    request.applymarker(pytest.mark.xfail(reason="an open bug: a drive with no horizon is taken on trust"))
+    if when == "restart":
+        restart_node(NEW, shelf, node.dir)
+    else:
+        power_cut(pool, lambda: move_drive(shelf, node.dir))
+    if "upgrade" in when:
+        request.applymarker(pytest.mark.xfail(reason="an open bug: nothing tells this from an upgrade"))
     assert missing(client, removed) == list(removed)

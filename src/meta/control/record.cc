@@ -36,6 +36,7 @@ std::string Serialize(const PoolRecord& record) {
     for (const Incarnation backup : shard.backups) out.add_backups(Raw(backup));
     out.set_emptied_in(Raw(shard.emptied_in));
   }
+  if (!record.shards.empty()) pool.mutable_shards(0)->set_upgraded_in(record.upgraded_in);
   for (const auto& [id, name_space] : record.namespaces) {
     auto& out = *pool.add_namespaces();
     out.set_id(Raw(id));
@@ -88,6 +89,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   }
   for (const auto& in : pool.prefixes())
     record.prefixes[in.pattern()] = {Generation{in.generation()}, Generation{in.cleared_before()}};
+  record.upgraded_in = pool.shards(0).upgraded_in();
   record.clear_nonce = pool.clear_nonce();
   for (const auto& in : pool.quotas()) record.quotas[in.pattern()] = in.limit_bytes();
   record.quotas_changed_in = pool.quotas_changed_in();

@@ -74,6 +74,8 @@ struct PoolRecord {
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
   // written back with every swap, or a server that is yet to be upgraded would erase them.
   std::string unknown_fields;
+  // The first version since release 0.2.0 last wrote the record. Zero if it wrote this one.
+  uint64_t upgraded_in = 0;
 
   // Null for one that is gone.
   const ServerRecord* Server(Incarnation server) const;

@@ -35,6 +35,7 @@ void RecordStore::Propose(PoolRecord next) {
   if (undecided_) KVTARN_REACHED("swap_outcome_unknown");
   const bool only_one = !std::exchange(undecided_, true);
   ++next.version;
+  if (next.upgraded_in == 0) next.upgraded_in = next.version;
   etcd_.Swap(bytes_, Serialize(next),
              [this, only_one, done = BeginCall()](Instant now, std::optional<std::string> value) {
                const bool decided = !value && only_one && etcd_.refused();

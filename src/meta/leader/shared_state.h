@@ -71,6 +71,10 @@ struct SharedState {
   std::vector<ShardId> archive_answered{};  // Since the last poll.
   uint32_t bars_kept = 4'096;
   uint64_t recovery_floor = 0;  // Any recovery from now on passes the epochs below this.
+  // For Bars: two versions of the pool's record, and when a node of release 0.2.0 was last heard.
+  uint64_t record_version = 0;
+  uint64_t upgraded_in = 0;
+  std::optional<Instant> heard_last_release_at{};
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};

@@ -59,6 +59,16 @@ class Remove : public Scenario {
     Restart(Metas());
     RunFor(kTiming.grace + 2s);
   }
+  // The pool's record is as release 0.2.0 would have written it.
+  void RebuildAfterTheLastRelease() {
+    for (Process* server : Metas()) server->Kill();
+    RunFor(1s);
+    meta::PoolRecord record = world().etcd.record();
+    ++record.version;
+    record.upgraded_in = 0;
+    world().etcd.Overwrite(record);
+    Rebuild();
+  }
   void CutOffEtcd() {
     for (const Process* server : Metas()) world().etcd.Cut(*server);
   }
@@ -214,10 +224,18 @@ TEST_F(Remove, BindsAnUndatedDriveOfANodeThatWasGivenUpWhoeverLeads) {
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
 
-TEST_F(Remove, BindsAnUndatedDriveBesideADatedMemoryInARebuild) {
+TEST_F(Remove, BindsAnUndatedDriveThatIsPutBackInAPowerCut) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  Restart(Metas());
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, BindsAnUndatedDriveBesideADatedMemoryWhateverHasRunMeanwhile) {
   Boot(kForgetful);
   const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/true);
-  Restart(Metas());
+  RebuildAfterTheLastRelease();
   StartNode();
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
@@ -258,7 +276,7 @@ TEST_F(Remove, ThoseThatAreForgottenCostAnUpgradeOfTheWholePoolNothing) {
   RemoveOthers(10);
   node().Kill();
   node().disks()[0].EraseHorizons();
-  Rebuild();
+  RebuildAfterTheLastRelease();
   RunFor(2 * kTiming.grace);  // The node is late.
   StartNode();
   EXPECT_EQ(Get(item), StopReason::kNone);

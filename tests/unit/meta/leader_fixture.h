@@ -100,7 +100,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool rounds_finish_ = true;
   bool congested_ = false;
   bool stuck_ = false;
-  Archive* archive_;  // Of the next leader.
+  Archive* archive_;            // Of the next leader.
   uint32_t bars_kept_ = 4'096;  // Likewise.
   std::unique_ptr<Shards> leader_;
 

@@ -151,8 +151,9 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     KVTARN_REACHED("offered_replica_was_removed");
     return refuse(Cause::kRemoved);
   }
-  const bool trusted = offered.dating() == wire::Inventory::DATED || KVTARN_MUTANT("undated_drive_trusted") ||
-                       (offered.dating() == wire::Inventory::UPGRADED && bars_.TrustsUpgrade(sessions_.NodeOf(slot)));
+  const bool trusted =
+      offered.dating() == wire::Inventory::DATED || KVTARN_MUTANT("undated_drive_trusted") ||
+      (offered.dating() == wire::Inventory::UPGRADED && bars_.TrustsUpgrade(sessions_.NodeOf(slot)));
   if (!trusted && (!record || record->object.birth() != object.birth())) {
     KVTARN_REACHED("undated_replica_refused");
     return refuse(Cause::kRemoved);

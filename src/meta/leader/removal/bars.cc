@@ -7,14 +7,15 @@
 #include "base/probe.h"
 #include "meta/control/stored.pb.h"
 #include "wire/convert.h"
+#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
 
 // In place of a node's name, a bar's tombstone has a zero byte, its stamp and its cutoff.
 constexpr size_t kNameBytes = 1 + 2 * sizeof(Birth);
-// This one is no bar. In their place it has the horizon, and how far the bars are in the archive. The low half
-// of its key says how many those are, and the high half whether there is a moved_at_. It is logged only by a leader that knows them all.
+// This one is no bar. In their place it has the horizon, and how far the bars are in the archive. Its key has
+// how many those are, and Bars::moved_in_. It is logged only by a leader that knows them all.
 constexpr ReplicaId kBoundsId{1};
 
 // The limits, as multiples of the number that is always kept.
@@ -34,6 +35,16 @@ bool MayReturn(const Node& node) {
          (!node.draining || node.stats.replicas() > 0);
 }
 
+bool HasNodeOfLastRelease(const Fleet& fleet) {
+  for (uint32_t i = 0; i < fleet.size(); ++i) {
+    const Node& node = fleet[NodeId{i}];
+    if (node.ran_last_release_at && node.protocol_version < wire::kHorizonsVersion &&
+        node.presence != Node::Presence::kGone)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadership) {
@@ -46,7 +57,7 @@ Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadersh
       horizon_ = births[0];
       saved_through_ = births[1];
       saved = tombstone.key.low;
-      if (tombstone.key.high != 0) moved_at_ = kLongAgo;
+      moved_in_ = Raw(tombstone.key.name_space);
     } else {
       Insert(births[0], {tombstone.key, births[1]});
     }
@@ -72,12 +83,11 @@ bool Bars::Covers(const Object& object) const {
   return latest != latest_.end() && object.birth() < bars_.at(latest->second).cutoff;
 }
 
-// The horizon passes a node only once that has been silent for longer than the grace period. A horizon from
-// the archive may be from before a time in which the whole pool ran release 0.2.0.
 bool Bars::TrustsUpgrade(const Node& node) const {
-  if (node.upgraded) return false;
-  return !moved_at_ ||
-         (node.ran_last_release_at && *moved_at_ < *node.ran_last_release_at + leadership_.timing().grace);
+  const uint64_t upgraded_in = leadership_.shared_state().upgraded_in;
+  if (node.upgraded || (upgraded_in != 0 && moved_in_ >= upgraded_in)) return false;
+  // The horizon passes a node only once that has been silent for longer than the grace period.
+  return !node.ran_last_release_at || moved_at_ < *node.ran_last_release_at + leadership_.timing().grace;
 }
 
 void Bars::Insert(Birth stamp, const Bar& bar) {
@@ -99,7 +109,10 @@ size_t Bars::CountSaved() const {
 }
 
 void Bars::LogBounds() {
-  if (!loading_) Log(kBoundsId, horizon_, {.key = {.high = moved_at_.has_value(), .low = CountSaved()}, .cutoff = saved_through_});
+  if (loading_) return;
+  // A successor must know that the archive may still have another value than zero.
+  const NamespaceId moved_in{moved_in_unsaved_ ? 1 : moved_in_};
+  Log(kBoundsId, horizon_, {{moved_in, 0, CountSaved()}, saved_through_});
 }
 
 bool Bars::Add(const Key& key, Birth cutoff) {
@@ -130,7 +143,11 @@ void Bars::ForgetThrough(Birth stamp) {
     leadership_.Commit(EraseTombstone{IdOf(bar->first)});
   }
   horizon_ = std::max(horizon_, stamp);
-  moved_at_ = loading_ ? std::nullopt : std::optional(leadership_.now());
+  if (!loading_) {
+    moved_at_ = leadership_.now();
+    moved_in_ = HasNodeOfLastRelease(leadership_.fleet()) ? 0 : leadership_.shared_state().record_version;
+    if (moved_in_ != 0) moved_in_unsaved_ = false;
+  }
   LogBounds();
 }
 
@@ -177,6 +194,7 @@ void Bars::Decode(const std::vector<std::string>& values) {
     stored::Bars stored;
     if (!stored.ParseFromString(value)) continue;
     horizon = std::max(horizon, FromWire(stored.horizon()));
+    moved_in_ = stored.moved_in();  // The last value is the latest.
     for (const auto& bar : stored.bars())
       loaded[FromWire(bar.stamp())] = {FromWire(bar.key()), FromWire(bar.cutoff())};
   }
@@ -204,9 +222,11 @@ void Bars::TakeUpSome() {
 // however late it lands, the horizon that it brings speaks for.
 void Bars::BeginSave() {
   SharedState& shared_state = leadership_.shared_state();
-  call_ = std::make_shared<Call>(Call{.saves_through = to_save_});
+  call_ = std::make_shared<Call>(
+      Call{.saves_through = std::max(to_save_, saved_through_), .moved_in = moved_in_});
   stored::Bars stored;
   ToWire(horizon_, stored.mutable_horizon());
+  stored.set_moved_in(moved_in_);
   for (auto bar = bars_.upper_bound(saved_through_); bar != bars_.end() && bar->first <= to_save_; ++bar) {
     stored::Bars::Bar& out = *stored.add_bars();
     ToWire(bar->first, out.mutable_stamp());
@@ -241,6 +261,7 @@ Instant Bars::Poll() {
       Decode(call->listed);
     } else {
       saved_through_ = call->saves_through;
+      if (call->moved_in == 0) moved_in_unsaved_ = false;
       LogBounds();
     }
   }
@@ -250,7 +271,12 @@ Instant Bars::Poll() {
     TakeUpSome();
     return now;
   }
-  if (!loading_ && (to_save_ <= saved_through_ || awaited_round_)) return kNever;
+  const std::optional<Instant> heard_at = leadership_.shared_state().heard_last_release_at;
+  if (!loading_ && moved_in_ != 0 && heard_at > std::max(moved_at_, listens_from_)) {
+    moved_in_ = 0;
+    moved_in_unsaved_ = leadership_.shared_state().archive != nullptr;
+  }
+  if (!loading_ && ((to_save_ <= saved_through_ && !moved_in_unsaved_) || awaited_round_)) return kNever;
   if (now < next_call_) return next_call_;
   loading_ ? BeginList() : BeginSave();
   return kNever;

@@ -72,6 +72,7 @@ class Bars {
     bool ended = false;
     bool ok = false;
     Birth saves_through;
+    uint64_t moved_in = 0;
     std::vector<std::string> listed;
   };
 
@@ -90,8 +91,11 @@ class Bars {
   ByStamp bars_;
   absl::flat_hash_map<Key, Birth> latest_;  // The stamp of the key's bar with the greatest cutoff.
   Birth horizon_;
-  // Nothing if the horizon is as it was read from the archive. Long ago if a forerunner moved it.
-  std::optional<Instant> moved_at_;
+  Instant moved_at_ = kLongAgo;  // By this leader.
+  // Its forerunner may have missed a node of release 0.2.0 that this server has heard since then.
+  const Instant listens_from_ = leadership_.now() - leadership_.timing().grace;
+  uint64_t moved_in_ = 0;          // As in stored::Bars.
+  bool moved_in_unsaved_ = false;  // It has become zero.
   Birth saved_through_;
   Birth to_save_;
   std::optional<Round> awaited_round_;
