@@ -127,6 +127,7 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
     return items.empty() ||
            (replicated() && world.LookUpEach(client, items) && std::ranges::all_of(items, sound));
   });
+  CheckNothingLeaks(world);
   // A backup that has drifted from its leader shows only when it takes over.
   if (!items.empty() && world.settings.metas > 1 && world.scheduler.Chance(0.3)) {
     if (MetaHost* leader = world.LeaderOf(ShardId{})) leader->Kill();
@@ -161,8 +162,6 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
 
   Require(world, "space stays reserved or pinned",
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
-
-  CheckNothingLeaks(world);
 
   // It fits only on a node from which everything else has been evicted.
   if (world.settings.replicas == 0) {
