@@ -245,6 +245,11 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Two engines that were refused a seal shared state in one LMCache server](bug-unsealed-engines-share.md)
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [A node that was upgraded from 0.2.0 discarded all that it held](bug-upgrade-after-removes.md)
+- [A leader could lack some of its shard's Removes, or wait for etcd without need](bug-bars-half-read.md)
+- [A drive of release 0.2.0 that was put back brought removed objects back](bug-undated-drive.md)
+- [An id below a leader's own was first taken for lost history, and then overlooked](bug-own-epoch-low-id.md)
+- [A late repeat of a proposal leaked its replica's space](bug-late-proposal-leaks.md)
+- [A drive that hung on one key held up the Removes of others](bug-one-key-holds-batch.md)
 - [One user got the answer about another's image](bug-vllm-counted-images.md)
 - [An embedding server with mean pooling died at its first hit](bug-vllm-mean-pooling.md)
 - [Under MultiConnector the first request killed the server](bug-vllm-multi-connector.md)

@@ -29,7 +29,7 @@ code that takes a replica out.
 **A wrong guess: that a lost FREE does not matter,** since the node proposes the replica when it is cold, and hears FREE then. In a
 pool with room to spare it never does, and a Clear cannot reach what the index lacks. Three special cases and a second, unlogged
 list of recent FREEs grew up around that, and still leaked. Now every replica that is to be freed is a condemned tombstone until its node
-confirms, except the one that a node has itself proposed, since it goes on asking.
+confirms. At first that left out the one that a node had itself proposed, since it goes on asking.
 
 | How a FREE is confirmed | Cost | Seeds of 10,000 that left a replica behind after a last Clear |
 |---|---|---|
@@ -37,8 +37,8 @@ confirms, except the one that a node has itself proposed, since it goes on askin
 | Each with a RECHECK, answered at once | A frame for each eviction: about a sixth more frames at the target load, by arithmetic. In six runs side by side, at a load average of 80 to 210, the busiest server took from 4% less to 14% more CPU. Too noisy to clear it. | not run |
 | **The node answers with its next heartbeat** | Two log entries for each eviction, and no frame | 0 |
 
-The Clear and the check were added to the simulator for the occasion. They are not kept, because one leak is still possible: a late
-repeat of a proposal is granted after the node has stopped asking, and that FREE is lost too.
+The Clear and the check were added to the simulator for the occasion. They were not kept, because one leak was still possible: a late
+repeat of a proposal is granted after the node has stopped asking, and that FREE is lost too. [That is fixed](bug-late-proposal-leaks.md), and the check is back.
 
 "No frame" was at first untrue: each confirmation began a round of its own, and each tombstone's timer woke the server. Now the erasure
 waits for the shard's next tombstone, and the timer for the next turn. Three builds ran side by side, five times, at a load average of

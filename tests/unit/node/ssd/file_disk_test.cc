@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 
+#include "base/log.h"
 #include "base/random.h"
 #include "net/clock.h"
 #include "unit/node/ssd/write_cache.h"
@@ -90,6 +91,22 @@ std::map<fs::path, std::pair<uint64_t, fs::file_time_type>> Snapshot(const fs::p
   for (const auto& file : fs::directory_iterator(folder))
     files[file] = {file.file_size(), file.last_write_time()};
   return files;
+}
+
+TEST(FileDisk, ItsLogLineCountsOnlyReplicas) {
+  const Scratch folder;
+  std::optional<Life> life(std::in_place, folder.path(), 4 * kMiB);
+  ASSERT_TRUE(life->Open().ok());
+  ASSERT_TRUE(life->Store(MakeStored(1, 0, 10'000)).ok());
+  ASSERT_TRUE(life->Store({{kHorizonsEntry}}).ok());
+  life.emplace(folder.path(), 4 * kMiB);
+  SetLogLevel(LogLevel::kInfo);
+  testing::internal::CaptureStderr();
+  const absl::StatusOr<DiskContents> contents = life->Open();
+  const std::string log = testing::internal::GetCapturedStderr();
+  SetLogLevel(LogLevel::kWarn);
+  EXPECT_EQ(contents.value().entries.size(), 2);
+  EXPECT_NE(log.find(" replicas=1 "), std::string::npos) << log;
 }
 
 TEST(FileDisk, APowerCutFindsThePayloadOfEveryEntryFlushed) {
