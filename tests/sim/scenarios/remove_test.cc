@@ -59,8 +59,35 @@ class Remove : public Scenario {
     Restart(Metas());
     RunFor(kTiming.grace + 2s);
   }
+  // The pool's record is as release 0.2.0 would have written it.
+  void RebuildAfterTheLastRelease() {
+    for (Process* server : Metas()) server->Kill();
+    RunFor(1s);
+    meta::PoolRecord record = world().etcd.record();
+    ++record.version;
+    record.upgraded_in = 0;
+    world().etcd.Overwrite(record);
+    Rebuild();
+  }
   void CutOffEtcd() {
     for (const Process* server : Metas()) world().etcd.Cut(*server);
+  }
+  // The node's drive comes back as it was before the Remove, and as release 0.2.0 would have left it. The
+  // caller starts the node.
+  Item RemovedLongAgoAndOnAnUndatedDrive(bool keeps_memory) {
+    const Item removed = SavedOnSsd();
+    node().disks()[0].TakeImage();
+    EXPECT_TRUE(Removed(removed));
+    RemoveOthers(10);
+    keeps_memory ? node().Terminate() : node().Kill();
+    node().disks()[0].RollBack(/*bytes_too=*/true);
+    node().disks()[0].EraseHorizons();
+    return removed;
+  }
+  void StartNode() {
+    node().Start();
+    RunFor(1s);
+    ASSERT_TRUE(AwaitReady());
   }
   NodeHost& node() { return world().nodes[0]; }
 
@@ -176,6 +203,86 @@ TEST_F(Remove, BindsAnSsdThatIsRolledBackAfterItsBarIsForgotten) {
   EXPECT_TRUE(Reached("replica_behind_horizon"));
 }
 
+TEST_F(Remove, BindsAnUndatedDriveAndLeavesItWhatTheIndexLists) {
+  Boot(kForgetful);
+  const Item other = SavedOnSsd();
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+  EXPECT_EQ(Get(other), StopReason::kNone);
+  EXPECT_TRUE(node().disks()[0].HasHorizons());
+}
+
+TEST_F(Remove, BindsAnUndatedDriveOfANodeThatWasGivenUpWhoeverLeads) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  for (Process* server : Metas()) {
+    Restart({server});
+    RunFor(2 * kTiming.grace);
+  }
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, BindsAnUndatedDriveThatIsPutBackInAPowerCut) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  Restart(Metas());
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, BindsAnUndatedDriveBesideADatedMemoryWhateverHasRunMeanwhile) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/true);
+  RebuildAfterTheLastRelease();
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, UndatedDriveIsDatedOnlyOnceWhatWasRefusedHasGone) {
+  Boot(kForgetful);
+  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
+  Hold([](const Packet& packet) { return !packet.message->verdicts().empty(); });
+  StartNode();
+  node().Terminate();
+  Restart(Metas());
+  StopHolding();
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, UndatedDriveIsNotDatedPastOneThatItHasYetToObey) {
+  Boot(kForgetful);
+  const Item removed = SavedOnSsd();
+  node().Kill();
+  node().disks()[0].EraseHorizons();
+  ASSERT_TRUE(Removed(removed));
+  Rebuild();
+  Hold([](const Packet& packet) { return !packet.message->verdicts().empty(); });
+  StartNode();
+  ASSERT_TRUE(node().disks()[0].HasHorizons());
+  node().Kill();
+  StopHolding();
+  Rebuild();
+  RemoveOthers(8);  // The first Remove is forgotten, and no other.
+  StartNode();
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+}
+
+TEST_F(Remove, ThoseThatAreForgottenCostAnUpgradeOfTheWholePoolNothing) {
+  Boot(kForgetful);
+  const Item item = SavedOnSsd();
+  RemoveOthers(10);
+  node().Kill();
+  node().disks()[0].EraseHorizons();
+  RebuildAfterTheLastRelease();
+  RunFor(2 * kTiming.grace);  // The node is late.
+  StartNode();
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  EXPECT_TRUE(node().disks()[0].HasHorizons());
+}
+
 TEST_F(Remove, NodeThatWasGivenUpBlocksNoneAndStaysBoundByAll) {
   Boot(kForgetful);
   const Item on_ssd = SavedOnSsd(), in_memory = Saved();
@@ -261,6 +368,20 @@ TEST_F(Remove, WaitsForASilentNodeOnlyUntilItIsAbsent) {
   EXPECT_EQ(Lookup(item), StopReason::kMiss);
   RunFor(kTiming.node_absent);
   EXPECT_EQ(confirmed_, true);
+}
+
+TEST_F(Remove, OneThatADriveHangsOnIsNotConfirmedAndHoldsUpNoOther) {
+  Boot(kForgetful);
+  const Item stuck = SavedOnSsd();
+  RunFor(1s);
+  node().disks()[0].Sicken(1, /*hangs=*/true);
+  const auto confirmed = std::make_shared<bool>(false);
+  client(0).Remove(stuck.key.key, 20s, [confirmed](bool done) { *confirmed = done; });
+  RunFor(10ms);
+  EXPECT_TRUE(Removed(world().NewItem(), 5s));
+  EXPECT_TRUE(Removed(world().NewItem(), 200ms));
+  RunFor(20s);
+  EXPECT_FALSE(*confirmed);
 }
 
 TEST_F(Remove, RepeatAtTheNextLeaderSparesALaterPut) {

@@ -7,13 +7,15 @@
 #include "base/probe.h"
 #include "meta/control/stored.pb.h"
 #include "wire/convert.h"
+#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
 
 // In place of a node's name, a bar's tombstone has a zero byte, its stamp and its cutoff.
 constexpr size_t kNameBytes = 1 + 2 * sizeof(Birth);
-// This one is no bar. In their place it has the horizon, and how far the bars are in the archive.
+// This one is no bar. In their place it has the horizon, and how far the bars are in the archive. Its key has
+// how many those are, and Bars::moved_in_. It is logged only by a leader that knows them all.
 constexpr ReplicaId kBoundsId{1};
 
 // The limits, as multiples of the number that is always kept.
@@ -33,15 +35,20 @@ bool MayReturn(const Node& node) {
          (!node.draining || node.stats.replicas() > 0);
 }
 
+bool HasNodeOfLastRelease(const Fleet& fleet) {
+  for (uint32_t i = 0; i < fleet.size(); ++i) {
+    const Node& node = fleet[NodeId{i}];
+    if (node.ran_last_release_at && node.protocol_version < wire::kHorizonsVersion &&
+        node.presence != Node::Presence::kGone)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-Bars::Bars(Leadership& leadership) : leadership_(leadership) {
-  // A log with objects and no bounds may be one that release 0.2.0 rebuilt, without reading the archive.
-  const Index& index = leadership.index();
-  const bool may_lack_them =
-      leadership.rebuilding() || (index.records().size() > 0 && !index.tombstones().contains(kBoundsId));
-  loading_ =
-      may_lack_them && leadership.shared_state().archive != nullptr && !KVTARN_MUTANT("bars_lost_in_rebuild");
+Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadership) {
+  std::optional<uint64_t> saved;
   for (const auto& [id, tombstone] : leadership.index().tombstones()) {
     if (!IsBar(tombstone)) continue;
     std::array<Birth, 2> births;
@@ -49,9 +56,18 @@ Bars::Bars(Leadership& leadership) : leadership_(leadership) {
     if (id == kBoundsId) {
       horizon_ = births[0];
       saved_through_ = births[1];
+      saved = tombstone.key.low;
+      moved_in_ = Raw(tombstone.key.name_space);
     } else {
       Insert(births[0], {tombstone.key, births[1]});
     }
+  }
+  // Release 0.2.0 rebuilds a shard without reading the archive, and keeps only some of the bars that it
+  // inherits.
+  const bool may_lack_some = succession != Succession::kFirst && (!saved || CountSaved() < *saved);
+  if (leadership.shared_state().archive != nullptr) {
+    loading_ = may_lack_some && !KVTARN_MUTANT("bars_lost_in_rebuild");
+    if (!saved) LogBounds();
   }
   // A forerunner may have confirmed some while etcd was out of reach.
   SaveThrough(last_stamp());
@@ -65,6 +81,13 @@ bool Bars::Covers(const Object& object) const {
   if (KVTARN_MUTANT("adopted_while_withdrawn") || KVTARN_MUTANT("removal_forgotten_with_node")) return false;
   const auto latest = latest_.find(object.key);
   return latest != latest_.end() && object.birth() < bars_.at(latest->second).cutoff;
+}
+
+bool Bars::TrustsUpgrade(const Node& node) const {
+  const uint64_t upgraded_in = leadership_.shared_state().upgraded_in;
+  if (node.upgraded || (upgraded_in != 0 && moved_in_ >= upgraded_in)) return false;
+  // The horizon passes a node only once that has been silent for longer than the grace period.
+  return !node.ran_last_release_at || moved_at_ < *node.ran_last_release_at + leadership_.timing().grace;
 }
 
 void Bars::Insert(Birth stamp, const Bar& bar) {
@@ -81,7 +104,16 @@ void Bars::Log(ReplicaId id, Birth stamp, const Bar& bar) {
       SetTombstone{id, {.key = bar.key, .stays = Tombstone::Until::kFreed, .node = std::move(name)}});
 }
 
-void Bars::LogBounds() { Log(kBoundsId, horizon_, {.cutoff = saved_through_}); }
+size_t Bars::CountSaved() const {
+  return bars_.size() - static_cast<size_t>(std::distance(bars_.upper_bound(saved_through_), bars_.end()));
+}
+
+void Bars::LogBounds() {
+  if (loading_) return;
+  // A successor must know that the archive may still have another value than zero.
+  const NamespaceId moved_in{moved_in_unsaved_ ? 1 : moved_in_};
+  Log(kBoundsId, horizon_, {{moved_in, 0, CountSaved()}, saved_through_});
+}
 
 bool Bars::Add(const Key& key, Birth cutoff) {
   if (const auto latest = latest_.find(key);
@@ -96,7 +128,7 @@ bool Bars::Add(const Key& key, Birth cutoff) {
 
 Bars::ByStamp Bars::Surplus() const {
   const size_t step = std::max<size_t>(kept_ / kStepsToForgetThem, 1);
-  if (bars_.size() < kept_ + step) return {};
+  if (loading_ || bars_.size() < kept_ + step) return {};
   const Fleet& fleet = leadership_.fleet();
   for (uint32_t i = 0; i < fleet.size() && bars_.size() < kKeptWhileANodeIsGone * kept_ + step; ++i) {
     if (MayReturn(fleet[NodeId{i}])) return {};
@@ -111,6 +143,11 @@ void Bars::ForgetThrough(Birth stamp) {
     leadership_.Commit(EraseTombstone{IdOf(bar->first)});
   }
   horizon_ = std::max(horizon_, stamp);
+  if (!loading_) {
+    moved_at_ = leadership_.now();
+    moved_in_ = HasNodeOfLastRelease(leadership_.fleet()) ? 0 : leadership_.shared_state().record_version;
+    if (moved_in_ != 0) moved_in_unsaved_ = false;
+  }
   LogBounds();
 }
 
@@ -157,6 +194,7 @@ void Bars::Decode(const std::vector<std::string>& values) {
     stored::Bars stored;
     if (!stored.ParseFromString(value)) continue;
     horizon = std::max(horizon, FromWire(stored.horizon()));
+    moved_in_ = stored.moved_in();  // The last value is the latest.
     for (const auto& bar : stored.bars())
       loaded[FromWire(bar.stamp())] = {FromWire(bar.key()), FromWire(bar.cutoff())};
   }
@@ -177,15 +215,18 @@ void Bars::TakeUpSome() {
   if (!loaded_->empty()) return;
   loaded_.reset();
   loading_ = false;
+  LogBounds();
 }
 
 // Each value has a key of its own, which is later than its bars and its horizon. So whatever a write erases,
 // however late it lands, the horizon that it brings speaks for.
 void Bars::BeginSave() {
   SharedState& shared_state = leadership_.shared_state();
-  call_ = std::make_shared<Call>(Call{.saves_through = to_save_});
+  call_ = std::make_shared<Call>(
+      Call{.saves_through = std::max(to_save_, saved_through_), .moved_in = moved_in_});
   stored::Bars stored;
   ToWire(horizon_, stored.mutable_horizon());
+  stored.set_moved_in(moved_in_);
   for (auto bar = bars_.upper_bound(saved_through_); bar != bars_.end() && bar->first <= to_save_; ++bar) {
     stored::Bars::Bar& out = *stored.add_bars();
     ToWire(bar->first, out.mutable_stamp());
@@ -213,13 +254,14 @@ Instant Bars::Poll() {
   const Instant now = leadership_.now();
   if (call_ && !call_->ended) return kNever;
   if (const std::shared_ptr<Call> call = std::exchange(call_, nullptr)) {
-    cannot_save_ = !loading_ && !call->ok;
+    cannot_save_ = !call->ok;
     if (!call->ok) {
       next_call_ = now + leadership_.timing().resend;
     } else if (loading_) {
       Decode(call->listed);
     } else {
       saved_through_ = call->saves_through;
+      if (call->moved_in == 0) moved_in_unsaved_ = false;
       LogBounds();
     }
   }
@@ -229,7 +271,12 @@ Instant Bars::Poll() {
     TakeUpSome();
     return now;
   }
-  if (!loading_ && (to_save_ <= saved_through_ || awaited_round_)) return kNever;
+  const std::optional<Instant> heard_at = leadership_.shared_state().heard_last_release_at;
+  if (!loading_ && moved_in_ != 0 && heard_at > std::max(moved_at_, listens_from_)) {
+    moved_in_ = 0;
+    moved_in_unsaved_ = leadership_.shared_state().archive != nullptr;
+  }
+  if (!loading_ && ((to_save_ <= saved_through_ && !moved_in_unsaved_) || awaited_round_)) return kNever;
   if (now < next_call_) return next_call_;
   loading_ ? BeginList() : BeginSave();
   return kNever;

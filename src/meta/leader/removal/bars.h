@@ -11,6 +11,9 @@
 // memory that turns up short of the horizon may have missed a Remove that nobody remembers. Its node
 // withdraws all that it holds there from before the horizon, and need be known to nobody meanwhile.
 //
+// What release 0.2.0 has left has no horizon. Of its replicas from before the shard's, those are taken whose
+// objects the index lists, since no Remove has taken these. The rest are refused, unless TrustsUpgrade.
+//
 // In the log, each bar travels as the tombstone of a replica that does not exist, since a backup of release
 // 0.2.0 can read no new kind of entry.
 #pragma once
@@ -32,11 +35,12 @@ class Bars {
   };
   using ByStamp = absl::btree_map<Birth, Bar>;
 
-  explicit Bars(Leadership& leadership);
+  Bars(Leadership& leadership, Succession succession);
 
   static bool IsBar(const Tombstone& tombstone);
 
-  // After a rebuild they must first be read from the archive. Until then no inventory can be judged.
+  // Unless the log shows that it has them all, they must first be read from the archive. Until then no
+  // inventory can be judged, and none is forgotten.
   bool known() const { return !loading_; }
   Birth horizon() const { return horizon_; }
   Birth last_stamp() const { return bars_.empty() ? horizon_ : bars_.rbegin()->first; }
@@ -44,6 +48,8 @@ class Bars {
   // Returns false if there is no room, because a node that is still awaited has missed too many.
   bool Add(const Key& key, Birth cutoff);
   bool Covers(const Object& object) const;
+  // Whether the node may have only just left release 0.2.0, with no Remove forgotten since.
+  bool TrustsUpgrade(const Node& node) const;
 
   // The oldest few, if there are more than need be kept.
   ByStamp Surplus() const;
@@ -55,7 +61,7 @@ class Bars {
   // Returns whether that round has now been done.
   bool RoundDone(Round round);
   Birth saved_through() const { return saved_through_; }
-  // Whether the last attempt failed.
+  // Whether the last call to the archive failed.
   bool cannot_save() const { return cannot_save_; }
 
   Instant Poll();
@@ -66,11 +72,13 @@ class Bars {
     bool ended = false;
     bool ok = false;
     Birth saves_through;
+    uint64_t moved_in = 0;
     std::vector<std::string> listed;
   };
 
   void Insert(Birth stamp, const Bar& bar);
   void Log(ReplicaId id, Birth stamp, const Bar& bar);
+  size_t CountSaved() const;
   void LogBounds();
   std::string ArchiveKey(std::optional<Birth> stamp) const;
   void BeginList();
@@ -83,6 +91,11 @@ class Bars {
   ByStamp bars_;
   absl::flat_hash_map<Key, Birth> latest_;  // The stamp of the key's bar with the greatest cutoff.
   Birth horizon_;
+  Instant moved_at_ = kLongAgo;  // By this leader.
+  // Its forerunner may have missed a node of release 0.2.0 that this server has heard since then.
+  const Instant listens_from_ = leadership_.now() - leadership_.timing().grace;
+  uint64_t moved_in_ = 0;          // As in stored::Bars.
+  bool moved_in_unsaved_ = false;  // It has become zero.
   Birth saved_through_;
   Birth to_save_;
   std::optional<Round> awaited_round_;
