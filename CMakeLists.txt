@@ -36,6 +36,8 @@ kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format abs
             OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog)
 kvtarn_part(wire kvtarn_base protobuf::libprotobuf)
 kvtarn_part(net kvtarn_wire absl::statusor OpenSSL::SSL Threads::Threads)
+# Asio then allocates with `new`, whose failures a client can handle (src/base/memory_reserve.h).
+target_compile_definitions(kvtarn_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 kvtarn_part(peer kvtarn_net)
 kvtarn_part(client kvtarn_peer)
 kvtarn_part(node kvtarn_peer PkgConfig::uring SQLite::SQLite3)

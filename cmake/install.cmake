@@ -7,7 +7,8 @@ include(CMakePackageConfigHelpers)
 set(exports ${PROJECT_SOURCE_DIR}/cmake/client.exports)
 add_library(client SHARED $<TARGET_OBJECTS:kvtarn_client>)
 target_link_libraries(client PRIVATE kvtarn_peer)
-target_link_options(client PRIVATE LINKER:--version-script=${exports})
+# It is never unloaded, since it has set the handler for `new`.
+target_link_options(client PRIVATE LINKER:--version-script=${exports} LINKER:-z,nodelete)
 target_compile_features(client INTERFACE cxx_std_20)
 set_target_properties(client PROPERTIES OUTPUT_NAME kvtarn LINK_DEPENDS ${exports} VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})

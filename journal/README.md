@@ -97,6 +97,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
+- [A client's own threads aborted a process that had no memory left](bug-client-thread-no-memory.md)
 - [A fix for quotas cost honest tenants their objects, and was undone](bug-crowded-name-loses-objects.md)
 - [An interrupted call went on using its buffers](bug-ctrl-c-call-lives-on.md)
 - [A node that started with a dead drive had most of the pool evicted](bug-dead-drive-empties-pool.md)

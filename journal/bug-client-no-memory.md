@@ -6,8 +6,8 @@
 
 **Cause.** The object's memory is allocated on the client's thread, which `std::bad_alloc` then left.
 
-**Fix.** The call ends, and the exception is thrown to its caller: in Python, `MemoryError`. The client's own small allocations are not
-covered, so a process with no memory at all can still be aborted.
+**Fix.** The call ends, and the exception is thrown to its caller: in Python, `MemoryError`. The client's own small allocations were
+[a bug of their own](bug-client-thread-no-memory.md).
 
 **Test.** `tests/bugs/client_no_memory.py`.
 

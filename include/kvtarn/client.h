@@ -8,7 +8,7 @@
 // Every method may be called from any thread. Every call ends by its deadline, and never touches its
 // buffers after it has ended. Trouble in the pool is a result. Only three things throw: misuse
 // (std::invalid_argument), a pool that turns this client away (Rejected), and a process that has no memory
-// for a Get's object, or no threads or descriptors for a new client.
+// to start a call or for a Get's object, or no threads or descriptors for a new client.
 #pragma once
 
 #include <chrono>

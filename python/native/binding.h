@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/memory_reserve.h"
 #include "kvtarn/client.h"
 #include "object.h"
 
@@ -106,6 +107,7 @@ Object MakeTuple(T&&... items) {
 template <typename Body>
 PyObject* Guarded(Body body) {
   try {
+    PrepareThreadLocals(OnNoMemory::kDrawOrThrow);
     return body().release();
   } catch (PythonError& error) {
     error.Restore();

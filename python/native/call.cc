@@ -31,22 +31,22 @@ int Inbox::descriptor() const {
   return descriptor_;
 }
 
-void Inbox::Post(uint64_t tag) {
+void Inbox::Post(std::list<uint64_t>& tag) {
   const std::lock_guard lock(mutex_);
-  tags_.push_back(tag);
+  tags_.splice(tags_.end(), tag);
   if (tags_.size() == 1) eventfd_write(descriptor_, 1);
 }
 
 std::vector<uint64_t> Inbox::Peek() {
   ThrowIfInherited();
   const std::lock_guard lock(mutex_);
-  return tags_;
+  return {tags_.begin(), tags_.end()};
 }
 
 void Inbox::DropFirst(size_t count) {
   ThrowIfInherited();
   const std::lock_guard lock(mutex_);
-  tags_.erase(tags_.begin(), tags_.begin() + static_cast<ptrdiff_t>(std::min(count, tags_.size())));
+  tags_.erase(tags_.begin(), std::next(tags_.begin(), static_cast<ptrdiff_t>(std::min(count, tags_.size()))));
   eventfd_t ignored = 0;
   if (tags_.empty()) eventfd_read(descriptor_, &ignored);
 }
@@ -66,8 +66,8 @@ void Outcome::SetReady(size_t count) {
 Call::Call(std::shared_ptr<Inbox> inbox, uint64_t tag)
     : outcome_(std::make_shared<Outcome>()), owner_(getpid()) {
   if (inbox != nullptr) inbox->ThrowIfInherited();
+  if (inbox != nullptr) outcome_->tag.push_back(tag);
   outcome_->inbox = std::move(inbox);
-  outcome_->tag = tag;
 }
 
 Call::~Call() {

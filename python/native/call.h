@@ -6,6 +6,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <future>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -26,7 +27,8 @@ class Inbox {
 
   void ThrowIfInherited() const;
   int descriptor() const;
-  void Post(uint64_t tag);
+  // Takes over the entry, so it needs no memory.
+  void Post(std::list<uint64_t>& tag);
   // Two steps, so that the descriptor stays readable if Python is interrupted before it has acted on them.
   std::vector<uint64_t> Peek();
   void DropFirst(size_t count);
@@ -35,7 +37,7 @@ class Inbox {
   const int descriptor_;
   const pid_t owner_;
   std::mutex mutex_;
-  std::vector<uint64_t> tags_;
+  std::list<uint64_t> tags_;
 };
 
 // What the client's thread leaves for Python. That thread writes it, and Python reads it after `ended`.
@@ -58,7 +60,7 @@ struct Outcome {
   std::promise<void> end;
   const std::shared_future<void> ended = end.get_future();
   std::shared_ptr<Inbox> inbox;  // May be null.
-  uint64_t tag = 0;
+  std::list<uint64_t> tag;       // One entry, for that.
 };
 
 // Python's handle on one call. It holds the call's buffers until the client has let go of them, however

@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/memory_reserve.h"
 #include "base/openssl_use.h"
 
 namespace kvtarn {
@@ -18,13 +19,15 @@ static_assert(std::endian::native == std::endian::little, "digests are read as l
 std::array<uint64_t, 4> Sha256(std::string_view name_space, std::string_view key) {
   const OpenSslUse use;
   // Fetched once: OpenSSL would otherwise take a global lock for every digest.
-  static const EVP_MD* const kSha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  static const EVP_MD* const kSha256 = WithMemory([] { return EVP_MD_fetch(nullptr, "SHA256", nullptr); });
   const uint64_t length = name_space.size();
   std::string input(reinterpret_cast<const char*>(&length), sizeof length);
   input.append(name_space).append(key);
   std::array<uint64_t, 4> words{};
-  KVTARN_CHECK(EVP_Digest(input.data(), input.size(), reinterpret_cast<unsigned char*>(words.data()), nullptr,
-                          kSha256, nullptr) == 1);
+  KVTARN_CHECK(WithMemory([&] {
+    return EVP_Digest(input.data(), input.size(), reinterpret_cast<unsigned char*>(words.data()), nullptr,
+                      kSha256, nullptr) == 1;
+  }));
   return words;
 }
 

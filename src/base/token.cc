@@ -11,6 +11,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/memory_reserve.h"
 #include "base/namespaces.h"
 #include "base/openssl_use.h"
 
@@ -79,8 +80,10 @@ std::string Mac(std::string_view secret, std::initializer_list<std::string_view>
   for (const std::string_view field : fields) input.append(std::to_string(field.size()) + ':').append(field);
   std::string mac(kSecretBytes, '\0');
   const OpenSslUse use;
-  KVTARN_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), Unsigned(input),
-                    input.size(), Unsigned(mac), nullptr) != nullptr);
+  KVTARN_CHECK(WithMemory([&] {
+    return HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), Unsigned(input), input.size(),
+                Unsigned(mac), nullptr) != nullptr;
+  }));
   return mac;
 }
 
@@ -91,7 +94,7 @@ bool SameSecret(std::string_view a, std::string_view b) {
 std::string RandomSecret() {
   std::string secret(kSecretBytes, '\0');
   const OpenSslUse use;
-  KVTARN_CHECK(RAND_bytes(Unsigned(secret), kSecretBytes) == 1);
+  KVTARN_CHECK(WithMemory([&] { return RAND_bytes(Unsigned(secret), kSecretBytes) == 1; }));
   return secret;
 }
 

@@ -6,6 +6,8 @@
 
 #include <future>
 
+#include "base/log.h"
+#include "base/memory_reserve.h"
 #include "base/namespaces.h"
 #include "base/object.h"
 #include "base/token.h"
@@ -76,6 +78,20 @@ bool IsReadOnly(const net::Identity& identity) {
   return Scope::FromText(scope).value_or(Scope{}).level < Scope::Level::kWrite;
 }
 
+// The caller's code may ask for more memory than there will ever be, so it is never made to wait for that.
+template <typename Result>
+std::function<void(Result)> Callback(std::function<void(Result)> callback) {
+  if (!callback) return callback;
+  return [callback = std::move(callback)](Result result) {
+    try {
+      const OnNoMemory policy(OnNoMemory::kDrawOrThrow);
+      callback(std::move(result));
+    } catch (const std::bad_alloc&) {
+      KVTARN_LOG(kError, "a callback ran out of memory, and did not finish");
+    }
+  };
+}
+
 }  // namespace
 
 class Client::Impl {
@@ -110,8 +126,8 @@ class Client::Impl {
 
   CallId Restore(client::RestoreRequest request, std::function<void(ReadResult)> done,
                  const CallOptions& options) {
-    return Start(options, [request = std::move(request), done = std::move(done)](ClientActor& logic,
-                                                                                 CallStart start) mutable {
+    return Start(options, [request = std::move(request), done = Callback(std::move(done))](
+                              ClientActor& logic, CallStart start) mutable {
       logic.Restore(start, std::move(request), std::move(done));
     });
   }
@@ -146,11 +162,13 @@ class Client::Impl {
 
 Client::Client(ClientOptions options) {
   const net::SignalsBlocked blocked;
+  BeginMemoryReserve();
   impl_ = std::make_unique<Impl>(options, nullptr);
 }
 
 Client::Client(ClientOptions options, const Client& inherited) {
   const net::SignalsBlocked blocked;
+  BeginMemoryReserve();
   impl_ = std::make_unique<Impl>(options, inherited.impl_.get());
 }
 
@@ -158,7 +176,7 @@ Client::~Client() = default;
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                            const CallOptions& options) {
-  return impl_->Start(options, [hashed = impl_->Hash(keys, keys.size()), done = std::move(done)](
+  return impl_->Start(options, [hashed = impl_->Hash(keys, keys.size()), done = Callback(std::move(done))](
                                    ClientActor& logic, CallStart start) mutable {
     logic.Lookup(start, hashed, std::move(done));
   });
@@ -169,7 +187,7 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
   client::RestoreRequest request{.keys = impl_->Hash(keys, buffers.size()),
                                  .past_gaps = options.past_gaps,
                                  .optional = true,
-                                 .on_ready = options.on_ready};
+                                 .on_ready = Callback(options.on_ready)};
   Require(!Overlap(buffers), "the buffers of a restore must not overlap, nor the parts of one buffer");
   for (const Buffer& buffer : buffers) {
     request.buffers.emplace_back([buffer](size_t) { return buffer; });
@@ -183,6 +201,7 @@ CallId Client::GetAsync(std::string_view key, std::function<std::span<std::byte>
   client::RestoreRequest request{.keys = {impl_->Hash(key)}};
   request.buffers.emplace_back([allocate = std::move(allocate)](size_t size) {
     try {
+      const OnNoMemory policy(OnNoMemory::kThrow);
       return Pieces{allocate(size)};
     } catch (const abi::__forced_unwind&) {
       throw;  // The thread is being ended, as Python does to those that call it while it exits.
@@ -206,7 +225,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   request.position.depth = static_cast<uint32_t>(options.prefix.size());
   if (!options.prefix.empty()) request.position.parent = impl_->Hash(options.prefix.back()).key;
   if (!keys.empty()) request.position.proposal = static_cast<GroupId>(HashKey("", keys.back()).key.low | 1);
-  return impl_->Start(options, [request = std::move(request), done = std::move(done)](
+  return impl_->Start(options, [request = std::move(request), done = Callback(std::move(done))](
                                    ClientActor& logic, CallStart start) mutable {
     logic.Publish(start, std::move(request), std::move(done));
   });
@@ -216,14 +235,18 @@ CallId Client::RemoveAsync(std::string_view key, std::function<void(bool)> done,
   impl_->ThrowIfReadOnly();
   const Key hashed = impl_->Hash(key).key;
   return impl_->Start(options,
-                      [=](ClientActor& logic, CallStart start) { logic.Remove(start, hashed, done); });
+                      [hashed, done = Callback(std::move(done))](ClientActor& logic, CallStart start) {
+                        logic.Remove(start, hashed, done);
+                      });
 }
 
 CallId Client::ClearAsync(std::function<void(bool)> done, const CallOptions& options) {
   impl_->ThrowIfReadOnly();
   const NamespaceId name_space = HashNamespace(impl_->name_space);
   return impl_->Start(options,
-                      [=](ClientActor& logic, CallStart start) { logic.Clear(start, name_space, done); });
+                      [name_space, done = Callback(std::move(done))](ClientActor& logic, CallStart start) {
+                        logic.Clear(start, name_space, done);
+                      });
 }
 
 ReadResult Client::Lookup(std::span<const std::string> keys, const CallOptions& options) {

@@ -1,9 +1,17 @@
 #include "client/client_thread.h"
 
+#include "base/log.h"
 #include "net/clock.h"
+#include "net/thread.h"
 #include "net/workers.h"
 
 namespace kvtarn::client {
+namespace {
+
+// Calls that are ending need what the reserve has just given up.
+constexpr Duration kRefillPause = 100ms;
+
+}  // namespace
 
 ClientThread::ClientThread(const Settings& settings, const net::Identity& identity,
                            const ClientOptions& options)
@@ -14,12 +22,16 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
       mover_(loop_, *workers_, link_, identity, options.max_connections),
       logic_(settings, random_, mover_, link_.queues(), counters_),
       thread_([this] {
+        const net::OwnThread own;
         pthread_setname_np(pthread_self(), "kvtarn-client");
         loop_.TuneDialled(net::GiveUpPromptly);
         loop_.Run(*this);
-      }) {}
+      }) {
+  FillMemoryReserve();  // Only now, since the threads' stacks come first.
+}
 
 ClientThread::~ClientThread() {
+  const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
   loop_.Post([this](Instant) { closing_ = true; });
   thread_.join();
   workers_->Stop();
@@ -30,12 +42,14 @@ CallId ClientThread::Start(Duration timeout, std::function<void(ClientActor&, Ca
   const Instant deadline = Now() + timeout - std::min<Duration>(timeout / 20, 10ms);
   const CallId id{++last_call_};
   loop_.Post([this, id, deadline, begin = std::move(begin)](Instant now) {
+    EndCallsAfterShortage(now);
     begin(logic_, {id, now, deadline});
   });
   return id;
 }
 
 void ClientThread::Cancel(CallId call) {
+  const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
   loop_.Post([this, call](Instant) { logic_.Cancel(call); });
 }
 
@@ -57,7 +71,20 @@ void ClientThread::Disconnected(Instant now, const Address& peer) {
   }
 }
 
+void ClientThread::EndCallsAfterShortage(Instant now) {
+  if (const uint64_t shortages = MemoryShortages(); std::exchange(shortages_, shortages) != shortages) {
+    refill_at_ = now + kRefillPause;
+    if (!logic_.idle()) KVTARN_LOG(kError, "this process has run out of memory; ending the client's calls");
+    logic_.CancelAll(StopReason::kOverloaded);
+  }
+}
+
 Instant ClientThread::Poll(Instant now) {
+  EndCallsAfterShortage(now);
+  if (now >= refill_at_ && !MemoryReserveIsFull()) {
+    refill_at_ = now + kRefillPause;
+    FillMemoryReserve();
+  }
   if (closing_) logic_.Close();
   const Instant wake = logic_.Poll(now);
   outbox() = std::exchange(logic_.outbox(), {});

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "base/memory_reserve.h"
 #include "client/client_actor.h"
 #include "net/actor_loop.h"
 #include "peer/socket_mover.h"
@@ -33,9 +34,12 @@ class ClientThread : private Actor {
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
+  void EndCallsAfterShortage(Instant now);
 
   std::atomic<uint64_t> last_call_ = 0;
   bool closing_ = false;
+  uint64_t shortages_ = MemoryShortages();  // That it has acted on.
+  Instant refill_at_{};
   Random random_{FreshSeed()};
   Counters counters_;
   const std::vector<Address> seeds_;

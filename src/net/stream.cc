@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/memory_reserve.h"
 #include "net/clock.h"
 #include "net/connect_race.h"
 #include "wire/frame.h"
@@ -35,7 +36,8 @@ void TuneAny(int fd) {
 
 // Here and below, not inlined: errno and the scratch belong to a thread, and a coroutine may not.
 [[gnu::noinline]] std::span<std::byte> ThreadScratch() {
-  thread_local std::vector<std::byte> scratch(kScratchBytes);
+  thread_local std::vector<std::byte> scratch = (MakeRoomForThreadLocals(), std::vector<std::byte>());
+  scratch.resize(kScratchBytes);
   return scratch;
 }
 

@@ -1,6 +1,8 @@
 #include "net/thread.h"
 
+#include <google/protobuf/arena.h>
 #include <sched.h>
+#include <spdlog/details/os.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -48,10 +50,20 @@ void KeepApart(int index, int count) {
   sched_setaffinity(0, sizeof share, &share);
 }
 
+OwnThread::OwnThread() {
+  PrepareThreadLocals(OnNoMemory::kDrawOrWait);
+  // These two libraries have some as well.
+  spdlog::details::os::thread_id();
+  const google::protobuf::Arena arena;
+}
+
 bool StartDetached(std::function<void()> work) {
   const SignalsBlocked blocked;
   try {
-    std::thread(std::move(work)).detach();
+    std::thread([work = std::move(work)] {
+      const OwnThread own;
+      work();
+    }).detach();
     return true;
   } catch (const std::system_error&) {
     return false;

@@ -3,6 +3,8 @@
 
 #include <functional>
 
+#include "base/memory_reserve.h"
+
 namespace kvtarn::net {
 
 int UsableCores();
@@ -15,6 +17,16 @@ void PreferShortWaits();
 // cores that is its own, or that of as few others as can be. Otherwise Linux tends to queue them all behind
 // the thread that woke them, while cores stand idle.
 void KeepApart(int index, int count);
+
+// Make one first thing on any thread that a client may start. It then outlives a lack of memory
+// (base/memory_reserve.h). In a process that has no client it changes nothing.
+class OwnThread {
+ public:
+  OwnThread();
+
+ private:
+  const OnNoMemory policy_{OnNoMemory::kDrawOrWait};
+};
 
 // Runs `work` on a thread that nobody joins, and that takes no signal. Returns false if there is none to be
 // had.

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/files.h"
+#include "base/memory_reserve.h"
 #include "base/openssl_use.h"
 
 namespace kvtarn::net {
@@ -41,15 +42,24 @@ bool Trust(const std::string& pem, SSL_CTX* context) {
   bool any = false;
   for (int i = 0; i < sk_X509_INFO_num(entries); ++i) {
     X509* certificate = sk_X509_INFO_value(entries, i)->x509;
+    // It decodes the extensions at their first use, and for good. Later there may be no memory for that.
+    if (certificate != nullptr) X509_check_purpose(certificate, -1, 0);
     any |= certificate != nullptr && X509_STORE_add_cert(SSL_CTX_get_cert_store(context), certificate) == 1;
   }
   sk_X509_INFO_pop_free(entries, X509_INFO_free);
   return any;
 }
 
+// OpenSSL calls a certificate weak or forged if it had no memory to check it, and the caller would be
+// Rejected.
+int BlameMemory(int verified, X509_STORE_CTX* check) {
+  if (verified == 0 && errno == ENOMEM) X509_STORE_CTX_set_error(check, X509_V_ERR_OUT_OF_MEM);
+  return verified;
+}
+
 // Lent to whichever session is sending, since idle connections are many.
 [[gnu::noinline]] std::string& SpareRecords() {
-  thread_local std::string spare;
+  thread_local std::string spare = (MakeRoomForThreadLocals(), std::string());
   return spare;
 }
 
@@ -61,7 +71,7 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   const absl::StatusOr<std::string> pem = side == TlsSide::kCaller ? ReadFile(authority) : std::string();
   if (!pem.ok()) return pem.status();
   const OpenSslUse use;
-  const TlsContext owner(SSL_CTX_new(TLS_method()), [](SSL_CTX* unused) {
+  const TlsContext owner(WithMemory([] { return SSL_CTX_new(TLS_method()); }), [](SSL_CTX* unused) {
     const OpenSslUse last_use;
     SSL_CTX_free(unused);
   });
@@ -71,7 +81,7 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   SSL_CTX_set_ciphersuites(context,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   // The caller picks among these, and others that OpenSSL knows cost the server far more.
-  KVTARN_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
+  KVTARN_CHECK(WithMemory([&] { return SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1; }));
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
@@ -81,7 +91,7 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   if (side == TlsSide::kCaller) {
     if (!Trust(*pem, context)) return Unusable(authority);
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
-    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, BlameMemory);
     return owner;
   }
   const std::string certificate = dir + kCertificateFile;
@@ -97,7 +107,8 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
 // OpenSSL reads the socket, but writes only to `records_`. So no call of its ever has to wait for room, and
 // none raises SIGPIPE.
 BIO_METHOD* TlsSession::SocketMethod() {
-  BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "kvtarn");
+  BIO_METHOD* method =
+      WithMemory([] { return BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "kvtarn"); });
   KVTARN_CHECK(method != nullptr);
   BIO_meth_set_write(method, [](BIO* bio, const char* bytes, int size) {
     static_cast<TlsSession*>(BIO_get_data(bio))->records_.append(bytes, size);
@@ -126,9 +137,9 @@ void TlsSession::LimitKeyUpdates(int sent, int, int type, const void* bytes, siz
 
 TlsSession::TlsSession(const TlsContext& context, int socket, const std::string& host) : socket_(socket) {
   const OpenSslUse use;
-  ssl_ = SSL_new(context.get());
+  ssl_ = WithMemory([&] { return SSL_new(context.get()); });
   static const BIO_METHOD* const kMethod = SocketMethod();
-  BIO* bio = BIO_new(kMethod);
+  BIO* bio = WithMemory([] { return BIO_new(kMethod); });
   KVTARN_CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
@@ -152,6 +163,7 @@ TlsSession::~TlsSession() {
 absl::StatusOr<TlsSession::Progress> TlsSession::Handshake() {
   const OpenSslUse use;
   would_block_ = false;
+  errno = 0;
   if (failed_ || (SSL_do_handshake(ssl_) != 1 && !would_block_)) return HandshakeFailure();
   const int flushed = Flush();
   if (flushed == -EAGAIN) return Progress::kMustWrite;
@@ -166,7 +178,8 @@ absl::Status TlsSession::HandshakeFailure() {
   if (reason == SSL_R_WRONG_VERSION_NUMBER) return absl::InvalidArgumentError("the peer does not speak TLS");
   Flush();  // The alert.
   const long verdict = SSL_get_verify_result(ssl_);
-  if (verdict == X509_V_OK) return absl::UnavailableError("the TLS handshake failed");
+  if (verdict == X509_V_OK || verdict == X509_V_ERR_OUT_OF_MEM)
+    return absl::UnavailableError("the TLS handshake failed");
   return absl::PermissionDeniedError(
       absl::StrCat("its certificate is not trusted: ", X509_verify_cert_error_string(verdict)));
 }
@@ -224,8 +237,10 @@ std::string TlsSession::Binding() const {
   constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";  // RFC 9266.
   std::string binding(32, '\0');
   const OpenSslUse use;
-  KVTARN_CHECK(SSL_export_keying_material(ssl_, reinterpret_cast<unsigned char*>(binding.data()),
-                                          binding.size(), kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1);
+  KVTARN_CHECK(WithMemory([&] {
+    return SSL_export_keying_material(ssl_, reinterpret_cast<unsigned char*>(binding.data()), binding.size(),
+                                      kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1;
+  }));
   return binding;
 }
 

@@ -17,6 +17,7 @@ Workers::Workers(int threads, Bursts bursts) {
   absl::Cleanup stop_on_failure = [this] { Stop(); };
   for (int i = 0; i < threads; ++i) {
     threads_.emplace_back([this, i, threads, bursts, work = asio::make_work_guard(io_)] {
+      const OwnThread own;
       pthread_setname_np(pthread_self(), "kvtarn-bytes");
       KeepApart(i, threads);
       if (bursts == Bursts::kShort) PreferShortWaits();
