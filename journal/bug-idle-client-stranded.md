@@ -9,8 +9,10 @@
 **Fix.** When a server joins at a new address, each of the others sends the map to the clients that have had it from there. And a client asks another server for the map when one
 hangs up on it, also while it is idle. If nobody answers that, its next call still gets its time. At first it did not, and a deliberate bug survived its scenario.
 
-**Still open** for a client that has never made a call. It has connected to nobody, so it knows only the addresses that it was given.
+That left a client that had never made a call: it had connected to nobody. So a client now asks for the map as it is made, and each second until it has one.
+That must not tie it to a pool which it has never used. Until a request has been answered, it moves to another pool at one of its addresses as soon as none of
+the first one's servers can be reached. A forked child has no threads until its first call, and begins with the servers that its parent knew at the fork.
 
-**Test.** `tests/bugs/idle_client_stranded.py`, also with `one`, and `idle_client_address_returns.py` for a server that comes back to an address which had left the pool. With `unused` it is expected to fail.
+**Test.** `tests/bugs/idle_client_stranded.py`, also with `one`, and `idle_client_address_returns.py` for a server that comes back to an address which had left the pool. With `unused` for a client that has made no call, as in `pending_requests_test.cc`.
 
-**Cost.** When a metadata server stops, each of its idle clients sends one small request. While all of them are down, an idle client pings them, as a busy one does.
+**Cost.** A client that is never used holds a connection to one metadata server. When a metadata server stops, each of its idle clients sends one small request. While all of them are down, an idle client pings them, as a busy one does.

@@ -117,7 +117,7 @@ enum class CallId : uint64_t {};
 
 class Client {
  public:
-  // Returns at once: connections are made, and remade, as they are needed.
+  // Returns at once. It finds the pool in the background, and makes other connections as they are needed.
   explicit Client(ClientOptions options);
   // For a forked child, which must neither use nor destroy the client that it has inherited: one to use
   // instead, which stays with the same pool.

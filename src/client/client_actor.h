@@ -31,6 +31,8 @@ class ClientActor final : public Actor {
   // Cancels all calls, and ends the work in the background for good. It may be destroyed once it is idle.
   void Close();
   Whereabouts whereabouts() const { return context_.pending_requests.whereabouts(); }
+  bool has_used_pool() const { return context_.pending_requests.used(); }
+  void SeekMap() { context_.pending_requests.SeekMap(); }
   bool idle() const { return calls_.empty() && !prober_.stopping(); }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;

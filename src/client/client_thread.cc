@@ -25,6 +25,7 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
         const net::OwnThread own;
         pthread_setname_np(pthread_self(), "kvtarn-client");
         loop_.TuneDialled(net::GiveUpPromptly);
+        logic_.SeekMap();
         loop_.Run(*this);
       }) {
   FillMemoryReserve();  // Only now, since the threads' stacks come first.
@@ -56,7 +57,8 @@ void ClientThread::Cancel(CallId call) {
 void ClientThread::Receive(Instant now, const Address& from, const wire::Message& message) {
   failed_.clear();
   logic_.Receive(now, from, message);
-  if (message.has_map() && logic_.whereabouts() != whereabouts_.back())
+  const bool may_differ = message.has_map() || logic_.has_used_pool() != whereabouts_.back().used;
+  if (may_differ && logic_.whereabouts() != whereabouts_.back())
     latest_whereabouts_ = &whereabouts_.emplace_back(logic_.whereabouts());
 }
 

@@ -7,6 +7,11 @@
 #include "wire/version.h"
 
 namespace kvtarn::client {
+namespace {
+
+constexpr Duration kSeekMapEvery = 1s;
+
+}  // namespace
 
 PendingRequests::PendingRequests(std::vector<Address> seeds, const Timing& timing, Random& random,
                                  Outbox& outbox)
@@ -19,6 +24,7 @@ PendingRequests::PendingRequests(std::vector<Address> seeds, const Timing& timin
 
 void PendingRequests::BelongTo(const Whereabouts& known) {
   if (known.pool != PoolId{}) leaders_.Expect(known.pool, known.servers);
+  used_ = known.used;
 }
 
 Tag PendingRequests::Ask(Instant now, const Key& key, Writer writer, Listener listener, Epoch meant_for) {
@@ -131,13 +137,16 @@ bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection,
 }
 
 // A server that is silent may be restarting or cut off, so only another pool's answer in its place counts
-// against it. A seed that the map does not name may have been out of use for long.
+// against it. A seed that the map does not name may have been out of use for long. A client that has had no
+// answer yet owes the pool nothing, and moves as soon as none of its servers can be reached.
 bool PendingRequests::HasBeenReplacedBy(PoolId other) const {
   const auto taken = [&](const Address& server) {
     const auto found = strangers_.find(server);
     return found != strangers_.end() && found->second == other;
   };
   const auto lost = [&](const Address& server) { return refusing_.contains(server); };
+  if (seeks_map_ && !used_)
+    return std::ranges::all_of(leaders_.servers(), lost) && std::ranges::any_of(leaders_.seeds(), taken);
   return std::ranges::all_of(leaders_.servers(), taken) && std::ranges::all_of(leaders_.seeds(), lost) &&
          std::ranges::any_of(leaders_.seeds(), taken);
 }
@@ -186,8 +195,14 @@ Instant PendingRequests::Poll(Instant now) {
       gave_up = true;
     }
   }
+  if (!seeks_map_ || leaders_.shard_count() > 0) seek_map_at_ = kNever;
+  if (now >= seek_map_at_) {
+    seek_map_at_ = now + random_.Jitter(kSeekMapEvery);
+    if (open_.empty()) leaders_.Doubt({});
+  }
   call_has_waited_ |= !open_.empty();
   Instant wake = gave_up ? now : leaders_.Poll(now, outbox_);  // A call that was given up on needs a turn.
+  wake = std::min(wake, seek_map_at_);
   if (!schedule_.empty()) wake = std::min(wake, schedule_.begin()->first);
   wake = std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));
   for (const auto& [server, batch] : outbox_.batches()) batch->set_pool(Raw(pool()));
@@ -197,6 +212,7 @@ Instant PendingRequests::Poll(Instant now) {
 void PendingRequests::Deliver(Instant now, uint64_t tag, Answer answer) {
   const auto it = open_.find(Tag{tag});
   if (it == open_.end()) return;
+  used_ |= !std::holds_alternative<NoAnswer>(answer);
   const Listener listener = it->second->listener;  // It may withdraw its own request.
   listener(now, answer);
 }

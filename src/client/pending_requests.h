@@ -28,6 +28,7 @@ using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*,
 struct Whereabouts {
   PoolId pool{};
   std::vector<Address> servers;
+  bool used = false;  // That pool has answered a request.
 
   bool operator==(const Whereabouts&) const = default;
 };
@@ -56,9 +57,12 @@ class PendingRequests {
 
   // The first that it hears of, until that has been made anew (docs/client.md). Zero before.
   PoolId pool() const { return PoolId{leaders_.map().pool()}; }
-  Whereabouts whereabouts() const { return {pool(), leaders_.servers()}; }
+  Whereabouts whereabouts() const { return {pool(), leaders_.servers(), used_}; }
+  bool used() const { return used_; }
   // Before it has heard of any.
   void BelongTo(const Whereabouts& known);
+  // Before the first Poll: has it ask for the map though no request waits, so that it can follow the servers.
+  void SeekMap() { seeks_map_ = true; }
 
   void Receive(Instant now, const Address& connection, const wire::Message& message);
   void Disconnected(Instant now, const Address& connection);
@@ -97,6 +101,9 @@ class PendingRequests {
   Leaders leaders_;
   Routes routes_;
   uint64_t last_tag_;
+  bool used_ = false;
+  bool seeks_map_ = false;
+  Instant seek_map_at_{};
   bool call_has_waited_ = false;  // Since a server last spoke.
   bool wants_map_ = false;        // From the next server that speaks.
   absl::btree_map<Tag, std::unique_ptr<PendingRequest>> open_;

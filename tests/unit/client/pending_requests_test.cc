@@ -112,5 +112,48 @@ TEST_F(AnotherPool, IsSentNoRequestAndIsToldWhoseClientThisIs) {
   }
 }
 
+TEST(UnusedClient, AsksForTheMapUntilItHasOne) {
+  Instant now = Instant() + 1h;
+  Random random(1);
+  Outbox outbox;
+  PendingRequests requests({"a"}, Timing{}, random, outbox);
+  requests.SeekMap();
+  const auto asks_within = [&](Duration duration) {
+    for (const Instant end = now + duration; now < end; now += 10ms) requests.Poll(now);
+    const bool asks = outbox.To("a").has_map_request();
+    outbox = {};
+    return asks;
+  };
+  EXPECT_TRUE(asks_within(10ms));
+  wire::Message message;
+  message.mutable_map();  // From a server that has none yet.
+  requests.Receive(now, "a", message);
+  EXPECT_TRUE(asks_within(3s));
+  message.mutable_map()->add_shards()->set_leader("a");
+  requests.Receive(now, "a", message);
+  EXPECT_FALSE(asks_within(1min));
+}
+
+TEST_F(AnotherPool, IsFollowedByAnUnusedClientOnceOursIsOutOfReach) {
+  requests_.SeekMap();
+  Answer("a", 2);
+  EXPECT_EQ(requests_.pool(), PoolId{1});
+  requests_.Disconnected(now_, "b");
+  Answer("a", 2);
+  EXPECT_EQ(requests_.pool(), PoolId{2});
+}
+
+TEST_F(AnotherPool, IsNotFollowedSoOnceOursHasAnsweredARequest) {
+  requests_.SeekMap();
+  wire::Message message;
+  message.add_dones()->set_tag(Raw(requests_.Ask(
+      now_, Key{}, [](uint64_t, auto&) {}, [](Instant, auto) {})));
+  requests_.Receive(now_, "a", message);
+  requests_.Disconnected(now_, "b");
+  Answer("a", 2);
+  EXPECT_EQ(requests_.pool(), PoolId{1});
+  EXPECT_TRUE(requests_.whereabouts().used);  // For a forked child.
+}
+
 }  // namespace
 }  // namespace kvtarn::client
