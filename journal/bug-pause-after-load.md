@@ -10,4 +10,4 @@
 
 **Cost.** None is expected. Not measured.
 
-**What is left.** Without a pause, `/reset_prefix_cache?reset_running_requests=true` fails while a load is in flight. The test after that one shows it, and is expected to fail.
+**What is left.** Without a pause, `/reset_prefix_cache?reset_running_requests=true` failed while a load was in flight. [That has been fixed since](bug-reset-during-load.md).

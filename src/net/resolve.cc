@@ -1,6 +1,7 @@
 #include "net/resolve.h"
 
 #include <netdb.h>
+#include <pthread.h>
 
 #include <map>
 #include <mutex>
@@ -14,6 +15,31 @@ namespace {
 
 // A name server that takes longer than this is not waited for, if it has answered for the name before.
 constexpr Duration kPatience = 100ms;
+
+// A lookup takes locks of the C library's, which a forked child would inherit closed. So a fork waits for it,
+// but for no longer than this after it began: by then it is waiting for a name server, and holds none.
+constexpr Duration kHoldsUpFork = 1s;
+pthread_rwlock_t lookups = PTHREAD_RWLOCK_INITIALIZER;
+std::atomic<Instant> latest_lookup_at{};
+std::atomic<pthread_t> forking_thread{};  // That has closed `lookups`.
+
+void BeforeFork() {
+  const Duration limit = (latest_lookup_at.load() + kHoldsUpFork).time_since_epoch();
+  const timespec until{.tv_sec = limit / 1s, .tv_nsec = limit % 1s / 1ns};
+  if (pthread_rwlock_clockwrlock(&lookups, CLOCK_MONOTONIC, &until) == 0) forking_thread = pthread_self();
+}
+
+void AfterForkInParent() {
+  if (pthread_t self = pthread_self(); forking_thread.compare_exchange_strong(self, {}))
+    pthread_rwlock_unlock(&lookups);
+}
+
+void AfterForkInChild() {
+  forking_thread = pthread_t{};
+  pthread_rwlock_init(&lookups, nullptr);
+}
+
+[[gnu::constructor]] void WatchForks() { pthread_atfork(BeforeFork, AfterForkInParent, AfterForkInChild); }
 
 // The lookups of one host and port. A question to the C library cannot be taken back, so each runs on a
 // thread that nobody joins, and which shares only this.
@@ -45,7 +71,10 @@ class Names : public asio::execution_context::service {
 void LookUp(const std::shared_ptr<Name>& name, const HostPort& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
-  const int error = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found);
+  const std::string port = std::to_string(address.port);
+  pthread_rwlock_rdlock(&lookups);
+  const int error = getaddrinfo(address.host.c_str(), port.c_str(), &hints, &found);
+  pthread_rwlock_unlock(&lookups);
   const std::lock_guard lock(name->mutex);
   name->looking_up = false;
   if (error != EAI_AGAIN) name->endpoints.clear();  // That one says nothing about the name.
@@ -60,6 +89,7 @@ void LookUp(const std::shared_ptr<Name>& name, const HostPort& address) {
 void BeginLookUp(const std::shared_ptr<Name>& name, const HostPort& address) {
   const std::lock_guard lock(name->mutex);
   if (name->looking_up) return;
+  latest_lookup_at = Now();
   // Without a thread, the latest answer stands.
   name->looking_up = StartDetached([name, address] { LookUp(name, address); });
 }

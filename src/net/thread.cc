@@ -11,6 +11,7 @@
 #include <system_error>
 #include <thread>
 
+#include "base/openssl_use.h"
 #include "net/signals_blocked.h"
 
 namespace kvtarn::net {
@@ -59,6 +60,9 @@ OwnThread::OwnThread() {
 
 bool StartDetached(std::function<void()> work) {
   const SignalsBlocked blocked;
+  // A fork must wait for this too. The C library frees the variables of the thread whose stack it reuses, and
+  // a child that was forked half way would free them again.
+  const OpenSslUse no_fork;
   try {
     std::thread([work = std::move(work)] {
       const OwnThread own;
