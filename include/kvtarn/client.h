@@ -8,7 +8,7 @@
 // Every method may be called from any thread. Every call ends by its deadline, and never touches its
 // buffers after it has ended. Trouble in the pool is a result. Only three things throw: misuse
 // (std::invalid_argument), a pool that turns this client away (Rejected), and a process that has no memory
-// for a Get's object, or no threads or descriptors for a new client.
+// to start a call or for a Get's object, or no threads or descriptors for a new client.
 #pragma once
 
 #include <chrono>
@@ -117,7 +117,7 @@ enum class CallId : uint64_t {};
 
 class Client {
  public:
-  // Returns at once: connections are made, and remade, as they are needed.
+  // Returns at once. It finds the pool in the background, and makes other connections as they are needed.
   explicit Client(ClientOptions options);
   // For a forked child, which must neither use nor destroy the client that it has inherited: one to use
   // instead, which stays with the same pool.
