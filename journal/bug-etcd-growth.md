@@ -17,3 +17,7 @@ in memory.
 
 **What would fix it.** Cleared namespaces need keys of their own, written in the swap's transaction. A server of release 0.2.0 reads only the
 record, and would then serve objects that have been cleared. So that format needs a release to which nobody can roll back.
+
+**Since then.** A Clear's generations [go by the clock](bug-clear-while-etcd-behind.md), and so take more bytes. One run then gave 294 MiB.
+What could bound it within this format is to follow each large swap with enough empty requests to push it out of etcd's 5,000. That was not built: it costs
+dozens of flushes of etcd's disks for each Clear, and works only with a small `--snapshot-count`, which an operator's own etcd need not have.
