@@ -28,7 +28,7 @@ print(f"{removes} Removes took {time.monotonic() - began:.0f} s; etcd has {count
 pool.down()
 for name in ("etcd-b", "etcd-c"):
     shutil.rmtree(pool[name].dir / "data")
-for attempt in range(2):
+for _ in range(2):
     began = time.monotonic()
     up = pool.run("up", "--detach", code=None, timeout=400)
     print(f"up ended with {up.returncode} after {time.monotonic() - began:.0f} s: {up.stderr.strip()}")

@@ -317,7 +317,7 @@ def test_two_engines_without_a_seal_share_nothing_in_one_lmcache_server(tmp_path
 
 
 def test_a_hit_that_vllm_discards_is_not_taken_for_computed(tmp_path, make_pool):
-    """It discards that of a request for prompt_logprobs, whose lookup is answered while it waits for blocks."""
+    """As with prompt_logprobs, if the lookup is answered while the request waits for blocks."""
     pool = make_pool(meta=1, nodes=2, memory="256MiB")
     model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
     engine = ({}, ["--num-gpu-blocks-override=28"])
@@ -371,7 +371,7 @@ def test_an_lmcache_server_that_was_paused_shares_no_block_that_was_reused(
 
 
 def test_blocks_that_have_left_the_window_are_not_saved(tmp_path, make_pool):
-    """After an outage the worker stores before the scheduler looks up, and so from the head of a local hit."""
+    """After an outage the worker stores before the scheduler looks up, and so from a local hit's head."""
     pool = make_pool(meta=1, nodes=2, memory="512MiB")
     model = tiny_models.save(tiny_models.build("mistral"), tmp_path / "model")
     with behind_lmcache(tmp_path, pool, model, ({}, []), ({}, [])) as ((cache, _), (first, second)):

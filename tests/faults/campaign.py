@@ -14,11 +14,12 @@ from pathlib import Path
 
 import checker
 import network
-from cluster import AUDITOR, CLIENTS, OPERATED, SHAPES, SPACIOUS, Cluster
+from cluster import AUDITOR, CLIENTS, LARGE, OPERATED, SHAPES, SPACIOUS, Cluster
 from nemesis import Nemesis
 from operations import Operator
 
-POOLS = SHAPES | OPERATED | SPACIOUS
+USUAL = SHAPES | OPERATED | SPACIOUS
+POOLS = USUAL | LARGE
 
 
 def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
@@ -74,7 +75,7 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
 def main() -> None:
     side_by_side = len(os.sched_getaffinity(0)) >= 12
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--pool", action="append", choices=POOLS, help="the default is all")
+    parser.add_argument("--pool", action="append", choices=POOLS, help="the default is all but hundred")
     parser.add_argument(
         "--seconds", type=float, default=100 if side_by_side else 40, help="of faults, a pool"
     )
@@ -87,7 +88,7 @@ def main() -> None:
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     for_nemesis = options.slow_links or options.last_release or options.quota
-    names = options.pool or list(SHAPES if for_nemesis else POOLS)
+    names = options.pool or list(SHAPES if for_nemesis else USUAL)
     if for_nemesis and OPERATED.keys() & names:
         parser.error("--slow-links, --last-release and --quota are not for the pools that have an operator")
     if options.inside:

@@ -104,6 +104,9 @@ SPACIOUS = {
     "budget": Shape(memory="32MiB", ssd="256MiB", prompts_per_s=8, has_budget=True),
 }
 
+# It is run only when it is named.
+LARGE = {"hundred": Shape(memory="48MiB", ssd="", prompts_per_s=60, nodes_in_a_rack=20, threads=1)}
+
 
 class Cluster:
     """Evidence goes to `folder`. With a built tree of the `last_release`, every server and client begins with

@@ -1,4 +1,4 @@
-"""The promises that concern one key: bytes, losers, one winner, misses, leases, refusals, remove and clear."""
+"""The promises about one key: bytes, losers, one winner, misses, leases, refusals, remove and clear."""
 
 import bisect
 import math
