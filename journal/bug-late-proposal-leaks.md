@@ -19,3 +19,5 @@ declined, and a repeat of it arrives later and is granted. If that FREE is lost,
 That needs no Clear, so the checks after it still meet full nodes.
 
 **Cost.** Two more small entries in the log for each eviction or demotion, and one more item in a heartbeat.
+With `kvtarn bench meta` at 1,000 and 3,000 Puts a second, in six pairs of runs, the busiest server took from 6% less to 30% more processor time. The load average was
+about 150, so that settles nothing. It has not been measured on a quiet machine.
