@@ -238,7 +238,8 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A stop hook gave up while etcd was down, and so stopped the pool](bug-stop-hook-gives-up.md)
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
-- [In a surge, links carry restores that do not end (open)](bug-surge-wasted.md)
+- [In a surge, links carried restores that did not end](bug-surge-wasted.md)
+- [A crowd at times has a healthy node marked as slow (one cause mended)](bug-crowd-marks-healthy-node.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)

@@ -50,7 +50,8 @@ Link::Path Link::To(bool same_host, bool own_reader) {
 }
 
 uint64_t Link::ProvenBytesPerSecond(bool same_host) {
-  const uint64_t sent = To(same_host).queue.proven_bytes_per_s();
+  const LinkQueue& outbound = To(same_host).queue;
+  const uint64_t sent = outbound.rate_outdated() ? 0 : outbound.proven_bytes_per_s();
   LinkQueue& inbound = From(same_host).queue;
   inbound.Consult(Now());
   return sent > 0 && inbound.recent_bytes_per_s() > 0 ? std::max(sent, inbound.proven_bytes_per_s()) : sent;

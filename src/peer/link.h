@@ -45,8 +45,9 @@ class Link {
   // The cap holds for every peer, wherever it is, but a reader that has named this node as its own.
   Path From(bool same_host);
   Path To(bool same_host, bool own_reader = false);
-  // How fast it can send, for others to call it slow by. Zero until that is well measured. A sender with few
-  // readers measures their links and not its own, so what has lately come the other way counts too.
+  // How fast it can send, for others to call it slow by. Zero until that is well measured under the present
+  // load. A sender with few readers measures their links and not its own, so what has lately come the other
+  // way counts too.
   uint64_t ProvenBytesPerSecond(bool same_host);
 
  private:

@@ -329,7 +329,8 @@ LinkQueue::Others LinkQueue::ReadOthers(Instant due) {
 // Threads read the clock before they take the mutex, and destructors have no clock, so `now` may be old.
 void LinkQueue::Advance(Instant now) {
   if (now <= now_) return;
-  if (unended_turns_ > 0 || !lines_[0].empty() || !lines_[1].empty()) rate_.WasBusy(now, now - now_);
+  const bool queued = !lines_[0].empty() || !lines_[1].empty();
+  if (unended_turns_ > 0 || queued) rate_.WasBusy(now, now - now_, queued);
   for (const OpenTurn& turn : turns_) Charge(*turn.usage, std::min(now, turn.lapses_at) - now_, 0);
   now_ = now;
   if (lines_[Index(Priority::kRestore)].empty()) no_restore_waited_at_ = now;
@@ -471,6 +472,12 @@ uint64_t LinkQueue::estimated_bytes_per_s() const {
 uint64_t LinkQueue::proven_bytes_per_s() const {
   const std::lock_guard lock(mutex_);
   return std::min(BytesPerSecond(), rate_.proven_ceiling());
+}
+
+// A capped link can do no better than its cap.
+bool LinkQueue::rate_outdated() const {
+  const std::lock_guard lock(mutex_);
+  return rate_.outdated() && (given_bytes_per_s_ == 0 || BytesPerSecond() < given_bytes_per_s_ / 2);
 }
 
 void LinkQueue::Consult(Instant now) {

@@ -211,6 +211,8 @@ class LinkQueue {
   // until the link has been measured, and is good enough to call it slow by.
   uint64_t estimated_bytes_per_s() const;
   uint64_t proven_bytes_per_s() const;
+  // Whether the second was measured under a much lighter load than the present one, and so proves nothing.
+  bool rate_outdated() const;
   // How many places it has gone through to count what is ahead of each. Tests hold that to a bound.
   uint64_t places_walked() const;
 

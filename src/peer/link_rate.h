@@ -21,7 +21,8 @@ class LinkRate {
   // A rate that is given stands until the first measurement.
   explicit LinkRate(uint64_t bytes_per_s) : best_(bytes_per_s) {}
 
-  void WasBusy(Instant until, Duration duration) {
+  // `queued` says that some transfer was waiting for a turn meanwhile.
+  void WasBusy(Instant until, Duration duration, bool queued = false) {
     if (duration > kLongestSilence) {
       long_sample_ = short_sample_ = {};
       resumed_at_ = until;
@@ -29,6 +30,7 @@ class LinkRate {
     }
     long_sample_.busy += duration;
     short_sample_.busy += duration;
+    if (queued) long_sample_.queued += duration;
   }
 
   void TurnEnded(Instant now, uint64_t bytes, Duration took, bool lapsed) {
@@ -41,8 +43,10 @@ class LinkRate {
       const Sample sample = std::exchange(short_sample_, {});
       ceiling_ = sample.all_lapsed ? sample.rate() : std::max(ceiling_, sample.rate());
     }
-    if (long_sample_.turns >= kLeastTurns && long_sample_.busy >= kLeastTime)
+    if (long_sample_.turns >= kLeastTurns && long_sample_.busy >= kLeastTime) {
+      measured_queued_share_ = long_sample_.queued_share();
       Measure(now, std::exchange(long_sample_, {}).rate());
+    }
   }
 
   // Zero until known.
@@ -54,6 +58,9 @@ class LinkRate {
   uint64_t proven_ceiling() const { return proven_ceiling_; }
   // What the turns since the last measurement come to, however few. Zero if there have been none.
   uint64_t first_impression() const { return long_sample_.turns == 0 ? 0 : long_sample_.rate(); }
+  // Whether much more is asked of the link than when it was last measured. A link with few transfers shows
+  // only how fast their peers are, so it may yet do far better.
+  bool outdated() const { return long_sample_.queued_share() > measured_queued_share_ + 0.25; }
   bool IsRecent(Instant now) const { return measured_at_ == Instant{} || measured_at_ > now - kMemory; }
   Instant measured_at() const { return measured_at_; }
 
@@ -77,10 +84,12 @@ class LinkRate {
       all_lapsed &= lapsed;
     }
     uint64_t rate() const { return RateOf(bytes, std::max(busy, longest_turn)); }
+    double queued_share() const { return ToSeconds(queued) / ToSeconds(busy + 1ns); }
 
     uint64_t bytes = 0;
     uint64_t turns = 0;
     Duration busy{};
+    Duration queued{};
     Duration longest_turn{};
     bool all_lapsed = true;
   };
@@ -106,6 +115,7 @@ class LinkRate {
   uint64_t earlier_best_ = 0;
   uint64_t ceiling_ = UINT64_MAX;
   uint64_t proven_ceiling_ = UINT64_MAX;
+  double measured_queued_share_ = 0;
   Instant period_began_{};
   Instant measured_at_{};
   Instant resumed_at_ = Instant::min();

@@ -10,6 +10,8 @@
 
 #include "base/checksum.h"
 #include "base/random.h"
+#include "net/clock.h"
+#include "peer/link.h"
 #include "peer/link_file.h"
 
 namespace kvtarn {
@@ -518,6 +520,33 @@ TEST(LinkRate, IsTheBestLatelyAndFollowsALinkThatHasSlowed) {
   EXPECT_NEAR(carry(1'000'000, 1s), 1'000'000, 10);
   EXPECT_NEAR(carry(100'000, 3s), 1'000'000, 10);
   EXPECT_NEAR(carry(100'000, LinkRate::kMemory), 100'000, 10);
+}
+
+TEST(Link, IsNotCalledSlowInACrowdByWhatItMeasuredOfALoneReader) {
+  Link link;
+  LinkQueue& queue = link.To(/*same_host=*/true).queue;
+  LinkQueue::Place reader(queue, Priority::kRestore, [] {});
+  Instant now = Now() + 1h;  // The link also reads the real clock, which must not overtake this one.
+  const auto send = [&](int turns) {
+    for (int i = 0; i < turns; ++i) {
+      reader.Join(now, kStart);
+      std::optional<LinkQueue::Turn> turn = reader.Take(now);
+      reader.Leave(now);
+      turn.value().End(now += 100ms, kBlockBytes);
+    }
+  };
+  send(16);
+  EXPECT_NEAR(link.ProvenBytesPerSecond(true), 10 * kBlockBytes, 10);
+
+  LinkQueue::Place crowd(queue, Priority::kRestore, [] {});
+  crowd.Join(now, kStart + 1s);
+  send(15);
+  EXPECT_EQ(link.ProvenBytesPerSecond(true), 0u);
+  // It does no better though others wait, so it is slow after all.
+  for (int i = 0; i < 40; ++i) {
+    send(1);
+    ASSERT_NEAR(link.ProvenBytesPerSecond(true), 10 * kBlockBytes, 10);
+  }
 }
 
 TEST(LinkQueue, TakesAPauseOfItsProcessForNoMeasurement) {
