@@ -160,6 +160,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
 - [After a power cut, a repair evicted objects that were wholly on SSD](bug-power-cut-evicts.md)
+- [Reading alone still evicted, if the write budget began full](bug-reading-evicts-after-restart.md)
 - [Two tests asked for `/readyz` too soon](bug-readyz-after-up.md)
 - [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](bug-rebuild-cannot-read-bars.md)
 - [A Remove could free a replica that was under a lease](bug-remove-frees-leased-demotion.md)

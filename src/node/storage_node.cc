@@ -258,7 +258,7 @@ Instant StorageNode::Poll(Instant now) {
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
   const Instant ssd_due =
-      ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.waiting_bytes() > 0);
+      ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.NewReplicasWait());
   copier_.Poll(now, routine_waits);
   relays_.Poll(now, drainer_.draining());
   const bool drives_have_work = withdrawals_.Poll();

@@ -21,7 +21,7 @@ _PREPARE = """
 
 
 def _shell(script: str) -> None:
-    subprocess.run(["sh", "-ec", script], check=True)
+    subprocess.run(["sh", "-e"], input=script, text=True, check=True)  # It may be too long for an argument.
 
 
 def namespaces_are_allowed(*, firewall: bool = False) -> bool:

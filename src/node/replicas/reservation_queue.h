@@ -73,6 +73,10 @@ class ReservationQueue {
 
   // Whether more than `lone_puts` Puts wait for space.
   bool IsCrowded(size_t lone_puts) const;
+  // Whether any that wait are more than a move between this node's tiers.
+  bool NewReplicasWait() const {
+    return !line_.empty() && line_.begin()->first.first != Urgency::kBackground;
+  }
   uint64_t waiting_bytes() const { return waiting_bytes_; }
   size_t size() const { return reservations_.size(); }
 

@@ -130,8 +130,11 @@ uint64_t SsdTier::RoomForDemotions() const {
 // With no inflow, what a promotion takes may not come back. So the rest of the headroom is kept for Puts.
 uint64_t SsdTier::RoomForPromotions() const {
   const auto has_room = [&](const Drive& drive) { return drive.store.takes_writes() && !IsFull(drive.id); };
-  if (inflow_.flowing() || (admits_all_ && std::ranges::any_of(drives_, has_room))) return UINT64_MAX;
+  if (inflow_.flowing()) return UINT64_MAX;
   const ExtentAllocator& memory = table_.memory();
+  // One that had to wait for its space would have it made by any means, should the budget run short
+  // meanwhile.
+  if (admits_all_ && std::ranges::any_of(drives_, has_room)) return memory.free_bytes();
   const uint64_t kept = DemotionHeadroom(memory.capacity_bytes()) - MostBorrowed(memory.capacity_bytes());
   return memory.free_bytes() - std::min(memory.free_bytes(), kept);
 }

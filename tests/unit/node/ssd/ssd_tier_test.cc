@@ -279,6 +279,29 @@ TEST_F(SsdTest, TheSecondReadPromotesAndTheReplicaOnSsdThenGoesFirstAsASpare) {
   EXPECT_TRUE(proposal.spare());
 }
 
+class RoomySsdTest : public SsdStartTest {
+ protected:
+  RoomySsdTest() : SsdStartTest(16 * kSlotBytes) {
+    OpenDisk();
+    AttachAll();
+  }
+};
+
+TEST_F(RoomySsdTest, NoPromotionIsAskedForThatWouldHaveToWaitForMemory) {
+  PutOnSsd(1);
+  for (const uint64_t n : {2, 3, 4, 5}) Put(n);
+  Pass(2s);
+  const auto is_promoted_when_read = [&] {
+    TakeSent();
+    EXPECT_TRUE(Serves(101) && Serves(101));
+    Poll();
+    return !TakeSent().copy_requests().empty();
+  };
+  EXPECT_FALSE(is_promoted_when_read());
+  for (const uint64_t n : {2, 3}) Rule(n, wire::Verdict::FREE);
+  EXPECT_TRUE(is_promoted_when_read());
+}
+
 TEST_F(SsdTest, BadBytesAreNotPromotedAndAreReported) {
   PutOnSsd(1);
   disk_.bytes[7] ^= std::byte{1};
