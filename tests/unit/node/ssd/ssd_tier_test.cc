@@ -289,8 +289,9 @@ class RoomySsdTest : public SsdStartTest {
 
 TEST_F(RoomySsdTest, NoPromotionIsAskedForThatWouldHaveToWaitForMemory) {
   PutOnSsd(1);
-  for (const uint64_t n : {2, 3, 4, 5}) Put(n);
+  for (const uint64_t n : {2, 3}) Put(n);
   Pass(2s);
+  const auto writes = std::array{Begin(4), Begin(5)};
   const auto is_promoted_when_read = [&] {
     TakeSent();
     EXPECT_TRUE(Serves(101) && Serves(101));
