@@ -96,6 +96,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [One tenant held all the claims of a shard](bug-claim-hog.md)
 - [A Clear that was confirmed after etcd had lost writes was undone by the recovery](bug-clear-while-etcd-behind.md)
 - [A client moved to another pool that had taken one of its addresses](bug-client-changes-pool.md)
+- [A client's threads passed over the program's own new-handler](bug-client-ignores-new-handler.md)
 - [A client with no descriptor to spare aborted its process](bug-client-no-descriptors.md)
 - [A Get of an object that did not fit in memory aborted the process](bug-client-no-memory.md)
 - [A client that could start only some of its threads hung](bug-client-no-threads.md)
@@ -117,6 +118,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A failover that a full etcd refused left its shards down](bug-etcd-full-at-swap.md)
 - [The metadata servers did not trust etcd's new authority](bug-etcd-new-authority.md)
 - [An older etcd disk had the nodes free every newer object](bug-etcd-rollback.md)
+- [A program that exited just after making a client could crash](bug-exit-after-new-client.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](bug-exit-while-borrowing.md)
 - [A C++ program with a client in a global crashed at exit](bug-exit-with-global-client.md)
 - [Under torchrun, the ranks fell out of step](bug-external-launcher.md)

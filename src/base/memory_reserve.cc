@@ -106,13 +106,18 @@ void SetPolicyOfThread(OnNoMemory::Policy policy) {
   while (pthread_setspecific(policy_key, reinterpret_cast<void*>(policy)) == ENOMEM) DrawOrWait();
 }
 
+// The program's own handler comes first, since it may have a cache to give up.
 void Handler() {
   const OnNoMemory::Policy policy = PolicyOfThread();
+  if (const std::new_handler earlier = earlier_handler) {
+    try {
+      return earlier();
+    } catch (const std::bad_alloc&) {
+      if (policy == OnNoMemory::kThrow) throw;
+    }
+  }
   if (policy == OnNoMemory::kDrawOrWait) return DrawOrWait();
-  if (policy == OnNoMemory::kDrawOrThrow && Draw()) return;
-  const std::new_handler earlier = earlier_handler;
-  if (earlier == nullptr) throw std::bad_alloc();
-  earlier();
+  if (policy == OnNoMemory::kThrow || !Draw()) throw std::bad_alloc();
 }
 
 }  // namespace

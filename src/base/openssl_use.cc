@@ -3,21 +3,31 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
+#include <atomic>
+
 namespace kvtarn {
 namespace {
 
 // By default it lets a reader pass a writer that waits, which is what allows nesting.
 pthread_rwlock_t uses = PTHREAD_RWLOCK_INITIALIZER;
+std::atomic<bool> ended = false;
 
 [[gnu::constructor]] void Prepare() {
   // It would otherwise free its state at exit, before a client that is kept in a global has stopped its
   // threads.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  // That comes too late if the program has used it already. Then no thread may go on to use what is freed.
+  OPENSSL_atexit([] {
+    pthread_rwlock_wrlock(&uses);
+    ended = true;
+  });
   pthread_atfork([] { pthread_rwlock_wrlock(&uses); }, [] { pthread_rwlock_unlock(&uses); },
                  [] { pthread_rwlock_init(&uses, nullptr); });
 }
 
 }  // namespace
+
+bool OpenSslHasEnded() { return ended; }
 
 OpenSslUse::OpenSslUse() { pthread_rwlock_rdlock(&uses); }
 OpenSslUse::~OpenSslUse() { pthread_rwlock_unlock(&uses); }

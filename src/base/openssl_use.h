@@ -14,4 +14,7 @@ class OpenSslUse {
   OpenSslUse& operator=(const OpenSslUse&) = delete;
 };
 
+// The process is exiting, and OpenSSL has freed its state. A thread that begins to use it waits for ever.
+bool OpenSslHasEnded();
+
 }  // namespace kvtarn

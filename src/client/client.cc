@@ -6,6 +6,7 @@
 
 #include <future>
 
+#include "base/openssl_use.h"
 #include "base/log.h"
 #include "base/memory_reserve.h"
 #include "base/namespaces.h"
@@ -172,7 +173,10 @@ Client::Client(ClientOptions options, const Client& inherited) {
   impl_ = std::make_unique<Impl>(options, inherited.impl_.get());
 }
 
-Client::~Client() = default;
+Client::~Client() {
+  // Its threads might never end, and the process is about to.
+  if (OpenSslHasEnded()) std::ignore = impl_.release();
+}
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                            const CallOptions& options) {

@@ -58,7 +58,11 @@ Instant PublishCall::Advance(Instant now) {
   for (size_t i = ended_puts_, open = 0; i < puts_.size() && open < kMostOpenPuts; ++i) {
     wake = std::min(wake, puts_[i].Poll(now, advancing, deadline() - timing().claim_term));
     open += !puts_[i].result();
-    if (i == ended_puts_ && puts_[i].result()) ++ended_puts_;
+    if (i > ended_puts_ || !puts_[i].result()) continue;
+    ++ended_puts_;
+    // The rest would each wait as long to learn that the pool is out of reach.
+    unanswered_in_a_row_ = puts_[i].unanswered() ? unanswered_in_a_row_ + 1 : 0;
+    if (unanswered_in_a_row_ == kMostOpenPuts) Expire(StopReason::kUnavailable);
   }
 
   if (ended_puts_ == puts_.size() && streams_.empty()) {

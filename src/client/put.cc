@@ -72,6 +72,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     if (const auto* claim = std::get_if<const wire::ClaimAnswer*>(&answer)) {
       OnClaimAnswer(then, **claim);
     } else if (phase_ == Phase::kClaiming || answer == Answer(NoAnswer::kUnreachable)) {
+      unanswered_ = true;
       GiveUp();
     }
     wake_();

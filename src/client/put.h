@@ -44,6 +44,8 @@ class Put {
   uint64_t copy_bytes() const { return PieceBytesOf(object_); }
   // It was refused because the pool had no time for it.
   bool shed() const { return turned_away_ && result_ == PutResult::kRefused; }
+  // Whether it ended because its claim could not be asked for.
+  bool unanswered() const { return unanswered_; }
   std::optional<PutResult> result() const { return result_; }
 
  private:
@@ -79,6 +81,7 @@ class Put {
   uint64_t attempt_ = 0;
   std::vector<Address> avoid_;
   bool any_node_ = false;     // The pool could not do without those that are to be avoided.
+  bool unanswered_ = false;
   bool turned_away_ = false;  // By a node whose line was too long.
   wire::Object object_;
   std::vector<Target> targets_;

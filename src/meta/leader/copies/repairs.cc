@@ -275,8 +275,10 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   const bool precaution = moving == nullptr && CountPieces(*record) >= object.wanted_replicas;
   const bool pool_has_room = precaution || shared_state.fleet.may_be_starting() ||
                              PoolHasRoomFor(*record, shared_state.fleet[*target]);
-  if (const Node& first = shared_state.fleet[*target];
-      pool_has_room && !HasRoom(first, object) && first.overflow_bytes < object.piece_bytes()) {
+  const auto may_evict_on = [&](const Node& node) {
+    return !pool_has_room || (!precaution && node.overflow_bytes >= object.piece_bytes());
+  };
+  if (const Node& first = shared_state.fleet[*target]; !HasRoom(first, object) && !may_evict_on(first)) {
     // Only a piece that is lost gains by going into a shared rack.
     target = ChooseTarget(*record, spreading ? nullptr : moving, /*must_be_apart=*/moving != nullptr,
                           /*must_have_room=*/true);
@@ -292,7 +294,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   const uint64_t unreported = node.repair_bytes[0] + node.repair_bytes[1];
   const uint64_t share = node.room_bytes() / shared_state.shard_count * shared_state.shards_led;
   if (!HasRoom(node, object) || (unreported > 0 && unreported + SpaceFor(object) > share)) {
-    if (pool_has_room && node.overflow_bytes < object.piece_bytes()) return false;
+    if (!may_evict_on(node)) return false;
     node.overflow_bytes -= std::min<uint64_t>(node.overflow_bytes, object.piece_bytes());
   }
   node.repair_bytes[0] += SpaceFor(object);
