@@ -6,11 +6,11 @@
 
 #include <future>
 
-#include "base/openssl_use.h"
 #include "base/log.h"
 #include "base/memory_reserve.h"
 #include "base/namespaces.h"
 #include "base/object.h"
+#include "base/openssl_use.h"
 #include "base/token.h"
 #include "client/client_thread.h"
 #include "net/signals_blocked.h"

@@ -36,7 +36,7 @@ class PublishCall final : public Call {
   std::function<void(std::vector<PutResult>)> done_;
   GroupSearch search_;
   std::deque<Put> puts_;
-  size_t ended_puts_ = 0;  // The Puts before this one have their result.
+  size_t ended_puts_ = 0;           // The Puts before this one have their result.
   size_t unanswered_in_a_row_ = 0;  // The last of those.
   std::list<Stream> streams_;
   bool met_stall_ = false;

@@ -80,7 +80,7 @@ class Put {
   bool unhurried_ = false;  // As the leader last said.
   uint64_t attempt_ = 0;
   std::vector<Address> avoid_;
-  bool any_node_ = false;     // The pool could not do without those that are to be avoided.
+  bool any_node_ = false;  // The pool could not do without those that are to be avoided.
   bool unanswered_ = false;
   bool turned_away_ = false;  // By a node whose line was too long.
   wire::Object object_;

@@ -58,5 +58,13 @@ build, host = Path("build/release").resolve(), pool.dir / "host"
 command = ["c++", "-std=c++20", "-w", "-Iinclude", f"-I{build}/generated", "-xc++", "-", "-o", host]
 subprocess.run([*command, f"-L{build}", f"-Wl,-rpath,{build}", "-lkvtarn"], input=HOST, text=True, check=True)
 env = {} if "arenas" in sys.argv else {"MALLOC_ARENA_MAX": "1"}
-ended = subprocess.run([host, pool.address, *(["after"] if "control" in sys.argv else [])], env=env, capture_output=True, text=True)
-verdict(ended.returncode != 0, f"status {ended.returncode} (-14: a call hung); x is a failed lookup: {ended.stdout}")
+ended = subprocess.run(
+    [host, pool.address, *(["after"] if "control" in sys.argv else [])],
+    env=env,
+    capture_output=True,
+    text=True,
+)
+verdict(
+    ended.returncode != 0,
+    f"status {ended.returncode} (-14: a call hung); x is a failed lookup: {ended.stdout}",
+)
