@@ -5,8 +5,6 @@
 namespace kvtarn::meta {
 namespace {
 
-// Time for the asker to stop its servers, and for the pool to notice. From then on their absence says no.
-constexpr Duration kTerm = 10s;
 // A roll's leave is remembered for longer than a node that is gone.
 constexpr Duration kRollsRemembered = 2h;
 // Enough for every node of the largest pool to ask at once.

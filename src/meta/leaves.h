@@ -12,6 +12,9 @@ namespace kvtarn::meta {
 
 class Leaves {
  public:
+  // Time for the asker to stop its servers, and for the pool to notice. From then on their absence says no.
+  static constexpr Duration kTerm = 10s;
+
   // As StatusRequest::leave says. One for which there is no room is not listed, and its asker says no.
   void Receive(Instant now, const wire::Leave& leave);
   void Report(Instant now, wire::MetaStatus& status) const;

@@ -359,6 +359,16 @@ bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.R
 
 void Shards::ProbeDrives() { drive_probes_->Want(); }
 
+void Shards::NoteLeave(const wire::Leave& leave, Instant until) {
+  Fleet& fleet = shared_state_->fleet;
+  for (const auto& [name, incarnation] : leave.servers()) {
+    const std::optional<NodeId> id = fleet.Find(name);
+    if (!id) continue;
+    fleet[*id].leave_until = until + shared_state_->timing.node_absent;
+    fleet[*id].incarnation_on_leave = Incarnation{incarnation};
+  }
+}
+
 void Shards::TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnation self) {
   if (now < next_news_of_nodes_) return;
   next_news_of_nodes_ = now + shared_state_->timing.node_heartbeat;

@@ -74,6 +74,8 @@ class Shards : public Replicated {
   bool RetireNode(const std::string& name);
   // See leader/nodes/drive_probes.h.
   void ProbeDrives();
+  // The restart gate is about to let these servers go, at any time up to `until`.
+  void NoteLeave(const wire::Leave& leave, Instant until);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
   void FillStatus(Instant now, wire::MetaStatus& status) const;
 

@@ -109,6 +109,9 @@ class ReplicaTable {
     return std::exchange(drives_[Raw(drive)].erasable, {});
   }
   void Uncatalogued(DriveId drive, ReplicaId id);
+  // One free granule of a drive, which no replica gets until it has been given back.
+  std::optional<Extents> LendGranule(DriveId drive) { return drives_[Raw(drive)].space.Allocate(1); }
+  void TakeBack(DriveId drive, const Extents& lent) { drives_[Raw(drive)].space.Free(lent); }
   // The replica's drive has failed: its entry will not be erased, nor its space used again. If it had been
   // dropped, the record may be gone after this.
   void AbandonEntry(Replica& replica);

@@ -98,6 +98,9 @@ class Disk {
   virtual void Load(CatalogueEntry entry, Pieces into, Done done) = 0;
   // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.
   virtual void Erase(ReplicaId replica, Done done) = 0;
+  // Reads the sector at `offset`, writes the same bytes back and makes them durable. Nobody else may write it
+  // meanwhile.
+  virtual void Rewrite(uint64_t offset, Done done) = 0;
 
   // Unverified. `offset` is a multiple of kSectorBytes. `wake` may be called on any thread, and for nothing,
   // but not after the read has been dropped. Reads of one replica may share their work at the disk.

@@ -24,6 +24,8 @@ class DiskHealth {
     if (!began_.empty()) began_.begin()->second = awake_;
   }
   void End(Operation operation, Kind kind, const absl::Status& status);
+  // For one whose outcome is not to be held against the disk, nor in its favour.
+  void Forget(Operation operation) { began_.erase(operation); }
   // Call at least once in each Timing::resend.
   void Tick(Instant now);
 

@@ -227,10 +227,34 @@ void SsdStore::Recheck(ReplicaId id) {
   if (to_check_.size() < kMostWaitingChecks) to_check_.insert(id);
 }
 
-void SsdStore::Probe(Replica& replica) {
-  if (!usable() || std::exchange(probing_, true)) return;
-  disk_.Load({replica.id, replica.object, replica.payload_sum, replica.extents}, {},
-             Begin({.from = Pin(table_, replica), .probes = true}));
+void SsdStore::Probe(Replica* replica) {
+  if (!usable() || probes_ > 0) return;
+  ProbeWrite(replica);
+  if (replica == nullptr) return;
+  ++probes_;
+  disk_.Load({replica->id, replica->object, replica->payload_sum, replica->extents}, {},
+             Begin({.from = Pin(table_, *replica), .probes = true}));
+}
+
+// The sector is a free one, or else the replica's. An error does not count toward giving the drive up: a mere
+// question must not cost replicas that can still be read. A lack of room is no fault of the drive.
+void SsdStore::ProbeWrite(Replica* replica) {
+  const std::optional<Extents> lent = table_.LendGranule(drive_);
+  probe_failed_ = !lent && replica == nullptr;
+  if (probe_failed_) return;
+  if (!lent) rewritten_.emplace(table_, *replica);
+  ++probes_;
+  disk_.Rewrite((lent ? *lent : replica->extents).front().offset,
+                [this, lent, operation = health_.Begin()](Instant, const absl::Status& status) {
+                  health_.Forget(operation);
+                  if (lent) table_.TakeBack(drive_, *lent);
+                  rewritten_.reset();
+                  --probes_;
+                  probe_failed_ = !status.ok() && !absl::IsResourceExhausted(status);
+                  if (probe_failed_) {
+                    KVTARN_LOG(kError, "SSD operation failed", {"error", std::string(status.message())});
+                  }
+                });
 }
 
 Disk::Done SsdStore::Begin(Work work) {
@@ -256,7 +280,7 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
   } else if (work.scrubs) {
     scrubber_.Finished(now);
   } else if (work.probes) {
-    probing_ = false;
+    --probes_;
   } else {
     --checks_;
     to_check_.erase(from.id);
@@ -371,6 +395,7 @@ void SsdStore::GiveUpSome() {
 size_t SsdStore::CountStranded() const {
   if (!failed()) return 0;
   absl::btree_set<ReplicaId> stranded;
+  if (rewritten_) stranded.insert(rewritten_->replica().id);
   for (const auto& [operation, work] : work_) {
     stranded.insert(work.from.replica().id);
     if (work.to) stranded.insert(work.to->replica().id);

@@ -69,9 +69,11 @@ class SsdStore {
                                 Reader reader);
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
-  // Reads it back, only to show that the drive answers. It does nothing while an earlier probe is under way.
-  void Probe(Replica& replica);
-  bool probing() const { return usable() && probing_; }
+  // Shows that the drive works: reads back `replica`, if there is one, and durably rewrites a sector. It does
+  // nothing while an earlier probe is under way.
+  void Probe(Replica* replica);
+  // Whether the last probe is under way, or could not write.
+  bool probing() const { return usable() && (probes_ > 0 || probe_failed_); }
   // Erases the entry of a withdrawn replica, which stays readable. If that fails, it stays `catalogued`.
   void Withdraw(ReplicaId id);
   // Those that the catalogue holds.
@@ -116,6 +118,7 @@ class SsdStore {
   Disk::Done Begin(Work work);
   void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
   void Check(Replica& replica, bool scrubs);
+  void ProbeWrite(Replica* replica);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
   void StoreHorizons(ReplicaId entry, const Horizons& horizons);
@@ -146,7 +149,9 @@ class SsdStore {
   enum class Storing { kNo, kYes, kAgainAtTick } storing_horizons_ = Storing::kNo;
   absl::btree_set<ReplicaId> to_check_;
   int checks_ = 0;
-  bool probing_ = false;
+  int probes_ = 0;  // Operations under way.
+  bool probe_failed_ = false;
+  std::optional<Pin> rewritten_;  // By the probe.
   absl::btree_map<uint64_t, Wake> readers_;
   uint64_t reads_opened_ = 0;
 };

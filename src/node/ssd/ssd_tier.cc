@@ -301,9 +301,7 @@ void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
 }
 
 void SsdTier::Probe() {
-  for (Drive& drive : drives_) {
-    if (Replica* replica = drive.evictor.Coldest()) drive.store.Probe(*replica);
-  }
+  for (Drive& drive : drives_) drive.store.Probe(drive.evictor.Coldest());
 }
 
 uint32_t SsdTier::CountProbing() const {

@@ -107,6 +107,57 @@ TEST_F(TierTest, ABadDiskCostsOnlyItsOwnReplica) {
   EXPECT_THAT(TiersOf("b"), SizeIs(1));
 }
 
+TEST_F(TierTest, ABadDiskKeepsItsReplicaWhileTheOtherIsAway) {
+  nodes_["a"].copies = false;
+  nodes_["b"].silent = true;
+  Pass(3s);
+  Propose("a", wire::Eviction::UNABLE);
+  ASSERT_THAT(TiersOf("a"), SizeIs(1));
+  EXPECT_EQ(nodes_["a"].verdicts.back().idle_us(), 0) << "other victims must come first";
+  nodes_["b"].silent = false;
+  Pass(1s);
+  Propose("a", wire::Eviction::UNABLE);
+  EXPECT_THAT(TiersOf("a"), IsEmpty());
+  EXPECT_THAT(TiersOf("b"), SizeIs(1));
+}
+
+TEST_F(TierTest, ABadDiskKeepsItsReplicaWhileTheOtherMayRestart) {
+  nodes_["a"].copies = false;
+  wire::Leave leave;
+  (*leave.mutable_servers())["b"] = nodes_["b"].incarnation;
+  leader_->NoteLeave(leave, now_ + 10s);
+  Pass(11s);
+  Propose("a", wire::Eviction::UNABLE);
+  ASSERT_THAT(TiersOf("a"), SizeIs(1));
+  Pass(1s);
+  Propose("a", wire::Eviction::UNABLE);
+  EXPECT_THAT(TiersOf("a"), IsEmpty());
+}
+
+TEST_F(TierTest, ABadDiskKeepsTheLastReplicaForARepair) {
+  std::map<uint64_t, wire::Target> on_a;  // More than are repaired at once.
+  for (uint64_t key = 2; key < 100; ++key) {
+    for (const wire::Target& replica : Put(key)) {
+      if (replica.node() == "a") on_a[key] = replica;
+    }
+  }
+  Pass(1s);
+  nodes_["b"].copies = false;
+  Restart("b", /*keeps_replicas=*/false);
+  wire::Eviction unable;
+  unable.set_demotion(wire::Eviction::UNABLE);
+  for (const auto& [key, replica] : on_a)
+    ASSERT_EQ(Evict(key, replica, unable).outcome(), wire::Verdict::KEEP) << key;
+  EXPECT_THAT(TiersOf("a"), SizeIs(99));
+}
+
+TEST_F(TierTest, ABadDiskEvictsWhatCannotBeRepaired) {
+  nodes_["b"].silent = true;
+  Pass(200s);
+  Propose("a", wire::Eviction::UNABLE);
+  EXPECT_THAT(TiersOf("a"), IsEmpty());
+}
+
 TEST_F(TierTest, ASpareOnSsdLeavesAHotObjectButOutlastsItsLease) {
   Propose("a", wire::Eviction::WANTED);
   const uint64_t on_ssd = nodes_["a"].orders.back().replica();

@@ -42,6 +42,11 @@ class Repairs {
   // The same piece on other nodes, one from each, not counting nodes that are draining or absent.
   Replicas SuccessorsOf(const Record& record, const Replica& replica) const;
 
+  // Whether the object has lost a piece, and there is a node on which to make it again.
+  bool CanMend(const Record& record) {
+    return IsShort(record) && ChooseTarget(record, nullptr, /*must_be_apart=*/false).has_value();
+  }
+
   // An inventory has brought replicas, so the next ones may bring those that their objects lack.
   void HoldOff() { next_search_ = leadership_.now() + leadership_.timing().claim_term; }
 

@@ -31,6 +31,9 @@ struct alignas(64) Node {
   bool present() const { return presence == Presence::kPresent; }
   bool reachable() const { return present() && connected; }
   bool restarting() const { return back_within > 0s; }
+  bool about_to_go(Instant now) const {
+    return restarting() || (now < leave_until && incarnation == incarnation_on_leave);
+  }
   bool takes_replicas() const { return reachable() && !draining && !restarting(); }
   double capacity_bytes() const {
     return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
@@ -84,6 +87,9 @@ struct alignas(64) Node {
   uint64_t rack_id = 0;
   Incarnation incarnation{};
   Incarnation former_incarnation{};
+  // Until then, the restart gate's yes to that life of it may have been acted on unnoticed.
+  Instant leave_until{};
+  Incarnation incarnation_on_leave{};
   Duration silence{};
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;

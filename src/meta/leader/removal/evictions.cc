@@ -100,6 +100,20 @@ bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::D
   return std::ranges::any_of(record.replicas, on_ssd) || leader.copies.IsDemoting(record.object.key);
 }
 
+// Whether a replica that its node's disk cannot take has to stay in memory for now, since its object could
+// not be read without it, and soon can: another holder is away or about to be, or a lost piece is yet to be
+// made again. A node that does not return is given up, and an object that cannot be repaired is evicted.
+bool MustOutstayBadDisk(Leader& leader, const Record& record, ReplicaId leaving) {
+  const auto other = [&](const Replica& replica) { return replica.id != leaving; };
+  const auto stays = [&](const Replica& replica) {
+    return other(replica) && leader.sessions.IsReachable(replica.slot) &&
+           !leader.sessions.NodeOf(replica.slot).about_to_go(leader.leadership.now());
+  };
+  const uint32_t needed = record.object.data_pieces;
+  if (CountPieces(record, stays) >= needed) return false;
+  return CountPieces(record, other) >= needed || leader.repairs.CanMend(record);
+}
+
 void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& request) {
   Leader& leader = proposal.leader;
   Counters& counters = leader.leadership.counters();
@@ -136,8 +150,13 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
   // A surplus replica is as a rule freed only once its stand-in has been verified (copies/surplus.h). But if
   // it can stay in neither tier, the only other choice is to evict the whole object.
   const bool alone = has_counterpart || IsSurplus(leader, record, proposed);
-  const bool lost = !alone && request.demotion() == wire::Eviction::UNABLE &&
-                    (awaited || CountPieces(record, other) >= record.object.data_pieces);
+  const bool unable = !alone && request.demotion() == wire::Eviction::UNABLE;
+  if (unable && MustOutstayBadDisk(leader, record, proposal.replica)) {
+    ++counters.evictions_declined_busy;
+    // As if it had just been used, or such replicas would gather at the cold end and hide every other victim.
+    return proposal.Keep(now, now + leader.leadership.timing().resend);
+  }
+  const bool lost = unable && (awaited || CountPieces(record, other) >= record.object.data_pieces);
   const auto goes = [&](const Replica& replica) { return !(alone || lost) || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
     return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);

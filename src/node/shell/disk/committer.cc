@@ -9,7 +9,7 @@ Committer::Committer(Segments& segments, Catalogue catalogue)
       catalogue_(std::move(catalogue)),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
-void Committer::Add(CatalogueEntry entry, uint64_t failed_flushes, Done done) {
+void Committer::Add(std::optional<CatalogueEntry> entry, uint64_t failed_flushes, Done done) {
   std::lock_guard lock(mutex_);
   next_.additions.push_back({std::move(entry), failed_flushes, std::move(done)});
   changed_.notify_one();
@@ -60,7 +60,7 @@ void Committer::Commit(Group group) {
       addition.done(flush_error_);
       continue;
     }
-    changes.added.push_back(std::move(addition.entry));
+    if (addition.entry) changes.added.push_back(*std::move(addition.entry));
     adders.push_back(std::move(addition.done));
   }
   absl::Status status = broken_ ? flush_error_ : catalogue_.Commit(changes);

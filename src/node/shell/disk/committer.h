@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "node/shell/disk/catalogue.h"
@@ -22,13 +23,13 @@ class Committer {
 
   uint64_t failed_flushes() const { return failed_flushes_; }
   // The entry's payload has been written, beginning when so many flushes had failed. It is flushed before the
-  // entry is.
-  void Add(CatalogueEntry entry, uint64_t failed_flushes, Done done);
+  // entry is. With no entry, it is only flushed.
+  void Add(std::optional<CatalogueEntry> entry, uint64_t failed_flushes, Done done);
   void Erase(ReplicaId replica, Done done);
 
  private:
   struct Addition {
-    CatalogueEntry entry;
+    std::optional<CatalogueEntry> entry;
     uint64_t failed_flushes;
     Done done;
   };

@@ -1,5 +1,7 @@
 #include "node/shell/disk/file_disk.h"
 
+#include <future>
+
 #include "base/log.h"
 #include "node/ssd/read_places.h"
 
@@ -125,6 +127,22 @@ void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
 }
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
+
+void FileDisk::Rewrite(uint64_t offset, Done done) {
+  Enqueue([this, offset, done = OnActor(std::move(done))](Staging&) {
+    alignas(kSectorBytes) std::byte sector[kSectorBytes];
+    const auto move = [&](IoDirection direction) {
+      const auto result = std::make_shared<std::promise<absl::Status>>();
+      segments_->Move(direction, {{offset, kSectorBytes}}, 0, sector,
+                      [result](absl::Status moved) { result->set_value(std::move(moved)); });
+      return result->get_future().get();
+    };
+    const uint64_t failed_flushes = committer_->failed_flushes();
+    absl::Status status = move(IoDirection::kRead);
+    if (status.ok()) status = move(IoDirection::kWrite);
+    status.ok() ? committer_->Add(std::nullopt, failed_flushes, done) : done(status);
+  });
+}
 
 std::unique_ptr<DiskRead> FileDisk::Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
                                          std::function<void()> wake) {

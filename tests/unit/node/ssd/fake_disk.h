@@ -51,6 +51,11 @@ class FakeDisk final : public Disk {
     });
   }
 
+  void Rewrite(uint64_t offset, Done done) override {
+    rewritten.push_back(offset);
+    Enqueue(done, [] { return absl::OkStatus(); });
+  }
+
   // Hands out one extent at a time: at once, unless other work is pending.
   std::unique_ptr<DiskRead> Read(ReplicaId, Extents extents, uint64_t offset, uint64_t length,
                                  std::function<void()>) override {
@@ -72,6 +77,7 @@ class FakeDisk final : public Disk {
   std::vector<std::byte> bytes;
   std::vector<CatalogueEntry> catalogue;
   std::vector<std::function<void(Instant)>> pending;
+  std::vector<uint64_t> rewritten;
   uint64_t rows_read = 0;
   bool closed_cleanly = true;
   absl::Status error;  // If set, how everything but Open ends.

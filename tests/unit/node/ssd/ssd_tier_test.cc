@@ -85,6 +85,48 @@ class SsdTest : public SsdStartTest {
   }
 };
 
+class ProbeTest : public SsdTest {
+ protected:
+  // How many drives have not passed.
+  uint32_t Probe() {
+    node_.ProbeDrives();
+    EXPECT_EQ(node_.Status(now_).drives_probing(), 1);
+    Crank();
+    return node_.Status(now_).drives_probing();
+  }
+};
+
+TEST_F(ProbeTest, AnEmptyDriveMustTakeAWriteButIsNotGivenUpForFailingIt) {
+  disk_.error = absl::InternalError("read-only");
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(Probe(), 1);
+    Pass(2s);
+  }
+  EXPECT_EQ(Stats().ssd_failed(), 0);
+  disk_.error = absl::ResourceExhaustedError("full");
+  EXPECT_EQ(Probe(), 0);
+  disk_.error = absl::OkStatus();
+  EXPECT_EQ(Probe(), 0);
+}
+
+TEST_F(ProbeTest, WritesAFreeSectorOrElseAReplicasAndKeepsNoSpace) {
+  PutOnSsd(1);
+  EXPECT_EQ(Probe(), 0);
+  PutOnSsd(2);
+  EXPECT_EQ(Probe(), 0);
+  EXPECT_THAT(disk_.rewritten, testing::ElementsAre(kSlotBytes, 0));
+  EXPECT_TRUE(Serves(101));
+  EXPECT_TRUE(Serves(102));
+}
+
+TEST_F(ProbeTest, ADriveThatHangsInItIsGivenUpAndThenNoLongerAsked) {
+  node_.ProbeDrives();
+  Pass(35s);
+  EXPECT_EQ(Stats().ssd_failed(), 1);
+  node_.ProbeDrives();
+  EXPECT_EQ(node_.Status(now_).drives_probing(), 0);
+}
+
 TEST_F(SsdStartTest, OffersItsCatalogueButServesNothingUntilThatIsChecked) {
   const auto entry = [&](uint64_t replica, Extent extent) {
     return CatalogueEntry{ReplicaId{replica}, FromWire(ObjectOf(replica % 100, kQuarter)), {}, {extent}};
