@@ -224,6 +224,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [On a slow link, one read could get a twentieth of an even share, and time out](bug-slow-link-starves.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](bug-slow-roll.md)
 - [A wrong exit status, and a URL taken for an address](bug-small-refusals.md)
+- [A pool with one metadata server stops when etcd loses its quorum (open)](bug-sole-server-needs-etcd.md)
 - [A batch that was split into frames lost fields, or became malformed](bug-split-frames.md)
 - [A login could still be passed on within one machine](bug-squatter-one-machine.md)
 - [A reader that took no answers held all of an SSD's buffers](bug-ssd-buffer-hog-unread.md)
