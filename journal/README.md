@@ -127,6 +127,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
+- [A child that was forked while its parent's client logged hung for ever](bug-fork-while-client-logs.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
 - [One full file system stopped every Remove of a shard](bug-full-drive-blocks-removes.md)
 - [A full file system failed its SSD at the first start after an upgrade](bug-full-drive-fails-upgrade.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The library asks OpenSSL not to free its state at exit, but cannot if OpenSSL has been initialised already. That state was then freed during the client's handshake.
 
-**Fix.** OpenSSL's clean-up first waits for the client's threads to leave it, and they cannot enter again. A client that is destroyed after that is left to the end of the process.
+**Fix.** OpenSSL's clean-up first waits for the client's threads to leave it, and they cannot enter again. A thread whose call it has failed meanwhile stops there. A client that is destroyed after that is left to the end of the process.
 
 **Test.** `tests/bugs/exit_after_new_client.py`.
 

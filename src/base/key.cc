@@ -24,10 +24,10 @@ std::array<uint64_t, 4> Sha256(std::string_view name_space, std::string_view key
   std::string input(reinterpret_cast<const char*>(&length), sizeof length);
   input.append(name_space).append(key);
   std::array<uint64_t, 4> words{};
-  KVTARN_CHECK(WithMemory([&] {
+  KVTARN_CHECK(use.UnlessExiting(WithMemory([&] {
     return EVP_Digest(input.data(), input.size(), reinterpret_cast<unsigned char*>(words.data()), nullptr,
                       kSha256, nullptr) == 1;
-  }));
+  })));
   return words;
 }
 

@@ -2,11 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>
+#include <pthread.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include <array>
 #include <atomic>
+#include <ctime>
+#include <memory>
 #include <mutex>
 
 #include "base/time.h"
@@ -35,6 +38,26 @@ struct Log {
   absl::flat_hash_map<std::string, Allowance> allowances;
 };
 
+// Never destroyed, since other threads may log during exit. A forked child makes its own, since it may have
+// inherited the mutex closed. The fork must not wait for that, or it would wait for whoever reads the log.
+std::atomic<Log*> current = nullptr;
+
+[[gnu::constructor]] void Prepare() {
+  pthread_atfork(nullptr, nullptr, [] { current = nullptr; });
+  // The first conversion of a time reads files under a lock of the C library's, which a child would inherit
+  // too.
+  const std::time_t epoch = 0;
+  std::tm converted{};
+  gmtime_r(&epoch, &converted);
+}
+
+Log& TheLog() {
+  Log* log = current;
+  if (log != nullptr) return *log;
+  auto made = std::make_unique<Log>();
+  return current.compare_exchange_strong(log, made.get()) ? *made.release() : *log;
+}
+
 std::string Quoted(const std::string& value) {
   const std::string escaped = absl::CHexEscape(value);
   const bool plain = !value.empty() && escaped == value && value.find_first_of(" =") == std::string::npos;
@@ -48,7 +71,7 @@ void SetLogLevel(LogLevel level) { threshold = level; }
 bool ShouldLog(LogLevel level) { return level >= threshold.load(std::memory_order_relaxed); }
 
 void WriteLog(LogLevel level, std::string_view message, std::initializer_list<LogField> fields) {
-  static Log& log = *new Log;  // Never destroyed: other threads may log during exit.
+  Log& log = TheLog();
   std::string line = "msg=" + Quoted(std::string(message));
   for (const LogField& field : fields) line.append(" ").append(field.name).append("=" + Quoted(field.value));
 

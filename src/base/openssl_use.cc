@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <atomic>
 
@@ -31,5 +32,11 @@ bool OpenSslHasEnded() { return ended; }
 
 OpenSslUse::OpenSslUse() { pthread_rwlock_rdlock(&uses); }
 OpenSslUse::~OpenSslUse() { pthread_rwlock_unlock(&uses); }
+
+bool OpenSslUse::UnlessExiting(bool succeeded) const {
+  if (succeeded || ended || OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1) return succeeded;
+  pthread_rwlock_unlock(&uses);
+  while (true) pause();
+}
 
 }  // namespace kvtarn

@@ -12,6 +12,10 @@ class OpenSslUse {
   ~OpenSslUse();
   OpenSslUse(const OpenSslUse&) = delete;
   OpenSslUse& operator=(const OpenSslUse&) = delete;
+
+  // Passes on whether a call succeeded. But OpenSSL fails calls from the moment that it begins to clean up at
+  // exit, and then this waits for the end of the process. For a use that is not nested.
+  bool UnlessExiting(bool succeeded) const;
 };
 
 // The process is exiting, and OpenSSL has freed its state. A thread that begins to use it waits for ever.

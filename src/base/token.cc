@@ -80,10 +80,10 @@ std::string Mac(std::string_view secret, std::initializer_list<std::string_view>
   for (const std::string_view field : fields) input.append(std::to_string(field.size()) + ':').append(field);
   std::string mac(kSecretBytes, '\0');
   const OpenSslUse use;
-  KVTARN_CHECK(WithMemory([&] {
+  KVTARN_CHECK(use.UnlessExiting(WithMemory([&] {
     return HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), Unsigned(input), input.size(),
                 Unsigned(mac), nullptr) != nullptr;
-  }));
+  })));
   return mac;
 }
 
@@ -94,7 +94,8 @@ bool SameSecret(std::string_view a, std::string_view b) {
 std::string RandomSecret() {
   std::string secret(kSecretBytes, '\0');
   const OpenSslUse use;
-  KVTARN_CHECK(WithMemory([&] { return RAND_bytes(Unsigned(secret), kSecretBytes) == 1; }));
+  KVTARN_CHECK(
+      use.UnlessExiting(WithMemory([&] { return RAND_bytes(Unsigned(secret), kSecretBytes) == 1; })));
   return secret;
 }
 
