@@ -124,6 +124,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Under torchrun, the ranks fell out of step](bug-external-launcher.md)
 - [When one stage failed a step, the next saved nonsense](bug-failed-stage-is-saved.md)
 - [A step that failed was saved all the same](bug-failed-step-is-saved.md)
+- [A fast clock spoils etcd's recovery, and can undo a Clear (open)](bug-fast-clock-undoes-clear.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
@@ -149,6 +150,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [An idle client lost the pool when its metadata servers were replaced](bug-idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
+- [A Clear's leap hid a rollback of etcd from a paused server](bug-leap-hides-rollback.md)
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
 - [A node with thousands of reads waiting delivered next to nothing](bug-line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)

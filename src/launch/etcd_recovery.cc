@@ -121,7 +121,10 @@ absl::Status Salvage(Launcher& launcher, Process& member) {
 
 // Makes a new cluster, which holds what was salvaged, if anything was.
 absl::Status Bootstrap(Launcher& launcher) {
-  const Json salvaged = Json::parse(ReadFile(SalvageFile(launcher)).value_or("[]"), nullptr, false);
+  const absl::StatusOr<std::string> text =
+      fs::exists(SalvageFile(launcher)) ? ReadFile(SalvageFile(launcher), SIZE_MAX) : std::string("[]");
+  KVTARN_TRY(text.status());
+  const Json salvaged = Json::parse(*text, nullptr, false);
   if (!salvaged.is_array()) return absl::DataLossError(SalvageFile(launcher) + " is damaged");
   const std::vector<Process*> members = launcher.All(Role::kEtcd);
   for (Process* member : members) Wipe(*member);

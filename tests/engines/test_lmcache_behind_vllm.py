@@ -29,12 +29,12 @@ LMCACHES_OWN = "lmcache.integration.vllm.lmcache_mp_connector"
 
 
 class LMCacheServer(contextlib.AbstractContextManager):
-    def __init__(self, log, adapter: dict) -> None:
+    def __init__(self, log, adapter: dict, *flags: str) -> None:
         self.log, (self.port, http) = log, (free_address().split(":")[1] for _ in range(2))
         self.url = f"http://127.0.0.1:{http}"
         command = ["lmcache", "server", "--host=127.0.0.1", f"--port={self.port}", f"--http-port={http}"]
         command += ["--http-host=127.0.0.1", "--l1-size-gb=0.25", "--eviction-policy=LRU"]
-        command += ["--supported-transfer-mode=auto", f"--l2-adapter={json.dumps(adapter)}"]
+        command += ["--supported-transfer-mode=auto", f"--l2-adapter={json.dumps(adapter)}", *flags]
         with log.open("w") as output:
             self.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
 
@@ -410,3 +410,23 @@ def test_a_client_that_hangs_up_in_mid_load_leaves_the_engine_running(tmp_path, 
             busy.result()
         server.ask(prompts[0])
         wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "every block is free")
+
+
+def test_a_recurrent_model_stores_from_steps_of_several_blocks(tmp_path, make_pool):
+    pool = make_pool(meta=1, nodes=2, memory="256MiB")
+    model = tiny_models.save(tiny_models.build("qwen3_next"), tmp_path / "model")
+    flags = ["--dtype=bfloat16", "--block-size=384", "--enable-prefix-caching", "--mamba-cache-mode=align"]
+    flags += ["--num-gpu-blocks-override=100", "--max-num-batched-tokens=2048"]
+    with LMCacheServer(
+        tmp_path / "lmcache.log", kvtarn_adapter(pool), "--separate-object-groups", "--chunk-size=384"
+    ) as cache:
+        wait_until(lambda: cache.metrics() is not None, "LMCache is up", timeout=300)
+        with running(Server(model, tmp_path / "vllm.log", cache.connector(), *flags, **AS_ON_A_GPU)) as (
+            server,
+        ):
+            server.ask(prompt := new_prompt(4 * 384 + 9, "recurrent"))
+            wait_until(lambda: pool.status()["objects"] >= 5, "the prompt is in the pool")
+            server.post("/reset_prefix_cache")
+            answer = server.ask(prompt)
+            assert answer.cached_tokens == 4 * 384
+            assert agree(answer, server.ask(prompt, cache_salt="computed afresh"))

@@ -22,6 +22,7 @@ from vllm.distributed import get_tp_group
 from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.engine.core import EngineCore
+from vllm.v1.kv_cache_interface import MambaSpec
 from vllm.v1.request import Request
 
 from kvtarn.engines import _identity, _weights
@@ -64,6 +65,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         super().__init__(vllm_config, role, kv_cache_config)
         if role is KVConnectorRole.SCHEDULER:
             self._step_numbers = itertools.count(1)
+            groups = enumerate(kv_cache_config.kv_cache_groups if kv_cache_config else ())
+            self._recurrent_groups = {n for n, one in groups if isinstance(one.kv_cache_spec, MambaSpec)}
             self._loading: set[str] = set()
             self._aborted_in_load: set[str] = set()
             # vLLM makes its scheduler once the workers have registered their caches.
@@ -100,14 +103,17 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             hit = max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens)
             tracker.num_scheduled_tokens = tokens - hit
         metadata = super().build_connector_meta(scheduler_output)
-        # A hit in vLLM's own cache has no state from before a layer's window.
-        metadata.requests = [
-            one
-            for one in metadata.requests
-            if one.direction != "STORE" or _NULL_BLOCK not in one.op.flat_block_ids
-        ]
+        metadata.requests = [one for one in metadata.requests if not self._stores_null_block(one)]
         metadata.kvtarn_step = next(self._step_numbers) if scheduler_output.num_scheduled_tokens else 0
         return metadata
+
+    def _stores_null_block(self, request: Any) -> bool:
+        """A hit in vLLM's own cache has no state from before a layer's window. LMCache expects null blocks
+        only of a recurrent layer, and leaves those out."""
+        return request.direction == "STORE" and any(
+            _NULL_BLOCK in blocks and group not in self._recurrent_groups
+            for group, blocks in enumerate(request.op.block_ids)
+        )
 
     def update_state_after_alloc(self, request: Request, blocks: Any, num_external_tokens: int) -> None:
         super().update_state_after_alloc(request, blocks, num_external_tokens)

@@ -12,7 +12,8 @@ bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
   const auto follows = [](const ShardRecord& now, const ShardRecord& before) {
     return now.epoch > before.epoch || (now.epoch == before.epoch && now.leader == before.leader);
   };
-  return later.id == earlier.id && std::ranges::equal(later.shards, earlier.shards, follows);
+  return later.id == earlier.id && !later.Skipped(earlier.version) &&
+         std::ranges::equal(later.shards, earlier.shards, follows);
 }
 
 }  // namespace

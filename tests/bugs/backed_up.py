@@ -1,0 +1,72 @@
+"""Three metadata servers, three nodes, and one etcd whose disk can be put back as it was at the start."""
+
+import json
+import shutil
+import subprocess
+import tempfile
+
+import kvtarn
+from harness import run, start, wait_until
+
+ETCD = "--etcd=http://127.0.0.1:2379"
+METAS = {f"m{i}": f"127.0.0.1:{7001 + i}" for i in range(3)}
+ADDRESS = ",".join(METAS.values())
+_QUIET = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
+def kill(*processes):
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+class BackedUpPool:
+    def __init__(self, **meta_options):
+        self.folder, self.metas = tempfile.mkdtemp(), {}
+        self._start_etcd()
+        self.start_metas(*METAS, **meta_options)
+        flags = f"--address={ADDRESS}", "--memory=128MiB"
+        self.nodes = [
+            start("node", f"--name=n{i}", f"--listen=127.0.0.1:{7100 + i}", *flags, **_QUIET)
+            for i in range(3)
+        ]
+        self.wait_healthy()
+        self._etcd.terminate()
+        self._etcd.wait()
+        shutil.copytree(f"{self.folder}/etcd", f"{self.folder}/backup")
+        self._start_etcd()
+        self.wait_healthy()
+
+    def _start_etcd(self):
+        self._etcd = subprocess.Popen(["etcd", f"--data-dir={self.folder}/etcd"], **_QUIET)
+
+    def start_metas(self, *names, **options):
+        for name in names:
+            self.metas[name] = start(
+                "meta", f"--name={name}", f"--listen={METAS[name]}", ETCD, **_QUIET, **options
+            )
+
+    def put_back_old_disk(self):
+        kill(self._etcd)
+        shutil.rmtree(f"{self.folder}/etcd")
+        shutil.copytree(f"{self.folder}/backup", f"{self.folder}/etcd")
+        self._start_etcd()
+
+    def recover(self):
+        kill(*self.metas.values())
+        run("recover", ETCD)
+        self.start_metas(*METAS)
+
+    def signal_nodes(self, number):
+        for node in self.nodes:
+            node.send_signal(number)
+
+    def client(self, namespace="chat/model", address=ADDRESS):
+        return kvtarn.Client(address, namespace, timeout=15, threads=2)
+
+    def wait_healthy(self):
+        def is_healthy():
+            answer = run("status", "--json", f"--address={ADDRESS}", code=None).stdout
+            return answer and not json.loads(answer)["problems"]
+
+        wait_until(is_healthy, "a healthy pool")
