@@ -18,7 +18,8 @@ These are the `rolled` pool's nodes under the suite's load, while the operator f
 The operator's own readings of the fill now count as evidence too. Before, a Clear could empty a full pool between two of the auditor's.
 
 **What is left.** The fault suite's load was run twice on 100 nodes of 48 MiB, on one machine. One run peaked at 96.9%, and was cut short by a limit of the harness. The
-other broke no promise, but peaked at 93.9%, with a median of 90.4%. It had 24 Clears in two minutes, which may be why. So the 95% is not shown at that size.
+other broke no promise, but peaked at 93.9%, with a median of 90.4%. It had 24 Clears in two minutes, which may be why. A third, of four minutes, broke no promise either, and peaked at 94.1%.
+So the 95% is not shown at that size. `./dev test faults --pool hundred --seconds 240` repeats it, and is expected to fail for that reason alone.
 
 **The test.** `test_a_node_with_an_empty_drive_among_full_ones_says_that_it_has_room`.
 

@@ -35,7 +35,8 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
     seen = ""
     for server in pool.own_servers():
         # A node's view of the pool may be a heartbeat behind that by which `up` called it ready.
-        wait_until(lambda server=server: fetch(server.http, "/readyz")[0] == 200, "readiness", 5)
+        if server.role == "node":
+            wait_until(lambda server=server: fetch(server.http, "/readyz")[0] == 200, "readiness", 5)
         assert fetch(server.http, "/healthz") == fetch(server.http, "/readyz") == (200, "ok\n")
         for path in ["/metrics", "/", "/status.json"] if server.role == "meta" else ["/metrics"]:
             for token in wrong:

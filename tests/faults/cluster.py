@@ -99,7 +99,7 @@ OPERATED = {
 
 # A mixed pool is not held to these, since release 0.2.0 evicts in them for reasons that have been mended.
 SPACIOUS = {
-    # Most replicas go to SSD, and nothing may be evicted, whatever becomes of the drives.
+    # Its memory overflows to SSD, and nothing may be evicted, whatever becomes of the drives.
     "shelved": Shape(memory="48MiB", ssd="512MiB", prompts_per_s=2, full=False),
     "budget": Shape(memory="32MiB", ssd="256MiB", prompts_per_s=8, has_budget=True),
 }

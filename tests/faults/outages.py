@@ -16,7 +16,7 @@ SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 FROZEN_S = 1  # A node that stalls this long may seem absent.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
-LOSES_SSD = {"power", "wipe", "rewind", "torn"}  # A machine that loses power may be given new disks.
+LOSES_SSD = {"power", "wipe", "rewind"}  # A machine that loses power may be given new disks.
 # With these, the metadata servers go on hearing every process.
 HEARD = {"rot", "torn", "slow", "strand", "split", "upgrade", "rollback"}
 _METAS = {"meta-a", "meta-b", "meta-c"}
