@@ -6,7 +6,7 @@
 
 | What was excused | Now |
 |---|---|
-| Any eviction from a pool with SSDs | The pool `shelved` has SSDs and room, and may evict nothing. |
+| Any eviction from a pool with SSDs | The pool `shelved` has SSDs and room, and may evict nothing, unless a node has just said that its SSD cannot keep up. |
 | No run had the default write budget | The pool `budget` has. Its evictions are excused, since the budget allows them. `repair_outruns_budget` judges those of repairs. |
 | A restarted node could lose anything | A leader logs the tier of each replica that it drops. A loss from SSD needs a changed disk, or 12 s of absence. Kept memory was judged already. |
 | One `rot` excused every later loss on its node | It excuses damage, and only to objects that had been put by then. |

@@ -7,6 +7,7 @@ With `tokens` the two are of the victim's own tenant. `crowd` adds ten more, of 
 """
 
 import collections
+import contextlib
 import multiprocessing
 import select
 import sys
@@ -49,23 +50,37 @@ def ask(line, *receipt):
 def attack():
     """For each reader and node, 20 connections, of which 12 at any time owe a receipt."""
     poll, lines, owing = select.epoll(), {}, collections.defaultdict(collections.deque)
-    for name, token, where in targets * 20:
+
+    def connect(name, token, where):
         line = Raw(where.node, token, name, NodeMessage)
         line.where, line.key, lines[line.socket.fileno()] = where, key_of("p-0", name), line
-        line.token = token
+        line.name, line.token = name, token
         poll.register(line.socket, select.EPOLLIN)
         ask(line)
+
+    def serve(line, queue):
+        if line.get().read_answer.status != 1:  # Not OK
+            return ask(line)
+        line._receive_exactly(SIZE)
+        queue.append(line)
+        if len(queue) > 12:
+            with contextlib.suppress(OSError):  # The next poll finds that connection closed.
+                ask(queue.popleft(), NodeMessage(receipt={}))
+
+    for target in targets * 20:
+        connect(*target)
     connected.set()
     while True:
         for fd, _ in poll.poll():
             line = lines[fd]
-            if line.get().read_answer.status != 1:  # Not OK
-                ask(line)
-                continue
-            line._receive_exactly(SIZE)
-            (queue := owing[line.where.node, line.token]).append(line)
-            if len(queue) > 12:
-                ask(queue.popleft(), NodeMessage(receipt={}))
+            try:
+                serve(line, owing[line.where.node, line.token])
+            except (
+                OSError,
+                EOFError,
+            ):  # On a busy machine it owes a receipt for so long that a node hangs up.
+                line.socket.close()
+                connect(line.name, line.token, line.where)
 
 
 normal = time_restores(victim, keys, 4 * MIB)
@@ -74,6 +89,6 @@ connected = multiprocessing.get_context("fork").Event()
 assert connected.wait(60)
 time.sleep(1)
 attacked = time_restores(victim, keys, 4 * MIB)
-assert attacker.is_alive(), "the attacker gave up; if the nodes now hang up on it, make it connect again"
+assert attacker.is_alive(), "the attacker gave up"
 print("problems:", pool.status()["problems"])
 verdict(*judge_restores(normal, attacked))

@@ -30,6 +30,7 @@ _DROP = re.compile(
     _OBJECT % "(?:replica|object) dropped"
     + r" .*?(?:node=(?P<node>\S+) )?reason=(?P<reason>\w+)(?: tier=(?P<tier>\w+))?"
 )
+_BEHIND = re.compile(r'time=(?P<time>\S+) .*msg="SSD cannot keep up with the Puts')
 _CRASH = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 
 
@@ -181,6 +182,7 @@ class History:
     whole_at: list[float] = field(default_factory=list)  # When the status said that nothing awaited repair.
     crashes: list[str] = field(default_factory=list)
     nodes_with_ssd: set[str] = field(default_factory=set)
+    ssds_behind_at: list[float] = field(default_factory=list)  # When a node said so.
     machines: dict[str, bool] = field(default_factory=dict)  # If there were several: whether each finished.
     skew: float = 0  # How far their clocks may still differ, once corrected.
     acts: list[Act] = field(default_factory=list)
@@ -233,6 +235,8 @@ def _read_log(path: Path, history: History, corrected: Callable[[float], float])
         elif store := _STORE.match(line):
             layout = {"pieces": int(store["pieces"]), "nodes": frozenset(store["nodes"].split(","))}
             history.stores.append(Store(**fields(store) | layout))
+        elif behind := _BEHIND.match(line):
+            history.ssds_behind_at.append(fields(behind)["time"])
         elif 'msg="SSD is open"' in line:
             history.nodes_with_ssd.add(path.stem)
         elif _CRASH.search(line):

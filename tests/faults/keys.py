@@ -347,7 +347,8 @@ class KeyCheck:
                 late = late and put_began <= over
                 if call.begin <= end and (late or begin <= over):
                     return name
-        if "evicted" in reasons and self._full and not leased:
+        evictions = [drop.time for drop in drops if drop.reason == "evicted"]
+        if not leased and any(self._full or self._outages.ssd_behind(time) for time in evictions):
             return "evicted"
         # A Put that was stored saw its own object, whatever had become of earlier ones.
         own = all(witness.kind == "publish" and id(witness) in self._put_began for witness in witnesses)

@@ -15,6 +15,7 @@ GRACE_S = 12  # and after this much more its replicas count as lost.
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 FROZEN_S = 1  # A node that stalls this long may seem absent.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
+BEHIND_S = 10  # An SSD that a busy machine has held up takes everything again within this.
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
 LOSES_SSD = {"power", "wipe", "rewind"}  # A machine that loses power may be given new disks.
 # With these, the metadata servers go on hearing every process.
@@ -85,6 +86,7 @@ class Outages:
         }
         self.are_all_allowed = history.is_all_allowed
         self.mixes_releases = any(fault.kind in ("upgrade", "rollback") for fault in history.faults)
+        self._ssds_behind = [(time, time + BEHIND_S) for time in history.ssds_behind_at]
         self._labellings = history.labellings
         self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]
@@ -141,6 +143,9 @@ class Outages:
     def frozen(self, begin: float, end: float) -> bool:
         """Whether the machine stood still for so long that every node may have seemed absent."""
         return overlaps(self._frozen, begin, end)
+
+    def ssd_behind(self, time: float) -> bool:
+        return overlaps(self._ssds_behind, time, time)
 
     def slowed(self, begin: float, end: float) -> bool:
         """Whether any link was capped."""

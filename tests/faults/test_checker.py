@@ -661,6 +661,15 @@ def test_a_pool_with_room_may_refuse_a_put_only_in_an_outage(targets, broken):
     assert (story.broken(full=False), story.broken(full=True)) == (broken, set())
 
 
+def test_a_pool_with_room_may_evict_only_while_an_ssd_is_behind():
+    def broken(time: float) -> set[str]:
+        story = Story().evict(time).miss(40)
+        story.history.ssds_behind_at.append(5)
+        return story.broken(full=False)
+
+    assert (broken(4), broken(6), broken(30)) == ({"saved"}, set(), {"saved"})
+
+
 def test_a_put_may_be_refused_while_the_only_holder_of_its_key_is_out():
     def refused(node: str) -> set[str]:
         return (

@@ -134,7 +134,8 @@ uint64_t SsdTier::RoomForPromotions() const {
   const ExtentAllocator& memory = table_.memory();
   // One that had to wait for its space would have it made by any means, should the budget run short
   // meanwhile.
-  if (admits_all_ && std::ranges::any_of(drives_, has_room)) return memory.free_bytes();
+  if (admits_all_ && std::ranges::any_of(drives_, has_room))
+    return policy_.drive_writes_per_day > 0 ? memory.free_bytes() : UINT64_MAX;
   const uint64_t kept = DemotionHeadroom(memory.capacity_bytes()) - MostBorrowed(memory.capacity_bytes());
   return memory.free_bytes() - std::min(memory.free_bytes(), kept);
 }

@@ -323,7 +323,7 @@ TEST_F(SsdTest, TheSecondReadPromotesAndTheReplicaOnSsdThenGoesFirstAsASpare) {
 
 class RoomySsdTest : public SsdStartTest {
  protected:
-  RoomySsdTest() : SsdStartTest(16 * kSlotBytes) {
+  RoomySsdTest() : SsdStartTest(256 * kSlotBytes, {.drive_writes_per_day = 3}) {
     OpenDisk();
     AttachAll();
   }
