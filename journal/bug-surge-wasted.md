@@ -1,31 +1,13 @@
-# In a surge, links carried restores that did not end
+# In a surge, links carry restores that do not end (open)
 
-**How it showed.** At three times the links' capacity, with sixteen clients, whole restores got 44 to 74% of them, and under 15% on busy cores. The tests ask for 80%.
+**How it shows.** At three times the links' capacity, whole restores get 96 to 97% of them with two clients, and 63 to 68% with sixteen. The tests ask for 80%.
 
 **Found by** the outside review of 3cd7f4d, when the shares were 4 to 42%.
 
-**Cause.** A trace of every turn at the nodes showed three, and mending any one alone did little.
+**Cause.** A restore that has waited in a node's line asks for one range at a time, and so holds one turn. The node gives its other turns to the next
+restores, each at the last moment at which it may begin. A trace shows five of them let in within 0.3 s, which then need 1 s of the 0.9 s that they have.
 
-1. A restore's first requests run out of patience together, and turns go to those who are about to. So some were served and others refused, and the restore read
-   its leading chunks and could not end.
-2. Requests that waited in a node's line kept their client's turns and bookings. A restore that was under way in the same client then got a range now and then,
-   and the node filled the gaps with ever more restores.
-3. A node let a restore begin at 55% of its timeout, though it would have only a share of the link.
-
-**Fix.** If one first request is served, the refused ones ask again. A restore that waits to be let in gives its turns back after 100 ms. And once a line has stood
-for a timeout, a restore must have time to end on one turn, or have waited under a quarter of its timeout (`node/shell/patience.h`).
-
-| Sixteen clients, two nodes; one run each, four pools on four cores | Whole restores' share |
-|---|--:|
-| Only 2 mended | 34% |
-| 1 and 3 | 76% |
-| 1 and 2 | 87% |
-| All three | 97% |
-
-With cores to spare, the old and the new code side by side got 44 and 99% on two nodes, and 53 and 100% on one. With the cores saturated they got 6 to 8% and 52 to 71%,
-so a shortage of processor time still wastes some of the link. Serving restores that have begun before all others did not help, and was dropped.
-
-**Tried earlier, and undone.** Each was run once or twice in each shape, with sixteen clients, on a busy machine.
+**Tried, and undone.** Each was run once or twice in each shape, with sixteen clients, on a busy machine.
 
 | Change to the client | One node | Two nodes |
 |---|---|---|
@@ -33,8 +15,16 @@ so a shortage of processor time still wastes some of the link. Serving restores 
 | That, and a restore leaves its wait out of its own pace | 59, 62% | 82, 85% |
 | Both, and it asks a late node for four ranges at once | 60, 80% | 72, 77% |
 
-**Tests.** `tests/bugs/surge_wasted.py`, also with `16 1`, and the goodput check of `test_three_times_the_capacity_wastes_little_of_it[restores]`. Each cause has a test
-that does not depend on timing, in `tests/unit/client/restore_call_test.cc` and `tests/unit/node/patience_test.cc`.
+What is left to try is for the node to let no restore begin that would make one which has begun miss its end. It does not know today which reads belong together.
 
-**Cost.** While a node's line never empties, a long restore is turned away sooner. Waiting restores whose turns were given back can have their first bytes arrive
-together, and those bytes do not count towards the client's measure of its link.
+**Tried again, and undone** (65bd0d8). A trace of every turn showed three causes. Some of a restore's first requests are served while others are refused. Requests that wait in a node's
+line keep their client's turns from a restore that is under way. And a node lets a restore begin at 55% of its timeout, though it will have only a share of the link.
+Mending the first two, in the client, gave 87% with sixteen clients, and all three 97%. But a tester of that fix found:
+
+- The node's part refused a third of a steady load whose restores had all ended in time before. It took a line that had stood for a timeout for overload.
+- The client's part made a burst on one hot prompt worse: 11 to 20 of 36 restores were whole, in place of 19 to 24.
+- The goodput check still failed in 8 runs of 89, on busy cores.
+
+What is left to try is the same, with the shorter limit only while the node has lately had to refuse restores.
+
+**Test.** `tests/bugs/surge_wasted.py`, also with `16 1`, and the goodput check of `test_three_times_the_capacity_wastes_little_of_it[restores]`.

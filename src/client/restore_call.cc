@@ -219,7 +219,7 @@ Instant RestoreCall::AskForRanges(Instant now) {
 
 // The earliest range whose node has none of this restore's, or failing that, the one whose node has fewest.
 std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t end) {
-  if (requests_.size() >= kMostTransfers || !turned_away_.empty()) return std::nullopt;
+  if (requests_.size() >= kMostTransfers) return std::nullopt;
   // Once it has seen the link at work, it begins no chunk that could not arrive in time. The link's rate may
   // have been measured while every peer was stalled, but it is no less than what this restore has had of it.
   std::array<double, 2> bytes_in_time;
@@ -250,7 +250,6 @@ std::optional<RestoreCall::ChunkRange> RestoreCall::Choose(Instant now, size_t e
       }
       const size_t requests = RequestsAt(*range.node);
       if (requests == 0) return ChunkRange(i, range);
-      if (kept_waiting_ && arrived_bytes_ == 0) continue;
       if (requests >= fewest || (!range.relay && context_.nodes.IsLate(now, *range.node))) continue;
       fewest = requests;
       best.emplace(i, range);
@@ -277,7 +276,6 @@ uint64_t RestoreCall::Ask(Instant now, ChunkRange first, const Remainder& remain
       std::min(queue.step_bytes(),
                std::max(kLeastRangeBytes, (asked_bytes_ + remainder.bytes) / LinkQueue::kRestoreTurns));
   const auto request = requests_.insert(requests_.end(), Request{{now, node}, queue, std::move(turn)});
-  request->impatient = arrived_bytes_ == 0;
   Transfer transfer{.node = node.address};
   const auto add = [&](size_t chunk, ChunkRead::Range range) {
     ReadPart& part = transfer.reads.emplace_back(chunks_[chunk].read.Take(range, step_bytes));
@@ -331,14 +329,6 @@ void RestoreCall::Watch(Instant now, Request& request) {
   if (transfer.cancelled) return;
   transfer.Update(now, context_.mover, timing());
   KnownNode& node = *transfer.node;
-  // Restores that wait to be let in at a node must not hold the turns that those under way need to end in
-  // time.
-  if (request.turn && !request.relayed && optional_ && arrived_bytes_ == 0 && transfer.history.waiting &&
-      now - transfer.history.asked_at > timing().resend) {
-    request.turn->End(now, 0);
-    request.turn.reset();
-    kept_waiting_ = true;
-  }
   // If the rest of the restore came at this range's pace, the range would have this much of the time.
   const double share =
       IsOwnRelay(request.ranges.front().second)
@@ -389,11 +379,7 @@ void RestoreCall::Finish(Instant now, std::list<Request>::iterator request,
   for (size_t i = 0; i < results.size(); ++i) {
     const auto& [chunk, range] = request->ranges[i];
     const bool cancelled = transfer.cancelled && !request->relay_stalled;
-    if (results[i].status == wire::BEHIND && request->impatient && !range.relay && !range.on_ssd) {
-      turned_away_.push_back(request->ranges[i]);
-    } else {
-      chunks_[chunk].read.Finish(now, range, results[i], cancelled);
-    }
+    chunks_[chunk].read.Finish(now, range, results[i], cancelled);
     bytes += results[i].bytes;
   }
   arrived_bytes_ += bytes;
@@ -421,21 +407,7 @@ void RestoreCall::Finish(Instant now, std::list<Request>::iterator request,
     context_.nodes.NoteFailure(now, node);
   }
   requests_.erase(request);
-  JudgeRefusals(now);
   Wake();
-}
-
-// A restore's first requests run out of patience together, and under overload turns go to those who are about
-// to. So some are let in and others not, and the restore would use the link and still not end. If any is let
-// in, the others therefore ask again, with all the time that is left.
-void RestoreCall::JudgeRefusals(Instant now) {
-  const bool let_in = arrived_bytes_ > 0;
-  if (!let_in && !requests_.empty()) return;
-  for (const auto& [chunk, range] : std::exchange(turned_away_, {})) {
-    if (let_in) range.node->late_at = now;  // So another copy or the parity comes first, if there is one.
-    chunks_[chunk].read.Finish(now, range, {.status = let_in ? wire::BROKEN : wire::BEHIND},
-                               /*cancelled=*/let_in);
-  }
 }
 
 }  // namespace kvtarn::client

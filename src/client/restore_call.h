@@ -40,7 +40,6 @@ class RestoreCall final : public Call {
     bool relayed = false;
     bool relay_stalled = false;
     bool late = false;
-    bool impatient = false;  // It was sent before any byte had come, and so may wait only until BeginBy.
   };
 
   // Its place in one of the two queues: for bytes that cross the link, or for those from this host.
@@ -74,7 +73,6 @@ class RestoreCall final : public Call {
                std::optional<LinkQueue::Turn> turn);
   void Watch(Instant now, Request& request);
   void Finish(Instant now, std::list<Request>::iterator request, const std::vector<PartResult>& results);
-  void JudgeRefusals(Instant now);
   void Report(Instant now);
 
   const Instant started_at_;
@@ -91,15 +89,13 @@ class RestoreCall final : public Call {
   Instant due_;  // Its place in every queue, here and at the nodes.
   std::array<Line, 2> lines_;
   std::list<Request> requests_;
-  std::vector<ChunkRange> turned_away_;  // Until it is known whether another request has been let in.
-  size_t sized_chunks_ = 0;              // On how many `due_` is based.
+  size_t sized_chunks_ = 0;  // On how many `due_` is based.
   uint64_t asked_bytes_ = 0;
   uint64_t finished_bytes_ = 0;  // Of those, in transfers that have ended, well or not.
   uint64_t arrived_bytes_ = 0;
   uint64_t lacking_bytes_ = 0;
   size_t relays_given_up_ = 0;
-  bool kept_waiting_ = false;  // A request has given its turn back, since its node has a long line.
-  bool out_of_time_ = false;   // The next chunk could not arrive before the deadline.
+  bool out_of_time_ = false;  // The next chunk could not arrive before the deadline.
 };
 
 }  // namespace kvtarn::client

@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "net/handshake.h"
 #include "net/rejections.h"
-#include "node/shell/patience.h"
 #include "wire/frame.h"
 
 namespace kvtarn::node {
@@ -17,6 +16,8 @@ constexpr size_t kBatchFrames = 64;
 constexpr uint64_t kTurnBytes = 2 << 20;
 constexpr uint64_t kRequestBytes = 16 << 10;
 constexpr size_t kMostLoans = 128;
+// Nobody waits longer than this for a turn on the link.
+constexpr Duration kLongestWait = 1min;
 // A request's word for its place in the line is believed this far.
 constexpr int64_t kFurthestDueMicros = 3'600'000'000;
 // A write takes the node's mutex this often, to say that it has not stalled.
@@ -33,6 +34,20 @@ Instant PlaceOf(const wire::Read& request, Instant began, const LinkQueue& queue
   const Instant due = began + std::chrono::microseconds(
                                   std::clamp(request.due_us(), -kFurthestDueMicros, kFurthestDueMicros));
   return queue.IsShort(request.lacking_bytes()) ? due : std::max(due, arrived);
+}
+
+// How long a read may wait for its turn. In a burst, that is for as long as its restore could still end, with
+// a quarter to spare. But if the line has stood for a whole timeout, there is more work than the link can
+// do. Every restore would then begin at its last moment and miss its end, so the reader's shorter limit
+// holds.
+Duration PatienceOf(const wire::Read& request, const LinkQueue& queue) {
+  if (!request.optional()) return kLongestWait;
+  const auto bounded = [](uint64_t micros) { return FromMicros(std::min(micros, ToMicros(kLongestWait))); };
+  const Duration patience = bounded(request.patience_us());
+  const Duration time_left = bounded(request.time_left_us());
+  if (queue.StandingFor(Now()) > bounded(request.waited_us()) + time_left) return patience;
+  const Duration needed = queue.TimeToCarryNow(std::min<uint64_t>(request.lacking_bytes(), 1ULL << 40));
+  return std::max(patience, time_left - needed - needed / 4);
 }
 
 wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = false) {
@@ -235,7 +250,7 @@ net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request,
   for (Instant until = joined; sound;) {
     const bool has_turn = co_await sending_->NextTurn(until, request.length());
     if (has_turn) co_return wire::OK;
-    const Instant give_up_at = joined + PatienceOf(Now(), request, queue);
+    const Instant give_up_at = joined + PatienceOf(request, queue);
     if (Now() >= give_up_at || stream_->aborted()) break;
     if (until == joined && !slice.lendable &&
         node_.With([&](StorageNode&, Instant) { return reading.SetAside(); }))

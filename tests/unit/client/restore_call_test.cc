@@ -18,7 +18,6 @@ class RestoreCallTest : public testing::Test, private Mover {
     Done done;
     uint64_t moved = 0;
     bool cancelled = false;
-    bool refused = false;
   };
   struct Outcome {
     std::optional<ReadResult> result;
@@ -26,8 +25,7 @@ class RestoreCallTest : public testing::Test, private Mover {
     std::vector<std::byte> buffer;
   };
 
-  explicit RestoreCallTest(uint64_t link_bytes_per_s = 1000 * kMiB)
-      : links_{LinkQueue(nullptr, link_bytes_per_s), LinkQueue(), LinkQueue()} {
+  RestoreCallTest() {
     wire::Message map;
     map.mutable_map()->add_shards()->set_leader("meta");
     map.mutable_map()->mutable_shards(0)->set_epoch(1);
@@ -61,7 +59,6 @@ class RestoreCallTest : public testing::Test, private Mover {
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
   bool holders_absent_ = false;
   std::set<std::string> stopped_;  // Nodes that are listed, but refuse connections.
-  std::set<std::string> crowded_;  // Nodes that say that every request is in line.
   std::map<TransferId, Running> running_;
   int cancelled_ = 0;
   Counters counters_;
@@ -73,10 +70,6 @@ class RestoreCallTest : public testing::Test, private Mover {
   }
   void Cancel(TransferId id) override { cancelled_ += running_.at(id).cancelled = true; }
   uint64_t BytesMoved(TransferId id) const override { return running_.at(id).moved; }
-  Reminders RemindersOf(TransferId id) const override {
-    if (!crowded_.contains(running_.at(id).transfer.node)) return {};
-    return {.count = static_cast<uint32_t>(ToMicros(now_.time_since_epoch())), .waiting = true};
-  }
 
   static Checksum SumOfZeros(uint64_t offset, uint64_t bytes) {
     static const std::vector<std::byte> zeros(kMaxObjectBytes);
@@ -121,14 +114,12 @@ class RestoreCallTest : public testing::Test, private Mover {
           running.cancelled ? 0 : std::min<uint64_t>(budget, read.length() - running.moved);
       budget -= bytes;
       const bool whole = (running.moved += bytes) == read.length();
-      if (!whole && !running.cancelled && !running.refused) {
+      if (!whole && !running.cancelled) {
         ++it;
         continue;
       }
       const uint64_t landed = whole ? running.moved : running.moved / kBlockBytes * kBlockBytes;
-      const PartResult result{.status = whole             ? wire::OK
-                                        : running.refused ? wire::BEHIND
-                                                          : wire::BROKEN,
+      const PartResult result{.status = whole ? wire::OK : wire::BROKEN,
                               .bytes = landed,
                               .sum = SumOfZeros(read.offset(), landed)};
       const Done done = std::move(running.done);
@@ -142,7 +133,7 @@ class RestoreCallTest : public testing::Test, private Mover {
   std::map<uint64_t, Checksum> sums_;
   std::list<Outcome> outcomes_;
   Random random_{1};
-  LinkQueues links_;
+  LinkQueues links_{LinkQueue(nullptr, 1000 * kMiB), LinkQueue(), LinkQueue()};
   ClientActor client_{{.seeds = {"meta"}}, random_, *this, links_, counters_};
 };
 
@@ -189,64 +180,6 @@ TEST_F(RestoreCallTest, OutlastsTheRestartsOfAllItsHoldersOneAfterAnother) {
   const Outcome& hopeless = Restore(kMiB, 60s);
   Pass(1s);
   EXPECT_EQ(hopeless.result.value().stopped_by, StopReason::kUnavailable);
-}
-
-TEST_F(RestoreCallTest, AsksAgainForWhatWasTurnedAwayIfAnotherOfItsRequestsIsLetIn) {
-  pace_ = {{"a", 0}};
-  crowded_ = {"a"};
-  const Outcome& outcome = Restore(8 * kMiB);
-  Pass(1s);
-  ASSERT_EQ(running_.size(), 4u);
-  running_.rbegin()->second.refused = true;
-  Pass(10ms);
-  pace_["a"] = kMiB;
-  crowded_ = {};
-  Pass(100ms);
-  EXPECT_TRUE(IsWhole(outcome.result));
-}
-
-TEST_F(RestoreCallTest, AsksAnotherCopyForWhatWasTurnedAway) {
-  pace_ = {{"a", 0}, {"b", 0}};
-  crowded_ = {"a"};
-  Restore(8 * kMiB);
-  Pass(1s);
-  const auto at_b = [](const auto& each) { return each.second.transfer.node == "b"; };
-  ASSERT_EQ(std::ranges::count_if(running_, at_b), 0);
-  running_.rbegin()->second.refused = true;
-  Pass(10ms);
-  running_.begin()->second.moved = running_.begin()->second.transfer.reads.at(0).request.length();
-  Pass(5ms);
-  EXPECT_GT(std::ranges::count_if(running_, at_b), 0);
-}
-
-TEST_F(RestoreCallTest, EndsAsOverloadedOnceAllItsRequestsHaveBeenTurnedAway) {
-  pace_ = {{"a", 0}};
-  crowded_ = {"a"};
-  const Outcome& outcome = Restore(8 * kMiB);
-  for (int i = 0; i < 4; ++i) {
-    Pass(10ms);
-    ASSERT_FALSE(running_.empty());
-    running_.begin()->second.refused = true;
-  }
-  Pass(10ms);
-  EXPECT_EQ(outcome.result.value().stopped_by, StopReason::kOverloaded);
-}
-
-// On this link a turn lapses only after a second.
-class SlowLinkRestoreTest : public RestoreCallTest {
- protected:
-  SlowLinkRestoreTest() : RestoreCallTest(5 * kMiB) {}
-};
-
-TEST_F(SlowLinkRestoreTest, RestoresThatWaitInANodesLineLeaveTheTurnsToOneThatCanGoOn) {
-  pace_ = {{"a", 0}};
-  crowded_ = {"a"};
-  for (int i = 0; i < 8; ++i) Restore(4 * kMiB, 1min);
-  Pass(700ms);
-  pace_ = {{"b", kMiB}};
-  const Outcome& outcome = Restore(kMiB, 1min);
-  Pass(100ms);
-  EXPECT_TRUE(IsWhole(outcome.result));
 }
 
 TEST_F(RestoreCallTest, LeavesARelayWhosePaceWouldMissTheDeadline) {

@@ -1,0 +1,72 @@
+"""Two read-only tokens of two tenants stop a third tenant's restores: they read at full speed, and say that
+their reads were due an hour ago.
+
+Passes if the victim's restores are whole, and within 10 times their wait beside the same two readers when these
+tell the truth (medians). With `control` they go on telling it. With `one` there is one such tenant.
+`uncapped` leaves out the node's cap, and `pool` has six nodes with the default redundancy.
+"""
+
+import multiprocessing
+import select
+import sys
+import time
+
+from harness import MIB, payload, save
+from lib import TOKEN, NodeMessage, Raw, judge_restores, key_of, new_pool, tenant, time_restores
+from verdict import verdict
+
+SIZE = 128 * 1024
+shape = dict(nodes=6) if "pool" in sys.argv else dict(nodes=1, replicas=1)
+cap = [] if "uncapped" in sys.argv else ["--max-rate=10MB" if "pool" in sys.argv else "--max-rate=50MB"]
+pool = new_pool(**shape, node_flag=cap, memory="128MiB", token=TOKEN)
+victim, keys = tenant(pool, "chat", timeout=5), ["c0", "c1"]
+victim.publish(keys, [payload(key, 2 * MIB) for key in keys])
+targets = []
+for name in ["first/prompt"] if "one" in sys.argv else ["first/prompt", "second/prompt"]:
+    token = pool.token(f"--read={name}")
+    save(pool.client(namespace=name), "p", 1, MIB)
+    targets += [
+        (name, token, at) for at in Raw(pool.address, token, name).locations([key_of("p-0", name)])[0]
+    ]
+fork = multiprocessing.get_context("fork")
+overdue_s, moved, connected = fork.Value("q", 0, lock=False), fork.Value("q", 0, lock=False), fork.Event()
+
+
+def ask(line, *receipt):
+    read = dict(key=line.key, replica=line.replica, length=SIZE, due_us=-overdue_s.value * 10**6)
+    line.put(*receipt, NodeMessage(read=read))
+
+
+def attack():
+    """For each reader and node, 16 connections. Each takes its bytes and gives its receipt at once."""
+    poll, lines = select.epoll(), {}
+    for name, token, where in targets * 16:
+        line = Raw(where.node, token, name, NodeMessage)
+        line.replica, line.key, lines[line.socket.fileno()] = where.replica, key_of("p-0", name), line
+        poll.register(line.socket, select.EPOLLIN)
+        ask(line)
+    connected.set()
+    while True:
+        for fd, _ in poll.poll():
+            answer = lines[fd].get().read_answer
+            if answer.status != 1:  # Not OK
+                ask(lines[fd])
+                continue
+            moved.value += len(lines[fd]._receive_exactly(answer.step_bytes or SIZE))
+            ask(lines[fd], NodeMessage(receipt={}))
+
+
+(attacker := fork.Process(target=attack, daemon=True)).start()
+assert connected.wait(60)
+time.sleep(1)
+normal = time_restores(victim, keys, 2 * MIB, count=5, limit_s=8)
+overdue_s.value = 0 if "control" in sys.argv else 3600
+time.sleep(1)
+before, began = moved.value, time.monotonic()
+attacked = time_restores(victim, keys, 2 * MIB, count=5, limit_s=12)
+assert attacker.is_alive(), "the attacker gave up; if the nodes now hang up on it, make it connect again"
+print(
+    f"they moved {(moved.value - before) / (time.monotonic() - began) / 1e6:.0f} MB/s;",
+    pool.status()["problems"],
+)
+verdict(*judge_restores(normal, attacked))
