@@ -134,10 +134,12 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A full file system failed its SSD at the first start after an upgrade](bug-full-drive-fails-upgrade.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)
 - [The gate said yes just after another node had failed](bug-gate-at-once.md)
+- [One bad sector in free space kept the gate at no](bug-gate-bad-sector.md)
 - [The gate said yes beside a drive that had failed, took no writes, or hung while empty](bug-gate-failed-ssd.md)
 - [The gate said yes while another node's SSD hung](bug-gate-hung-ssd.md)
 - [The gate let the only metadata server that the nodes could reach restart](bug-gate-last-way-in.md)
 - [The gate took nodes of release 0.2.0 at their word](bug-gate-old-nodes.md)
+- [A question to the gate, during a passing error, cost the drives](bug-gate-question-breaks-ssd.md)
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
 - [Two askers were both told yes for different racks](bug-gate-two-askers.md)
 - [`GetAsync` aborted the process if `allocate` threw an exception of its own kind](bug-get-allocate-throws.md)

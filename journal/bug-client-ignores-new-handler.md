@@ -6,8 +6,9 @@
 
 **Cause.** On the client's threads, the new handler drew on the reserve or waited, and never asked the earlier one.
 
-**Fix.** The earlier handler is asked first. The reserve is used only if there is none, or it throws.
+**Fix.** The earlier handler is asked first. The reserve is used only if there is none, or it throws. A handler that replaces itself then took the library's away, as the next tester found,
+so the library now puts its own back, and notes the successor.
 
-**Test.** `tests/bugs/client_ignores_new_handler.py`.
+**Tests.** `tests/bugs/client_ignores_new_handler.py` and `one_shot_new_handler.py`.
 
 **Cost.** A handler that aborts does so on the client's threads too, as it did before.

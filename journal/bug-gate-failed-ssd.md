@@ -15,7 +15,7 @@ were lost. With one that had become read-only, 38 of 150. With one that had long
 1. The leader declines unless enough pieces are on nodes that are reachable, are not stopping, and have not just been allowed to restart. If the object has already
    lost a piece, it declines while there is a node to repair it on: it used to evict such an object whole. A declined replica goes to the warm end of its node's
    order, so that the node proposes others. If none may go, the node refuses Puts, as when everything is leased. The wait ends when the absent node returns or is given up.
-2. The probe also reads a sector, writes it back and flushes it. That is a free sector, or on a drive that has none, the first of the coldest replica. A lack of room passes.
+2. The probe also writes a free sector and flushes it. On a drive that has none, it reads the first of the coldest replica, and writes that back. A lack of room passes.
    Any other error makes the gate say no, but does not count toward giving the drive up, since a question must not cost replicas that can be read. The node of that
    drive may itself restart.
 

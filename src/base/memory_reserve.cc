@@ -1,5 +1,6 @@
 #include "base/memory_reserve.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <sys/mman.h>
 
@@ -110,6 +111,11 @@ void SetPolicyOfThread(OnNoMemory::Policy policy) {
 void Handler() {
   const OnNoMemory::Policy policy = PolicyOfThread();
   if (const std::new_handler earlier = earlier_handler) {
+    // It may name its successor, or none, when it has no more to give.
+    const absl::Cleanup stay = [] {
+      if (const std::new_handler next = std::set_new_handler(Handler); next != Handler)
+        earlier_handler = next;
+    };
     try {
       return earlier();
     } catch (const std::bad_alloc&) {

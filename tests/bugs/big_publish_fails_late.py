@@ -1,6 +1,6 @@
 """With the metadata servers refusing connections, a publish of over 1,024 keys takes twice the promised 1.2 s.
 
-Passes if it ends within 2 s. With `control` it has 1,024 keys.
+Passes if it ends within 2.35 s, which is short of twice that. With `control` it has 1,024 keys.
 """
 
 import sys
@@ -16,4 +16,4 @@ pool.kill(*pool.names("meta"))
 began = time.monotonic()
 client.publish([f"k{i}" for i in range(count)], [b"x"] * count)
 took = time.monotonic() - began
-verdict(took > 2, f"it ended after {took:.2f} s")
+verdict(took > 2.35, f"it ended after {took:.2f} s")

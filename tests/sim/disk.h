@@ -16,7 +16,7 @@ class SimDisk final : public node::Disk {
   void Store(node::CatalogueEntry entry, ConstPieces payload, Done done) override;
   void Load(node::CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
-  void Rewrite(uint64_t, Done done) override {
+  void Rewrite(uint64_t, bool, Done done) override {
     Step([done](Instant now, bool fails) {
       done(now, fails ? absl::UnavailableError("I/O error") : absl::OkStatus());
     });

@@ -100,7 +100,8 @@ class Disk {
   virtual void Erase(ReplicaId replica, Done done) = 0;
   // Reads the sector at `offset`, writes the same bytes back and makes them durable. Nobody else may write it
   // meanwhile.
-  virtual void Rewrite(uint64_t offset, Done done) = 0;
+  // One that is free is not read, and gets zeros: a drive mends a bad sector only when it is written.
+  virtual void Rewrite(uint64_t offset, bool is_free, Done done) = 0;
 
   // Unverified. `offset` is a multiple of kSectorBytes. `wake` may be called on any thread, and for nothing,
   // but not after the read has been dropped. Reads of one replica may share their work at the disk.

@@ -244,7 +244,7 @@ void SsdStore::ProbeWrite(Replica* replica) {
   if (probe_failed_) return;
   if (!lent) rewritten_.emplace(table_, *replica);
   ++probes_;
-  disk_.Rewrite((lent ? *lent : replica->extents).front().offset,
+  disk_.Rewrite((lent ? *lent : replica->extents).front().offset, lent.has_value(),
                 [this, lent, operation = health_.Begin()](Instant, const absl::Status& status) {
                   health_.Forget(operation);
                   if (lent) table_.TakeBack(drive_, *lent);

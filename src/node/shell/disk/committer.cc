@@ -34,11 +34,13 @@ void Committer::Run(const std::stop_token& stop) {
 }
 
 // A lack of space may pass. After any other error the disk is not trusted again, and every commit fails.
-void Committer::Flush() {
+// But a mere probe must not cost the drive.
+void Committer::Flush(const Group& group) {
   if (broken_ || KVTARN_MUTANT("payload_not_flushed")) return;
   absl::Status flushed = segments_.Sync();
   if (flushed.ok()) return;
-  broken_ = !absl::IsResourceExhausted(flushed);
+  const auto has_payload = [](const Addition& addition) { return addition.entry.has_value(); };
+  broken_ = !absl::IsResourceExhausted(flushed) && std::ranges::any_of(group.additions, has_payload);
   flush_error_ = std::move(flushed);
   ++failed_flushes_;
 }
@@ -52,7 +54,7 @@ void Committer::Flush() {
 //   3. The next group's flush succeeds, and an entry is committed for bytes that never reached the disk.
 void Committer::Commit(Group group) {
   const bool flushes = !group.additions.empty();
-  if (flushes && !KVTARN_MUTANT("entry_before_payload")) Flush();
+  if (flushes && !KVTARN_MUTANT("entry_before_payload")) Flush(group);
   Catalogue::Changes changes{.erased = std::move(group.erased)};
   std::vector<Done> adders;
   for (Addition& addition : group.additions) {
@@ -64,7 +66,7 @@ void Committer::Commit(Group group) {
     adders.push_back(std::move(addition.done));
   }
   absl::Status status = broken_ ? flush_error_ : catalogue_.Commit(changes);
-  if (flushes && KVTARN_MUTANT("entry_before_payload")) Flush();
+  if (flushes && KVTARN_MUTANT("entry_before_payload")) Flush(group);
   for (const Done& done : adders) done(status);
 
   // A Remove waits for its erasure, which may fit where new rows do not.

@@ -40,7 +40,7 @@ class Committer {
   };
 
   void Run(const std::stop_token& stop);
-  void Flush();
+  void Flush(const Group& group);
   void Commit(Group group);
 
   Segments& segments_;

@@ -128,9 +128,9 @@ void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
 
-void FileDisk::Rewrite(uint64_t offset, Done done) {
-  Enqueue([this, offset, done = OnActor(std::move(done))](Staging&) {
-    alignas(kSectorBytes) std::byte sector[kSectorBytes];
+void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
+  Enqueue([this, offset, is_free, done = OnActor(std::move(done))](Staging&) {
+    alignas(kSectorBytes) std::byte sector[kSectorBytes]{};
     const auto move = [&](IoDirection direction) {
       const auto result = std::make_shared<std::promise<absl::Status>>();
       segments_->Move(direction, {{offset, kSectorBytes}}, 0, sector,
@@ -138,7 +138,7 @@ void FileDisk::Rewrite(uint64_t offset, Done done) {
       return result->get_future().get();
     };
     const uint64_t failed_flushes = committer_->failed_flushes();
-    absl::Status status = move(IoDirection::kRead);
+    absl::Status status = is_free ? absl::OkStatus() : move(IoDirection::kRead);
     if (status.ok()) status = move(IoDirection::kWrite);
     status.ok() ? committer_->Add(std::nullopt, failed_flushes, done) : done(status);
   });

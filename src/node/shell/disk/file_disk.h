@@ -32,7 +32,7 @@ class FileDisk final : public Disk {
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
   void Load(CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
-  void Rewrite(uint64_t offset, Done done) override;
+  void Rewrite(uint64_t offset, bool is_free, Done done) override;
   std::unique_ptr<DiskRead> Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
                                  std::function<void()> wake) override;
 

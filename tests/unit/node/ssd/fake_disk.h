@@ -51,7 +51,7 @@ class FakeDisk final : public Disk {
     });
   }
 
-  void Rewrite(uint64_t offset, Done done) override {
+  void Rewrite(uint64_t offset, bool /*is_free*/, Done done) override {
     rewritten.push_back(offset);
     Enqueue(done, [] { return absl::OkStatus(); });
   }
