@@ -10,7 +10,7 @@
 
 - If the index lists the object, no Remove has taken it, and the replica is adopted. That is all that an ordinary upgrade needs.
 - Any other is refused, unless the node may have run 0.2.0 since the horizon last moved. That saves an upgrade that comes with a rebuild, or takes so long that the node is given up.
-- The node has not, if its memory or another drive has a horizon, or the server has seen it attach with this release.
+- The node has not, if its kept memory has a horizon, or the server has heard it say that its memory and all its drives have theirs.
 - Nor has it, if the horizon has moved since the server last heard it run 0.2.0.
 - And the log and etcd say whether any part of the pool has run 0.2.0 since the horizon moved. Leaders write there when they hear such a node. A metadata server of 0.2.0 gives
   itself away, because it erases a field of the pool's record whenever it writes that.
@@ -18,6 +18,11 @@
 
 A lead of the same tester was real too. An upgraded node noted the start of its leader's epoch, which is past Removes that it had yet to obey. If it crashed just then, and stayed away until
 those were forgotten, their objects came back. It now notes the leader's horizon. Only under a leader of 0.2.0, which has none, does it still note the epoch.
+
+**The first version of this fix lost saved data in an ordinary upgrade**, as another tester found. A server took a node's upgrade for over as soon as the node had attached. But the node is still
+undated while it asks about its replicas, which one Remove during its restart brings about, and for as long as a drive is full. A rebuild in that time, or being given up, cost it all its older
+objects. Its heartbeat now says whether it is undated, and the upgrade is over only when it is not. For the same reason, nothing that was dated beside a full drive may speak against that drive:
+another drive no longer counts as a sign, and a memory that began empty is dated last, like one that was kept.
 
 | Way that lost | Why |
 |---|---|
@@ -32,5 +37,5 @@ A node that still runs 0.2.0 marks nothing, and is trusted as before.
 
 **Tests.** `tests/upgrade/test_horizons.py`, where the open case is expected to fail, and the scenarios `Remove.*Undated*`. The deliberate bugs are `undated_drive_trusted` and `dated_before_refusals`.
 
-**Cost.** Two fields of protocol 5, and two in etcd. Only in a shard that has forgotten Removes, an upgraded node can lose the older objects that no index lists: if it restarts again before its drives have
-their horizons, which a full drive cannot note, and is then given up or meets a rebuild; or if its rollback and its second upgrade in a power cut both fall within one failure of etcd.
+**Cost.** Three fields of protocol 5, and two in etcd. The open case lasts for as long as a node is undated. Only in a shard that has forgotten Removes, an upgraded node can lose the older objects
+that no index lists, if its rollback and its second upgrade in a power cut both fall within one failure of etcd.

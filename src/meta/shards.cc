@@ -230,7 +230,7 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
     node.ran_last_release_at = shared_state_->heard_last_release_at = shared_state_->now;
     node.upgraded = false;
-  } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty()) {
+  } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty() && !heartbeat.undated()) {
     node.upgraded = true;
   }
   shared_state_->fleet[heard->node].host = message.sender_host();

@@ -390,6 +390,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
   heartbeat.set_drain_unknown(drain_unknown_);
+  heartbeat.set_undated(withdrawals_.undated());
   heartbeat.set_back_within_us(ToMicros(back_within_));
   heartbeat.set_unhurried(Unhurried(now));
   heartbeat.set_stamp(tickets_.Stamp(now));

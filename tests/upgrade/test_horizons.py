@@ -1,10 +1,13 @@
 """Release 0.2.0 notes no horizon of Removes, and erases any. That must cost its successor nothing."""
 
+import os
 import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import KIB, missing, save, wait_until
+from harness import KIB, missing, payload, save, wait_until
 from releases import NEW, OLD
 
 
@@ -110,6 +113,44 @@ def test_an_upgrade_in_a_power_cut_loses_nothing_on_ssd(make_pool, rolled_back):
         assert client.remove("one more")  # So etcd has heard of the rollback.
     power_cut(pool)
     assert not missing(client, objects)
+
+
+@pytest.mark.parametrize("then", ["rebuild", "given up"])
+def test_a_node_that_is_still_asking_about_its_undated_replicas_loses_none(make_pool, then):
+    """A Remove during its restart makes it ask about each, which takes over 20 s for this many."""
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="512MiB", meta_flag=["--shards=1"])
+    (node,) = pool.names("node")
+    OLD.run("restart", node, "--dir", pool.dir)
+    pool.wait_healthy()
+    client = pool.client(timeout=60)
+    objects = {f"key{i}": payload(f"key{i}", KIB) for i in range(30_000)}
+    with ThreadPoolExecutor(32) as threads:
+        assert {result.value for result in threads.map(client.put, objects, objects.values())} == {"stored"}
+    remove_thousands(client)
+    if then == "given up":  # A server that hears under half its nodes gives none up.
+        pool.add_node("b")
+        pool.add_node("c")
+    pool.kill(node, number=signal.SIGTERM)
+    assert client.remove("key0")
+    NEW.run("restart", node, "--dir", pool.dir)
+    pool.wait_healthy()
+    time.sleep(1)  # For heartbeats.
+    if then == "rebuild":
+        pool.restart(pool.names("meta")[0])
+    else:
+        with pool.paused(node):
+            wait_until(lambda: pool.status()["objects"] == 0, "the node to be given up", timeout=120)
+    wait_until(lambda: pool.status()["objects"] >= len(objects) - 1, "every object to be listed", timeout=60)
+    pool.wait_healthy()
+    assert missing(client, dict(list(objects.items())[::10])) == ["key0"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a drive")
+@pytest.mark.parametrize("then", ["given-up", "rebuild"])
+def test_a_drive_that_is_too_full_to_note_its_horizons_loses_nothing(then):
+    command = ["tests/bugs/one", "../upgrade/full_drive", then]
+    ran = subprocess.run(command, cwd=NEW.tree, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert ran.returncode == 0, ran.stdout + ran.stderr
 
 
 @pytest.mark.parametrize("when", ["restart", "power cut", "power cut in an upgrade"])

@@ -54,13 +54,11 @@ wire::Inventory::Dating Withdrawals::Review(Instant now, ShardId shard, Birth ho
   return wire::Inventory::DATED;
 }
 
-// Memory is kept only from one process to the next, so it says most about which release that was.
+// Memory is kept only from one process to the next, so it says most about which release that was. Another
+// drive says nothing: it may have been dated in an upgrade during which this one was full.
 wire::Inventory::Dating Withdrawals::DatingOfUndated(ShardId shard) const {
-  if (!memory_horizons_) return wire::Inventory::UPGRADED;
-  Birth latest = memory_horizons_->Of(shard);
-  for (size_t i = 0; i < ssd_.drive_count(); ++i)
-    latest = std::max(latest, ssd_.store(static_cast<DriveId>(i)).horizons().Of(shard));
-  return latest == Birth{} ? wire::Inventory::UPGRADED : wire::Inventory::STRAY;
+  const bool dated = memory_horizons_ && memory_horizons_->Of(shard) != Birth{};
+  return dated ? wire::Inventory::STRAY : wire::Inventory::UPGRADED;
 }
 
 // A leader of release 0.2.0 does not know the horizon that etcd keeps. No Remove from before its epoch can
@@ -168,10 +166,11 @@ bool Withdrawals::HasUndatedDrive() const {
   return false;
 }
 
-// The memory comes last. If it were dated beside a drive that cannot note its horizons, that would seem to be
-// a stray at the next start.
+// The memory comes last, even if it began empty. If it were dated beside a drive that cannot note its
+// horizons, that would seem to be a stray at the next start.
 bool Withdrawals::DateTheUndated() {
   const bool drives = HasUndatedDrive();
+  if (drives && !memory_kept_) memory_horizons_.reset();
   if ((!drives && memory_horizons_) || !erasing_.empty() || !doubts_.empty() || !sessions_.AllOpen())
     return false;
   bool stored = true;

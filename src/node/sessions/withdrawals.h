@@ -40,7 +40,12 @@ class Withdrawals {
   void Attached(const wire::Attached& attached, Birth horizon, uint32_t version);
   // Its leader says that it is in the index.
   void Listed(ShardId shard, const Replica& replica);
-  void RestoreMemoryHorizons(std::optional<Horizons> horizons) { memory_horizons_ = std::move(horizons); }
+  void RestoreMemoryHorizons(std::optional<Horizons> horizons) {
+    memory_horizons_ = std::move(horizons);
+    memory_kept_ = true;
+  }
+  // Whether a restart could find the memory or a drive without horizons.
+  bool undated() const { return !memory_horizons_ || HasUndatedDrive(); }
   const std::optional<Horizons>& memory_horizons() const { return memory_horizons_; }
 
  private:
@@ -68,6 +73,7 @@ class Withdrawals {
   absl::btree_map<uint32_t, wire::Withdrawal> unanswered_;
   Horizons reached_;  // By all that this process holds.
   std::optional<Horizons> memory_horizons_ = Horizons();
+  bool memory_kept_ = false;
   // By shard: what must leave the catalogues before the drives are told what has been reached.
   absl::btree_map<ShardId, std::vector<ReplicaId>> erasing_;
   absl::btree_map<ShardId, Doubts> doubts_;

@@ -270,6 +270,22 @@ TEST_F(Remove, UndatedDriveIsNotDatedPastOneThatItHasYetToObey) {
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
 
+// Each in turn is as if it had been full while the other was dated.
+TEST_F(Remove, UndatedDriveBesideADatedOneLosesNothingInAnUpgrade) {
+  Settings settings = kForgetful;
+  settings.drives = 2;
+  Boot(settings);
+  const Item item = SavedOnSsd();
+  RemoveOthers(10);
+  for (const size_t drive : {0U, 1U}) {
+    node().Kill();
+    node().disks()[drive].EraseHorizons();
+    RebuildAfterTheLastRelease();
+    StartNode();
+    EXPECT_EQ(Get(item), StopReason::kNone);
+  }
+}
+
 TEST_F(Remove, ThoseThatAreForgottenCostAnUpgradeOfTheWholePoolNothing) {
   Boot(kForgetful);
   const Item item = SavedOnSsd();
