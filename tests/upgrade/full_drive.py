@@ -1,7 +1,8 @@
 """A drive of release 0.2.0 is full throughout its upgrade, so that it cannot note its horizons.
 
-Its node then restarts again. With `given-up` it is killed, and stays away until it is given up. With `rebuild` it
-stops in good order and keeps its memory, and the index is lost meanwhile. Passes if nothing is lost.
+Its node then restarts again. With `given-up` it is killed, and stays away until it is given up. With
+`rebuild` it was upgraded with an empty memory, which it now keeps, and the index is lost meanwhile.
+Passes if nothing is lost.
 """
 
 import contextlib
@@ -12,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import harness.program
-from harness import MIB, missing, save, wait_until
+from harness import MIB, missing, save
 from releases import NEW, OLD
 
 sys.path.append(str(NEW.tree / "tests/bugs"))
@@ -45,9 +46,10 @@ def keep_full():
 
 
 def lost():
-    """A node that has only just attached may not have been seen by the client yet."""
-    with contextlib.suppress(AssertionError, TimeoutError):
-        wait_until(lambda: not missing(client, objects), "the objects", timeout=20)
+    """Every lookup misses while a rebuild lasts."""
+    deadline = time.monotonic() + 20
+    while missing(client, objects) and time.monotonic() < deadline:
+        time.sleep(0.1)
     return len(missing(client, objects))
 
 
@@ -58,7 +60,7 @@ for name in ("b", "c"):  # A server that hears under half its nodes gives none u
     pool.add_node(name)
 with ThreadPoolExecutor(32) as threads:
     assert all(threads.map(client.remove, (f"none{i}" for i in range(4400))))
-node.terminate()
+node.kill() if "rebuild" in sys.argv else node.terminate()
 node.wait()
 
 full = threading.Event()
