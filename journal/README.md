@@ -56,6 +56,7 @@ If you read only three, read the first of each of the first three tables.
 | [bugs](bugs.md) | Which bugs were found, by which layer of tests, and which layers missed them? |
 | [model-checking](model-checking.md) | What did modelling the protocol change in it? |
 | [simulator](simulator.md) | What does the simulator check, and would it notice a bug? |
+| [cost-of-fixes-0.3](cost-of-fixes-0.3.md) | What did this release's fixes cost on the main job? |
 | [promises-check-0.3](promises-check-0.3.md) | Which of [the 113 frozen promises](promises-list.md) does this release keep, by an outside check? |
 | [limits](limits.md) | Which of the limits that were written down after a failing run are allowed? |
 | [promises-check](promises-check.md) | Do real pools keep each promise under faults? Are the tests that were changed still strict? |
@@ -87,6 +88,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A test's attack began only by chance](bug-attack-never-began.md)
 - [Many large calls at once ended long after their timeout](bug-big-batches-end-late.md)
 - [A publish of 16,384 keys collapsed under its own claims](bug-big-publish-lapses.md)
+- [A transfer that ended just after a cancel overflowed the time left](bug-cancel-overflows-deadline.md)
 - [Any local user could test guesses against the catalogue](bug-catalogue-gives-prompts.md)
 - [One bad page lost the rest of the catalogue](bug-catalogue-page-loses-rest.md)
 - [The chart's roll took a failed call to Kubernetes for "no such pods"](bug-chart-api-error.md)

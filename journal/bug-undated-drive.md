@@ -35,7 +35,14 @@ and let one have had its drive out meanwhile. If both are upgraded while the ind
 one loses what it holds, or the other brings objects back. The pool keeps the objects. It does so for any node, until the horizon moves with no server of 0.2.0 about, unless one of the signs above speaks against it.
 A node that still runs 0.2.0 marks nothing, and is trusted as before.
 
-**Tests.** `tests/upgrade/test_horizons.py`, where the open case is expected to fail, and the scenarios `Remove.*Undated*`. The deliberate bugs are `undated_drive_trusted` and `dated_before_refusals`.
+**Two losses that this fix causes, also open.** A third tester found them. The fix stays because what it prevents is a wrong answer, and these are misses.
+
+- A drive that does not open at its node's first start in the new release does not count as undated. Once mended it is taken for a stray, and lost 60 of 60 objects.
+  To try: such a drive keeps the heartbeat `undated`, and the memory's image says so.
+- A pool's only metadata server does not know of a node of 0.2.0 that was down at its own upgrade. So it forgets Removes after 4,096 and not 16,384, and that node lost all that it held.
+  To try: keep 16,384 for an hour after a rebuild that follows a server of 0.2.0.
+
+**Tests.** `tests/upgrade/test_horizons.py`, where the open cases are expected to fail, and the scenarios `Remove.*Undated*`. The deliberate bugs are `undated_drive_trusted` and `dated_before_refusals`.
 
 **Cost.** Three fields of protocol 5, and two in etcd. The open case lasts for as long as a node is undated. Only in a shard that has forgotten Removes, an upgraded node can lose the older objects
 that no index lists, if its rollback and its second upgrade in a power cut both fall within one failure of etcd.

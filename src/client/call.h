@@ -54,15 +54,15 @@ class Call {
   Instant Poll(Instant now) {
     if (now < wake_at_ && !woken_) return wake_at_;
     woken_ = false;
-    if (now >= deadline_ && !std::exchange(expired_, true)) Expire(why_expired_);
-    deadline_ = std::max(deadline_, now);
+    deadline_ = given_up_ ? now : std::max(deadline_, now);
+    if (now == deadline_ && !std::exchange(expired_, true)) Expire(why_expired_);
     wake_at_ = std::min(Advance(now), expired_ ? kNever : deadline_);
     return wake_at_;
   }
 
   void GiveUp(StopReason why) {
     why_expired_ = why;
-    if (!KVTARN_MUTANT("cancel_ignored")) deadline_ = Instant::min();
+    given_up_ = !KVTARN_MUTANT("cancel_ignored");
     Wake();
   }
 
@@ -77,7 +77,7 @@ class Call {
   // From any thread. Only the client's own can count on being polled for it.
   void Wake() { woken_ = context_.woken = true; }
   void End() { ended_ = true; }
-  // Never in the past, so the time that is left cannot overflow.
+  // Never before the last Poll, so the time that is left cannot overflow.
   Instant deadline() const { return deadline_; }
   const Timing& timing() const { return context_.settings.timing; }
 
@@ -88,6 +88,7 @@ class Call {
   Instant wake_at_ = Instant::min();
   std::atomic<bool> woken_ = false;
   StopReason why_expired_ = StopReason::kTimeout;
+  bool given_up_ = false;
   bool expired_ = false;
   bool ended_ = false;
 };

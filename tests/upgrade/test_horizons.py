@@ -153,6 +153,45 @@ def test_a_drive_that_is_too_full_to_note_its_horizons_loses_nothing(then):
     assert ran.returncode == 0, ran.stdout + ran.stderr
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a drive")
+def test_a_drive_that_does_not_open_at_its_upgrade_loses_nothing(request):
+    command = ["tests/bugs/one", "../upgrade/unopened_drive"]
+    ran = subprocess.run(command, cwd=NEW.tree, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert ran.returncode in (0, 1), ran.stdout + ran.stderr
+    request.applymarker(pytest.mark.xfail(reason="an open bug: the drive is taken for a stray", strict=True))
+    assert ran.returncode == 0, ran.stdout
+
+
+def test_a_node_that_is_down_while_the_only_metadata_server_is_upgraded_loses_nothing(
+    make_pool, request, monkeypatch
+):
+    with monkeypatch.context() as meanwhile:
+        meanwhile.setattr("harness.program.BINARY", OLD.program)
+        pool = make_pool(meta=1, nodes=3, replicas=1, memory="16MiB", ssd="128MiB", meta_flag=["--shards=1"])
+
+    def await_nodes(count):
+        wait_until(
+            lambda: (
+                sum(node["up"] and not node["unattached_shards"] for node in pool.status()["nodes"]) == count
+            ),
+            f"{count} nodes",
+        )
+
+    client = pool.client(timeout=60)
+    objects = save(client, "key", 100, 64 * KIB)
+    save(client, "filler", 1200, 64 * KIB)
+    pool.kill("store-c")
+    for name in ("meta-a", "store-a", "store-b"):
+        pool.restart(name)
+        await_nodes(2)
+    time.sleep(15)  # For the rebuild.
+    remove_thousands(client)
+    pool.restart("store-c")
+    await_nodes(3)
+    request.applymarker(pytest.mark.xfail(reason="an open bug: the new server has never heard of that node"))
+    assert not missing(client, objects)
+
+
 @pytest.mark.parametrize("when", ["restart", "power cut", "power cut in an upgrade"])
 def test_a_drive_of_the_last_release_that_is_put_back_later_brings_no_removed_object_back(
     make_pool, request, when
