@@ -257,7 +257,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](bug-token-file-blocks-calls.md)
-- [Two tenants that lie about due times stop a third tenant's restores (open)](bug-turn-liars.md)
+- [Two tenants that lie about due times stop a third tenant's restores](bug-turn-liars.md)
 - [Several tokens together could sit on all of a node's turns, or on all of an SSD's places](bug-turn-starve-many.md)
 - [One tenant with two tokens could stop another's restores](bug-turn-starve-one-tenant.md)
 - [A reading token could stop its tenant's owner while another tenant kept the link busy](bug-turn-starve-owner-busy.md)

@@ -34,6 +34,9 @@ constexpr Duration kLongestGivingWay = 2s;
 constexpr size_t kPlacesWalkedPerLook = 64;
 // A token's lane goes by about this much of the time for which it has held turns.
 constexpr double kUsageMemorySeconds = 0.5;
+// A lane's restores go by due times for this much of the link's time, then by token for as much, and so on.
+// It is about the longest that liars who fill the link can keep another token waiting.
+constexpr Duration kSpell = 1s;
 // Any further tokens are judged together.
 constexpr size_t kMostUsages = 1 << 16;
 
@@ -68,6 +71,7 @@ void LinkQueue::Turn::End(Instant now, uint64_t bytes) {
   const bool lapsed = std::erase_if(queue.turns_, [&](const OpenTurn& turn) { return turn.id == id_; }) == 0;
   queue.rate_.TurnEnded(queue.now_, bytes, queue.now_ - began_at_, lapsed);
   queue.best_ever_bytes_per_s_ = std::max(queue.best_ever_bytes_per_s_, queue.rate_.bytes_per_s());
+  queue.carried_[usage_->lane] += TimeAt(queue.PresentBytesPerSecond(), bytes);
   queue.Charge(*usage_, Duration::zero(), bytes);
   queue.Changed();
 }
@@ -159,7 +163,7 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   const Instant room_at = first ? RoomAt(place, others) : kNever;
   if (room_at <= now_) {
     turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_, place.party_, place.usage_});
-    place.usage_->turn_at = now_;
+    place.usage_->turn_at[Index(priority)] = now_;
     others_booked_until_ = {others.traffic[0].booked_until, others.traffic[1].booked_until};
     ++unended_turns_;
     place.has_had_turn_ = true;
@@ -199,7 +203,10 @@ std::array<LinkQueue::Place*, LinkQueue::kLanes> LinkQueue::Firsts(Priority prio
     });
   };
   const auto order = [&](const Place& each) {
-    return std::pair(Dawdles(each.usage_->lane) ? each.usage_->turn_at : Instant{}, each.rank_);
+    const size_t lane = each.usage_->lane;
+    const bool by_token =
+        Dawdles(lane) || (priority == Priority::kRestore && carried_[lane] / kSpell % 2 == 1);
+    return std::pair(by_token ? each.usage_->turn_at[Index(priority)] : Instant{}, each.rank_);
   };
   const uint32_t half = MostTurns(priority) / 2;
   prefer_least([&](const Place& each) {

@@ -24,6 +24,11 @@
 // move bytes about as fast as he does. In a lane that is far slower than the link, due times are not believed
 // either, and tokens take turns.
 //
+// Nor does a lane stop many tokens that do move bytes, and all say that they were due long ago. No lie can be
+// told from the truth, so due times decide between tokens for only half of a lane's bytes. For the other
+// half, in alternate *spells*, the token whose last turn is longest ago goes first. One token's restores
+// always go in the order in which they are due.
+//
 // A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
 // waiting. That is the whole defence against a peer that is slow or paused, and against another process on
 // this server that is.
@@ -92,7 +97,7 @@ class LinkQueue {
     double held_s = 0;  // Until each turn ended or lapsed.
     double bytes = 0;
     size_t lane = 0;
-    Instant turn_at{};
+    std::array<Instant, 2> turn_at{};  // By priority, or a repair's turns would put its restores last.
   };
 
  public:
@@ -290,6 +295,7 @@ class LinkQueue {
   size_t unended_turns_ = 0;
   uint64_t last_id_ = 0;
   Instant background_turn_at_{};
+  std::array<Duration, kLanes> carried_{};  // The link's time for all the bytes that each lane has moved.
   LinkRate rate_;
   const uint64_t given_bytes_per_s_;
   uint64_t best_ever_bytes_per_s_ = given_bytes_per_s_;

@@ -4,6 +4,10 @@ their reads were due an hour ago.
 Passes if the victim's restores are whole, and within 10 times their wait beside the same two readers when these
 tell the truth (medians). With `control` they go on telling it. With `one` there is one such tenant.
 `uncapped` leaves out the node's cap, and `pool` has six nodes with the default redundancy.
+
+With `crowd` there are eight such tenants. With `own` as well, every other one of the eight tokens is of the
+victim's tenant, and with `owner` the victim has the pool's token. A crowd may take its equal shares of the
+link, so then the restores need only be whole.
 """
 
 import multiprocessing
@@ -19,10 +23,12 @@ SIZE = 128 * 1024
 shape = dict(nodes=6) if "pool" in sys.argv else dict(nodes=1, replicas=1)
 cap = [] if "uncapped" in sys.argv else ["--max-rate=10MB" if "pool" in sys.argv else "--max-rate=50MB"]
 pool = new_pool(**shape, node_flag=cap, memory="128MiB", token=TOKEN)
-victim, keys = tenant(pool, "chat", timeout=5), ["c0", "c1"]
+victim = pool.client(namespace="chat", timeout=5) if "owner" in sys.argv else tenant(pool, "chat", timeout=5)
+keys = ["c0", "c1"]
 victim.publish(keys, [payload(key, 2 * MIB) for key in keys])
 targets = []
-for name in ["first/prompt"] if "one" in sys.argv else ["first/prompt", "second/prompt"]:
+for number in range(1 if "one" in sys.argv else 8 if "crowd" in sys.argv else 2):
+    name = f"chat/prompt{number}" if "own" in sys.argv and number % 2 else f"liar{number}/prompt"
     token = pool.token(f"--read={name}")
     save(pool.client(namespace=name), "p", 1, MIB)
     targets += [
@@ -69,4 +75,5 @@ print(
     f"they moved {(moved.value - before) / (time.monotonic() - began) / 1e6:.0f} MB/s;",
     pool.status()["problems"],
 )
-verdict(*judge_restores(normal, attacked))
+shown, figure = judge_restores(normal, attacked)
+verdict(set(attacked[1]) != {"whole"} if "crowd" in sys.argv else shown, figure)

@@ -207,6 +207,25 @@ TEST(LinkQueue, TenantsThatFillALinkShareOneSetOfTurnsInTheOrderInWhichTheyAreDu
   EXPECT_EQ(crowd.askers.back().turns, 0u);
 }
 
+// The victim is another tenant, another token of a liar's tenant, or the pool's token.
+TEST(LinkQueue, NoNumberOfTokensThatLieAboutDueTimesStopsAnother) {
+  for (const LinkQueue::Party party : {LinkQueue::Party{100, 100}, {1, 100}, {0, 0}}) {
+    for (const uint64_t tokens : {2, 20}) {
+      for (const uint64_t tenants : {uint64_t{1}, uint64_t{2}, tokens}) {
+        Crowd crowd{LinkQueue(nullptr, 2000 * kBlockBytes)};
+        for (uint64_t i = 0; i < 40; ++i) crowd.Add({1 + i % tenants, 1 + i % tokens}, 2ms, 1h);
+        const Crowd::Asker& victim = crowd.Add(party, 2ms);
+        for (int round = 0; round < 2; ++round) {
+          const size_t before = victim.turns;
+          crowd.Run(2s);  // One spell of each kind.
+          EXPECT_GE(victim.turns - before, 300 / (tokens + 1))
+              << party.tenant << " " << tokens << " " << tenants;
+        }
+      }
+    }
+  }
+}
+
 TEST(LinkQueue, GivesAFreedTurnToWhoeverIsDueFirst) {
   LinkQueue queue(nullptr, kRate);
   Greedy running(queue, Priority::kRestore, kStart + 3s);
