@@ -132,6 +132,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
 - [A child that was forked while its parent's client logged hung for ever](bug-fork-while-client-logs.md)
 - [An object was lost although every node returned intact](bug-fragments-evicted.md)
+- [A repeated FREE could leave a node with only an unconfirmed copy](bug-free-overtakes-publish.md)
 - [One full file system stopped every Remove of a shard](bug-full-drive-blocks-removes.md)
 - [A full file system failed its SSD at the first start after an upgrade](bug-full-drive-fails-upgrade.md)
 - [A node with a full SSD never joined again](bug-full-ssd-never-attaches.md)

@@ -156,6 +156,11 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
     const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
     if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {
+    // Word of its copy's publish may have been lost. Until that has come, no inventory could offer the copy,
+    // so this FREE is treated as lost too.
+    const Replica* copy = replica != nullptr ? table_.Find(replica->counterpart) : nullptr;
+    if (copy != nullptr && copy->state == ReplicaState::kSealed && replica->state == ReplicaState::kPublished)
+      return;
     if (replica != nullptr) Free(*replica);
     if (!verdict.needs_no_answer()) freed_.emplace_back(key, id);
     if (freed_.size() == kMostUnreportedFrees) ReportFreed();

@@ -345,6 +345,17 @@ TEST_F(RoomySsdTest, NoPromotionIsAskedForThatWouldHaveToWaitForMemory) {
   EXPECT_TRUE(is_promoted_when_read());
 }
 
+TEST_F(SsdTest, ASourceIsKeptUntilItsCopyIsKnownToBePublished) {
+  Put(1);
+  OrderCopyOf(1, wire::SSD);
+  Crank();
+  Rule(1, wire::Verdict::FREE);
+  EXPECT_EQ(Stats().replicas(), 2);
+  RuleOn(101, wire::Verdict::PUBLISHED);
+  Rule(1, wire::Verdict::FREE);
+  EXPECT_EQ(Stats().replicas(), 1);
+}
+
 TEST_F(SsdTest, BadBytesAreNotPromotedAndAreReported) {
   PutOnSsd(1);
   disk_.bytes[7] ^= std::byte{1};
