@@ -289,6 +289,9 @@ class KeyCheck:
         # The key may hold an object that can be neither read nor given up yet.
         if out and self._key.cannot_outlive(out | self._gone(self._born(call.begin), call.end), end):
             return "too many holders out"
+        # It may wait for one writer's claim after another's, and for a silent node with each.
+        if call.end - call.begin > 0.9 * call.timeout and self._outages.count_faults(begin, end) > 1:
+            return "out of time under several faults"
         if self._outages.slowed(begin, end):
             return "slow links"
         if any(e.begin <= end and begin <= e.end for e in self._key.removes + self._key.clears):

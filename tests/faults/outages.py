@@ -147,6 +147,11 @@ class Outages:
     def ssd_behind(self, time: float) -> bool:
         return overlaps(self._ssds_behind, time, time)
 
+    def count_faults(self, begin: float, end: float) -> int:
+        """Those on anything but etcd. A rack's is one."""
+        lists = [faults for name, faults in self._faults.items() if not name.startswith("etcd")]
+        return len({f.name or id(f) for faults in lists for f in faults if f.begin <= end and begin <= f.end})
+
     def slowed(self, begin: float, end: float) -> bool:
         """Whether any link was capped."""
         slow = [(f.begin, f.end) for faults in self._faults.values() for f in faults if f.kind == "slow"]

@@ -670,6 +670,17 @@ def test_a_pool_with_room_may_evict_only_while_an_ssd_is_behind():
     assert (broken(4), broken(6), broken(30)) == ({"saved"}, set(), {"saved"})
 
 
+def test_a_put_may_run_out_of_time_only_under_several_faults():
+    def refused(took: float, *more: str) -> set[str]:
+        story = Story().fault("split", 1, 9, "store-c")
+        for name in more:
+            story.fault("pause", 3, 4, name)
+        return story.put(2, 2, "refused", took=took).broken(full=False)
+
+    assert refused(4.99, "client-b") == set()
+    assert refused(4.99) == refused(4.99, "etcd-a") == refused(2, "client-b") == {"refused"}
+
+
 def test_a_put_may_be_refused_while_the_only_holder_of_its_key_is_out():
     def refused(node: str) -> set[str]:
         return (
