@@ -64,9 +64,9 @@ class BackedUpPool:
     def client(self, namespace="chat/model", address=ADDRESS):
         return kvtarn.Client(address, namespace, timeout=15, threads=2)
 
-    def wait_healthy(self):
-        def is_healthy():
-            answer = run("status", "--json", f"--address={ADDRESS}", code=None).stdout
-            return answer and not json.loads(answer)["problems"]
+    def problems(self):
+        answer = run("status", "--json", f"--address={ADDRESS}", code=None).stdout
+        return json.loads(answer)["problems"] if answer else ["no answer"]
 
-        wait_until(is_healthy, "a healthy pool")
+    def wait_healthy(self):
+        wait_until(lambda: not self.problems(), "a healthy pool")

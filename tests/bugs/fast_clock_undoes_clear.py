@@ -2,7 +2,8 @@
 
 An earlier Clear took the record's version to that clock, and etcd has lost it. The recovery goes by the right
 time, and so lands below it. Every node is paused, so none can say so. When they return, the pool asks for a
-second recovery. Passes if nothing that was cleared can then be read. With `control` the clocks are right.
+second recovery. Passes if that mends it, and nothing that was cleared can be read.
+With `control` the clocks are right.
 """
 
 import subprocess
@@ -41,6 +42,10 @@ if not client.clear():
 pool.signal_nodes(SIGCONT)
 time.sleep(10)
 pool.recover()
-pool.wait_healthy()
+deadline = time.monotonic() + 60
+while (problems := pool.problems()) and time.monotonic() < deadline:
+    time.sleep(0.5)
+if problems:
+    verdict(True, f"a second recovery did not mend the pool: {problems}")
 back = len(objects) - len(missing(client, objects))
 verdict(back, f"{back} of {len(objects)} objects can be read after a confirmed Clear")
