@@ -247,7 +247,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Readers of one SSD blocked each other](bug-ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](bug-stall-memory.md)
 - [Metadata servers that fell behind did not recover](bug-metadata-overload.md)
-- [Each Clear stays in etcd's memory](bug-etcd-growth.md)
+- [Each Clear stays in etcd's memory (open)](bug-etcd-growth.md)
 - [An idle client called every restore "overloaded" for ten seconds](bug-stalled-peers-measured.md)
 - [A server gave up on an etcd member that had just started](bug-start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](bug-start-without-quorum.md)
@@ -255,7 +255,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A stop hook took a silent server for the end of the pool](bug-stop-hook-after-blip.md)
 - [A metadata server that missed a rack's stop repaired it](bug-stop-unheard.md)
 - [One failing node made every miss "unavailable"](bug-straggler-hides-misses.md)
-- [In a surge, links carried restores that did not end](bug-surge-wasted.md)
+- [In a surge, links carry restores that do not end (open)](bug-surge-wasted.md)
 - [A crowd at times has a healthy node marked as slow (one cause mended)](bug-crowd-marks-healthy-node.md)
 - [A tenant's false complaints kept the restart gate at no](bug-tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](bug-tenant-spends-budget.md)

@@ -12,4 +12,4 @@ and the runs.
 **Test.** `test_a_crowd_is_served_by_every_link_and_nobody_is_blamed`, `relay_test.cc` and `leader_fan_out_test.cc`.
 
 **Cost.** In one run of the main job on 200 servers, the pool's fill fell from 94% to 88%, and its hits from 63% to 61%. An order for a copy
-names all its sources.
+names all its sources. A node whose link is fast and whose answers are slow is no longer marked as slow.

@@ -13,4 +13,4 @@ folder is taken uses a spare one.
 
 **Test.** `tests/bugs/kept_memory.py`, `test_memory_images.py`, and `test_the_example_engine_has_no_way_to_a_nodes_memory_or_ssd`.
 
-**Cost.** The image's format has a signature. A Deployment that was copied from the chart must be changed.
+**Cost.** The image's format has a signature. A Deployment that was copied from the chart must be changed. A node that restarts with none of the tokens that it stopped with loses its memory.

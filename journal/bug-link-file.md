@@ -11,4 +11,4 @@ rate or length of line could also have restores turned away.
 
 **Test.** `tests/bugs/link_file.py`, and `LinkQueue.WhateverIsPostedAndHoweverOftenATransferWaitsTwoSecondsAtMost`.
 
-**Cost.** One more thread in each process that shares a link.
+**Cost.** One more thread in each process that shares a link. A paused process can now hold the others up for 1.2 s at worst, where the guide gave only about 50 ms.

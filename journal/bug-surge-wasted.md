@@ -1,6 +1,6 @@
 # In a surge, links carry restores that do not end (open)
 
-**How it shows.** At three times the links' capacity, whole restores get 96 to 97% of them with two clients, and 63 to 68% with sixteen. The tests ask for 80%.
+**How it shows.** At three times the links' capacity, whole restores get 96 to 97% of them with two clients, and 63 to 68% with sixteen. The cluster test asks for 80%, and the bug's script only for 50%.
 
 **Found by** the outside review of 3cd7f4d, when the shares were 4 to 42%.
 

@@ -16,4 +16,4 @@ every loss must show as a miss. It forbids wrong bytes, waiting for ever, and le
 | X18 | A rebuild frees nothing and refuses Puts until the last inventory. | Mended in part: [no node can keep it open](bug-rebuild-endless.md). It still lasts as long as new pages come, so the bound on a lease grows with the pool. **Not settled.** |
 | X20 | A Put at a stopping node may end "unknown". | Allowed. Only a Put that returns success counts as saved, and the bytes of this one are whole if they are read at all. |
 | X23 | A failover may take 0.6 s more on a congested network, and a lossy link can make a node absent. | Allowed, as misses while cut off. No time for a failover was asked for. |
-| X24 | Three metadata servers cannot lose one at the full load. | Advice on sizing, provided that they recover: see [the overload](../tests/bugs/metadata_overload.py). |
+| X24 | Three metadata servers cannot lose one at the full load. | Advice on sizing, since they [now recover](bug-metadata-overload.md) once the load falls. |
