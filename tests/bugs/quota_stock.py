@@ -2,8 +2,14 @@
 
 One large publish whose keys are being looked up, under 32 MiB; and one-byte objects, under 1 MiB.
 Passes if the victim loses nothing.
+
+A quota of 1 MiB lets about 600 objects through in a second, by design (kHeardAfter and the margin, in quotas.cc),
+so the second attack lasts some eleven minutes. What tells a hang is therefore the time of each publish.
+
+Time limit: 1800 s.
 """
 
+import signal
 import time
 
 from harness import MIB, missing, payload, save
@@ -24,7 +30,9 @@ def one_large_publish(evil):
 
 def tiny_objects(evil):
     for batch in range(200):
+        signal.alarm(60)
         evil.publish([f"{batch}-{i}" for i in range(2000)], [b"x"] * 2000)
+    signal.alarm(0)
 
 
 def lost_to(attack, memory, limit, count):
