@@ -146,6 +146,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [The restart gate said yes too early](bug-gate-retire-dead.md)
 - [Two askers were both told yes for different racks](bug-gate-two-askers.md)
 - [`GetAsync` aborted the process if `allocate` threw an exception of its own kind](bug-get-allocate-throws.md)
+- [A node that was given up loses its objects to Removes of other keys (open)](bug-given-up-node-loses.md)
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A tenant could test guesses at a prompt that was being read](bug-guess-by-demand.md)
 - [A tenant could count others' reads by what a shard forgot](bug-guess-by-forgetting.md)

@@ -13,7 +13,7 @@
 | Refused Puts were not judged | In a pool with room, [each needs a reason](../tests/faults/README.md#what-explains-a-refused-put). |
 
 The rule for refusals was at first too strict, and failed one run. A Put waited out its 5 s while a node was split off, one rival writer was killed and another paused. No promise
-forbids that, so a Put may now run out of time under two or more faults.
+forbids that, so a Put may now run out of time under two or more faults. A reviewer found that unrelated ones excused it too, so only those count that can hold it up.
 
 **Not changed.** No supervisor restarts a server: one that exits by itself fails the run. `recover` is not among the faults, and has cases of its own in `tests/bugs`. The simulator's checker is as it was.
 

@@ -13,6 +13,7 @@ checked that it left the test as strict as before.
 | `test_storm.py`, one writer wins | A chance failover lawfully costs a Put its claim | The old checks hold unless a failover was counted. A case with one metadata server is new |
 | `test_quotas.py`, three poolfuls | The same | Each counted failover excuses the Puts that were under way, up to a tenth of all. That is weaker, so it also runs with one metadata server, where every count must be exact |
 | `test_quota_rollback.py` | Two servers may both evict for the last Put, as in 1 run of 46. One object was 6.4% of the limit, and the test allows 5% | The limit is four times as large. The 5% and the Puts are the same. It now allows the object or two that docs/tenants.md does |
+| `quota_stock.py` | Its 400,000 Puts pass a quota of 1 MiB at about 600 a second, which is that quota's design. So a sound run took 520 to 790 s, and the runner ends a script at 600 | The Puts and the verdict are the same. Each publish of 2,000 must now end within 60 s, and the script has 1,800 |
 | The fuzzer of a node's connection | Its disk never carried out the read that a status request can ask for | The disk now does |
 
 The four cluster and fault tests that were changed passed 20 runs of 20 each on busy cores. The tiny pool's first round was added after that.

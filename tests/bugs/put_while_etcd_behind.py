@@ -5,6 +5,7 @@ restarted does not, and the leader overlooks that its objects are of later epoch
 Two other nodes are away with earlier objects of those keys. After the recovery those count as the younger.
 Passes if every Put that was confirmed can be read. With the argument `control`, etcd keeps its disk.
 With `same`, the lost history has one new leader, whose epoch is then used again. With `recovery`, it has a `kvtarn recover`.
+With `away`, the nodes that take the Puts are new, so that every node which knows of the lost history is away.
 """
 
 import json
@@ -78,7 +79,8 @@ stop(*staying, meta, etcd)
 if "control" not in sys.argv:
     shutil.rmtree(f"{folder}/etcd")
     shutil.copytree(f"{folder}/backup", f"{folder}/etcd")
-etcd, meta, staying = start_etcd(), start_meta(), start_nodes(2, 3)
+etcd, meta = start_etcd(), start_meta()
+staying = start_nodes(4, 5) if "away" in sys.argv else start_nodes(2, 3)
 wait_until(lambda: serves(2) or is_behind(), "the pool to serve, or to object")
 with kvtarn.Client(META, timeout=20) as client:
     stored = [] if is_behind() else [key for key in keys if client.put(key, b"later").value == "stored"]

@@ -290,7 +290,8 @@ class KeyCheck:
         if out and self._key.cannot_outlive(out | self._gone(self._born(call.begin), call.end), end):
             return "too many holders out"
         # It may wait for one writer's claim after another's, and for a silent node with each.
-        if call.end - call.begin > 0.9 * call.timeout and self._outages.count_faults(begin, end) > 1:
+        rivals = {c.process.client for c, _ in self._key.puts.values() if c.begin <= end and begin <= c.end}
+        if call.end - call.begin > 0.9 * call.timeout and self._outages.count_faults(begin, end, rivals) > 1:
             return "out of time under several faults"
         if self._outages.slowed(begin, end):
             return "slow links"

@@ -147,10 +147,19 @@ class Outages:
     def ssd_behind(self, time: float) -> bool:
         return overlaps(self._ssds_behind, time, time)
 
-    def count_faults(self, begin: float, end: float) -> int:
-        """Those on anything but etcd. A rack's is one."""
-        lists = [faults for name, faults in self._faults.items() if not name.startswith("etcd")]
-        return len({f.name or id(f) for faults in lists for f in faults if f.begin <= end and begin <= f.end})
+    def count_faults(self, begin: float, end: float, writers: set[str]) -> int:
+        """Those that can hold up a Put: on a node, a metadata server, or such a writer. A rack's is one."""
+        return len(
+            {
+                f.name or id(f)
+                for name, faults in self._faults.items()
+                for f in faults
+                if (name in writers or name.startswith(("store", "meta")))
+                and f.kind not in ("rot", "torn")
+                and f.begin <= end
+                and begin <= f.end
+            }
+        )
 
     def slowed(self, begin: float, end: float) -> bool:
         """Whether any link was capped."""

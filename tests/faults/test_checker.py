@@ -670,15 +670,20 @@ def test_a_pool_with_room_may_evict_only_while_an_ssd_is_behind():
     assert (broken(4), broken(6), broken(30)) == ({"saved"}, set(), {"saved"})
 
 
-def test_a_put_may_run_out_of_time_only_under_several_faults():
-    def refused(took: float, *more: str) -> set[str]:
-        story = Story().fault("split", 1, 9, "store-c")
-        for name in more:
-            story.fault("pause", 3, 4, name)
-        return story.put(2, 2, "refused", took=took).broken(full=False)
+def test_a_put_may_run_out_of_time_only_under_several_faults_that_can_hold_it_up():
+    def refused(took: float, kind: str | None = None, target: str = "", rival: bool = False) -> set[str]:
+        story = Story().fault("split", 1, 9, "store-c").put(2, 2, "refused", took=took)
+        if kind:
+            story.fault(kind, 3, 4, target)
+        if rival:
+            story.process = Process(target)
+            story.put(2.5, 3, "unknown")
+        return story.broken(full=False)
 
-    assert refused(4.99, "client-b") == set()
-    assert refused(4.99) == refused(4.99, "etcd-a") == refused(2, "client-b") == {"refused"}
+    assert refused(4.99, "pause", "client-b", rival=True) == refused(4.99, "kill", "meta-a") == set()
+    assert refused(4.99) == refused(2, "pause", "client-b", rival=True) == {"refused"}
+    for unrelated in (("pause", "client-b"), ("pause", "etcd-a"), ("rot", "store-d")):
+        assert refused(4.99, *unrelated) == {"refused"}
 
 
 def test_a_put_may_be_refused_while_the_only_holder_of_its_key_is_out():
