@@ -25,6 +25,11 @@ std::string Retirements::Receive(const Address& from, const wire::Retire& reques
 
 void Retirements::Plan(PoolRecord& next) {
   for (const Retiring& retiring : retirings_) {
+    // Others may have been retired since the request was accepted.
+    const auto remains = [&](const ServerRecord& other) {
+      return other.id != retiring.server && !other.retiring;
+    };
+    if (std::ranges::none_of(next.servers, remains)) continue;
     if (ServerRecord* server = next.Server(retiring.server)) server->retiring = true;
     if (retiring.dead)
       std::erase_if(next.servers, [&](const auto& server) { return server.id == retiring.server; });

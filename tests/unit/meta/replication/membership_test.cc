@@ -92,6 +92,14 @@ TEST(Membership, ARetirementThatWouldDoHarmIsRefused) {
   EXPECT_THAT(Retire(pool, 0, 0), HasSubstr("no other"));
 }
 
+TEST(Membership, RetirementsThatAreAskedForTogetherLeaveOneServer) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  for (int server = 0; server < 3; ++server) ASSERT_EQ(Retire(pool, server, server), "");
+  pool.Run(1s);
+  EXPECT_EQ(std::ranges::count(pool.record().servers, false, &ServerRecord::retiring), 1);
+}
+
 TEST(Membership, ANameMovesOnlyFromAServerThatHasStopped) {
   TestPool pool(2);
   ASSERT_TRUE(pool.Settle());
