@@ -150,11 +150,13 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A tenant could test guesses at another's prompt](bug-guess-anothers-prompt.md)
 - [A tenant could test guesses at a prompt that was being read](bug-guess-by-demand.md)
 - [A tenant could count others' reads by what a shard forgot](bug-guess-by-forgetting.md)
+- [A node whose drain had only begun was taken for empty, and removed objects came back](bug-half-drained-counts-as-empty.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
 - [An idle client lost the pool when its metadata servers were replaced](bug-idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
+- [A drive's read error is reported as "corrupt" (open)](bug-io-error-called-corrupt.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
 - [A Clear's leap hid a rollback of etcd from a paused server](bug-leap-hides-rollback.md)
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
@@ -177,6 +179,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](bug-rebuild-cannot-read-bars.md)
 - [A Remove could free a replica that was under a lease](bug-remove-frees-leased-demotion.md)
 - [Repairs and drains stopped at seven eighths of a node](bug-repair-stops-short.md)
+- [Every metadata server could be retired at once](bug-retire-every-server.md)
 - [Metadata servers that had all restarted missed no node](bug-status-forgets-nodes.md)
 - [A quick restart of all the metadata servers forgot that a rack was restarting](bug-metas-forget-restart.md)
 - [A node with a metadata server's name could not restart while another such server was down](bug-namesake-node-meta-down.md)

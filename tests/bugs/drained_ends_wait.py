@@ -2,7 +2,7 @@
 
 An operator drains a node, stops it when told that it is empty, and goes on to a rolling restart: the metadata servers,
 and then the racks, each after a yes from the gate. Only heartbeats say that a node is draining, so a new metadata server
-finds the node's empty session, and takes it for an absent holder in another rack (Fleet::Expect, MayHoldReplicas).
+finds the node's empty session, and takes it for an absent holder in another rack (Fleet::Expect, WeighRestarts).
 WeighRestarts then has the restarting rack repaired at once, which in a full pool evicts other objects. No Put is made.
 The session lasts 2 minutes after the SIGTERM. Passes if at least 99% is kept.
 With `control`, the drained node is left running.

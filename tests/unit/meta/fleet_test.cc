@@ -62,6 +62,22 @@ TEST(Fleet, ARetirementOutlivesEveryServerThatWasToldOfIt) {
   }
 }
 
+TEST(Fleet, ADrainCountsAsFinishedOnlyOnTheWordOfTheNodeOrOfOneThatHeardIt) {
+  Fleet fleet{Timing()};
+  fleet.Recall("node", "", /*draining=*/true);
+  const Node& node = fleet[fleet.Expect("node")];
+  EXPECT_TRUE(node.draining);
+  EXPECT_FALSE(node.emptied);
+  Tell(WitnessOfRetirement(), fleet);
+  EXPECT_TRUE(node.emptied);
+
+  wire::Heartbeat heartbeat = HeartbeatOf(8);
+  heartbeat.set_draining(true);
+  heartbeat.mutable_stats()->set_ssd_failed(1);
+  fleet.Hear("node", heartbeat);
+  EXPECT_FALSE(node.emptied);
+}
+
 TEST(Fleet, NewsOfARetirementDoesNotBindANodeThatHasReturned) {
   const Fleet deaf = WitnessOfRetirement();
   Fleet fleet{Timing()};

@@ -19,9 +19,6 @@ bool IsValid(const wire::Heartbeat& heartbeat) {
          IsLabel(heartbeat.rack()) && heartbeat.incarnation() != 0;
 }
 
-// An empty node that has been drained is meant to leave.
-bool MayHoldReplicas(const Node& node) { return !node.draining || node.stats.replicas() > 0; }
-
 // Whether any of some nodes lies outside a given rack.
 class RackSet {
  public:
@@ -132,6 +129,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   ++node.heartbeats;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
   node.stats = heartbeat.stats();
+  // The count leaves out what is on a failed drive, which may work again.
+  node.emptied = node.draining && node.stats.replicas() == 0 && node.stats.ssd_failed() == 0;
   node.link_bytes_per_s = LinkRateOf(node.stats);
   return Heard{*id, arrived};
 }
@@ -175,7 +174,7 @@ Duration Fleet::BoundedRestart(uint64_t micros) const {
 
 void Fleet::ListAwaited(wire::Message& message) const {
   for (const Node& node : nodes_) {
-    const bool drained = !node.reachable() && !MayHoldReplicas(node);
+    const bool drained = !node.reachable() && node.emptied;
     const bool remembered = drained || node.retired || node.presence == Node::Presence::kGone;
     const Duration left = (remembered ? timing_.grace + kRemembered : node.back_within) - node.silence;
     if (node.name.empty() || left <= 0s) continue;
@@ -200,7 +199,7 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
     node.rack = report.rack();
     node.presence = Node::Presence::kGone;
     node.gone_by_hearsay = true;
-    node.draining = report.drained();
+    node.draining = node.emptied = report.drained();
     node.retired = report.retired();
     node.silence =
         timing_.grace + kRemembered - std::min<Duration>(FromMicros(report.remembered_for_us()), kRemembered);
@@ -210,6 +209,7 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   // An empty session of the node's may have come before the report.
   if (node.incarnation == Incarnation{}) {
     node.draining |= report.drained();
+    node.emptied |= report.drained();
     // Whoever says that it is restarting has heard it since it was retired.
     node.retired |= report.retired() && !node.restarting();
   }
@@ -227,11 +227,13 @@ void Fleet::Recall(const std::string& name, const std::string& rack, bool draini
   wire::AwaitedNode report;
   report.set_name(name);
   report.set_rack(rack);
-  report.set_drained(draining);
   report.set_remembered_for_us(ToMicros(kRemembered));
   HearOf(report);
-  if (const std::optional<NodeId> id = Find(name); id && (*this)[*id].drain_unknown)
-    (*this)[*id].draining |= draining;
+  const std::optional<NodeId> id = Find(name);
+  if (!id) return;
+  // The register says that a drain has begun, and not how far it got.
+  if (Node& node = (*this)[*id]; node.drain_unknown || node.incarnation == Incarnation{})
+    node.draining |= draining;
 }
 
 bool Fleet::Retire(const std::string& name) {
@@ -336,10 +338,10 @@ void Fleet::WeighRestarts(const std::vector<NodeId>& gone) {
   for (const Node& node : nodes_) {
     // Of a node that this server has never heard, it takes a moment to learn whether it is there.
     const bool silent = node.presence == Node::Presence::kAbsent && (node.rack_id != 0 || KnowsWhoIsAbsent());
-    if (silent && MayHoldReplicas(node)) absent.Add(node);
+    if (silent && !node.emptied) absent.Add(node);
   }
   for (const NodeId id : gone) {
-    if (MayHoldReplicas((*this)[id])) lost.Add((*this)[id]);
+    if (!(*this)[id].emptied) lost.Add((*this)[id]);
   }
   hurried_ = false;
   for (Node& node : nodes_) {

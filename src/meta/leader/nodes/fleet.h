@@ -52,6 +52,7 @@ struct alignas(64) Node {
   Presence presence = Presence::kAbsent;
   bool connected = false;
   bool draining = false;
+  bool emptied = false;          // Its drain is known to have left nothing on it, so it is meant to leave.
   bool retired = false;          // An operator has called it dead, and it has not spoken since.
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;

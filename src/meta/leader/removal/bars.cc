@@ -31,8 +31,7 @@ ReplicaId IdOf(Birth stamp) {
 
 // One that has been retired, or drained until it was empty, is not expected back.
 bool MayReturn(const Node& node) {
-  return node.presence == Node::Presence::kGone && !node.name.empty() && !node.retired &&
-         (!node.draining || node.stats.replicas() > 0);
+  return node.presence == Node::Presence::kGone && !node.name.empty() && !node.retired && !node.emptied;
 }
 
 bool HasNodeOfLastRelease(const Fleet& fleet) {
