@@ -35,14 +35,26 @@ and let one have had its drive out meanwhile. If both are upgraded while the ind
 one loses what it holds, or the other brings objects back. The pool keeps the objects. It does so for any node, until the horizon moves with no server of 0.2.0 about, unless one of the signs above speaks against it.
 A node that still runs 0.2.0 marks nothing, and is trusted as before.
 
-**Two losses that this fix causes, also open.** A third tester found them. The fix stays because what it prevents is a wrong answer, and these are misses.
+**Three losses that this fix causes.** A third tester found the first two. The fix stays because what it prevents is a wrong answer, and these are misses. For the same reason, no cure
+may bring back a removed object that stays away without it.
 
-- A drive that does not open at its node's first start in the new release does not count as undated. Once mended it is taken for a stray, and lost 60 of 60 objects.
-  To try: such a drive keeps the heartbeat `undated`, and the memory's image says so.
-- A pool's only metadata server does not know of a node of 0.2.0 that was down at its own upgrade. So it forgets Removes after 4,096 and not 16,384, and that node lost all that it held.
-  To try: keep 16,384 for an hour after a rebuild that follows a server of 0.2.0.
+*A drive that does not open at its node's first start in the new release* was later taken for a stray, and lost 60 of 60 objects. That is mended, unless the shard changes leader meanwhile.
+When a leader drops an SSD's replica as lost, and its node ran 0.2.0 within the hour, it notes the object. Until the horizon moves it takes a noted object as it would a listed one: no Remove had taken
+it then, and any later one still has its bar. A drive of the new release is kept for just as long. The notes are in that leader's memory alone: about 20 bytes each, and at most 2^20 in a shard.
+
+- To count such a drive's node as still undated would also survive a change of leader. But it would trust a drive that had already failed under 0.2.0, and missed Removes that are forgotten.
+  Only the index tells the two apart, so after a rebuild nothing does. For a failover the notes could go in the log. That has not been tried.
+
+*A node that is down while a pool's only metadata server is upgraded* is unknown to the new server. So that forgets Removes after 4,096 and not 16,384, and the node lost all that it held. This is open.
+
+- To keep 16,384 for an hour would save its objects. But 0.2.0 may have confirmed a Remove of them while the node was down, and kept that in the server's memory alone. The drives and etcd are then the same as
+  if it had not, so whatever keeps the objects in one case brings them back in the other. The test has both cases. Before the 4,096th Remove the pool does keep them in both, as 0.2.0 would.
+
+*A node that is rolled back, and upgraded again in a power cut, all within one failure of etcd,* loses its older objects. This is open.
+
+- The servers hear the node run 0.2.0, and have nowhere lasting to write that. Afterwards etcd and the drive are as if an old drive had been put back in the power cut, and that must be refused.
+  The servers could only keep a node of 0.2.0 from joining while etcd is down, since it erases its horizons as it joins. That would make a rollback fail when the pool is already in trouble.
 
 **Tests.** `tests/upgrade/test_horizons.py`, where the open cases are expected to fail, and the scenarios `Remove.*Undated*`. The deliberate bugs are `undated_drive_trusted` and `dated_before_refusals`.
 
-**Cost.** Three fields of protocol 5, and two in etcd. The open case lasts for as long as a node is undated. Only in a shard that has forgotten Removes, an upgraded node can lose the older objects
-that no index lists, if its rollback and its second upgrade in a power cut both fall within one failure of etcd.
+**Cost.** Three fields of protocol 5, and two in etcd. The open case lasts for as long as a node is undated.

@@ -9,16 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import KIB, missing, payload, save, wait_until
 from releases import NEW, OLD
+from ssd import on_ssd
 
 
 def small_pool(make_pool):
     return make_pool(meta=1, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
-
-
-def on_ssd(client, prefix):
-    objects = save(client, prefix, 10, 64 * KIB)
-    save(client, "filler", 400, 64 * KIB)
-    return objects
 
 
 def await_node(pool):
@@ -104,7 +99,7 @@ def test_a_shard_that_the_last_release_rebuilt_gives_new_nodes_its_horizon(make_
 def test_an_upgrade_in_a_power_cut_loses_nothing_on_ssd(make_pool, rolled_back):
     pool = small_pool(make_pool)
     client = pool.client(timeout=60)
-    objects = on_ssd(client, "key")
+    objects = on_ssd(pool, client, "key", 10, 64 * KIB, fillers=400)
     remove_thousands(client)
     for role in rolled_back:
         OLD.run("restart", pool.names(role)[0], "--dir", pool.dir)
@@ -154,17 +149,23 @@ def test_a_drive_that_is_too_full_to_note_its_horizons_loses_nothing(then):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a drive")
-def test_a_drive_that_does_not_open_at_its_upgrade_loses_nothing(request):
-    command = ["tests/bugs/one", "../upgrade/unopened_drive"]
+@pytest.mark.parametrize("case", ["plain", "kill", "removed", "forgotten", "failed-earlier", "rebuild"])
+def test_a_drive_that_does_not_open_at_its_upgrade_loses_nothing_and_brings_nothing_back(request, case):
+    command = ["tests/bugs/one", "../upgrade/unopened_drive", case]
     ran = subprocess.run(command, cwd=NEW.tree, stdin=subprocess.DEVNULL, capture_output=True, text=True)
     assert ran.returncode in (0, 1), ran.stdout + ran.stderr
-    request.applymarker(pytest.mark.xfail(reason="an open bug: the drive is taken for a stray", strict=True))
+    if case == "rebuild":
+        request.applymarker(
+            pytest.mark.xfail(reason="an open bug: the drive is taken for a stray", strict=True)
+        )
     assert ran.returncode == 0, ran.stdout
 
 
-def test_a_node_that_is_down_while_the_only_metadata_server_is_upgraded_loses_nothing(
-    make_pool, request, monkeypatch
+@pytest.mark.parametrize("removed", [False, True], ids=["loses nothing", "brings nothing back"])
+def test_a_node_that_is_down_while_the_only_metadata_server_is_upgraded(
+    make_pool, request, monkeypatch, removed
 ):
+    """The two cases leave the same drives and the same etcd, since a Remove of 0.2.0 writes to neither."""
     with monkeypatch.context() as meanwhile:
         meanwhile.setattr("harness.program.BINARY", OLD.program)
         pool = make_pool(meta=1, nodes=3, replicas=1, memory="16MiB", ssd="128MiB", meta_flag=["--shards=1"])
@@ -181,6 +182,8 @@ def test_a_node_that_is_down_while_the_only_metadata_server_is_upgraded_loses_no
     objects = save(client, "key", 100, 64 * KIB)
     save(client, "filler", 1200, 64 * KIB)
     pool.kill("store-c")
+    if removed:
+        assert all(client.remove(key) for key in objects)
     for name in ("meta-a", "store-a", "store-b"):
         pool.restart(name)
         await_nodes(2)
@@ -188,7 +191,24 @@ def test_a_node_that_is_down_while_the_only_metadata_server_is_upgraded_loses_no
     remove_thousands(client)
     pool.restart("store-c")
     await_nodes(3)
-    request.applymarker(pytest.mark.xfail(reason="an open bug: the new server has never heard of that node"))
+    if not removed:
+        request.applymarker(pytest.mark.xfail(reason="an open bug: the server has never heard of that node"))
+    assert missing(client, objects) == (list(objects) if removed else [])
+
+
+def test_a_rollback_and_an_upgrade_in_a_power_cut_lose_nothing_while_etcd_is_down(make_pool, request):
+    pool = make_pool(meta=3, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
+    client = pool.client(timeout=60)
+    objects = on_ssd(pool, client, "key", 10, 64 * KIB, fillers=400)
+    remove_thousands(client)
+    (node,) = pool.names("node")
+    pool.kill(*pool.names("etcd"))
+    OLD.run("restart", node, "--dir", pool.dir)
+    await_node(pool)
+    pool.kill(*pool.names("meta"), node)
+    pool.up()
+    await_node(pool)
+    request.applymarker(pytest.mark.xfail(reason="an open bug: nothing has recorded the rollback"))
     assert not missing(client, objects)
 
 
@@ -215,7 +235,7 @@ def test_a_drive_of_the_last_release_that_is_put_back_later_brings_no_removed_ob
     OLD.run("restart", node.name, "--dir", pool.dir)
     pool.wait_healthy()
     client = pool.client(timeout=60)
-    removed = on_ssd(client, "removed")
+    removed = on_ssd(pool, client, "removed", 10, 64 * KIB, fillers=400)
     shelf.mkdir()
     restart_node(OLD if "upgrade" in when else NEW, node.dir, shelf)
     assert all(client.remove(key) for key in removed)

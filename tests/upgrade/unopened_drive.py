@@ -1,8 +1,13 @@
-"""A drive of 0.2.0 that does not open at its node's first start in the new release loses all at the next.
+"""A drive of 0.2.0 does not open at its node's first start in the new release, and does at the next.
 
-No Remove is missed. The drive's file system is read-only for that one start.
-Passes if nothing is lost. With `control` it is writable. With `dated` the node never ran 0.2.0.
-With `kill` no memory is kept from that start.
+Its file system is read-only for that one start. Passes if nothing is lost, and nothing removed is back.
+  control         It is writable.
+  dated           The node never ran 0.2.0.
+  kill            No memory is kept from that start.
+  removed         Ten of its keys are removed meanwhile.
+  forgotten       So they are, and the shard forgets that. The drive may then lose the rest.
+  failed-earlier  The same, but all that happens while the node still runs 0.2.0.
+  rebuild         The index is lost meanwhile.
 """
 
 import subprocess
@@ -11,8 +16,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import harness.program
-from harness import MIB, missing, save
+from harness import MIB, missing
 from releases import NEW, OLD
+from ssd import on_ssd
 
 sys.path.append(str(NEW.tree / "tests/bugs"))
 from lib import new_pool
@@ -38,23 +44,51 @@ def stop():
     node.wait()
 
 
+def remount(mode):
+    subprocess.run(["mount", "-o", f"remount,{mode}", drive], check=True)
+
+
+def remove_thousands():
+    with ThreadPoolExecutor(32) as threads:
+        assert all(threads.map(client.remove, (f"none{i}" for i in range(4400))))
+
+
+def remove_ten():
+    for key in list(objects)[:10]:
+        assert client.remove(key)
+        removed[key] = objects.pop(key)
+    if "removed" not in sys.argv:
+        remove_thousands()
+        objects.clear()
+
+
 node, client = start(new if "dated" in sys.argv else OLD.program), pool.client(timeout=60)
-objects = save(client, "o", 60, MIB)
-save(client, "later", 20, MIB)  # These push them to the SSD.
-with ThreadPoolExecutor(32) as threads:
-    assert all(threads.map(client.remove, (f"none{i}" for i in range(4400))))
+objects, removed = on_ssd(pool, client, "o", 60, MIB, fillers=20), {}
+remove_thousands()
 stop()
 if "control" not in sys.argv:
-    subprocess.run(["mount", "-o", "remount,ro", drive], check=True)
+    remount("ro")
+if "failed-earlier" in sys.argv:
+    node = start(OLD.program)
+    remove_ten()
+    stop()
 node = start(new)
 time.sleep(3)
 print("after the upgrade:", pool.status()["problems"])
+if "removed" in sys.argv or "forgotten" in sys.argv:
+    remove_ten()
+if "rebuild" in sys.argv:
+    pool.restart("meta-a")
+    time.sleep(3)  # For heartbeats.
 node.kill() if "kill" in sys.argv else node.terminate()
 node.wait()
-subprocess.run(["mount", "-o", "remount,rw", drive], check=True)
+remount("rw")
 node = start(new)
+assert not pool.node_status(NODE)["ssd_failed"]
 deadline = time.monotonic() + 20
 while missing(client, objects) and time.monotonic() < deadline:
     time.sleep(0.5)
-lost = len(missing(client, objects))
-verdict(lost, f"{lost} of {len(objects)} objects on the SSD are lost")
+lost, back = len(missing(client, objects)), len(removed) - len(missing(client, removed))
+verdict(
+    lost + back, f"{lost} of {len(objects)} objects on the SSD are lost, and {back} removed ones are back"
+)

@@ -42,7 +42,8 @@ struct Leader {
 
   Leadership leadership;
   Sessions sessions{leadership};
-  Removals removals{leadership, sessions};
+  Bars bars;
+  Removals removals{leadership, sessions, bars};
   Claims claims{leadership, sessions, removals};
   Groups groups{leadership, claims};
   Confirmations confirmations{leadership, sessions};
@@ -51,7 +52,6 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
-  Bars bars;
   Withdrawals withdrawals{leadership, sessions, bars};
   Rebuild rebuild{leadership, sessions, bars};
   Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};

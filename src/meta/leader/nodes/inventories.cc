@@ -154,7 +154,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const bool trusted =
       offered.dating() == wire::Inventory::DATED || KVTARN_MUTANT("undated_drive_trusted") ||
       (offered.dating() == wire::Inventory::UPGRADED && bars_.TrustsUpgrade(sessions_.NodeOf(slot)));
-  if (!trusted && (!record || record->object.birth() != object.birth())) {
+  if (!trusted && (!record || record->object.birth() != object.birth()) && !bars_.WasListed(object)) {
     KVTARN_REACHED("undated_replica_refused");
     return refuse(Cause::kRemoved);
   }

@@ -25,6 +25,10 @@ constexpr size_t kStepsToForgetThem = 16;
 
 constexpr size_t kBarsAtOnce = 512;  // To the archive, or from it.
 
+// Lost objects are noted only for a node that ran release 0.2.0 this lately, and only so many.
+constexpr Duration kLongestUpgrade = 1h;
+constexpr size_t kMostLost = size_t{1} << 20;
+
 ReplicaId IdOf(Birth stamp) {
   return ReplicaId{Raw(HashNamespace({reinterpret_cast<const char*>(&stamp), sizeof stamp}))};
 }
@@ -90,6 +94,14 @@ bool Bars::TrustsUpgrade(const Node& node) const {
   return !node.ran_last_release_at || moved_at_ < *node.ran_last_release_at + leadership_.timing().grace;
 }
 
+void Bars::NoteLost(const Object& object, const std::string& node) {
+  if (object.birth() >= horizon_ || lost_.size() >= kMostLost) return;
+  const std::optional<NodeId> id = leadership_.fleet().Find(node);
+  if (!id) return;
+  const std::optional<Instant> ran_at = leadership_.fleet()[*id].ran_last_release_at;
+  if (ran_at && leadership_.now() < *ran_at + kLongestUpgrade) lost_.insert(object.birth());
+}
+
 void Bars::Insert(Birth stamp, const Bar& bar) {
   bars_[stamp] = bar;
   Birth& latest = latest_.try_emplace(bar.key, stamp).first->second;
@@ -143,6 +155,7 @@ void Bars::ForgetThrough(Birth stamp) {
     leadership_.Commit(EraseTombstone{IdOf(bar->first)});
   }
   horizon_ = std::max(horizon_, stamp);
+  lost_.clear();
   if (!loading_) {
     moved_at_ = leadership_.now();
     moved_in_ = HasNodeOfLastRelease(leadership_.fleet()) ? 0 : leadership_.shared_state().record_version;

@@ -12,13 +12,15 @@
 // withdraws all that it holds there from before the horizon, and need be known to nobody meanwhile.
 //
 // What release 0.2.0 has left has no horizon. Of its replicas from before the shard's, those are taken whose
-// objects the index lists, since no Remove has taken these. The rest are refused, unless TrustsUpgrade.
+// objects the index lists, since no Remove has taken these, or has listed since the horizon last moved, since
+// a Remove of one of those still has its bar. The rest are refused, unless TrustsUpgrade.
 //
 // In the log, each bar travels as the tombstone of a replica that does not exist, since a backup of release
 // 0.2.0 can read no new kind of entry.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -50,6 +52,11 @@ class Bars {
   bool Covers(const Object& object) const;
   // Whether the node may have only just left release 0.2.0, with no Remove forgotten since.
   bool TrustsUpgrade(const Node& node) const;
+  // The index lists the object, and is about to drop a replica that the node has lost with its drive. That
+  // drive may return undated, when the node's upgrade seems to be over.
+  void NoteLost(const Object& object, const std::string& node);
+  // Whether this leader has noted that since the horizon last moved.
+  bool WasListed(const Object& object) const { return lost_.contains(object.birth()); }
 
   // The oldest few, if there are more than need be kept.
   ByStamp Surplus() const;
@@ -91,6 +98,7 @@ class Bars {
   ByStamp bars_;
   absl::flat_hash_map<Key, Birth> latest_;  // The stamp of the key's bar with the greatest cutoff.
   Birth horizon_;
+  absl::btree_set<Birth> lost_;
   Instant moved_at_ = kLongAgo;  // By this leader.
   // Its forerunner may have missed a node of release 0.2.0 that this server has heard since then.
   const Instant listens_from_ = leadership_.now() - leadership_.timing().grace;

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/probe.h"
-#include "meta/leader/removal/bars.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -45,8 +44,8 @@ std::string_view NameOf(Cause cause) {
   return kNames[Raw(cause)];
 }
 
-Removals::Removals(Leadership& leadership, Sessions& sessions)
-    : leadership_(leadership), sessions_(sessions) {
+Removals::Removals(Leadership& leadership, Sessions& sessions, Bars& bars)
+    : leadership_(leadership), sessions_(sessions), bars_(bars) {
   for (const auto& [replica, tombstone] : leadership.index().tombstones()) {
     if (tombstone.condemned() && !Bars::IsBar(tombstone)) reminders_.emplace(FreeAt(replica), replica);
   }
@@ -113,6 +112,7 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
 
   const bool leased = record.leased_until > leadership_.now() && !KVTARN_MUTANT("early_free");
   if (cause == Cause::kLost) {
+    if (replica.tier == Tier::kSsd) bars_.NoteLost(record.object, node);
     // Its node may yet come back with it, and find the lease still running.
     if (leased && !KVTARN_MUTANT("deadline_forgotten_with_record")) {
       KVTARN_REACHED("replica_lost_under_lease");
