@@ -34,9 +34,13 @@ constexpr Duration kLongestGivingWay = 2s;
 constexpr size_t kPlacesWalkedPerLook = 64;
 // A token's lane goes by about this much of the time for which it has held turns.
 constexpr double kUsageMemorySeconds = 0.5;
-// A lane's restores go by due times for this much of the link's time, then by token for as much, and so on.
-// It is about the longest that liars who fill the link can keep another token waiting.
-constexpr Duration kSpell = 1s;
+// A token goes first once it is owed this much of the link's time. With N tokens waiting, that takes 2N times
+// as long, so a short burst keeps its order.
+constexpr Duration kLeastOwed = 8ms;
+// No token can save up more, to spend on keeping the others waiting.
+constexpr Duration kMostOwed = 200ms;
+// Or a turn that was priced while the link seemed very slow would count against its token for long after.
+constexpr Duration kDeepestDebt = 1s;
 // Any further tokens are judged together.
 constexpr size_t kMostUsages = 1 << 16;
 
@@ -71,7 +75,6 @@ void LinkQueue::Turn::End(Instant now, uint64_t bytes) {
   const bool lapsed = std::erase_if(queue.turns_, [&](const OpenTurn& turn) { return turn.id == id_; }) == 0;
   queue.rate_.TurnEnded(queue.now_, bytes, queue.now_ - began_at_, lapsed);
   queue.best_ever_bytes_per_s_ = std::max(queue.best_ever_bytes_per_s_, queue.rate_.bytes_per_s());
-  queue.carried_[usage_->lane] += TimeAt(queue.PresentBytesPerSecond(), bytes);
   queue.Charge(*usage_, Duration::zero(), bytes);
   queue.Changed();
 }
@@ -85,6 +88,7 @@ void LinkQueue::Turn::Book(Instant now, uint64_t bytes) {
 
 void LinkQueue::Book(OpenTurn& turn, uint64_t bytes) {
   turn.lapses_at = now_ + Lapse(turn.priority);
+  ShareOut(turn, bytes);
   // On a faster link the number of turns keeps to the window by itself. That is safer, since each of several
   // processes measures only its own share of the link, and would book several times too much.
   if (StepTime() <= Window() / kRestoreTurns) return;
@@ -102,6 +106,26 @@ void LinkQueue::Book(OpenTurn& turn, uint64_t bytes) {
   const Duration time = TimeAt(PresentBytesPerSecond(), bytes) * kRestoreTurns / shares;
   turn.booked_until = std::min(begins + time, now_ + kLongestBooking);
   Post();
+}
+
+// This may make another place the first. The one that was first wakes it, when it next looks for a turn.
+void LinkQueue::ShareOut(const OpenTurn& turn, uint64_t bytes) {
+  const size_t index = Index(turn.priority);
+  const Duration time = TimeAt(PresentBytesPerSecond(), bytes);
+  if (turn.was_owed) turn.usage->owed[index] = std::max(turn.usage->owed[index] - time, -kDeepestDebt);
+  const auto waits_for_it = [&](const Place& each) {
+    return each.usage_ != turn.usage && each.usage_->lane == turn.usage->lane;
+  };
+  int64_t waiting = 0;
+  ForEachTokensFirst(by_token_[index], [&](const Place& each) { waiting += waits_for_it(each); });
+  ForEachTokensFirst(by_token_[index], [&](const Place& each) {
+    Duration& owed = each.usage_->owed[index];
+    if (waits_for_it(each)) owed = std::min(owed + time / (2 * waiting), kMostOwed);
+  });
+}
+
+bool LinkQueue::IsOwed(const Place& place) {
+  return place.usage_->owed[Index(place.priority_)] >= kLeastOwed;
 }
 
 void LinkQueue::Place::Join(Instant now, Instant time, uint64_t wanted_bytes) {
@@ -162,7 +186,8 @@ std::optional<LinkQueue::Turn> LinkQueue::Take(Instant now, Place& place) {
   std::optional<Turn> turn;
   const Instant room_at = first ? RoomAt(place, others) : kNever;
   if (room_at <= now_) {
-    turns_.push_back({++last_id_, priority, now_ + Lapse(priority), now_, place.party_, place.usage_});
+    turns_.push_back(
+        {++last_id_, priority, now_ + Lapse(priority), now_, place.party_, place.usage_, IsOwed(place)});
     place.usage_->turn_at[Index(priority)] = now_;
     others_booked_until_ = {others.traffic[0].booked_until, others.traffic[1].booked_until};
     ++unended_turns_;
@@ -203,10 +228,9 @@ std::array<LinkQueue::Place*, LinkQueue::kLanes> LinkQueue::Firsts(Priority prio
     });
   };
   const auto order = [&](const Place& each) {
-    const size_t lane = each.usage_->lane;
-    const bool by_token =
-        Dawdles(lane) || (priority == Priority::kRestore && carried_[lane] / kSpell % 2 == 1);
-    return std::pair(by_token ? each.usage_->turn_at[Index(priority)] : Instant{}, each.rank_);
+    const bool by_token = IsOwed(each) || Dawdles(each.usage_->lane);
+    return std::tuple(!IsOwed(each), by_token ? each.usage_->turn_at[Index(priority)] : Instant{},
+                      each.rank_);
   };
   const uint32_t half = MostTurns(priority) / 2;
   prefer_least([&](const Place& each) {

@@ -25,9 +25,10 @@
 // either, and tokens take turns.
 //
 // Nor does a lane stop many tokens that do move bytes, and all say that they were due long ago. No lie can be
-// told from the truth, so due times decide between tokens for only half of a lane's bytes. For the other
-// half, in alternate *spells*, the token whose last turn is longest ago goes first. One token's restores
-// always go in the order in which they are due.
+// told from the truth, so half as many bytes as a turn moves are *owed*, in equal parts, to the other tokens
+// that wait in its lane. One that is owed enough goes first, whatever its due time, and pays with the bytes
+// of that turn, however many they come to. One token's transfers always go in the order in which they are
+// due.
 //
 // A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
 // waiting. That is the whole defence against a peer that is slow or paused, and against another process on
@@ -98,6 +99,7 @@ class LinkQueue {
     double bytes = 0;
     size_t lane = 0;
     std::array<Instant, 2> turn_at{};  // By priority, or a repair's turns would put its restores last.
+    std::array<Duration, 2> owed{};    // By priority, in the link's time. Negative after a large turn.
   };
 
  public:
@@ -229,6 +231,7 @@ class LinkQueue {
     Instant booked_until;
     Party party;
     Usage* usage;
+    bool was_owed;
   };
   static constexpr size_t kLanes = 8;
   // What the other processes' notices add up to.
@@ -262,6 +265,9 @@ class LinkQueue {
   bool Dawdles(size_t lane) const;
   uint32_t TurnsHeld(const Place& place, uint64_t Party::*whose) const;
   void Book(OpenTurn& turn, uint64_t bytes);
+  // Settles what tokens are owed, for so many more bytes of this turn.
+  void ShareOut(const OpenTurn& turn, uint64_t bytes);
+  static bool IsOwed(const Place& place);
   // When bookings will leave room for the place's next turn; kNever if open turns must end or lapse first.
   Instant RoomAt(const Place& place, const Others& others) const;
   Duration TimeAhead(const Place& place, const Others& others);
@@ -295,7 +301,6 @@ class LinkQueue {
   size_t unended_turns_ = 0;
   uint64_t last_id_ = 0;
   Instant background_turn_at_{};
-  std::array<Duration, kLanes> carried_{};  // The link's time for all the bytes that each lane has moved.
   LinkRate rate_;
   const uint64_t given_bytes_per_s_;
   uint64_t best_ever_bytes_per_s_ = given_bytes_per_s_;

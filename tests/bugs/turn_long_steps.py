@@ -3,6 +3,8 @@ restores. The rotation shares out turns, not bytes, and an honest reader's turn 
 
 Passes if the victim's restores are whole. With `control` they ask for 128 KiB in each turn. With `two` there
 are two such tokens, and the victim restores 16 MiB, which a sixth of the link carries in two seconds.
+
+With `small` each token reads 127 KiB at a time on 48 connections. Such reads need no turn. That is still open.
 """
 
 import multiprocessing
@@ -14,6 +16,9 @@ from lib import TOKEN, NodeMessage, Raw, key_of, new_pool, tenant, time_restores
 from verdict import verdict
 
 SIZE = 128 * 1024 if "control" in sys.argv else 2 * MIB
+CONNECTIONS, RECEIPT = 8, [NodeMessage(receipt={})]
+if "small" in sys.argv:
+    SIZE, CONNECTIONS, RECEIPT = 127 * 1024, 48, []
 LIARS, CHUNK = (2, 8 * MIB) if "two" in sys.argv else (4, 2 * MIB)
 pool = new_pool(nodes=1, replicas=1, node_flag=["--max-rate=50MB"], memory="256MiB", token=TOKEN)
 victim, keys = tenant(pool, "chat", timeout=5), ["c0", "c1"]
@@ -44,11 +49,11 @@ def read_on(name, token, where):
             assert (got := len(line.socket.recv(min(left, MIB)))), "the node hung up"
             left -= got
             moved.value += got
-        line.put(NodeMessage(receipt={}), read)
+        line.put(*RECEIPT, read)
 
 
 normal = time_restores(victim, keys, CHUNK, count=3)
-attackers = [fork.Process(target=read_on, args=target, daemon=True) for target in targets * 8]
+attackers = [fork.Process(target=read_on, args=target, daemon=True) for target in targets * CONNECTIONS]
 for attacker in attackers:
     attacker.start()
 time.sleep(1)

@@ -111,6 +111,7 @@ struct Crowd {
     LinkQueue::Place place;
     Duration overdue{};
     Duration holds{};
+    uint64_t bytes = kBlockBytes;  // Of each turn.
     Instant look_at = kStart;
     std::optional<LinkQueue::Turn> turn;
     Instant ends_at;
@@ -135,7 +136,7 @@ struct Crowd {
   void Step(Asker& asker) {
     // There is a gap before it asks again, in which its turn can go to another.
     if (asker.turn && now >= asker.ends_at) {
-      asker.turn->End(now, kBlockBytes);
+      asker.turn->End(now, asker.bytes);
       asker.turn.reset();
       asker.look_at = now;
     } else if (!asker.turn && now >= asker.look_at) {
@@ -143,7 +144,7 @@ struct Crowd {
       std::optional<LinkQueue::Turn> turn = asker.place.Take(now);
       asker.look_at = asker.place.retry_at();
       if (!turn) return;
-      asker.turn.emplace(*std::move(turn)).Book(now, kBlockBytes);
+      asker.turn.emplace(*std::move(turn)).Book(now, asker.bytes);
       asker.place.Leave(now);
       asker.ends_at = now + asker.holds;
       ++asker.turns;
@@ -217,9 +218,33 @@ TEST(LinkQueue, NoNumberOfTokensThatLieAboutDueTimesStopsAnother) {
         const Crowd::Asker& victim = crowd.Add(party, 2ms);
         for (int round = 0; round < 2; ++round) {
           const size_t before = victim.turns;
-          crowd.Run(2s);  // One spell of each kind.
+          crowd.Run(2s);
           EXPECT_GE(victim.turns - before, 300 / (tokens + 1))
               << party.tenant << " " << tokens << " " << tenants;
+        }
+      }
+    }
+  }
+}
+
+// It is owed half of an equal share. Half of that is asked of each period, since it is paid in arrears.
+TEST(LinkQueue, LiarsLeaveAnotherItsShareOfTheBytesAtAllTimesHoweverLargeTheirTurns) {
+  for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
+    for (const uint64_t liars : {2, 4, 8}) {
+      for (const uint64_t blocks : {1, 8}) {
+        Crowd crowd{LinkQueue(nullptr, 2000 * kBlockBytes), priority};
+        for (uint64_t i = 0; i < 40; ++i)
+          crowd.Add({1 + i % liars, 1 + i % liars}, blocks * 2ms, 72h).bytes = blocks * kBlockBytes;
+        for (int i = 0; i < 4; ++i) crowd.Add({.tenant = 100, .token = 100}, 2ms);
+        for (int period = 0; period < 4; ++period) {
+          crowd.Run(400ms);
+          uint64_t all = 0, victims = 0;
+          for (Crowd::Asker& each : crowd.askers) {
+            const uint64_t bytes = std::exchange(each.turns, 0) * each.bytes;
+            all += bytes;
+            if (each.overdue == 0s) victims += bytes;
+          }
+          ASSERT_GT(victims, all / (4 * (liars + 1))) << liars << " " << blocks << " " << period;
         }
       }
     }
