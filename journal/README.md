@@ -126,7 +126,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Under torchrun, the ranks fell out of step](bug-external-launcher.md)
 - [When one stage failed a step, the next saved nonsense](bug-failed-stage-is-saved.md)
 - [A step that failed was saved all the same](bug-failed-step-is-saved.md)
-- [A fast clock spoils etcd's recovery, and can undo a Clear (open)](bug-fast-clock-undoes-clear.md)
+- [A fast clock spoils etcd's recovery, and can undo a Clear (open only before the recovery)](bug-fast-clock-undoes-clear.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)

@@ -24,7 +24,7 @@ swap of its next Clear. That is the clock by which `kvtarn recover` goes, and it
 - A server's fast clock could put a lost history beyond what a recovery reaches, for good. So a server notes in the record a version that the nodes have seen, if
   it is far ahead, and the next recovery passes that.
 
-**What remains.** The Clear can miss objects as before if the nodes are away and also a clock is wrong, by more than the time since the lost history's last leap, or
+**What remains.** A Clear [that comes before the recovery](bug-fast-clock-undoes-clear.md) can miss objects as before if the nodes are away and also a clock is wrong, by more than the time since the lost history's last leap, or
 if a server of 0.2.0 gives the cutoff. With no witness and no clock, nothing orders the two histories. And after such a Clear, a node that has restarted shows the loss only by its objects' epochs.
 
 **Tests.** `tests/bugs/clear_while_etcd_behind.py`, also with `away` and `away bystander`; `Clear.TakesTheGenerationsThatEtcdHasLost` and `Recovery.PassesALostLeapThatAFastClockMade`.

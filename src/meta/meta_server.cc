@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/release.h"
+#include "meta/control/recovery.h"
 #include "meta/tenants/namespaces.h"
 
 namespace kvtarn::meta {
@@ -65,7 +66,13 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     have_map_from_here_.insert(from);
     // Every client that waits for an answer asks, so this is cheap just when the server is behind.
     wire::ShardMap& answer = *outbox().To(from).mutable_map();
-    if (!HasMap(message.map_request().pool(), message.map_request().version(), record())) answer = map();
+    // A version that is far ahead may be from a fast clock, in a history that etcd has lost. It then says
+    // nothing of which leaders the client knows. The client goes by their epochs, so an older map does it no
+    // harm.
+    const wire::MapRequest& request = message.map_request();
+    if (!HasMap(request.pool(), request.version(), record()) ||
+        request.version() > record().version + kVersionsPerEpoch)
+      answer = map();
   }
   // A node that has a skipped version keeps it, as evidence for the other servers.
   const uint64_t nodes_version = message.heartbeat().map_version();
@@ -158,6 +165,7 @@ Instant MetaServer::Poll(Instant now) {
                {"version", record().version});
   }
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
+  if (shards_) replicator_.clears().NoteVersion(Raw(shards_->newest_generation_held_up()));
   replicator_.clears().set_nodes_have_reported(shards_ && shards_->NodesHaveReported(now) &&
                                                !node_has_skipped_version_);
   return std::min(index_wakes, replicator_.Flush(now));

@@ -92,6 +92,8 @@ class ShardLog {
   virtual bool IsCleared(NamespaceId name_space, Generation generation) const = 0;
   // Whether the generation is later than any that the record can have begun.
   virtual bool IsBeyondRecord(Generation generation) const = 0;
+  // What to ask IsCleared about, for an object of this generation and epoch (control/record.h).
+  virtual Generation GenerationForClears(Generation generation, Epoch /*epoch*/) const { return generation; }
   // The first two know nothing of these, which go by names (tenants/namespaces.h).
   virtual const ClearedPrefixes& cleared_prefixes() const = 0;
   // Grows whenever any generation changes.

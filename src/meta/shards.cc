@@ -355,6 +355,8 @@ uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
 
 bool Shards::SeesLostHistory(Instant now) const { return now < shared_state_->lost_history_until; }
 
+Generation Shards::newest_generation_held_up() const { return shared_state_->newest_generation_held_up; }
+
 bool Shards::NodesHaveReported(Instant now) {
   first_asked_at_ = std::min(first_asked_at_, now);
   const auto is_rebuilt = [](const auto& leader) { return leader && !leader->leadership.rebuilding(); };

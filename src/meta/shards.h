@@ -68,6 +68,7 @@ class Shards : public Replicated {
   uint32_t nodes_heard() const;
   // Whether some node is kept waiting, because its objects are from a history that etcd has lost.
   bool SeesLostHistory(Instant now) const;
+  Generation newest_generation_held_up() const;  // As in SharedState.
   // Whether the nodes have had a rebuild's time to tell this server what they hold, and etcd accounts for it.
   bool NodesHaveReported(Instant now);
   Namespaces& namespaces();

@@ -40,6 +40,9 @@ class BackedUpPool:
     def _start_etcd(self):
         self._etcd = subprocess.Popen(["etcd", f"--data-dir={self.folder}/etcd"], **_QUIET)
 
+    def etcd_serves(self):
+        return subprocess.run(["etcdctl", "endpoint", "health"], **_QUIET).returncode == 0
+
     def start_metas(self, *names, **options):
         for name in names:
             self.metas[name] = start(

@@ -2,8 +2,9 @@
 
 An earlier Clear took the record's version to that clock, and etcd has lost it. The recovery goes by the right
 time, and so lands below it. Every node is paused, so none can say so. When they return, the pool asks for a
-second recovery. Passes if that mends it, and nothing that was cleared can be read.
-With `control` the clocks are right.
+second recovery. Passes if that mends it, nothing that was cleared can be read, and another tenant has lost nothing.
+With `control` the clocks are right. With `prefix` the whole tenant is cleared.
+With `unrecovered` the servers start on the old disk with no recovery, and the Clear comes before the only one.
 """
 
 import subprocess
@@ -12,8 +13,8 @@ import tempfile
 import time
 from signal import SIGCONT, SIGSTOP
 
-from backed_up import BackedUpPool, kill
-from harness import KIB, missing, save
+from backed_up import ADDRESS, METAS, BackedUpPool, kill
+from harness import KIB, missing, run, save, wait_until
 from verdict import verdict
 
 FAST_CLOCK = """
@@ -29,23 +30,42 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 library = f"{tempfile.mkdtemp()}/fast.so"
 subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAST_CLOCK, text=True, check=True)
 pool = BackedUpPool(env={} if "control" in sys.argv else {"LD_PRELOAD": library})
-client = pool.client()
-assert client.clear()
+client, other = pool.client(), pool.client("search/model")
+
+
+def clear():
+    if "prefix" in sys.argv:
+        return run("clear", "chat/*", f"--address={ADDRESS}", code=None).returncode == 0
+    return client.clear()
+
+
+def within_a_minute(condition):
+    deadline = time.monotonic() + 60
+    while not (met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.5)
+    return met
+
+
+wait_until(other.clear, "a Clear")
+wait_until(client.clear, "a Clear")
+kept = save(other, "k", 10, 16 * KIB)
 objects = save(client, "k", 100, 16 * KIB)
 pool.signal_nodes(SIGSTOP)
 kill(*pool.metas.values())
 pool.put_back_old_disk()
-pool.recover()
+if "unrecovered" in sys.argv:
+    wait_until(pool.etcd_serves, "etcd")
+    pool.start_metas(*METAS)
+else:
+    pool.recover()
 time.sleep(22)
-if not client.clear():
-    verdict(False, "the Clear was not confirmed")
+wait_until(clear, "a Clear with the nodes away", timeout=120)
 pool.signal_nodes(SIGCONT)
+if "control" not in sys.argv:
+    wait_until(lambda: "etcd has lost writes" in str(pool.problems()), "the pool to ask for a recovery")
 time.sleep(10)
 pool.recover()
-deadline = time.monotonic() + 60
-while (problems := pool.problems()) and time.monotonic() < deadline:
-    time.sleep(0.5)
-if problems:
-    verdict(True, f"a second recovery did not mend the pool: {problems}")
-back = len(objects) - len(missing(client, objects))
-verdict(back, f"{back} of {len(objects)} objects can be read after a confirmed Clear")
+if not within_a_minute(lambda: not pool.problems()):
+    verdict(True, f"a second recovery did not mend the pool: {pool.problems()}")
+back, lost = len(objects) - len(missing(client, objects)), len(missing(other, kept))
+verdict(back or lost, f"{back} of {len(objects)} cleared objects can be read, and {lost} others are lost")

@@ -34,6 +34,9 @@ namespace kvtarn::meta {
 // cutoff, as a recovery would. Whatever history it has missed was made earlier, and so has lower generations.
 // The record notes the leap, so that a node which returns from that history is still noticed.
 //
+// A server's clock may have been fast, and a lost leap may then lie beyond both a recovery and later cutoffs.
+// No server's clock moves an epoch, so those tell what is from before a recovery (GenerationForClears).
+//
 // A tenant's token is enough to clear, so a tenant must not be able to use up what Clears need:
 //   - Room in the record, and places among the requests that wait here. A tenant may take more of either only
 //     while it has less than a sixteenth of what is still free, so some is always left for the next.

@@ -20,6 +20,13 @@ bool PoolRecord::Skipped(uint64_t other_version) const {
       leaps, [&](const Leap& leap) { return leap.from < other_version && other_version < leap.to; });
 }
 
+Generation PoolRecord::GenerationForClears(Generation generation, Epoch epoch) const {
+  for (const Recovery& recovery : recoveries) {
+    if (epoch < recovery.epoch) return std::min(generation, Generation{recovery.version});
+  }
+  return generation;
+}
+
 std::string Serialize(const PoolRecord& record) {
   stored::Pool pool;
   pool.set_id(Raw(record.id));
@@ -68,6 +75,11 @@ std::string Serialize(const PoolRecord& record) {
     out.set_to(leap.to);
   }
   pool.set_version_seen_by_nodes(record.version_seen_by_nodes);
+  for (const Recovery& recovery : record.recoveries) {
+    auto& out = *pool.add_recoveries();
+    out.set_version(recovery.version);
+    out.set_epoch(Raw(recovery.epoch));
+  }
   return pool.SerializeAsString() + record.unknown_fields;
 }
 
@@ -106,6 +118,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   record.quotas_changed_in = pool.quotas_changed_in();
   for (const auto& in : pool.leaps()) record.leaps.push_back({in.from(), in.to()});
   record.version_seen_by_nodes = pool.version_seen_by_nodes();
+  for (const auto& in : pool.recoveries()) record.recoveries.push_back({in.version(), Epoch{in.epoch()}});
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;
 }

@@ -67,6 +67,14 @@ struct Leap {
   bool operator==(const Leap&) const = default;
 };
 
+// Where a recovery of etcd left the record (recovery.h).
+struct Recovery {
+  uint64_t version = 0;
+  Epoch epoch{};  // The least of the shards'.
+
+  bool operator==(const Recovery&) const = default;
+};
+
 struct PoolRecord {
   PoolId id{};
   uint64_t version = 0;  // Zero until the pool exists; grows with every swap.
@@ -82,6 +90,7 @@ struct PoolRecord {
   std::vector<Leap> leaps;                        // The latest few, since the last recovery.
   // Far beyond `version`, if etcd has lost a leap or a recovery. The next recovery passes it.
   uint64_t version_seen_by_nodes = 0;
+  std::vector<Recovery> recoveries;  // The latest few, in order.
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
   // written back with every swap, or a server that is yet to be upgraded would erase them.
   std::string unknown_fields;
@@ -93,6 +102,10 @@ struct PoolRecord {
   ServerRecord* Server(Incarnation server);
   // Whether a leap passed over that version. Whoever has seen it has seen a history that etcd has lost.
   bool Skipped(uint64_t other_version) const;
+  // The generation by which Clears judge an object. That is its own, unless its epoch shows that it is from
+  // before a recovery, and a fast clock had taken its generation beyond that recovery's version. It then
+  // counts as of that version, so that every Clear since the recovery takes it, and no earlier one does.
+  Generation GenerationForClears(Generation generation, Epoch epoch) const;
   bool operator==(const PoolRecord&) const = default;
 };
 

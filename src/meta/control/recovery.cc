@@ -10,6 +10,8 @@ namespace {
 // A swap every second for half a year.
 constexpr uint64_t kLeap = 1 << 24;
 
+constexpr size_t kRecoveriesKept = 16;
+
 // A running server reads the record about once a second.
 constexpr Duration kSignOfLife = 3s;
 
@@ -36,6 +38,10 @@ PoolRecord Recovered(PoolRecord record, uint64_t floor) {
   record.leaps.clear();
   record.servers.clear();
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{Beyond(Raw(shard.epoch), floor)}};
+  if (record.shards.empty()) return record;
+  if (record.recoveries.size() >= kRecoveriesKept) record.recoveries.erase(record.recoveries.begin());
+  record.recoveries.push_back(
+      {record.version, std::ranges::min(record.shards, {}, &ShardRecord::epoch).epoch});
   return record;
 }
 

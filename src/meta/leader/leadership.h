@@ -51,7 +51,10 @@ class Leadership {
     return shared_state_.log.IsBeyondRecord(object.generation);
   }
   bool IsCleared(const Object& object) const {
-    return namespaces().IsCleared(object.key.name_space, object.generation);
+    return IsCleared(object.key.name_space, object.generation, object.epoch);
+  }
+  bool IsCleared(NamespaceId name_space, Generation generation, Epoch epoch) const {
+    return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
 
   // From when a quota may evict it, if it is not used again. This is also its rank among the tenant's

@@ -88,6 +88,9 @@ struct SharedState {
   Instant overwhelmed_until{};
   Duration unread{};
   Instant lost_history_until{};
+  // Of the objects in inventories that wait for a recovery. It must pass this, which may be beyond every
+  // node's map: a ticket can reach a node before the map does.
+  Generation newest_generation_held_up{};
   Instant now{};  // Of the event being handled.
 };
 

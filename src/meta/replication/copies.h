@@ -56,6 +56,9 @@ class Copies : public ShardLog {
   Generation CurrentGeneration(NamespaceId name_space) const override;
   bool IsCleared(NamespaceId name_space, Generation generation) const override;
   bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > record_.version; }
+  Generation GenerationForClears(Generation generation, Epoch epoch) const override {
+    return record_.GenerationForClears(generation, epoch);
+  }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return generations_version_; }
 

@@ -71,8 +71,12 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     return leadership_.IsFromLostHistory(object) ||
            IsOfLostEpoch(object, leadership_.epoch(), leadership_.shared_state());
   };
-  if (std::ranges::any_of(page.replicas(), from_lost_history))
+  if (std::ranges::any_of(page.replicas(), from_lost_history)) {
+    Generation& newest = leadership_.shared_state().newest_generation_held_up;
+    for (const auto& offered : page.replicas())
+      newest = std::max(newest, FromWire(offered.object()).generation);
     return leadership_.shared_state().NoteLostHistory();
+  }
   rebuild_.NotePage(taking->node, page.page(), page.last());
 
   for (int begin = 0; begin < page.replicas_size(); begin += kReplicasAtOnce) {

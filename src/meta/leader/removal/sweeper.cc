@@ -50,7 +50,7 @@ void Sweeper::Step() {
 uint64_t Sweeper::ClearedRecords() const {
   uint64_t records = 0;
   leadership_.index().records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
-    if (leadership_.namespaces().IsCleared(name.name_space, name.generation)) records += holdings.objects;
+    if (leadership_.IsCleared(name.name_space, name.generation, name.epoch)) records += holdings.objects;
   });
   return records;
 }
