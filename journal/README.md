@@ -161,10 +161,14 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [One write to the link files stopped a machine's transfers for minutes](bug-link-file.md)
 - [Behind LMCache, the adapter believed what it was told of the engine](bug-lmcache-believes-engine.md)
 - [Behind LMCache, a pause of its server put another request's state into the pool](bug-lmcache-copies-late.md)
+- [Behind LMCache, an engine that died in mid-store left unwritten memory in the pool](bug-lmcache-dead-engine.md)
+- [Behind LMCache, a load that failed made other requests answer wrongly](bug-lmcache-failed-load.md)
 - [Behind LMCache, a step that failed was saved](bug-lmcache-failed-step.md)
 - [Behind LMCache, a client that hung up in mid-load killed vLLM](bug-lmcache-hang-up.md)
 - [Behind LMCache, a request got a LoRA adapter's state](bug-lmcache-lora.md)
+- [Behind LMCache, an empty block was saved as a recurrent state](bug-lmcache-null-state.md)
 - [Behind LMCache, a prefix LM got another question's state](bug-lmcache-prefix-lm.md)
+- [A restart of LMCache's server hung vLLM](bug-lmcache-restart.md)
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [Behind LMCache, a sliding window's empty blocks were saved as a prompt's head](bug-lmcache-stores-null-block.md)
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](bug-lmcache-stores-too-soon.md)

@@ -196,6 +196,8 @@ def test_the_namespace_covers_all_of_lmcaches_settings_but_the_harmless(shared_p
     assert len({*names, namespace()}) == len(names) + 1
     with pytest.raises(ValueError, match="kvtarn cannot run with LMCache's --engine-type blend"):
         namespace(engine_type="blend")
+    with pytest.raises(ValueError, match="kvtarn cannot run with LMCache's --shm-name"):
+        namespace(shm_name="blocks")
 
 
 @pytest.mark.parametrize(

@@ -29,8 +29,8 @@ LMCACHES_OWN = "lmcache.integration.vllm.lmcache_mp_connector"
 
 
 class LMCacheServer(contextlib.AbstractContextManager):
-    def __init__(self, log, adapter: dict, *flags: str) -> None:
-        self.log, (self.port, http) = log, (free_address().split(":")[1] for _ in range(2))
+    def __init__(self, log, adapter: dict, *flags: str, port: str | None = None) -> None:
+        self.log, self.port, http = log, port or free_address().split(":")[1], free_address().split(":")[1]
         self.url = f"http://127.0.0.1:{http}"
         command = ["lmcache", "server", "--host=127.0.0.1", f"--port={self.port}", f"--http-port={http}"]
         command += ["--http-host=127.0.0.1", "--l1-size-gb=0.25", "--eviction-policy=LRU"]
@@ -430,3 +430,85 @@ def test_a_recurrent_model_stores_from_steps_of_several_blocks(tmp_path, make_po
             answer = server.ask(prompt)
             assert answer.cached_tokens == 4 * 384
             assert agree(answer, server.ask(prompt, cache_salt="computed afresh"))
+
+
+def test_a_chunk_at_whose_end_no_step_ended_has_no_recurrent_state(tmp_path, make_pool):
+    """A chunk is two blocks. The second turn goes on from the first of them, and past the second."""
+    pool = make_pool(meta=1, nodes=2, memory="256MiB")
+    model = tiny_models.save(tiny_models.build("qwen3_next"), tmp_path / "model")
+    flags = ["--dtype=bfloat16", "--block-size=384", "--enable-prefix-caching", "--mamba-cache-mode=align"]
+    flags += ["--num-gpu-blocks-override=100", "--max-num-batched-tokens=2048"]
+    with contextlib.ExitStack() as stack:
+        cache = stack.enter_context(
+            LMCacheServer(
+                tmp_path / "lmcache.log", kvtarn_adapter(pool), "--separate-object-groups", "--chunk-size=768"
+            )
+        )
+        wait_until(lambda: cache.metrics() is not None, "LMCache is up", timeout=300)
+        server = Server(model, tmp_path / "vllm.log", cache.connector(), *flags, **AS_ON_A_GPU)
+        stack.enter_context(running(server))
+        prompt = new_prompt(4 * 384 + 9, "two blocks")
+        server.ask(prompt[: 384 + 9])
+        server.ask(prompt)
+        wait_until(lambda: pool.status()["objects"] >= 5, "the prompt is in the pool")
+        for question, cached in [(prompt[:768] + new_prompt(9, "another question"), 0), (prompt, 4 * 384)]:
+            server.forget()
+            answer = server.ask(question)
+            assert agree(answer, server.ask(question, cache_salt=f"computed afresh {cached}"))
+            assert answer.cached_tokens == cached
+
+
+def test_a_load_that_fails_harms_no_other_request_with_a_window(tmp_path, make_pool):
+    """After an outage the scheduler finds hits that the worker, whose heartbeat is later, does not load."""
+    pool = make_pool(meta=1, nodes=2, memory="512MiB")
+    model = tiny_models.save(weights := tiny_models.build("mistral"), tmp_path / "model")
+    with (
+        behind_lmcache(tmp_path, pool, model, ({}, [])) as ((cache,), (server,)),
+        ThreadPoolExecutor() as two,
+    ):
+        began = time.monotonic()
+
+        def sleep_until(phase: float) -> None:
+            time.sleep((began + phase - time.monotonic()) % 10)
+
+        # Heartbeats are 10 s apart, from the scheduler's first lookup and from the worker's first store.
+        server.ask(new_prompt(9, "short"))
+        sleep_until(6)
+        server.ask(hit := new_prompt(4 * CHUNK + 9, "hit"))
+        server.forget()
+        server.ask(bystander := new_prompt(4 * CHUNK + 9, "bystander"))
+        sleep_until(9)
+        os.killpg(cache.process.pid, signal.SIGSTOP)
+        time.sleep(22)
+        os.killpg(cache.process.pid, signal.SIGCONT)
+        wait_until(lambda: "resuming normal operation" in server.log.read_text(), "the scheduler finds it")
+        decoding = two.submit(server.ask, bystander, 300)
+        wait_until(lambda: server.metric("num_requests_running") == 1, "the bystander runs")
+        stress.check(weights, hit, server.ask(hit))
+        stress.check(weights, bystander, decoding.result())
+        assert server.metric("external_prefix_cache_hits_total") > 0
+        assert "Retrieved" not in cache.log.read_text(), "the load should have failed"
+
+
+def test_an_engine_goes_on_when_its_lmcache_server_is_killed_and_started_again(tmp_path, make_pool):
+    pool = make_pool(meta=1, nodes=2, memory="256MiB")
+    model = tiny_models.save(weights := tiny_models.build("llama"), tmp_path / "model")
+    with behind_lmcache(tmp_path, pool, model, ({}, [])) as ((cache,), (server,)):
+        server.ask(saved := new_prompt(2 * CHUNK + 9, "before"))
+        wait_until(lambda: pool.status()["objects"] == 2, "the prompt is in the pool")
+        # It is killed as a long prompt is being stored, and so before any heartbeat has failed.
+        stores = cache.log.read_text().count("Stored")
+        with ThreadPoolExecutor() as threads:
+            answer = threads.submit(server.ask, prompt := new_prompt(7 * CHUNK + 9, "during"))
+            while cache.log.read_text().count("Stored") == stores and not answer.done():
+                time.sleep(0.002)
+            os.killpg(cache.process.pid, signal.SIGKILL)
+            with LMCacheServer(tmp_path / "again.log", kvtarn_adapter(pool), port=cache.port):
+                stress.check(weights, prompt, answer.result())
+
+                def restores() -> bool:
+                    server.forget()
+                    stress.check(weights, saved, again := server.ask(saved))
+                    return again.cached_tokens == 2 * CHUNK
+
+                wait_until(restores, "it uses the pool again", timeout=300)

@@ -250,6 +250,11 @@ def _settings_of_lmcache() -> dict[str, Any]:
             "kvtarn cannot run with LMCache's --engine-type blend or --server-module: what they store is not "
             "known to be the state that the engine would compute"
         )
+    if any(server.shm_name != "" for server in servers):
+        raise ValueError(
+            "kvtarn cannot run with LMCache's --shm-name: if an engine dies while it copies a chunk there, "
+            "LMCache stores whatever that memory held"
+        )
     return {
         "version": importlib.metadata.version("lmcache"),
         "server": servers[0] if servers else None,

@@ -8,6 +8,8 @@ key would still not name: some requests, a step that has failed, and everything 
 
 import itertools
 import secrets
+import time
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -63,6 +65,10 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         if not isinstance(self._harmless, list) or not all(isinstance(name, str) for name in self._harmless):
             raise ValueError("kvtarn: kvtarn.harmless must be a list of the names of vLLM's settings")
         super().__init__(vllm_config, role, kv_cache_config)
+        # A failed load is reported by its request, and not by its blocks. Those before a window are the null
+        # block, and vLLM would have every request that has that block compute its head again, into it.
+        self._report_request_errors = True
+        vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
         if role is KVConnectorRole.SCHEDULER:
             self._step_numbers = itertools.count(1)
             groups = enumerate(kv_cache_config.kv_cache_groups if kv_cache_config else ())
@@ -104,6 +110,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             tracker.num_scheduled_tokens = tokens - hit
         metadata = super().build_connector_meta(scheduler_output)
         metadata.requests = [one for one in metadata.requests if not self._stores_null_block(one)]
+        for request in metadata.requests:
+            self._leave_out_missing_states(request)
         metadata.kvtarn_step = next(self._step_numbers) if scheduler_output.num_scheduled_tokens else 0
         return metadata
 
@@ -114,6 +122,16 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             _NULL_BLOCK in blocks and group not in self._recurrent_groups
             for group, blocks in enumerate(request.op.block_ids)
         )
+
+    def _leave_out_missing_states(self, request: Any) -> None:
+        """A chunk's recurrent state is in its last block, which is null if no step ended there. LMCache
+        stores that all the same, unless the chunk's other blocks are null too."""
+        for group in self._recurrent_groups if request.direction == "STORE" else ():
+            blocks = request.op.block_ids[group]
+            size = self.scheduler_adapter.lmcache_tokens_per_chunk // self._group_tokens_per_block[group]
+            for end in range(size, len(blocks) + 1, size):
+                if blocks[end - 1] == _NULL_BLOCK:
+                    blocks[end - size : end] = [_NULL_BLOCK] * size
 
     def update_state_after_alloc(self, request: Request, blocks: Any, num_external_tokens: int) -> None:
         super().update_state_after_alloc(request, blocks, num_external_tokens)
@@ -203,10 +221,39 @@ def _copy_in_step(adapter: Any, caches: dict[str, torch.Tensor]) -> bool:
     chosen.close()
     if not isinstance(chosen, EngineDrivenTransferContext):
         return False
-    adapter._create_transfer_context = lambda _: EngineDrivenTransferContext(
-        adapter.instance_id, adapter.req_client
-    )
+    adapter._create_transfer_context = lambda _: _CopiesInStep(adapter)
     return True
+
+
+class _CopiesInStep(EngineDrivenTransferContext):
+    """A step waits for its copies, so it gives a silent server no longer than a heartbeat does.
+
+    A server that has restarted answers heartbeats, and never a copy, until the worker has registered again.
+    The worker does that once it has taken the server for lost.
+    """
+
+    def __init__(self, adapter: Any) -> None:
+        super().__init__(adapter.instance_id, adapter.req_client)
+        self._patience_s = min(adapter._heartbeat_interval, adapter._mq_timeout)
+        self._server_is_healthy = adapter._health_event
+
+    def register(self, *arguments: Any, **options: Any) -> None:
+        super().register(*arguments, **options)
+        if self._engine_driven_context is not None:
+            self._engine_driven_context.mq_timeout = self._patience_s
+
+    def submit_store(self, *arguments: Any, **options: Any) -> Any:
+        return self._copy(super().submit_store, *arguments, **options)
+
+    def submit_retrieve(self, *arguments: Any, **options: Any) -> Any:
+        return self._copy(super().submit_retrieve, *arguments, **options)
+
+    def _copy(self, copy: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+        began = time.monotonic()
+        ended = copy(*arguments, **options)
+        if not ended.result() and time.monotonic() - began >= self._patience_s:
+            self._server_is_healthy.clear()
+        return ended
 
 
 class _Workers:
