@@ -152,6 +152,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A tenant could count others' reads by what a shard forgot](bug-guess-by-forgetting.md)
 - [A node whose drain had only begun was taken for empty, and removed objects came back](bug-half-drained-counts-as-empty.md)
 - [A graceful handover could make a Put end as `unknown`](bug-handover-unknown.md)
+- [The pool was called healthy before a leader had heard a node that was back](bug-healthy-before-leader-hears.md)
 - [Most of 900 readers of one prompt failed](bug-hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
 - [An idle client lost the pool when its metadata servers were replaced](bug-idle-client-stranded.md)

@@ -69,7 +69,8 @@ std::string ObjectionForNodes(const Survey& survey, const Findings& findings, co
     return absl::StrCat(*unlisted.begin(), " was retired as dead, and what it held has yet to be repaired.");
   // Even one of those that are to leave: it may have come with the only replicas of objects that the index
   // lacks.
-  if (survey.attaching_shards > 0) return "The pool is still learning what a node holds.";
+  if (survey.attaching_shards > 0 || !survey.just_returned.empty())
+    return "The pool is still learning what a node holds.";
   if (survey.awaiting_repair > 0) {
     return absl::StrCat("The pool is still repairing ", Count(survey.awaiting_repair, "object"), ".");
   }

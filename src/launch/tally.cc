@@ -94,15 +94,21 @@ void ListNodes(Survey& survey) {
 }
 
 // A node that a leader has given up is no holder there, so nothing in that leader's report shows that it is
-// back, and may be about to complete a fragment. Another server may have heard it first.
+// back. It may be about to complete a fragment, or to bring the only copy of an object that was dropped as
+// lost. Another server may have heard it first, and the node itself may not know that it was given up.
 void NoteReturns(Survey& survey) {
   std::map<std::string, ptrdiff_t> hearers;
+  std::set<std::string> missed_by_a_leader;
   for (const Survey::Meta& server : survey.meta) {
-    for (const wire::NodeStatus& node : server.status.nodes()) hearers[node.name()] += node.up();
+    for (const wire::NodeStatus& node : server.status.nodes()) {
+      hearers[node.name()] += node.up();
+      if (!node.up() && server.status.leads_size() > 0) missed_by_a_leader.insert(node.name());
+    }
   }
   const ptrdiff_t servers = std::ranges::count_if(survey.meta, &Survey::Meta::up);
   for (const auto& [name, count] : hearers) {
-    if (count > 0 && count < servers) survey.just_returned.insert(name);
+    if (count > 0 && count < servers && (survey.fragments_lack || missed_by_a_leader.contains(name)))
+      survey.just_returned.insert(name);
   }
 }
 
@@ -148,7 +154,7 @@ void TallyShardsAndNodes(const ShardReports& reports, Survey& survey) {
   survey.rack_exposed = 0;
   ListNodes(survey);
   CountShards(reports, survey);
-  if (survey.fragments_lack) NoteReturns(survey);
+  NoteReturns(survey);
 }
 
 void TallyNode(wire::NodeStatus answer, wire::NodeStatus& node, Survey& survey) {

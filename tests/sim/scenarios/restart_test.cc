@@ -1,5 +1,6 @@
 // Nodes that an operator stops and brings back: what the pool waits for, what it repairs, and what it then
 // frees.
+#include "launch/problems.h"
 #include "sim/scenarios/scenario.h"
 
 namespace kvtarn::sim {
@@ -320,6 +321,27 @@ TEST_F(Restarts, TheGateProtectsAFragmentAfterARollOfTheMetadataServers) {
   }
   RunFor(kUntilGone);
   EXPECT_FALSE(world().MayRestart({third.name()}));
+}
+
+TEST_F(Restarts, APoolIsNotHealthyWhileALeaderHasYetToHearANodeThatBringsALostObjectBack) {
+  Boot({.nodes = 4, .racks = 0, .shards = 1, .replicas = 2});
+  const Item item = Saved();
+  NodeHost &wiped = Holder(item, 0), &paused = Holder(item, 1);
+  paused.Pause();
+  wiped.CutPower();
+  wiped.Start();
+  RunFor(kUntilGone);
+  ASSERT_EQ(Get(item), StopReason::kMiss);
+  world().network.Cut(paused, leader());
+  paused.Resume();
+  RunFor(100ms);
+  EXPECT_FALSE(launch::Problems(world().TakeSurvey()).empty());
+  EXPECT_FALSE(world().MayRestart({paused.name()}));
+
+  world().network.Mend(paused, leader());
+  ASSERT_TRUE(world().Await(30s, [&] { return launch::Problems(world().TakeSurvey()).empty(); }));
+  paused.CutPower();
+  EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
 TEST_F(Restarts, AFragmentWhoseNodesWereRetiredDoesNotShutTheGate) {
