@@ -127,6 +127,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [When one stage failed a step, the next saved nonsense](bug-failed-stage-is-saved.md)
 - [A step that failed was saved all the same](bug-failed-step-is-saved.md)
 - [A fast clock spoils etcd's recovery, and can undo a Clear (open only before the recovery)](bug-fast-clock-undoes-clear.md)
+- [After a rollback, a recovery of etcd freed every object stored since a Clear](bug-rollback-then-recover.md)
 - [A forked child could hang on a lock of OpenSSL's](bug-fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](bug-fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](bug-fork-waits-for-hung-file.md)
@@ -282,6 +283,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node that was upgraded from 0.2.0 discarded all that it held](bug-upgrade-after-removes.md)
 - [A leader could lack some of its shard's Removes, or wait for etcd without need](bug-bars-half-read.md)
 - [A drive of release 0.2.0 that was put back brought removed objects back](bug-undated-drive.md)
+- [An upgrade from 0.2.0 forgets a node that was given up (the loss is open)](bug-upgrade-forgets-down-node.md)
 - [An id below a leader's own was first taken for lost history, and then overlooked](bug-own-epoch-low-id.md)
 - [A late repeat of a proposal leaked its replica's space](bug-late-proposal-leaks.md)
 - [A drive that hung on one key held up the Removes of others](bug-one-key-holds-batch.md)

@@ -18,7 +18,7 @@ If every node that knew of the lost history stayed away until after the rebuild,
 that etcd lists stops Clears for one dead node, and still misses the nodes that joined in the lost history. To the server, such a pool is exactly one that lost nothing.
 
 **Fix.** So the cutoff is made right in both. A server that has started, has been paused for a second, or has failed to reach etcd raises the version to the wall clock in the
-swap of its next Clear. That is the clock by which `kvtarn recover` goes, and it runs at 131,072 versions a second, so every earlier history lies below it.
+swap of its next Clear. That is the clock by which `kvtarn recover` goes, and it runs at 128 versions a second, which [swaps do not outrun](bug-rollback-then-recover.md), so every earlier history lies below it.
 
 - A leap would hide that the nodes are ahead. So the record keeps its last 16 leaps, and a node whose map has a version that one of them skipped proves the loss.
 - A server's fast clock could put a lost history beyond what a recovery reaches, for good. So a server notes in the record a version that the nodes have seen, if
@@ -30,4 +30,4 @@ if a server of 0.2.0 gives the cutoff. With no witness and no clock, nothing ord
 **Tests.** `tests/bugs/clear_while_etcd_behind.py`, also with `away` and `away bystander`; `Clear.TakesTheGenerationsThatEtcdHasLost` and `Recovery.PassesALostLeapThatAFastClockMade`.
 
 **Cost.** After all the metadata servers have restarted together, Clears wait for the rebuild, as Puts and Removes do. Heartbeats have a new field, and the record has two.
-Versions and generations take seven bytes, as they did after a recovery. A test that counted swaps by the version now asks etcd for the count.
+Versions and generations take six bytes, as they did after a recovery. A test that counted swaps by the version now asks etcd for the count.

@@ -15,4 +15,4 @@ made epochs go back, and the pool stopped while `kvtarn status` said that reads 
 **Tests.** `tests/bugs/etcd_rollback.py`, also with `twice`; `test_recovery_refuses_a_pool_whose_servers_run`; the unit tests `Recovery.*` and
 `ObjectsOfAGenerationThatEtcdHasLostAreKeptUntilThePoolIsRecovered`.
 
-**Cost.** `kvtarn recover` takes 3 s more. A recovered record's version is about 2^48.
+**Cost.** `kvtarn recover` takes 3 s more. A recovered record's version is about 2^38.

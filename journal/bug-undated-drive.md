@@ -46,6 +46,7 @@ it then, and any later one still has its bar. A drive of the new release is kept
   Only the index tells the two apart, so after a rebuild nothing does. For a failover the notes could go in the log. That has not been tried.
 
 *A node that is down while a pool's only metadata server is upgraded* is unknown to the new server. So that forgets Removes after 4,096 and not 16,384, and the node lost all that it held. This is open.
+So is the same loss [with three servers](bug-upgrade-forgets-down-node.md), if the node had been given up before the upgrade.
 
 - To keep 16,384 for an hour would save its objects. But 0.2.0 may have confirmed a Remove of them while the node was down, and kept that in the server's memory alone. The drives and etcd are then the same as
   if it had not, so whatever keeps the objects in one case brings them back in the other. The test has both cases. Before the 4,096th Remove the pool does keep them in both, as 0.2.0 would.

@@ -71,7 +71,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     // harm.
     const wire::MapRequest& request = message.map_request();
     if (!HasMap(request.pool(), request.version(), record()) ||
-        request.version() > record().version + kVersionsPerEpoch)
+        request.version() > record().version + kTicksPerSecond)
       answer = map();
   }
   // A node that has a skipped version keeps it, as evidence for the other servers.
@@ -157,7 +157,7 @@ Instant MetaServer::Poll(Instant now) {
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
-  if (shards_) shards_->FollowUpgrade(record());
+  if (shards_) shards_->FollowUpgrade(record(), replicator_.UpgradedLately());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   if (const bool behind = EtcdIsBehindNodes(now); std::exchange(said_behind_, behind) != behind && behind) {
     KVTARN_LOG(kError,

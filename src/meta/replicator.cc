@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "meta/control/planner.h"
+#include "meta/control/recovery.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -10,6 +11,11 @@ namespace {
 constexpr Duration kHandoverLimit = 2s;
 // A server that runs has a turn at every heartbeat.
 constexpr Duration kLongestTurn = 1s;
+// For PlanGenerations.
+constexpr uint64_t kLeadAllowed = kTicksPerSecond / 4;
+constexpr Duration kPausePerServer = 10ms;
+// As long as a fleet remembers a node that is gone.
+constexpr uint64_t kTicksOfAnUpgrade = 3600 * kTicksPerSecond;
 
 int64_t CountLed(const PoolRecord& record, Incarnation server) {
   return std::ranges::count(record.shards, server, &ShardRecord::leader);
@@ -118,6 +124,23 @@ Instant Replicator::Flush(Instant now) {
   return more ? now : peers_.next_beat();
 }
 
+bool Replicator::UpgradedLately() const {
+  if (record().upgraded_in == 0) return true;
+  return record().upgraded_at != 0 && Clock() < record().upgraded_at + kTicksOfAnUpgrade;
+}
+
+// Leaps and recoveries pass a lost history only if its version had not outrun the clock, and only Clears and
+// changes of quotas can come that fast. So while the version is ahead, the servers together make those swaps
+// more slowly than the clock ticks. They do not wait for the clock, which may be wrong.
+void Replicator::PlanGenerations(Instant now, PoolRecord& next) {
+  const uint64_t clock = Clock();
+  const bool ahead = clock != 0 && next.version > clock + kLeadAllowed;
+  if (ahead && now < next_paced_swap_) return;
+  clears_.Plan(next);
+  quota_changes_.Plan(next);
+  if (ahead && next != record()) next_paced_swap_ = now + kPausePerServer * std::ssize(next.servers);
+}
+
 // A plan may resign a backup or stop a leader, so none is made while etcd seems to be down or full: the
 // shards then go on as they are. Returns whether a plan was made, which may have begun work for the next
 // turn.
@@ -127,10 +150,12 @@ bool Replicator::TalkToEtcd(Instant now) {
     review_due_ = false;
     PoolRecord next = record();
     if (copies_) Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
-    clears_.Plan(next);
-    quota_changes_.Plan(next);
+    PlanGenerations(now, next);
     retirements_.Plan(next);
     membership_.Plan(next);
+    // That is no reason for a swap: Bars goes by whether release 0.2.0 made the last one.
+    if (next.version != 0 && next.upgraded_in == 0 && (next != record() || record_store_.undecided()))
+      next.upgraded_at = Clock();
     record_store_.Propose(std::move(next));
   }
   // Rounds may rest on a glance only where no swap could have replaced their leader. A sole server still

@@ -256,7 +256,8 @@ void Shards::Disconnected(Instant, const Address& peer) {
   shared_state_->namespaces.Disconnected(peer);
 }
 
-void Shards::FollowUpgrade(const PoolRecord& record) {
+void Shards::FollowUpgrade(const PoolRecord& record, bool lately) {
+  shared_state_->upgraded_lately = lately;
   shared_state_->record_version = record.version;
   shared_state_->upgraded_in = record.upgraded_in;
 }

@@ -51,7 +51,7 @@ class Shards : public Replicated {
   void Disconnected(Instant now, const Address& peer);
   // Call it before every Poll.
   void FollowQuotas(const PoolRecord& record, Incarnation self);
-  void FollowUpgrade(const PoolRecord& record);
+  void FollowUpgrade(const PoolRecord& record, bool lately);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
   // Between servers: see Fleet::ListAwaited. Call the first in every turn.
   void TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnation self);

@@ -196,6 +196,59 @@ def test_a_node_that_is_down_while_the_only_metadata_server_is_upgraded(
     assert missing(client, objects) == (list(objects) if removed else [])
 
 
+def upgraded_after_a_node_was_given_up(make_pool, monkeypatch, meanwhile=lambda client, objects: None):
+    """Three metadata servers are upgraded one by one, without store-c, which has some of the objects."""
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.program.BINARY", OLD.program)
+        pool = make_pool(meta=3, nodes=3, replicas=1, memory="16MiB", ssd="128MiB", meta_flag=["--shards=1"])
+    client = pool.client(timeout=60)
+    objects = save(client, "key", 100, 64 * KIB)
+    save(client, "filler", 1200, 64 * KIB)
+    pool.kill("store-c")
+    wait_until(lambda: pool.status()["objects"] < 1100, "store-c to be given up", timeout=120)
+    meanwhile(client, objects)
+    for name in pool.names("meta"):
+        NEW.run("status", f"--may-restart={name}", "--wait=60s", "--dir", pool.dir)
+        pool.restart(name)
+    for name in ("store-a", "store-b"):
+        pool.restart(name)
+    await_attached(pool, 2)
+    return pool, client, objects
+
+
+def await_attached(pool, count):
+    def attached():
+        return sum(node["up"] and not node["unattached_shards"] for node in pool.status()["nodes"])
+
+    wait_until(lambda: attached() == count, f"{count} nodes", timeout=60)
+
+
+@pytest.mark.parametrize("removed", [False, True], ids=["loses nothing", "brings nothing back"])
+def test_a_node_that_was_given_up_before_three_metadata_servers_were_upgraded(
+    make_pool, request, monkeypatch, removed
+):
+    """As with one server, the two cases leave the same behind: the shard's log lacks the Removes too."""
+
+    def remove(client, objects):
+        assert not removed or all(client.remove(key) for key in objects)
+
+    pool, client, objects = upgraded_after_a_node_was_given_up(make_pool, monkeypatch, remove)
+    remove_thousands(client)
+    pool.restart("store-c")
+    await_attached(pool, 3)
+    if not removed:
+        request.applymarker(pytest.mark.xfail(reason="an open bug: no server has heard of that node"))
+    assert missing(client, objects) == (list(objects) if removed else [])
+
+
+def test_no_remove_is_confirmed_without_etcd_and_a_node_that_the_last_release_gave_up(make_pool, monkeypatch):
+    pool, client, objects = upgraded_after_a_node_was_given_up(make_pool, monkeypatch)
+    assert client.remove("with etcd")
+    with pool.paused(*pool.names("etcd")), ThreadPoolExecutor(10) as threads:
+        assert not any(threads.map(lambda key: client.remove(key, timeout=15), list(objects)[:10]))
+    assert client.remove("with etcd again")
+
+
 def test_a_rollback_and_an_upgrade_in_a_power_cut_lose_nothing_while_etcd_is_down(make_pool, request):
     pool = make_pool(meta=3, nodes=1, replicas=1, ssd="128MiB", memory="16MiB", meta_flag=["--shards=1"])
     client = pool.client(timeout=60)

@@ -104,7 +104,7 @@ bool Clears::HasPlaceFor(const Request& request) const {
 
 void Clears::Plan(PoolRecord& next) {
   // A lost leap was made by a server's clock, which may be ahead of the one that a recovery will go by.
-  if (newest_version_ > next.version + kVersionsPerEpoch && newest_version_ < kIncredibleVersion)
+  if (newest_version_ > next.version + kTicksPerSecond && newest_version_ < kIncredibleVersion)
     next.version_seen_by_nodes = std::max(next.version_seen_by_nodes, newest_version_);
   bool for_a_tenant = false;
   for (Request& request : waiting_) {
@@ -119,7 +119,7 @@ void Clears::Plan(PoolRecord& next) {
 }
 
 void Clears::LeapIfDue(PoolRecord& next) {
-  if (!least_version_) least_version_ = clock_ ? clock_() * kVersionsPerEpoch : 0;
+  if (!least_version_) least_version_ = clock_ ? clock_() : 0;
   if (next.version >= *least_version_) return;
   if (next.leaps.size() >= kLeapsKept) next.leaps.erase(next.leaps.begin());
   next.leaps.push_back({.from = next.version, .to = *least_version_ + 1});

@@ -30,11 +30,11 @@ PoolRecord Challenged(PoolRecord record) {
 // been set counts for nothing.
 uint64_t RecoveryFloor() {
   const double seconds = ToSeconds(std::chrono::system_clock::now().time_since_epoch());
-  return seconds < 1.7e9 ? 0 : std::min(static_cast<uint64_t>(seconds * 128), uint64_t{1} << 39);
+  return seconds < 1.7e9 ? 0 : std::min(static_cast<uint64_t>(seconds * kTicksPerSecond), uint64_t{1} << 39);
 }
 
 PoolRecord Recovered(PoolRecord record, uint64_t floor) {
-  record.version = Beyond(std::max(record.version, record.version_seen_by_nodes), floor * kVersionsPerEpoch);
+  record.version = Beyond(std::max(record.version, record.version_seen_by_nodes), floor);
   record.leaps.clear();
   record.servers.clear();
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{Beyond(Raw(shard.epoch), floor)}};
@@ -49,7 +49,7 @@ bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous) {
   const auto emptied = [](const ShardRecord& now, const ShardRecord& before) {
     return now.leader == Incarnation{} || now.emptied_in > before.epoch;
   };
-  return record.version >= previous.version + kVersionsPerEpoch &&
+  return record.version >= previous.version + kTicksPerSecond &&
          std::ranges::equal(record.shards, previous.shards, emptied);
 }
 

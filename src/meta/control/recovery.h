@@ -10,9 +10,9 @@ namespace kvtarn::meta {
 
 // The `floor` of a recovery that is made now, by this machine's clock.
 uint64_t RecoveryFloor();
-// A record's version goes by the same clock, at this many times the rate. A pool can make far more swaps than
-// any one shard has leaders.
-inline constexpr uint64_t kVersionsPerEpoch = 1 << 10;
+// The rate of that clock. A record's version goes by it too, and by no faster one: release 0.2.0 recovers by
+// this clock, and frees every object whose generation is beyond the result.
+inline constexpr uint64_t kTicksPerSecond = 128;
 
 // The record may be older than some that were used, so this one's epochs and version go beyond them. It has
 // no servers, and every shard must be rebuilt.

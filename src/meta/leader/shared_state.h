@@ -75,6 +75,8 @@ struct SharedState {
   uint64_t record_version = 0;
   uint64_t upgraded_in = 0;
   std::optional<Instant> heard_last_release_at{};
+  // Release 0.2.0 tells nobody of the nodes that it has given up, so the fleet may lack some.
+  bool upgraded_lately = false;
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};

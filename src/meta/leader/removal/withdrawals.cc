@@ -132,6 +132,7 @@ bool Withdrawals::AllAwaitedAnswered() const {
 
 // A node that has been retired, or drained until it was empty, is not expected back.
 bool Withdrawals::NobodyMissedIt() const {
+  if (leadership_.shared_state().upgraded_lately) return false;
   const Fleet& fleet = leadership_.fleet();
   for (uint32_t i = 0; i < fleet.size(); ++i) {
     const Node& node = fleet[NodeId{i}];

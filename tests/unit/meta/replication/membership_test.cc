@@ -158,7 +158,7 @@ TEST(Clear, TakesTheGenerationsThatEtcdHasLost) {
     ASSERT_EQ(Clear(pool, kSpace).cutoffs_size(), 1);
     pool.Run(100ms);
     const PoolRecord old_disk = pool.record();
-    const uint64_t lost = old_disk.version + 1000;
+    const uint64_t lost = old_disk.version + 250;  // As many swaps as the clock allows in 2 s.
 
     pool[0].paused = way == "paused";
     pool[0].cut_from_etcd = way == "cut";
@@ -176,6 +176,46 @@ TEST(Clear, TakesTheGenerationsThatEtcdHasLost) {
 
     pool.clock += 256;
     EXPECT_EQ(Clear(pool, kSpace).cutoffs().at(0).generation(), cutoff + 2);  // One leap is enough.
+  }
+}
+
+// Release 0.2.0 recovers to the clock too.
+TEST(Clear, AFloodDoesNotTakeTheVersionBeyondARecovery) {
+  constexpr uint64_t kClock = uint64_t{1} << 37;
+  TestPool pool(3, 1);
+  pool.clock = kClock;
+  ASSERT_TRUE(pool.Settle());
+  const PoolRecord backup = pool.record();
+  for (uint32_t millis = 0; millis < 10'000; ++millis) {
+    pool.clock = kClock + millis * kTicksPerSecond / 1000;
+    wire::ClearNamespace request;
+    request.set_name_space(7);
+    request.set_tag(millis);
+    for (int server = 0; server < 3; ++server) pool[server].replicator->Clear("client", request);
+    pool.Run(1ms);
+  }
+  EXPECT_GT(pool.record().version, pool.clock - kTicksPerSecond);
+  EXPECT_LT(pool.record().version, pool.clock + kTicksPerSecond / 2);
+  EXPECT_EQ(Recovered(backup, pool.clock).version, pool.clock);
+
+  pool.clock = kClock / 2;  // A wrong clock stops no Clear.
+  pool.Run(6s);
+  EXPECT_EQ(Clear(pool, NamespaceId{8}).cutoffs_size(), 1);
+}
+
+TEST(Upgrade, IsRecentForAnHourHoweverOftenTheServerRestarts) {
+  TestPool pool(1, 1);
+  pool.clock = uint64_t{1} << 37;
+  ASSERT_TRUE(pool.Settle());
+  EXPECT_FALSE(pool[0].replicator->UpgradedLately());
+  PoolRecord record = pool.record();
+  ++record.version;
+  record.upgraded_in = 0;  // As release 0.2.0 writes it.
+  pool.etcd_value = Serialize(record);
+  for (int minutes = 0; minutes <= 60; minutes += 20, pool.clock += 20 * 60 * kTicksPerSecond) {
+    pool.Start(0);
+    ASSERT_TRUE(pool.Settle());
+    EXPECT_EQ(pool[0].replicator->UpgradedLately(), minutes < 60);
   }
 }
 
@@ -203,7 +243,7 @@ TEST(Clear, KeepsItsRoomHoweverManyQuotasComeAndGo) {
 }
 
 TEST(Recovery, PassesALostLeapThatAFastClockMade) {
-  constexpr uint64_t kClock = uint64_t{1} << 37, kLost = 2 * kClock * kVersionsPerEpoch;
+  constexpr uint64_t kClock = uint64_t{1} << 37, kLost = 2 * kClock;
   TestPool pool(1);
   ASSERT_TRUE(pool.Settle());
   pool[0].replicator->clears().NoteVersion(kLost);
