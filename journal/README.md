@@ -224,6 +224,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
 - [Repairs into one small node evicted most of a pool that had room](bug-repair-evicts-beside-room.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
+- [A drain or a repair evicted from an idle pool whose drives lagged](bug-slow-flush-drain-evicts.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [`up` waited for a server that had exited, and `retire` believed an empty map](bug-retire-interrupted.md)

@@ -24,7 +24,9 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       verdict_poller_(table_, sessions_, config_.timing),
       relays_(table_, sessions_, reservation_queue_, unlisted_, mover, outbox(), config_.timing),
       evictor_(table_, sessions_, config_.timing,
-               [this](Replica& replica, Instant now) { return ssd_.DemotionOf(replica, now); }),
+               [this](Replica& replica, Instant now) {
+                 return ssd_.DemotionOf(replica, now, reservation_queue_.ClientsWait());
+               }),
       ssd_(table_, sessions_, evictor_, disks, config_.drives_failed_at_start, config_.ssd, config_.timing,
            {.checked = std::bind_front(&StorageNode::Rechecked, this),
             .lost = std::bind_front(&StorageNode::Free, this),

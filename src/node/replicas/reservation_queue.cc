@@ -88,6 +88,12 @@ bool ReservationQueue::IsCrowded(size_t lone_puts) const {
       line_, [&](const auto& waiting) { return waiting.first.first == Urgency::kPut && ++puts > lone_puts; });
 }
 
+bool ReservationQueue::ClientsWait() const {
+  return std::ranges::any_of(line_, [](const auto& waiting) {
+    return waiting.first.first == Urgency::kPut || waiting.first.first == Urgency::kFanOut;
+  });
+}
+
 void ReservationQueue::Cancel(Replica& replica) {
   Reservation& reservation = *reservations_.at(replica.id);
   const bool had_space = reservation.state() == Reservation::State::kOpen;

@@ -61,6 +61,11 @@ bool SsdTier::prompt() const {
   return takes_writes() && std::ranges::none_of(drives_, stalls);
 }
 
+bool SsdTier::stalled() const {
+  const auto in_doubt = [](const Drive& drive) { return drive.store.usable() && drive.store.ailing(); };
+  return !takes_writes() && std::ranges::any_of(drives_, in_doubt);
+}
+
 // By the key's hash. That spreads a prompt's chunks, and so the reads of one restore, over all the drives,
 // and it wears them evenly. Room may come or go before a demotion is reserved, so Reserve asks the budget of
 // the drive that it then gets.
@@ -82,12 +87,15 @@ std::optional<DriveId> SsdTier::DriveFor(const Object& object) const {
   return able[object.key.low % able.size()];
 }
 
-wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now) {
+wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now, bool clients_wait) {
   if (!replica.displaced && (repaired_bytes_ > 0 || now < only_repairs_until_)) {
     replica.displaced = true;
     repaired_bytes_ -= std::min(repaired_bytes_, table_.memory().Footprint(replica.object.piece_bytes()));
   }
   const wire::Eviction::Demotion wish = Affordable(replica, now);
+  // A proposal from before the stall is being repeated. Its demotion is declined until the drive recovers.
+  if (wish == wire::Eviction::UNABLE && stalled() && !clients_wait && !replica.damaged)
+    return wire::Eviction::WANTED;
   const wire::Eviction::Demotion demotion = behind() ? InTime(replica, wish) : wish;
   replica.demotion_skipped = demotion != wish;
   return demotion;

@@ -35,6 +35,9 @@ class SsdTier {
   bool takes_writes() const { return Any(&SsdStore::takes_writes); }
   // Whether the demotions under way can be expected to end soon: no drive in use is lagging or resting.
   bool prompt() const;
+  // Whether no drive takes writes just now, but one that lags or has given an error may yet recover. What
+  // left memory meanwhile would be lost, so nothing leaves unless a client waits for its space.
+  bool stalled() const;
 
   size_t drive_count() const { return drives_.size(); }
   SsdStore& store(DriveId drive) { return drives_[Raw(drive)].store; }
@@ -43,7 +46,7 @@ class SsdTier {
   Evictor& evictor(DriveId drive) { return drives_[Raw(drive)].evictor; }
 
   // For a replica in memory that is being proposed for eviction.
-  wire::Eviction::Demotion DemotionOf(Replica& replica, Instant now);
+  wire::Eviction::Demotion DemotionOf(Replica& replica, Instant now, bool clients_wait);
   // Space for a demotion, charged to the budget. Null if the SSD cannot take it.
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
   // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.

@@ -474,6 +474,54 @@ TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
   EXPECT_TRUE(Holds(1));
 }
 
+// Memory is full, and the demotion of replica 1 is taking long.
+class StallTest : public SsdTest {
+ protected:
+  StallTest() {
+    FillNode();
+    OrderCopyOf(1, wire::SSD);
+  }
+
+  void OrderRepair(uint64_t n) {
+    wire::Message message;
+    auto& order = *message.add_copy_orders();
+    *order.mutable_scope() = ScopeOf(n);
+    *order.mutable_object() = ObjectOf(n, kQuarter);
+    order.set_replica(n);
+    Deliver(n, message);
+  }
+
+  std::vector<wire::Eviction::Demotion> WishesWithin(Duration duration) {
+    Pass(duration);
+    const wire::Message sent = TakeSent();
+    std::vector<wire::Eviction::Demotion> wishes;
+    for (const wire::Eviction& each : sent.evictions()) wishes.push_back(each.demotion());
+    return wishes;
+  }
+};
+
+TEST_F(StallTest, ARepairThatWaitsForSpaceLosesNoReplicaButAPutMay) {
+  Pass(2800ms);
+  OrderRepair(6);
+  EXPECT_THAT(WishesWithin(5s),
+              testing::AllOf(testing::Not(IsEmpty()), testing::Each(wire::Eviction::WANTED)));
+  ASSERT_TRUE(Stats().ssd_ailing());
+  const auto waiting = Begin(5);
+  EXPECT_THAT(WishesWithin(2 * timing_.resend), testing::Contains(wire::Eviction::UNABLE));
+}
+
+TEST_F(StallTest, TheHeadroomIsRestoredOnlyOnceTheDiskHasRecovered) {
+  Pass(4s);
+  ASSERT_TRUE(Stats().ssd_ailing());
+  for (const uint64_t n : {2, 3, 4}) Rule(n, wire::Verdict::FREE);
+  TakeSent();
+  for (uint64_t n = 10; n < 21; ++n) Put(n, kSectorBytes);
+  EXPECT_THAT(WishesWithin(200ms), testing::Not(testing::Contains(wire::Eviction::UNABLE)));
+  Crank();
+  EXPECT_THAT(WishesWithin(200ms),
+              testing::AllOf(testing::Not(IsEmpty()), testing::Each(wire::Eviction::WANTED)));
+}
+
 // A Remove waits for every node's answer, and `kvtarn drain` for a count of zero.
 TEST_F(SsdTest, ErasuresThatADiskDiedOfHoldUpNoRemoveAndNoDrain) {
   PutOnSsd(1);
