@@ -284,11 +284,21 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Interrupted commands left a local pool that `up` did not mend](bug-up-interrupted.md)
 - [A node that was upgraded from 0.2.0 discarded all that it held](bug-upgrade-after-removes.md)
 - [A leader could lack some of its shard's Removes, or wait for etcd without need](bug-bars-half-read.md)
+- [A drained node with a failed SSD made the next restart evict a full pool](bug-drained-bad-ssd-ends-wait.md)
+- [A failover just after an upgrade let a drive of 0.2.0 bring removed objects back](bug-failover-retrusts-old-drive.md)
+- [A drive that was out for 300 Removes lost its objects](bug-few-removes-cost-a-drive.md)
+- [One node's full file system had objects evicted from a nearly empty pool](bug-full-drive-empties-pool.md)
+- [Honest tenants that overloaded a link had every Put refused](bug-honest-puts-all-refused.md)
+- [An image's `uuid` is trusted across the fleet (open)](bug-image-uuid.md)
 - [A drive of release 0.2.0 that was put back brought removed objects back](bug-undated-drive.md)
 - [An upgrade from 0.2.0 forgets a node that was given up (the loss is open)](bug-upgrade-forgets-down-node.md)
 - [An id below a leader's own was first taken for lost history, and then overlooked](bug-own-epoch-low-id.md)
 - [A late repeat of a proposal leaked its replica's space](bug-late-proposal-leaks.md)
 - [A drive that hung on one key held up the Removes of others](bug-one-key-holds-batch.md)
+- [A rebuild, and so a lease, has no fixed bound (open)](bug-rebuild-has-no-bound.md)
+- [A node that restarted in mid-drain was taken for empty, and removed objects came back](bug-restarted-drain-counts-as-empty.md)
+- [A metadata server that had been retired was reported as stuck](bug-retire-loses-its-witness.md)
+- [Readers time out on their own node's copy of a hot chunk, if that node is slow (open)](bug-slow-own-relay.md)
 - [One user got the answer about another's image](bug-vllm-counted-images.md)
 - [An embedding server with mean pooling died at its first hit](bug-vllm-mean-pooling.md)
 - [Under MultiConnector the first request killed the server](bug-vllm-multi-connector.md)

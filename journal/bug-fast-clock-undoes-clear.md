@@ -42,3 +42,7 @@ Nor can the Clear be refused for just as long as it is in doubt. To the server, 
 Clears in such a healthy pool, and a new or emptied node would end the wait knowing nothing. Waiting for all that etcd lists stops Clears for one dead node, and misses those that joined in the lost history.
 
 The leap stays, since without it the same Clear is undone with no wrong clock at all.
+
+A tester showed that no clock need be wrong if the version is ahead for another reason, as it is for 36 hours after release 0.2.0 has recovered a pool twice: `tests/bugs/version_ahead_undoes_clear.py`, which is
+expected to fail. The faster clock that this release first had passed that lead. It was given up, because [a recovery after a rollback then freed saved objects](bug-rollback-then-recover.md), which takes
+only the documented steps. To add the lead to the clock would keep the version ahead of 0.2.0's for good, and so bring that bug back.

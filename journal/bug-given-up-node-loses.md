@@ -15,4 +15,7 @@ only copy are freed. With 1,000 Removes, none is.
 | Removes are refused until the node is back | [The second fix](bug-removes-destroy-returning.md) | One dead node stopped every tenant's Removes for an hour (`dead_node_blocks_removes.py`) |
 | The node's older objects are freed | Now, and only once it has been given up | Misses, where no repair was possible |
 
+A drive notes how far the shard has forgotten, and not how far it has obeyed itself. So the 16,384 include up to 4,352 from before it went away, and one that fails while the shard already
+remembers them all has only 256 to spare. [A failed drive](bug-few-removes-cost-a-drive.md) used to have no more than that at any time.
+
 **Test.** `tests/bugs/given_up_node_loses.py`, which is expected to fail.

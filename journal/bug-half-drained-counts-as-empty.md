@@ -8,7 +8,8 @@ the objects were read again. So it was if the drained node's drive had failed, a
 **Cause.** "Drained until it was empty" was worked out as "draining, and no replicas are counted". A server that has never heard the node counts none, and learns from etcd only that a drain began.
 A node's own count leaves out a failed drive.
 
-**Fix.** `Node::emptied` is set only by a heartbeat with no replicas and no failed drive, or by a server that heard one. Removes, the memory of Removes, and the wait for restarts all go by it.
+**Fix.** `Node::emptied` is set only by a heartbeat with no replicas and no failed drive, or by a server that heard one. Removes, the memory of Removes, and the wait for restarts all went by it. That left
+[one hole](bug-restarted-drain-counts-as-empty.md), and made [a new bug](bug-drained-bad-ssd-ends-wait.md), both since fixed.
 
 **Tests.** `tests/bugs/half_drained_counts_as_empty.py`, also with `ssd`, and `ADrainCountsAsFinishedOnlyOnTheWordOfTheNodeOrOfOneThatHeardIt`.
 

@@ -7,8 +7,9 @@ and `status` reported no problem.
 
 **Cause.** That another server remains was checked when a request arrived, and not against the record into which it was written.
 
-**Fix.** It is checked there too. The request that comes last is not recorded, and is refused when it is repeated.
+**Fix.** It is checked there too. The request that comes last is not recorded, and is refused when it is repeated. At first a dead server passed for one that remains,
+so that the same tester could retire both live ones of three. Both places now ask for one that answers.
 
-**Test.** `RetirementsThatAreAskedForTogetherLeaveOneServer`.
+**Test.** `RetirementsThatAreAskedForTogetherLeaveOneServer`, and `tests/bugs/retire_beside_dead_server.py`.
 
 **Cost.** None.

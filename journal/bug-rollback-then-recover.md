@@ -17,6 +17,6 @@ A clock that is faster, but starts later so as to stay below that of 0.2.0, woul
 the version ahead of its own clock. With a clock in doubt, recover with the newer program, on the newer servers.
 
 **Tests.** `tests/upgrade/test_recovery.py` and `Clear.AFloodDoesNotTakeTheVersionBeyondARecovery`. `Clear.TakesTheGenerationsThatEtcdHasLost` supposed 1,000 lost swaps in two seconds,
-and now supposes 250, since a pool can make no more.
+and now supposes 250. That is weaker, and is a cost of this fix: paced servers make up to 288 in that time, and those of 0.2.0 made 647 a second.
 
-**Cost.** One caller gets about 64 Clears a second, once it has used up the ticks since the last leap.
+**Cost.** One caller gets about 64 Clears a second, once it has used up the ticks since the last leap. And a version that is ahead of this clock [can cost a Clear](bug-fast-clock-undoes-clear.md).

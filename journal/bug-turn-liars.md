@@ -12,13 +12,13 @@ It shared out turns, and a reader chooses how large its turn is, so two liars th
 restore from all of them waited up to seven times as long. It also left out Puts: two tenants whose Writes said that they had waited an hour had 3 of 3 Puts of a third refused.
 
 **Fix.** A node cannot tell a lie from the truth, so it counts bytes. Half as many as a turn moves are owed, in equal parts, to the other tokens that wait. One that is owed 8 ms of the link's time goes first,
-and pays with all the bytes of that turn (`LinkQueue::ShareOut`). Nothing that a client says enters this account. There are no spells any more, and Puts have an account of their own.
+and pays with all the bytes of that turn (`LinkQueue::ShareOut`). Nothing that a client says enters this account. There are no spells any more. Puts had such an account too, which [was undone](bug-honest-puts-all-refused.md).
 Only half is owed, since with wholly equal shares every restore of an overloaded link would begin and none end.
 
-On a very busy machine, the restore of 16 MiB now takes 2.3 to 2.8 s of its 5. The restore from six nodes takes 1.1 to 1.4 times as long as beside honest readers, and the Put 0.5 to 0.8 s.
+On a very busy machine, the restore of 16 MiB now takes 2.3 to 2.8 s of its 5. The restore from six nodes takes 1.1 to 1.4 times as long as beside honest readers.
 
 **Cost.** None with one token. Honest tenants that offer 1.5 times what two capped links carry had 465 of 1,070 restores whole before, and 492 with an early form of this fix, which is within the noise.
-A repair now gives waiting tenants' Puts their part of the bytes. Each booking looks at every waiting token. A token's first turn can take 16 ms for each token that waits, which with more than 60 is longer than a spell.
+Each booking looks at every waiting token. A token's first turn can take 16 ms for each token that waits, which with more than 60 is longer than a spell.
 
 **Still open.** The account covers only bytes that move in turns. A read of under 128 KiB needs none, and one that outlasts its turn, or is of many megabytes and so moves to a slower lane, goes on beside the
 others. Such reads share the link by connections, so two tokens with 32 or more each still stop a restore of 16 MiB, whatever they say of due times: `tests/bugs/turn_long_steps.py two small`, which is expected to fail.

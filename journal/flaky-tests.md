@@ -20,3 +20,6 @@ The four cluster and fault tests that were changed passed 20 runs of 20 each on 
 
 Two single failures of fault campaigns have no known cause: a restore that ended after 1.054 s, and a saved object that was unavailable
 with seed 285028105.
+
+`test_a_standing_queue_of_writers_skips_demotions_until_the_disk_has_caught_up` took it for granted that the disk is slower than the processor. On busy cores it is not, so no queue stood,
+and it failed 7 of 8 runs. Its flushes are now slowed, and its assertions are the same. Somebody who wrote neither the test nor the code under it found that cause, and tried that cure.

@@ -235,8 +235,13 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   wire::Message question;
   question.mutable_status_request();
   KVTARN_TRY(CountDown(flags, "shard copies", [&]() -> std::optional<uint64_t> {
-    const wire::ShardMap map = ask(stayer->address, question).value_or(*taken).meta_status().map();
-    if (map.servers().empty()) return std::nullopt;  // It has restarted, and has yet to join the pool.
+    // Any of the others may have left as well, or have restarted and have yet to join the pool.
+    wire::ShardMap map;
+    for (const Survey::Meta& other : survey.meta) {
+      if (other.up && other.name != leaver.name && map.servers().empty())
+        map = ask(other.address, question).value_or(wire::Message()).meta_status().map();
+    }
+    if (map.servers().empty()) return std::nullopt;
     if (std::ranges::none_of(map.servers(), [&](const auto& s) { return s.name() == leaver.name; })) return 0;
     const uint32_t copies = ask(leaver.address, question).value_or(wire::Message()).meta_status().in_sync();
     return copies > 0 ? std::optional(copies) : std::nullopt;

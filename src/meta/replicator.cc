@@ -15,7 +15,7 @@ constexpr Duration kLongestTurn = 1s;
 constexpr uint64_t kLeadAllowed = kTicksPerSecond / 4;
 constexpr Duration kPausePerServer = 10ms;
 // As long as a fleet remembers a node that is gone.
-constexpr uint64_t kTicksOfAnUpgrade = 3600 * kTicksPerSecond;
+constexpr Duration kUpgradeIsRecentFor = 1h;
 
 int64_t CountLed(const PoolRecord& record, Incarnation server) {
   return std::ranges::count(record.shards, server, &ShardRecord::leader);
@@ -52,6 +52,7 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
 void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   peers_.AdvanceClock(now);
   peers_.Track(record());
+  if (record().upgraded_in != previous.upgraded_in) upgrade_seen_after_ = peers_.awake();
   membership_.Follow(previous, record());
   review_due_ = true;
   if (!membership_.enrolled()) return;
@@ -124,9 +125,16 @@ Instant Replicator::Flush(Instant now) {
   return more ? now : peers_.next_beat();
 }
 
-bool Replicator::UpgradedLately() const {
-  if (record().upgraded_in == 0) return true;
-  return record().upgraded_at != 0 && Clock() < record().upgraded_at + kTicksOfAnUpgrade;
+bool Replicator::UpgradedLately() const { return record().upgraded_in == 0 || record().upgraded_lately; }
+
+// The hour is counted by one server that has seen all of it, since wall clocks need not agree.
+void Replicator::PlanUpgrade(PoolRecord& next) {
+  if (next.upgraded_in != 0) {
+    if (peers_.awake() >= upgrade_seen_after_ + kUpgradeIsRecentFor) next.upgraded_lately = false;
+  } else if (next.version != 0 && (next != record() || record_store_.undecided())) {
+    // That is no reason for a swap: Bars goes by whether release 0.2.0 made the last one.
+    next.upgraded_lately = true;
+  }
 }
 
 // Leaps and recoveries pass a lost history only if its version had not outrun the clock, and only Clears and
@@ -153,9 +161,7 @@ bool Replicator::TalkToEtcd(Instant now) {
     PlanGenerations(now, next);
     retirements_.Plan(next);
     membership_.Plan(next);
-    // That is no reason for a swap: Bars goes by whether release 0.2.0 made the last one.
-    if (next.version != 0 && next.upgraded_in == 0 && (next != record() || record_store_.undecided()))
-      next.upgraded_at = Clock();
+    PlanUpgrade(next);
     record_store_.Propose(std::move(next));
   }
   // Rounds may rest on a glance only where no swap could have replaced their leader. A sole server still

@@ -55,7 +55,7 @@ class Replicator {
   // It is handing a shard over, or has stopped serving it, and etcd does not yet name the heir.
   bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
   const PoolRecord& record() const { return record_store_.record(); }
-  // Whether a server of release 0.2.0 has written the record within the last hour.
+  // Whether a server of release 0.2.0 may have written the record within the last hour.
   bool UpgradedLately() const;
   bool etcd_reachable() const { return record_store_.reachable(); }
   Incarnation self() const { return peers_.self(); }
@@ -69,6 +69,7 @@ class Replicator {
   void LogChanges(const PoolRecord& previous);
   bool TalkToEtcd(Instant now);
   void PlanGenerations(Instant now, PoolRecord& next);
+  void PlanUpgrade(PoolRecord& next);
   uint64_t Clock() const { return config_.recovery_clock ? config_.recovery_clock() : 0; }
   Duration EtcdPollInterval() const;
   bool HasHandedOver() const;
@@ -87,6 +88,7 @@ class Replicator {
   bool probe_wanted_ = false;
   Instant next_probe_{};
   Instant next_paced_swap_{};
+  Duration upgrade_seen_after_{};  // How long this server had been awake by then.
   Instant flushed_at_{};
   Instant stop_by_ = kNever;
   bool stopped_ = false;

@@ -230,6 +230,11 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
     node.ran_last_release_at = shared_state_->heard_last_release_at = shared_state_->now;
     node.upgraded = false;
+    shared_state_->horizons_at_last_release.clear();
+    for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
+      if (const std::optional<Birth> horizon = Bars::HorizonIn(*indexes_[shard]))
+        shared_state_->horizons_at_last_release[ShardId{shard}] = *horizon;
+    }
   } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty() && !heartbeat.undated()) {
     node.upgraded = true;
   }

@@ -88,7 +88,8 @@ void LinkQueue::Turn::Book(Instant now, uint64_t bytes) {
 
 void LinkQueue::Book(OpenTurn& turn, uint64_t bytes) {
   turn.lapses_at = now_ + Lapse(turn.priority);
-  ShareOut(turn, bytes);
+  // Puts that each got a share would all begin, and under overload none would end.
+  if (turn.priority == Priority::kRestore) ShareOut(turn, bytes);
   // On a faster link the number of turns keeps to the window by itself. That is safer, since each of several
   // processes measures only its own share of the link, and would book several times too much.
   if (StepTime() <= Window() / kRestoreTurns) return;

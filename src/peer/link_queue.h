@@ -25,7 +25,7 @@
 // either, and tokens take turns.
 //
 // Nor does a lane stop many tokens that do move bytes, and all say that they were due long ago. No lie can be
-// told from the truth, so half as many bytes as a turn moves are *owed*, in equal parts, to the other tokens
+// told from the truth, so half as many bytes as a restore's turn moves are *owed*, in equal parts, to the other tokens
 // that wait in its lane. One that is owed enough goes first, whatever its due time, and pays with the bytes
 // of that turn, however many they come to. One token's transfers always go in the order in which they are
 // due.

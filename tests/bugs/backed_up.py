@@ -12,6 +12,23 @@ ETCD = "--etcd=http://127.0.0.1:2379"
 METAS = {f"m{i}": f"127.0.0.1:{7001 + i}" for i in range(3)}
 ADDRESS = ",".join(METAS.values())
 _QUIET = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+_FAST_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += 3600;
+  return result;
+}
+"""
+
+
+def fast_clock():
+    """The environment of a process whose wall clock is an hour ahead."""
+    library = f"{tempfile.mkdtemp()}/fast.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=_FAST_CLOCK, text=True, check=True)
+    return {"LD_PRELOAD": library}
 
 
 def kill(*processes):
@@ -31,8 +48,12 @@ class BackedUpPool:
             for i in range(3)
         ]
         self.wait_healthy()
+        self.back_up()
+
+    def back_up(self):
         self._etcd.terminate()
         self._etcd.wait()
+        shutil.rmtree(f"{self.folder}/backup", ignore_errors=True)
         shutil.copytree(f"{self.folder}/etcd", f"{self.folder}/backup")
         self._start_etcd()
         self.wait_healthy()

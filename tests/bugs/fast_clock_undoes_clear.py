@@ -7,29 +7,15 @@ With `control` the clocks are right. With `prefix` the whole tenant is cleared.
 With `unrecovered` the servers start on the old disk with no recovery, and the Clear comes before the only one.
 """
 
-import subprocess
 import sys
-import tempfile
 import time
 from signal import SIGCONT, SIGSTOP
 
-from backed_up import ADDRESS, METAS, BackedUpPool, kill
+from backed_up import ADDRESS, METAS, BackedUpPool, fast_clock, kill
 from harness import KIB, missing, run, save, wait_until
 from verdict import verdict
 
-FAST_CLOCK = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec* time) {
-  const int result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec += 3600;
-  return result;
-}
-"""
-library = f"{tempfile.mkdtemp()}/fast.so"
-subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAST_CLOCK, text=True, check=True)
-pool = BackedUpPool(env={} if "control" in sys.argv else {"LD_PRELOAD": library})
+pool = BackedUpPool(env={} if "control" in sys.argv else fast_clock())
 client, other = pool.client(), pool.client("search/model")
 
 

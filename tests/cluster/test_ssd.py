@@ -1,7 +1,9 @@
 """The SSD tier of a healthy pool: demotion, promotion, eviction, the budget, and restarts."""
 
 import itertools
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, SANITIZED, missing, payload, peak_memory, repeatedly, save, wait_until
@@ -27,8 +29,14 @@ def test_leaving_memory_loses_no_replica(make_pool):
     assert pool.status()["under_replicated"] == 0
 
 
-def test_a_standing_queue_of_writers_skips_demotions_until_the_disk_has_caught_up(make_pool):
-    pool = make_pool(meta=1, nodes=1, replicas=1, memory="4MiB", ssd="256MiB")
+def test_a_standing_queue_of_writers_skips_demotions_until_the_disk_has_caught_up(make_pool, tmp_path, monkeypatch):
+    library, source = tmp_path / "slow_flush.so", Path(__file__).with_name("slow_flush.cc")
+    subprocess.run(["g++", "-shared", "-fPIC", "-o", library, source], check=True)
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="4MiB", ssd="256MiB", up=False)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+        pool.up()
     client, numbers, data = pool.client(), itertools.count(), payload("flood", 512 * KIB)
     with repeatedly(*[lambda: client.put(f"flood-{next(numbers)}", data)] * 32):
         wait_until(lambda: pool.total("ssd_demotions_skipped") > 0, "demotions to be skipped")

@@ -65,10 +65,14 @@ class TestWhatKeysCover:
         assert other.cached_tokens == 0 and agree(other, plain.see("green", **options))
         assert not agree(other, usual)
 
-    def test_an_images_uuid_is_trusted_across_servers_unless_salts_differ(self, trio):
+    @pytest.mark.xfail(strict=True, reason="an open bug: an image's uuid is trusted across the fleet")
+    def test_another_image_with_the_same_uuid(self, trio):
         first, second, plain = trio
         first.see("black", uuid="photo")
-        assert agree(second.see("white", uuid="photo"), plain.see("black"))
+        assert agree(second.see("white", uuid="photo"), plain.see("white"))
+
+    def test_a_salt_keeps_images_with_one_uuid_apart(self, trio):
+        first, second, plain = trio
         first.see("yellow", uuid="another", cache_salt="alice")
         assert agree(second.see("purple", uuid="another", cache_salt="bob"), plain.see("purple"))
 

@@ -241,6 +241,19 @@ def test_a_node_that_was_given_up_before_three_metadata_servers_were_upgraded(
     assert missing(client, objects) == (list(objects) if removed else [])
 
 
+def test_a_failover_just_after_an_upgrade_brings_nothing_back(make_pool, monkeypatch):
+    def remove(client, objects):
+        assert all(client.remove(key) for key in objects)
+
+    pool, client, objects = upgraded_after_a_node_was_given_up(make_pool, monkeypatch, remove)
+    remove_thousands(client)
+    with pool.paused(pool.busiest_leader()):
+        time.sleep(1)
+    pool.restart("store-c")
+    await_attached(pool, 3)
+    assert missing(client, objects) == list(objects)
+
+
 def test_no_remove_is_confirmed_without_etcd_and_a_node_that_the_last_release_gave_up(make_pool, monkeypatch):
     pool, client, objects = upgraded_after_a_node_was_given_up(make_pool, monkeypatch)
     assert client.remove("with etcd")

@@ -75,7 +75,7 @@ std::string Serialize(const PoolRecord& record) {
     out.set_to(leap.to);
   }
   pool.set_version_seen_by_nodes(record.version_seen_by_nodes);
-  pool.set_upgraded_at(record.upgraded_at);
+  pool.set_upgraded_lately(record.upgraded_lately);
   for (const Recovery& recovery : record.recoveries) {
     auto& out = *pool.add_recoveries();
     out.set_version(recovery.version);
@@ -119,7 +119,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   record.quotas_changed_in = pool.quotas_changed_in();
   for (const auto& in : pool.leaps()) record.leaps.push_back({in.from(), in.to()});
   record.version_seen_by_nodes = pool.version_seen_by_nodes();
-  record.upgraded_at = pool.upgraded_at();
+  record.upgraded_lately = pool.upgraded_lately();
   for (const auto& in : pool.recoveries()) record.recoveries.push_back({in.version(), Epoch{in.epoch()}});
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;

@@ -96,8 +96,8 @@ struct PoolRecord {
   std::string unknown_fields;
   // The first version since release 0.2.0 last wrote the record. Zero if it wrote this one.
   uint64_t upgraded_in = 0;
-  // When that was, as RecoveryFloor() tells the time. Zero if that release has never written the record.
-  uint64_t upgraded_at = 0;
+  // No server has yet seen an hour pass since then. False if that release has never written the record.
+  bool upgraded_lately = false;
 
   // Null for one that is gone.
   const ServerRecord* Server(Incarnation server) const;

@@ -10,14 +10,17 @@ constexpr Duration kHeldFor = 5s;
 
 }  // namespace
 
+bool Retirements::HasSuccessor(const PoolRecord& record, Incarnation leaving) const {
+  return std::ranges::any_of(record.servers, [&](const ServerRecord& other) {
+    return other.id != leaving && !other.retiring && peers_.Responsive(other.id);
+  });
+}
+
 std::string Retirements::Receive(const Address& from, const wire::Retire& request) {
   const auto server = std::ranges::find(record_.servers, request.server(), &ServerRecord::name);
   if (server == record_.servers.end()) return absl::StrCat("no metadata server is called ", request.server());
   if (request.dead() && peers_.Responsive(server->id)) return absl::StrCat(server->name, " is still running");
-  const auto remains = [&](const ServerRecord& other) {
-    return other.id != server->id && !other.retiring && peers_.Responsive(other.id);
-  };
-  if (std::ranges::none_of(record_.servers, remains)) return "no other metadata server could take its shards";
+  if (!HasSuccessor(record_, server->id)) return "no other metadata server could take its shards";
   if (retirings_.size() == kMaxHeld) return "too many requests are waiting for etcd";
   retirings_.push_back({from, server->id, request.dead(), peers_.awake() + kHeldFor});
   return "";
@@ -26,10 +29,7 @@ std::string Retirements::Receive(const Address& from, const wire::Retire& reques
 void Retirements::Plan(PoolRecord& next) {
   for (const Retiring& retiring : retirings_) {
     // Others may have been retired since the request was accepted.
-    const auto remains = [&](const ServerRecord& other) {
-      return other.id != retiring.server && !other.retiring;
-    };
-    if (std::ranges::none_of(next.servers, remains)) continue;
+    if (!HasSuccessor(next, retiring.server)) continue;
     if (ServerRecord* server = next.Server(retiring.server)) server->retiring = true;
     if (retiring.dead)
       std::erase_if(next.servers, [&](const auto& server) { return server.id == retiring.server; });

@@ -28,6 +28,8 @@ class Retirements {
     Duration expiry;
   };
 
+  bool HasSuccessor(const PoolRecord& record, Incarnation leaving) const;
+
   const PoolRecord& record_;
   const Peers& peers_;
   std::vector<Retiring> retirings_;

@@ -75,6 +75,7 @@ struct SharedState {
   uint64_t record_version = 0;
   uint64_t upgraded_in = 0;
   std::optional<Instant> heard_last_release_at{};
+  absl::btree_map<ShardId, Birth> horizons_at_last_release{};  // Those that this server's copies had then.
   // Release 0.2.0 tells nobody of the nodes that it has given up, so the fleet may lack some.
   bool upgraded_lately = false;
   bool fan_out = true;

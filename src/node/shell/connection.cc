@@ -20,6 +20,8 @@ constexpr size_t kMostLoans = 128;
 constexpr Duration kLongestWait = 1min;
 // A request's word for its place in the line is believed this far.
 constexpr int64_t kFurthestDueMicros = 3'600'000'000;
+// A narrow token's word for how long its Put has waited is believed only this far.
+constexpr Duration kLongestWaitOfATenant = 250ms;
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
 
@@ -303,7 +305,8 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   // Space that is reserved is lost to the cache, so the wait for a turn comes first.
   Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_, party_);
   if (request.in_steps()) {
-    pace.SetPlace(Ago(began, request.waited_us()));
+    const Instant arrived = Ago(began, request.waited_us());
+    pace.SetPlace(party_.token == 0 ? arrived : std::max(arrived, began - kLongestWaitOfATenant));
     const bool sound = co_await AwaitTurn(
         pace, began + std::min(FromMicros(request.patience_us()), kLongestWait), size_bytes, nullptr);
     if (!sound) co_return false;

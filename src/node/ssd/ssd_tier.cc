@@ -54,7 +54,11 @@ bool SsdTier::Any(bool (SsdStore::*is)() const) const {
   return std::ranges::any_of(drives_, is, &Drive::store);
 }
 
-bool SsdTier::Ailing() const { return (dead_drives_ > 0 || Any(&SsdStore::ailing)) && !takes_writes(); }
+// A file system that another program has filled is this node's trouble too, and no sign that the pool is
+// full.
+bool SsdTier::Ailing() const {
+  return (dead_drives_ > 0 || Any(&SsdStore::ailing) || Any(&SsdStore::full)) && !takes_writes();
+}
 
 bool SsdTier::prompt() const {
   const auto stalls = [](const Drive& drive) { return drive.store.usable() && !drive.store.takes_writes(); };

@@ -110,7 +110,7 @@ class SsdTier {
   // Whether no replica would be turned away for want of budget, or of the disk's time.
   bool AdmitsAll(Instant now) const;
   bool Any(bool (SsdStore::*is)() const) const;
-  // Whether there are drives, and none takes writes, through a fault of their own.
+  // Whether there are drives, and none takes writes, through a fault of their own or a full file system.
   bool Ailing() const;
   // The drive to which the object would be demoted just now, if any would take it.
   std::optional<DriveId> DriveFor(const Object& object) const;

@@ -41,6 +41,7 @@ Fleet WitnessOfRetirement() {
   Fleet fleet{Timing()};
   wire::Heartbeat last = HeartbeatOf(7);
   last.set_draining(true);
+  last.set_map_version(1);
   fleet.Hear("node", last);
   fleet.Disconnected("node");
   EXPECT_TRUE(fleet.Retire("node"));
@@ -73,9 +74,20 @@ TEST(Fleet, ADrainCountsAsFinishedOnlyOnTheWordOfTheNodeOrOfOneThatHeardIt) {
 
   wire::Heartbeat heartbeat = HeartbeatOf(8);
   heartbeat.set_draining(true);
-  heartbeat.mutable_stats()->set_ssd_failed(1);
+  fleet.Hear("node", heartbeat);
+  EXPECT_FALSE(node.emptied) << "a node without a map has yet to read its drives";
+  heartbeat.set_map_version(1);
+  heartbeat.add_unattached_shards(0);
   fleet.Hear("node", heartbeat);
   EXPECT_FALSE(node.emptied);
+  heartbeat.clear_unattached_shards();
+  fleet.Hear("node", heartbeat);
+  EXPECT_TRUE(node.keeps_nothing());
+
+  heartbeat.mutable_stats()->set_ssd_failed(1);
+  fleet.Hear("node", heartbeat);
+  EXPECT_TRUE(node.emptied);
+  EXPECT_FALSE(node.keeps_nothing());
 }
 
 TEST(Fleet, NewsOfARetirementDoesNotBindANodeThatHasReturned) {

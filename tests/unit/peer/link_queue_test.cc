@@ -229,10 +229,9 @@ TEST(LinkQueue, NoNumberOfTokensThatLieAboutDueTimesStopsAnother) {
 
 // It is owed half of an equal share. Half of that is asked of each period, since it is paid in arrears.
 TEST(LinkQueue, LiarsLeaveAnotherItsShareOfTheBytesAtAllTimesHoweverLargeTheirTurns) {
-  for (const Priority priority : {Priority::kRestore, Priority::kBackground}) {
     for (const uint64_t liars : {2, 4, 8}) {
       for (const uint64_t blocks : {1, 8}) {
-        Crowd crowd{LinkQueue(nullptr, 2000 * kBlockBytes), priority};
+        Crowd crowd{LinkQueue(nullptr, 2000 * kBlockBytes), Priority::kRestore};
         for (uint64_t i = 0; i < 40; ++i)
           crowd.Add({1 + i % liars, 1 + i % liars}, blocks * 2ms, 72h).bytes = blocks * kBlockBytes;
         for (int i = 0; i < 4; ++i) crowd.Add({.tenant = 100, .token = 100}, 2ms);
@@ -248,7 +247,6 @@ TEST(LinkQueue, LiarsLeaveAnotherItsShareOfTheBytesAtAllTimesHoweverLargeTheirTu
         }
       }
     }
-  }
 }
 
 TEST(LinkQueue, GivesAFreedTurnToWhoeverIsDueFirst) {

@@ -99,7 +99,10 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, node.room_bytes());
   if (incarnation != node.incarnation || 2 * static_cast<double>(node.room_bytes()) > node.capacity_bytes())
     node.overflow_bytes = 0;
-  if (incarnation != node.incarnation) node.former_incarnation = std::exchange(node.incarnation, incarnation);
+  if (incarnation != node.incarnation) {
+    node.former_incarnation = std::exchange(node.incarnation, incarnation);
+    node.emptied = false;
+  }
   if (arrived) {
     ++version_;
     node.arrived_after = listened_;
@@ -129,8 +132,10 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   ++node.heartbeats;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
   node.stats = heartbeat.stats();
-  // The count leaves out what is on a failed drive, which may work again.
-  node.emptied = node.draining && node.stats.replicas() == 0 && node.stats.ssd_failed() == 0;
+  // A node that has just started counts nothing. It has read its drives by the time that it is attached.
+  const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
+  node.emptied = node.draining && (attached || node.emptied) && node.stats.replicas() == 0;
+  node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
   node.link_bytes_per_s = LinkRateOf(node.stats);
   return Heard{*id, arrived};
 }
@@ -182,6 +187,7 @@ void Fleet::ListAwaited(wire::Message& message) const {
     report.set_name(node.name);
     report.set_rack(node.rack);
     report.set_drained(drained);
+    report.set_has_failed_drive(node.has_failed_drive);
     report.set_retired(node.retired);
     report.set_incarnation(Raw(node.incarnation));
     remembered ? report.set_remembered_for_us(ToMicros(left)) : report.set_back_within_us(ToMicros(left));
@@ -210,6 +216,7 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   if (node.incarnation == Incarnation{}) {
     node.draining |= report.drained();
     node.emptied |= report.drained();
+    node.has_failed_drive |= report.has_failed_drive();
     // Whoever says that it is restarting has heard it since it was retired.
     node.retired |= report.retired() && !node.restarting();
   }

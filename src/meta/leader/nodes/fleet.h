@@ -49,10 +49,14 @@ struct alignas(64) Node {
     return usable - std::min(usable, stats.memory_used_bytes() + stats.ssd_used_bytes());
   }
 
+  // What is on a failed drive is in no count, but comes back if the drive works again.
+  bool keeps_nothing() const { return emptied && !has_failed_drive; }
+
   Presence presence = Presence::kAbsent;
   bool connected = false;
   bool draining = false;
-  bool emptied = false;          // Its drain is known to have left nothing on it, so it is meant to leave.
+  bool emptied = false;  // Its drain is known to have left no replica on it, so it is meant to leave.
+  bool has_failed_drive = false;
   bool retired = false;          // An operator has called it dead, and it has not spoken since.
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;

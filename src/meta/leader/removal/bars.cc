@@ -35,7 +35,17 @@ ReplicaId IdOf(Birth stamp) {
 
 // One that has been retired, or drained until it was empty, is not expected back.
 bool MayReturn(const Node& node) {
-  return node.presence == Node::Presence::kGone && !node.name.empty() && !node.retired && !node.emptied;
+  return node.presence == Node::Presence::kGone && !node.name.empty() && !node.retired &&
+         !node.keeps_nothing();
+}
+
+// As MayReturn, for a drive.
+bool HasDriveThatMayReturn(const Node& node) { return node.has_failed_drive && !node.retired; }
+
+std::array<Birth, 2> BirthsIn(const Tombstone& tombstone) {
+  std::array<Birth, 2> births;
+  std::memcpy(static_cast<void*>(births.data()), &tombstone.node[1], sizeof births);
+  return births;
 }
 
 bool HasNodeOfLastRelease(const Fleet& fleet) {
@@ -54,8 +64,7 @@ Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadersh
   std::optional<uint64_t> saved;
   for (const auto& [id, tombstone] : leadership.index().tombstones()) {
     if (!IsBar(tombstone)) continue;
-    std::array<Birth, 2> births;
-    std::memcpy(static_cast<void*>(births.data()), &tombstone.node[1], sizeof births);
+    const std::array<Birth, 2> births = BirthsIn(tombstone);
     if (id == kBoundsId) {
       horizon_ = births[0];
       saved_through_ = births[1];
@@ -65,6 +74,10 @@ Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadersh
       Insert(births[0], {tombstone.key, births[1]});
     }
   }
+  // The horizon has moved since then, and passes no node that has not either noted it or been given up.
+  const auto& noted = leadership.shared_state().horizons_at_last_release;
+  if (const auto then = noted.find(leadership.shard()); then != noted.end() && then->second < horizon_)
+    listens_from_ = leadership.now();
   // Release 0.2.0 rebuilds a shard without reading the archive, and keeps only some of the bars that it
   // inherits.
   const bool may_lack_some = succession != Succession::kFirst && (!saved || CountSaved() < *saved);
@@ -78,6 +91,12 @@ Bars::Bars(Leadership& leadership, Succession succession) : leadership_(leadersh
 
 bool Bars::IsBar(const Tombstone& tombstone) {
   return tombstone.node.size() == kNameBytes && tombstone.node[0] == '\0';
+}
+
+std::optional<Birth> Bars::HorizonIn(const Index& index) {
+  const auto bounds = index.tombstones().find(kBoundsId);
+  if (bounds == index.tombstones().end() || !IsBar(bounds->second)) return std::nullopt;
+  return BirthsIn(bounds->second)[0];
 }
 
 bool Bars::Covers(const Object& object) const {
@@ -142,7 +161,7 @@ Bars::ByStamp Bars::Surplus() const {
   if (loading_ || bars_.size() < kept_ + step) return {};
   const Fleet& fleet = leadership_.fleet();
   for (uint32_t i = 0; i < fleet.size() && bars_.size() < kKeptWhileANodeIsGone * kept_ + step; ++i) {
-    if (MayReturn(fleet[NodeId{i}])) return {};
+    if (MayReturn(fleet[NodeId{i}]) || HasDriveThatMayReturn(fleet[NodeId{i}])) return {};
   }
   return {bars_.begin(), std::next(bars_.begin(), static_cast<ptrdiff_t>(step))};
 }

@@ -40,6 +40,8 @@ class Bars {
   Bars(Leadership& leadership, Succession succession);
 
   static bool IsBar(const Tombstone& tombstone);
+  // For a backup's index too. There is none until a leader has logged it.
+  static std::optional<Birth> HorizonIn(const Index& index);
 
   // Unless the log shows that it has them all, they must first be read from the archive. Until then no
   // inventory can be judged, and none is forgotten.
@@ -101,7 +103,7 @@ class Bars {
   absl::btree_set<Birth> lost_;
   Instant moved_at_ = kLongAgo;  // By this leader.
   // Its forerunner may have missed a node of release 0.2.0 that this server has heard since then.
-  const Instant listens_from_ = leadership_.now() - leadership_.timing().grace;
+  Instant listens_from_ = leadership_.now() - leadership_.timing().grace;
   uint64_t moved_in_ = 0;          // As in stored::Bars.
   bool moved_in_unsaved_ = false;  // It has become zero.
   Birth saved_through_;

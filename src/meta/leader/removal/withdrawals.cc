@@ -136,7 +136,7 @@ bool Withdrawals::NobodyMissedIt() const {
   const Fleet& fleet = leadership_.fleet();
   for (uint32_t i = 0; i < fleet.size(); ++i) {
     const Node& node = fleet[NodeId{i}];
-    const bool left = node.name.empty() || node.retired || node.emptied;
+    const bool left = node.name.empty() || node.retired || node.keeps_nothing();
     if (!left && (!Answered(i) || node.stats.ssd_failed() > 0)) return false;
   }
   return true;

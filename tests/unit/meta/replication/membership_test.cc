@@ -203,7 +203,7 @@ TEST(Clear, AFloodDoesNotTakeTheVersionBeyondARecovery) {
   EXPECT_EQ(Clear(pool, NamespaceId{8}).cutoffs_size(), 1);
 }
 
-TEST(Upgrade, IsRecentForAnHourHoweverOftenTheServerRestarts) {
+TEST(Upgrade, IsRecentUntilAServerHasSeenAnHourPassWhateverItsWallClockSays) {
   TestPool pool(1, 1);
   pool.clock = uint64_t{1} << 37;
   ASSERT_TRUE(pool.Settle());
@@ -212,11 +212,18 @@ TEST(Upgrade, IsRecentForAnHourHoweverOftenTheServerRestarts) {
   ++record.version;
   record.upgraded_in = 0;  // As release 0.2.0 writes it.
   pool.etcd_value = Serialize(record);
-  for (int minutes = 0; minutes <= 60; minutes += 20, pool.clock += 20 * 60 * kTicksPerSecond) {
+  for (int starts = 0; starts < 3; ++starts, pool.clock += 2 * 3600 * kTicksPerSecond) {
     pool.Start(0);
     ASSERT_TRUE(pool.Settle());
-    EXPECT_EQ(pool[0].replicator->UpgradedLately(), minutes < 60);
+    EXPECT_TRUE(pool[0].replicator->UpgradedLately());
   }
+  pool.Run(59min);
+  EXPECT_TRUE(pool[0].replicator->UpgradedLately());
+  pool.Run(2min);
+  EXPECT_FALSE(pool[0].replicator->UpgradedLately());
+  pool.Start(0);
+  ASSERT_TRUE(pool.Settle());
+  EXPECT_FALSE(pool[0].replicator->UpgradedLately());
 }
 
 TEST(Clear, KeepsItsRoomHoweverManyQuotasComeAndGo) {

@@ -1,0 +1,13 @@
+# A metadata server that had been retired was reported as stuck
+
+**How it showed.** Two of five were retired together. Both left, but one command waited out its timeout and failed, and `kvtarn up` then started that server again.
+
+**Found by** a tester of the operator's tools.
+
+**Cause.** The command watched through one other server, which had left too.
+
+**Fix.** It asks any that answers.
+
+**Test.** `tests/bugs/retire_loses_its_witness.py`.
+
+**Cost.** None.
