@@ -158,7 +158,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
 - [An idle client lost the pool when its metadata servers were replaced](bug-idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
-- [A drive's read error is reported as "corrupt" (open)](bug-io-error-called-corrupt.md)
+- [A drive's read error was reported as "corrupt"](bug-io-error-called-corrupt.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
 - [A Clear's leap hid a rollback of etcd from a paused server](bug-leap-hides-rollback.md)
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)

@@ -1,11 +1,15 @@
-# A drive's read error is reported as "corrupt" (open)
+# A drive's read error was reported as "corrupt"
 
-**How it shows.** An object's only copy is on a drive that fails reads for a moment. A restore stops with "corrupt", which is documented to mean a failed checksum (D19).
-It is a miss all the same, and no wrong byte is returned.
+**How it showed.** An object's only copy was on a drive that failed reads for a moment. A restore stopped with "corrupt", which is documented to mean a failed checksum (D19).
+No wrong byte was returned.
 
 **Found by** a tester of the operator's tools.
 
-**Cause.** A node answers `DAMAGED` both for a replica that it knows to be bad and for a read that its drive fails. None of the other answers fits: `BUSY` and `BEHIND` mean "overloaded", and
-`NO_REPLICA` "miss". The cure is an answer of its own, which clients of 0.2.0 would have to be spared. It has not been tried.
+**Cause.** A node answered `DAMAGED` both for a replica that it knew to be bad and for a read that its drive failed.
 
-**Test.** `tests/bugs/io_error_called_corrupt.py`, which is expected to fail.
+**Fix.** That answer now says whether the drive gave an error, also once the recheck has condemned the replica for one. The client then says "unavailable", as it does if the error comes in mid-payload.
+Nothing else acts on it, so the replica is checked, dropped and repaired as before. It is a field and not a new status, which release 0.2.0 would take for a broken connection.
+
+**Tests.** `tests/bugs/io_error_called_corrupt.py`, and `SsdTest.ADrivesErrorIsToldApartFromBadBytesBeforeAndAfterTheRecheck`.
+
+**Cost.** One field in the protocol. If the node or the client has release 0.2.0, the word is still "corrupt".

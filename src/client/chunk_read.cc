@@ -267,7 +267,7 @@ void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result
   if (result.bytes < BytesOf(range)) {
     if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_range");
     Mark(range, BlocksIn(result.bytes), Block::kWanted);
-    if (!cancelled || result.status != wire::BROKEN) Blame(now, source, result.status);
+    if (!cancelled || result.status != wire::BROKEN) Blame(now, source, result);
   }
   if (wanted_bytes_ == 0 && ranges_out_ == 0) Verify(now);
   Reconsider();
@@ -275,7 +275,8 @@ void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result
 
 // ---- What went wrong ----
 
-void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) {
+void ChunkRead::Blame(Instant now, Source& source, const PartResult& result) {
+  const wire::TransferStatus status = result.status;
   if (source.failures >= kMaxFailures) return;
   if (source.location.relay()) {
     LeaveRelay(source);
@@ -283,6 +284,7 @@ void ChunkRead::Blame(Instant now, Source& source, wire::TransferStatus status) 
     if (status == wire::NO_REPLICA) ++context_.counters.missing_replicas;
     GiveUp(source);
     last_failure_ = status == wire::DAMAGED ? StopReason::kCorrupt : StopReason::kMiss;
+    if (result.unreadable) last_failure_ = StopReason::kUnavailable;
     Complain(now, source, false);
   } else if (status == wire::BEHIND) {
     GiveUp(source);

@@ -121,7 +121,7 @@ class ChunkRead {
   void Mark(const Range& range, uint32_t from_block, Block state);
 
   void Begin(const Object& object);
-  void Blame(Instant now, Source& source, wire::TransferStatus status);
+  void Blame(Instant now, Source& source, const PartResult& result);
   void GiveUp(Source& source);
   void GiveLastTries();
   void LeaveRelay(Source& source);

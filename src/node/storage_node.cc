@@ -302,7 +302,7 @@ std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& re
     counters_.set_stale_reads(counters_.stale_reads() + 1);
     return RefuseRead(wire::NO_REPLICA);
   }
-  if (replica->damaged) return RefuseRead(wire::DAMAGED);
+  if (replica->damaged) return RefuseRead(wire::DAMAGED, replica->unreadable);
 
   if (!request.background()) {
     replica->tier == wire::SSD ? counters_.set_ssd_reads(counters_.ssd_reads() + 1)

@@ -54,6 +54,7 @@ class Incoming {
     if (answer.status() != wire::OK) {
       refused_ = true;
       if (wire::TransferStatus_IsValid(answer.status())) result_.status = answer.status();
+      result_.unreadable = answer.unreadable();
       co_return true;
     }
     if (answer.step_bytes() > bytes || answer.step_bytes() % BlockBytes() != 0) co_return false;

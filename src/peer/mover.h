@@ -66,6 +66,7 @@ struct PartResult {
   // With `xor_with`, `sum` is of the bytes that crossed the network, and these are of the bytes in memory.
   Checksum xored_sum = {};                // Read: of what landed.
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
+  bool unreadable = false;                // Read, with DAMAGED: as in ReadAnswer.
 };
 
 // The times that a transfer's node has said that it keeps it waiting.

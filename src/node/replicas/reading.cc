@@ -5,11 +5,12 @@ namespace {
 
 class Refusal final : public Reading {
  public:
-  explicit Refusal(wire::TransferStatus status) : status_(status) {}
-  Slice Next(Instant) override { return {.status = status_}; }
+  Refusal(wire::TransferStatus status, bool unreadable) : status_(status), unreadable_(unreadable) {}
+  Slice Next(Instant) override { return {.status = status_, .unreadable = unreadable_}; }
 
  private:
   wire::TransferStatus status_;
+  bool unreadable_;
 };
 
 class MemoryReading final : public Reading {
@@ -33,7 +34,9 @@ class MemoryReading final : public Reading {
 
 }  // namespace
 
-std::unique_ptr<Reading> RefuseRead(wire::TransferStatus status) { return std::make_unique<Refusal>(status); }
+std::unique_ptr<Reading> RefuseRead(wire::TransferStatus status, bool unreadable) {
+  return std::make_unique<Refusal>(status, unreadable);
+}
 
 std::unique_ptr<Reading> ReadMemory(Pin pin, uint64_t offset, uint64_t length) {
   return std::make_unique<MemoryReading>(std::move(pin), offset, length);

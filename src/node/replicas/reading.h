@@ -33,6 +33,7 @@ class Reading {
     bool awaits_source = false;  // There are none yet because this node is itself waiting for them.
     bool in_line = false;  // Or because other reads are ahead, and are getting on. That happens only before
                            // the first byte.
+    bool unreadable = false;  // With DAMAGED: the drive gave an error, and no checksum has failed.
   };
 
   virtual ~Reading() = default;
@@ -48,7 +49,7 @@ class Reading {
   virtual void Expose() {}
 };
 
-std::unique_ptr<Reading> RefuseRead(wire::TransferStatus status);
+std::unique_ptr<Reading> RefuseRead(wire::TransferStatus status, bool unreadable = false);
 // The range must lie within a sealed replica.
 std::unique_ptr<Reading> ReadMemory(Pin pin, uint64_t offset, uint64_t length);
 

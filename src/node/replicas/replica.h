@@ -35,6 +35,7 @@ struct Replica {
 
   ReplicaState state = ReplicaState::kWaiting;
   bool damaged = false;
+  bool unreadable = false;  // It counts as damaged because its drive gave an error.
   // There is a reason to doubt its bytes, and they have not been found sound since. Set through the table.
   bool unchecked = false;
   bool withdrawn = false;   // Its key has been removed, and it is kept only for the leases on it.

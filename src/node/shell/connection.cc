@@ -56,6 +56,7 @@ wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = f
   answer.set_status(slice.status);
   if (slice.status == wire::OK) ToWire(slice.payload_sum, answer.mutable_payload_sum());
   answer.set_holds_turn(holds_turn);
+  answer.set_unreadable(slice.unreadable);
   return message;
 }
 

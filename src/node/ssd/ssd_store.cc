@@ -61,7 +61,8 @@ class SsdStore::SsdReading final : public Reading {
     // The recheck condemns the replica, or the whole disk, so that the key does not stay unreadable.
     KVTARN_REACHED("ssd_read_failed");
     store_.Recheck(pin_.replica().id);
-    return {bytes.ok() ? wire::BUSY : wire::DAMAGED};
+    if (bytes.ok()) return {wire::BUSY};
+    return {.status = wire::DAMAGED, .unreadable = true};
   }
 
   bool SetAside() override {
@@ -272,6 +273,7 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
   const bool sound = wrote ? !absl::IsDataLoss(status) : status.ok();
   if (from.state != ReplicaState::kFreeing && (wrote || !failed())) {
     if (!wrote) Verified(from, sound);
+    if (!sound && !from.damaged) from.unreadable = !absl::IsDataLoss(status);
     const bool asked = !work.to && !work.scrubs && !work.probes;
     if (!sound || asked) events_.checked(now, from, sound);
   }

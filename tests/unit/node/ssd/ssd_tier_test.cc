@@ -365,6 +365,19 @@ TEST_F(SsdTest, BadBytesAreNotPromotedAndAreReported) {
   EXPECT_EQ(sent.copy_progress(0).state(), wire::CopyProgress::FAILED);
   EXPECT_EQ(sent.replica_reports(0).state(), wire::ReplicaReport::DAMAGED);
   EXPECT_EQ(OpenReplica(101)->Next(now_).status, wire::DAMAGED);
+  EXPECT_FALSE(OpenReplica(101)->Next(now_).unreadable);
+}
+
+TEST_F(SsdTest, ADrivesErrorIsToldApartFromBadBytesBeforeAndAfterTheRecheck) {
+  PutOnSsd(1);
+  disk_.error = absl::UnavailableError("broken");
+  EXPECT_TRUE(OpenReplica(101)->Next(now_).unreadable);
+  Poll();  // The recheck begins.
+  Crank();
+  disk_.error = absl::OkStatus();
+  const Reading::Slice refusal = OpenReplica(101)->Next(now_);
+  EXPECT_EQ(refusal.status, wire::DAMAGED);
+  EXPECT_TRUE(refusal.unreadable);
 }
 
 // Five replicas from before the start, 102 to 110, of which 106 is torn.
