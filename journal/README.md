@@ -226,7 +226,10 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
 - [Repairs into one small node evicted most of a pool that had room](bug-repair-evicts-beside-room.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
-- [A drain or a repair evicted from an idle pool whose drives lagged](bug-slow-flush-drain-evicts.md)
+- [A drain or a repair evicted from an idle pool whose drives lagged (open with Puts)](bug-slow-flush-drain-evicts.md)
+- [A copy of another node's SSD leaves space taken (open)](bug-cloned-drive-leaks.md)
+- [A recovery of etcd resumes a cancelled drain (open)](bug-recovery-resumes-drain.md)
+- [A node's retirement can be missed (open)](bug-retirement-missed.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [`up` waited for a server that had exited, and `retire` believed an empty map](bug-retire-interrupted.md)

@@ -15,6 +15,7 @@ A clock that is faster, but starts later so as to stay below that of 0.2.0, woul
 
 **What remains.** If a server's clock was fast at a leap, by more than the time from then until the recovery, 0.2.0 still lands below it. The same holds for 36 hours after a recovery that found
 the version ahead of its own clock. With a clock in doubt, recover with the newer program, on the newer servers.
+The program that goes wrong is that of 0.2.0, so only leaping by no clock at all would cure it, and that leap is what keeps a Clear from being undone. The case `fast clock` of the first test below is expected to fail.
 
 **Tests.** `tests/upgrade/test_recovery.py` and `Clear.AFloodDoesNotTakeTheVersionBeyondARecovery`. `Clear.TakesTheGenerationsThatEtcdHasLost` supposed 1,000 lost swaps in two seconds,
 and now supposes 250, since a pool can make no more.

@@ -1,4 +1,4 @@
-# A drain or a repair evicted from an idle pool whose drives lagged
+# A drain or a repair evicted from an idle pool whose drives lagged (open with Puts)
 
 With every flush taking 0.7 s, a drain cost about 60 of 1,020 objects and exited with 0. Nobody was putting, and the SSDs were 82% full. A repair
 did the same. The tester who checked the promises under faults found it.
@@ -17,3 +17,22 @@ object then, but memory would fill with those and Puts would be refused, which [
 **Test.** `tests/bugs/slow_flush_drain_evicts.py` lost 32 of 300, and now loses none. `StallTest` holds one node to the rule.
 
 **Cost.** While a node's drives lag, a Put into its full memory waits for one round trip to a leader. Repairs and drains go at the pace of the drives.
+
+## With Puts it is open
+
+That slow drives cost objects while Puts go on is [documented](../docs/promises.md#what-is-not-promised). But a drain keeps them lagging, and fills the memory that the Puts
+would have used, so it adds to that loss, against the promise that a drain loses nothing (D37). Each drive's first flush took 4 s and the rest 0.4 s, and the SSDs were a quarter full.
+
+| One caller's 30 Puts | Lost, of 300 | Runs |
+|---|---|---|
+| With no drain | 4 or 5 | 4 |
+| In a drain | 23 to 36 | 5 |
+| Tried: once an operation has taken 0.25 s, a node declines a repair that would leave under a 16th of its memory free | 21 | 1 |
+| Tried: it always declines one that would leave under a tenth | 12, and the run took twice as long | 1 |
+
+With every flush at 0.7 s and two Puts a second, one drain in seven lost any, and that was 17.
+
+Neither try is a cure, and neither was kept. Both decline repairs on drives that are merely busy, and a leader avoids a node that declines several.
+The rest of the loss goes only if Puts wait for a lagging drive, or are refused.
+
+**Test.** The same script with `puts`, which is expected to fail. With `puts alone` there is no drain.

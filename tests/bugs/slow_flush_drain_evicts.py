@@ -6,18 +6,21 @@ lags, its node drops pieces to make room for the drain's, and an object's second
 object with it. The drain exits with 0.
 Passes if the drain ends while the drives are still slow, and nothing is lost. With `control` the drives are
 quick. With `kill` the node dies and is repaired.
+With `puts`, one caller puts 30 objects, five a second, during the drain. That is still open. Such Puts may cost a
+few objects by themselves, so it passes if at most 15 are lost. Add `alone` for the same Puts with no drain.
 """
 
 import os
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 from signal import SIGKILL
 
 import racked
-from harness import start, wait_until
+from harness import MIB, start, wait_until
 from verdict import verdict
 
 DRIVE = r"""
@@ -47,15 +50,29 @@ keys = pool.listed(keys)
 assert len(keys) > 150
 time.sleep(3)  # For that lookup's leases to end.
 
+
+def put_slowly(count):
+    time.sleep(1)
+    for i in range(count):
+        pool.client.put(f"new{i}", bytes(MIB))
+        time.sleep(0.2)
+
+
 if "control" not in sys.argv:
     slow.touch()
+writer = threading.Thread(target=put_slowly, args=[30 if "puts" in sys.argv else 0])
+writer.start()
 if "kill" in sys.argv:
     pool.end(SIGKILL, "n0")
     wait_until(lambda: pool.status()["under_replicated"], "the node to be given up", timeout=60)
-else:
+elif "alone" not in sys.argv:
     drain = start("drain", "n0", "--timeout=200s", f"--address={racked.ADDRESS}")
     assert drain.wait() == 0
+writer.join()
 wait_until(lambda: not pool.status()["under_replicated"], "the repairs", timeout=200)
 fullest = max(node["ssd_used_bytes"] / node["ssd_bytes"] for node in pool.status()["nodes"] if node["up"])
 lost = len(keys) - len(pool.listed(keys))
-verdict(lost, f"{lost} of {len(keys)} objects are gone, and the fullest SSD is {fullest:.0%} full")
+verdict(
+    lost > 15 * ("puts" in sys.argv),
+    f"{lost} of {len(keys)} objects are gone, and the fullest SSD is {fullest:.0%} full",
+)
