@@ -158,7 +158,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node with a hung SSD lost its memory at a restart](bug-hung-ssd-never-stops.md)
 - [An idle client lost the pool when its metadata servers were replaced](bug-idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](bug-image-outlives-upgrade.md)
-- [A drive's read error is reported as "corrupt" (open)](bug-io-error-called-corrupt.md)
+- [A drive's read error was reported as "corrupt"](bug-io-error-called-corrupt.md)
 - [The chart's example engine could read and forge a node's memory image](bug-kept-memory.md)
 - [A Clear's leap hid a rollback of etcd from a paused server](bug-leap-hides-rollback.md)
 - [A restart of the metadata servers forgot a reserved yes](bug-leave-forgotten.md)
@@ -226,7 +226,10 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A node that could reach no other drew every repair](bug-repair-cut-off.md)
 - [Repairs into one small node evicted most of a pool that had room](bug-repair-evicts-beside-room.md)
 - [A repair or a drain evicted a fifth of an idle pool](bug-repair-outruns-budget.md)
-- [A drain or a repair evicted from an idle pool whose drives lagged](bug-slow-flush-drain-evicts.md)
+- [A drain or a repair evicted from an idle pool whose drives lagged (open with Puts)](bug-slow-flush-drain-evicts.md)
+- [A copy of another node's SSD leaves space taken (open)](bug-cloned-drive-leaks.md)
+- [A recovery of etcd resumes a cancelled drain (open)](bug-recovery-resumes-drain.md)
+- [A node's retirement can be missed (open)](bug-retirement-missed.md)
 - [Repair made no progress while Puts were refused](bug-repair-overload.md)
 - [Restarts used up the room for the catalogue](bug-restarts-fill-disk.md)
 - [`up` waited for a server that had exited, and `retire` believed an empty map](bug-retire-interrupted.md)
