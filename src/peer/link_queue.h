@@ -25,10 +25,10 @@
 // either, and tokens take turns.
 //
 // Nor does a lane stop many tokens that do move bytes, and all say that they were due long ago. No lie can be
-// told from the truth, so half as many bytes as a restore's turn moves are *owed*, in equal parts, to the other tokens
-// that wait in its lane. One that is owed enough goes first, whatever its due time, and pays with the bytes
-// of that turn, however many they come to. One token's transfers always go in the order in which they are
-// due.
+// told from the truth, so half as many bytes as a restore's turn moves are *owed*, in equal parts, to the
+// other tokens that wait in its lane. One that is owed enough goes first, whatever its due time, and pays
+// with the bytes of that turn, however many they come to. One token's transfers always go in the order in
+// which they are due.
 //
 // A turn that is not finished in good time *lapses*: its transfer goes on, but no longer keeps anybody
 // waiting. That is the whole defence against a peer that is slow or paused, and against another process on

@@ -27,7 +27,9 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 def fast_clock():
     """The environment of a process whose wall clock is an hour ahead."""
     library = f"{tempfile.mkdtemp()}/fast.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=_FAST_CLOCK, text=True, check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=_FAST_CLOCK, text=True, check=True
+    )
     return {"LD_PRELOAD": library}
 
 

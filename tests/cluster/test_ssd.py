@@ -29,7 +29,9 @@ def test_leaving_memory_loses_no_replica(make_pool):
     assert pool.status()["under_replicated"] == 0
 
 
-def test_a_standing_queue_of_writers_skips_demotions_until_the_disk_has_caught_up(make_pool, tmp_path, monkeypatch):
+def test_a_standing_queue_of_writers_skips_demotions_until_the_disk_has_caught_up(
+    make_pool, tmp_path, monkeypatch
+):
     library, source = tmp_path / "slow_flush.so", Path(__file__).with_name("slow_flush.cc")
     subprocess.run(["g++", "-shared", "-fPIC", "-o", library, source], check=True)
     pool = make_pool(meta=1, nodes=1, replicas=1, memory="4MiB", ssd="256MiB", up=False)

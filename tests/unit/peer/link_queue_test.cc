@@ -229,24 +229,24 @@ TEST(LinkQueue, NoNumberOfTokensThatLieAboutDueTimesStopsAnother) {
 
 // It is owed half of an equal share. Half of that is asked of each period, since it is paid in arrears.
 TEST(LinkQueue, LiarsLeaveAnotherItsShareOfTheBytesAtAllTimesHoweverLargeTheirTurns) {
-    for (const uint64_t liars : {2, 4, 8}) {
-      for (const uint64_t blocks : {1, 8}) {
-        Crowd crowd{LinkQueue(nullptr, 2000 * kBlockBytes), Priority::kRestore};
-        for (uint64_t i = 0; i < 40; ++i)
-          crowd.Add({1 + i % liars, 1 + i % liars}, blocks * 2ms, 72h).bytes = blocks * kBlockBytes;
-        for (int i = 0; i < 4; ++i) crowd.Add({.tenant = 100, .token = 100}, 2ms);
-        for (int period = 0; period < 4; ++period) {
-          crowd.Run(400ms);
-          uint64_t all = 0, victims = 0;
-          for (Crowd::Asker& each : crowd.askers) {
-            const uint64_t bytes = std::exchange(each.turns, 0) * each.bytes;
-            all += bytes;
-            if (each.overdue == 0s) victims += bytes;
-          }
-          ASSERT_GT(victims, all / (4 * (liars + 1))) << liars << " " << blocks << " " << period;
+  for (const uint64_t liars : {2, 4, 8}) {
+    for (const uint64_t blocks : {1, 8}) {
+      Crowd crowd{LinkQueue(nullptr, 2000 * kBlockBytes), Priority::kRestore};
+      for (uint64_t i = 0; i < 40; ++i)
+        crowd.Add({1 + i % liars, 1 + i % liars}, blocks * 2ms, 72h).bytes = blocks * kBlockBytes;
+      for (int i = 0; i < 4; ++i) crowd.Add({.tenant = 100, .token = 100}, 2ms);
+      for (int period = 0; period < 4; ++period) {
+        crowd.Run(400ms);
+        uint64_t all = 0, victims = 0;
+        for (Crowd::Asker& each : crowd.askers) {
+          const uint64_t bytes = std::exchange(each.turns, 0) * each.bytes;
+          all += bytes;
+          if (each.overdue == 0s) victims += bytes;
         }
+        ASSERT_GT(victims, all / (4 * (liars + 1))) << liars << " " << blocks << " " << period;
       }
     }
+  }
 }
 
 TEST(LinkQueue, GivesAFreedTurnToWhoeverIsDueFirst) {
