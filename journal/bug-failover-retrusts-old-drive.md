@@ -10,4 +10,4 @@
 
 **Test.** `test_a_failover_just_after_an_upgrade_brings_nothing_back`, in `tests/upgrade/test_horizons.py`.
 
-**Cost.** A look at each shard for each heartbeat of a node of 0.2.0.
+**Cost.** While it hears a node of 0.2.0, a server waits for its backups to apply their logs four times a second.

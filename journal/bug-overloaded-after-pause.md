@@ -12,3 +12,6 @@
 within a transfer.
 
 **Cost.** Nothing that is known.
+
+**Still open.** The tester who checked the promises found that shorter pauses, if they never cease, do the same: a client that is stopped for 0.5 s after every 10 ms gives up calls before their timeout.
+That is `tests/bugs/starved_client_overloaded.py`, which is expected to fail at times. No fix was tried, since the same measure is what turns work away under real overload.

@@ -222,6 +222,18 @@ void Shards::SendDueFrees(NodeId node, const wire::Message& message) {
   due.clear();
 }
 
+// It waits for the backups to apply their logs, so it is done once in a heartbeat, and not for each node.
+void Shards::NoteHorizons() {
+  if (shared_state_->now < next_note_of_horizons_) return;
+  next_note_of_horizons_ = shared_state_->now + shared_state_->timing.node_heartbeat;
+  shared_state_->unapplied.Flush();
+  shared_state_->horizons_at_last_release.clear();
+  for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
+    if (const std::optional<Birth> horizon = Bars::HorizonIn(*indexes_[shard]))
+      shared_state_->horizons_at_last_release[ShardId{shard}] = *horizon;
+  }
+}
+
 void Shards::Hear(const Address& from, const wire::Message& message) {
   const wire::Heartbeat& heartbeat = message.heartbeat();
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
@@ -230,11 +242,7 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
     node.ran_last_release_at = shared_state_->heard_last_release_at = shared_state_->now;
     node.upgraded = false;
-    shared_state_->horizons_at_last_release.clear();
-    for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
-      if (const std::optional<Birth> horizon = Bars::HorizonIn(*indexes_[shard]))
-        shared_state_->horizons_at_last_release[ShardId{shard}] = *horizon;
-    }
+    NoteHorizons();
   } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty() && !heartbeat.undated()) {
     node.upgraded = true;
   }

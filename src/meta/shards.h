@@ -93,6 +93,7 @@ class Shards : public Replicated {
   void ReceiveFromClient(const Address& from, const wire::Message& message);
   void ReceiveFromNode(const wire::Message& message);
   void SendDueFrees(NodeId node, const wire::Message& message);
+  void NoteHorizons();
   void Hear(const Address& from, const wire::Message& message);
   void Prefetch(const wire::Message& message) const;
   void PrefetchTombstone(uint32_t shard, uint64_t replica) const;
@@ -114,6 +115,7 @@ class Shards : public Replicated {
   uint32_t last_chores_ = 0;     // The shard whose turn it last was.
   uint32_t last_asked_ = 0;      // The node that was last sent withdrawals.
   Instant next_news_of_nodes_ = Instant::min();
+  Instant next_note_of_horizons_ = Instant::min();
   Instant first_asked_at_ = kNever;  // For NodesHaveReported.
   bool has_led_outside_rebuild_ = false;
   TimeBudget chore_budget_;
