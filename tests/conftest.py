@@ -45,9 +45,10 @@ def pool(make_pool) -> Pool:
 
 
 @pytest.fixture(scope="module")
-def shared_pool(tmp_path_factory):
-    """One metadata server and two nodes of 512 MiB, for all the tests of a file."""
-    pool = Pool(tmp_path_factory.mktemp("shared") / "pool", meta=1, nodes=2, memory="512MiB")
+def shared_pool(request, tmp_path_factory):
+    """One metadata server and two nodes, for all the tests of a file, which may set NODE_MEMORY."""
+    memory = getattr(request.module, "NODE_MEMORY", "512MiB")
+    pool = Pool(tmp_path_factory.mktemp("shared") / "pool", meta=1, nodes=2, memory=memory)
     try:
         pool.up()
         yield pool

@@ -10,6 +10,8 @@ import tiny_models
 from harness import wait_until
 from vllm_server import CHUNK, Answer, Server, connector, new_prompt, running
 
+# The tests count the pool's objects, so it must evict none. Together they put over 500 MiB on each node.
+NODE_MEMORY = "1GiB"
 TP2 = "--tensor-parallel-size=2"
 # On a CPU, vLLM cannot compute latent attention in several steps, and its own RoPE kernel gets it wrong.
 MLA = ("--max-num-batched-tokens=2048", '--compilation-config={"custom_ops": ["none"]}')
