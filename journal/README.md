@@ -177,6 +177,11 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [LMCache servers that pack state differently read each other's bytes](bug-lmcache-serde.md)
 - [Behind LMCache, a sliding window's empty blocks were saved as a prompt's head](bug-lmcache-stores-null-block.md)
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](bug-lmcache-stores-too-soon.md)
+- [Behind LMCache, a recurrent state from inside a block was saved as that of its end](bug-lmcache-state-mid-block.md)
+- [Behind LMCache, a model with only recurrent layers saved empty states](bug-lmcache-only-recurrent.md)
+- [Behind LMCache and inside MultiConnector, a failed load failed its request](bug-lmcache-multi-connector.md)
+- [A lookup that died with LMCache's server held its request for five minutes](bug-lmcache-lookup-lost.md)
+- [A false recurrent state in vLLM's own cache spread to the pool](bug-vllm-caches-false-state.md)
 - [A local pool whose token file had gone was started open](bug-lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](bug-meta-audit.md)
 - [After a power cut, a repair evicted objects that were wholly on SSD](bug-power-cut-evicts.md)

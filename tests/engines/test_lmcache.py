@@ -198,6 +198,8 @@ def test_the_namespace_covers_all_of_lmcaches_settings_but_the_harmless(shared_p
         namespace(engine_type="blend")
     with pytest.raises(ValueError, match="kvtarn cannot run with LMCache's --shm-name"):
         namespace(shm_name="blocks")
+    with pytest.raises(ValueError, match="kvtarn cannot run with LMCache's --null-block-id"):
+        namespace(null_block_id=-1)
 
 
 @pytest.mark.parametrize(

@@ -19,7 +19,7 @@ import restore_prefix as example
 import stress
 import tiny_models
 import vllm
-from harness import free_address, wait_until
+from harness import Valve, free_address, wait_until
 from kvtarn.engines.lmcache_vllm import GuardedLMCacheConnector
 from l2_bench import GUARD, kvtarn_adapter
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -53,13 +53,13 @@ class LMCacheServer(contextlib.AbstractContextManager):
             return requests.get(f"{self.url}/metrics").ok
         return False
 
-    def connector(self) -> dict:
+    def connector(self, through: Valve | None = None) -> dict:
         return {
             **GUARD,
             "kv_role": "kv_both",
             "kv_connector_extra_config": {
                 "lmcache.mp.host": "tcp://127.0.0.1",
-                "lmcache.mp.port": int(self.port),
+                "lmcache.mp.port": int(through.address.split(":")[1] if through else self.port),
             },
         }
 
@@ -456,6 +456,118 @@ def test_a_chunk_at_whose_end_no_step_ended_has_no_recurrent_state(tmp_path, mak
             answer = server.ask(question)
             assert agree(answer, server.ask(question, cache_salt=f"computed afresh {cached}"))
             assert answer.cached_tokens == cached
+
+
+@contextlib.contextmanager
+def recurrent_behind_lmcache(tmp_path, pool, weights, chunk_tokens: int, *flags: str):
+    model = tiny_models.save(weights, tmp_path / "model")
+    flags = ("--dtype=bfloat16", "--enable-prefix-caching", "--num-gpu-blocks-override=100", *flags)
+    with contextlib.ExitStack() as stack:
+        cache = LMCacheServer(tmp_path / "lmcache.log", kvtarn_adapter(pool), f"--chunk-size={chunk_tokens}")
+        stack.enter_context(cache)
+        server = Server(model, tmp_path / "vllm.log", cache.connector(), *flags)
+        stack.enter_context(running(server))
+        yield server
+
+
+def test_a_recurrent_state_from_inside_a_block_is_not_taken_for_that_at_its_end(tmp_path, make_pool):
+    """With no --block-size a block is 384 tokens, and steps end on multiples of 128: the first at 640."""
+    pool = make_pool(meta=1, nodes=2, memory="256MiB")
+    with recurrent_behind_lmcache(tmp_path, pool, tiny_models.build("qwen3_next"), 384) as server:
+        server.ask(document := new_prompt(1900, "document"))
+        server.forget()
+        question = document[:768] + new_prompt(9, "another question")
+        assert agree(server.ask(question), server.ask(question, cache_salt="computed afresh"))
+
+        # vLLM's own cache would give the second turn the state at 640 for that at 768.
+        turns = new_prompt(4 * 384 + 9, "two turns")
+        server.ask(turns[:1000])
+        server.ask(turns)
+        server.forget()
+        answer = server.ask(turns)
+        assert answer.cached_tokens == 4 * 384
+        assert agree(answer, server.ask(turns, cache_salt="computed afresh"))
+
+
+def test_a_model_with_only_recurrent_layers_goes_without_lmcache(tmp_path, make_pool):
+    """One step takes seven blocks, and leaves a state only in the last."""
+    pool = make_pool(meta=1, nodes=2, memory="256MiB")
+    weights = tiny_models.build("qwen3_next", num_hidden_layers=3, mlp_only_layers=[0, 1])
+    flags = "--block-size=256", "--mamba-block-size=256", "--max-num-batched-tokens=2048"
+    with recurrent_behind_lmcache(tmp_path, pool, weights, 256, *flags) as server:
+        server.ask(document := new_prompt(1900, "document"))
+        server.forget()
+        answer = server.ask(question := document[:512] + new_prompt(9, "another question"))
+        assert agree(answer, server.ask(question, cache_salt="computed afresh"))
+        assert answer.cached_tokens == pool.status()["objects"] == 0
+        assert "only recurrent layers" in server.log.read_text()
+
+
+def test_a_recurrent_model_with_no_seal_goes_without_lmcache(tmp_path, make_pool):
+    """Priorities cost it the seal here. So does `lmcache_driven` mode, in which it starts only on a GPU."""
+    pool, weights = make_pool(meta=1, nodes=2), tiny_models.build("qwen3_next")
+    flags = "--block-size=384", "--scheduling-policy=priority"
+    with recurrent_behind_lmcache(tmp_path, pool, weights, 384, *flags) as server:
+        computed = server.ask(prompt := new_prompt(2 * 384 + 9, "no seal"))
+        server.forget()
+        answer = server.ask(prompt)
+        assert answer.cached_tokens == 0 and agree(answer, computed)
+        assert "recurrent layers and no seal" in server.log.read_text()
+
+
+def inside_multi_connector(*connectors: dict) -> dict:
+    inside = {"connectors": list(connectors)}
+    return {"kv_connector": "MultiConnector", "kv_role": "kv_both", "kv_connector_extra_config": inside}
+
+
+def test_a_load_that_fails_inside_multi_connector_is_recomputed(tmp_path, make_pool):
+    pool = make_pool(meta=1, nodes=2)
+    model = tiny_models.save(weights := tiny_models.build("llama"), tmp_path / "model")
+    with (
+        LMCacheServer(tmp_path / "lmcache.log", kvtarn_adapter(pool)) as cache,
+        contextlib.closing(Valve(f"127.0.0.1:{cache.port}")) as valve,
+    ):
+        settings = inside_multi_connector(cache.connector(valve))
+        with running(Server(model, tmp_path / "vllm.log", settings, "--dtype=float32")) as (server,):
+            server.ask(prompt := new_prompt(2 * CHUNK + 9, "hit"))
+            wait_until(lambda: pool.status()["objects"] == 2, "the prompt is in the pool")
+            server.forget()
+            valve.hold(received=16 << 10)  # Enough for a lookup, and not for a load.
+            stress.check(weights, prompt, server.ask(prompt))
+            valve.wait_until_holding()
+
+
+def test_an_engine_with_another_connector_beside_the_guard_shares_nothing(tmp_path, make_pool):
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    other = {"kv_connector": "DecodeBenchConnector", "kv_role": "kv_both"}  # It "loads" made-up state.
+    with LMCacheServer(tmp_path / "lmcache.log", kvtarn_adapter(pool)) as cache:
+        settings = inside_multi_connector(cache.connector(), other)
+        with running(Server(model, tmp_path / "vllm.log", settings, "--dtype=float32")) as (server,):
+            server.ask(new_prompt(2 * CHUNK + 9, "made up"))
+            wait_until(lambda: has_offered(cache), "LMCache has offered it")
+            assert pool.status()["objects"] == 0 and "is not shared" in cache.log.read_text()
+
+
+def test_a_lookup_that_dies_with_lmcaches_server_waits_no_longer_than_a_heartbeat(tmp_path, make_pool):
+    """The next server is up beforehand, so that it answers the next heartbeat however busy the machine is."""
+    pool = make_pool(meta=1, nodes=2)
+    model = tiny_models.save(weights := tiny_models.build("llama"), tmp_path / "model")
+    with (
+        ThreadPoolExecutor() as threads,
+        LMCacheServer(tmp_path / "first.log", kvtarn_adapter(pool)) as first,
+        LMCacheServer(tmp_path / "next.log", kvtarn_adapter(pool)) as second,
+        contextlib.closing(Valve(f"127.0.0.1:{first.port}")) as valve,
+        running(Server(model, tmp_path / "vllm.log", first.connector(valve), "--dtype=float32")) as (server,),
+    ):
+        wait_until(second.answers, "the next server is up", timeout=300)
+        server.ask(new_prompt(9, "starts the heartbeats"))
+        valve.hold(sent=900)  # Less than the lookup, which has four bytes for each token.
+        answer = threads.submit(server.ask, prompt := new_prompt(CHUNK - 9, "too short to be stored"))
+        valve.wait_until_holding()
+        valve.target = ("127.0.0.1", int(second.port))
+        first.__exit__()
+        valve.release()
+        stress.check(weights, prompt, answer.result(timeout=60))  # LMCache alone waits for 300 s.
 
 
 def test_a_load_that_fails_harms_no_other_request_with_a_window(tmp_path, make_pool):

@@ -8,7 +8,7 @@ import pytest
 import restore_prefix as example
 import tiny_models
 from harness import wait_until
-from vllm_server import CHUNK, Answer, Server, connector, new_prompt, running
+from vllm_server import CHUNK, Answer, Server, agree, connector, new_prompt, running
 
 TP2 = "--tensor-parallel-size=2"
 # On a CPU, vLLM cannot compute latent attention in several steps, and its own RoPE kernel gets it wrong.
@@ -158,6 +158,21 @@ def test_a_hybrid_model_keeps_all_its_own_cache(model, tmp_path, shared_pool):
         Server(folder, tmp_path / "without.log", None),
     ) as (connected, alone):
         assert connected.cache_tokens() == alone.cache_tokens()
+
+
+def test_a_recurrent_state_from_inside_a_block_is_not_built_upon(tmp_path, shared_pool):
+    """Without BLOCKS, on 0.32, a step ends at 640, and vLLM caches its state as that at 768."""
+    folder = tiny_models.save(tiny_models.build("qwen3_next"), tmp_path / "model")
+    flags = "--dtype=bfloat16", "--enable-prefix-caching", "--num-gpu-blocks-override=100"
+    with running(Server(folder, tmp_path / "log", connector(shared_pool.address), *flags)) as (server,):
+        turns, before = new_prompt(4 * 384 + 9, "two turns"), shared_pool.status()["objects"]
+        server.ask(turns[:1000])
+        server.ask(turns)
+        wait_until(lambda: shared_pool.status()["objects"] >= before + 4 * 2 + 3, "the prompt is saved")
+        server.forget()
+        answer = server.ask(turns)
+        assert answer.cached_tokens == 4 * 384
+        assert agree(answer, server.ask(turns, cache_salt="computed afresh"))
 
 
 def test_longrope_servers_of_different_lengths_share_nothing(tmp_path, shared_pool):

@@ -9,7 +9,7 @@ import threading
 class Valve:
     def __init__(self, target: str) -> None:
         host, _, port = target.rpartition(":")
-        self._target = (host, int(port))
+        self.target = (host, int(port))
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self._changed = threading.Condition()
@@ -52,7 +52,7 @@ class Valve:
                 threading.Thread(target=self._relay, args=(caller,), daemon=True).start()
 
     def _relay(self, caller: socket.socket) -> None:
-        with caller, contextlib.suppress(OSError), socket.create_connection(self._target) as callee:
+        with caller, contextlib.suppress(OSError), socket.create_connection(self.target) as callee:
             for end in (caller, callee):
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             back = threading.Thread(target=self._pump, args=(caller, "received", callee, caller), daemon=True)

@@ -255,6 +255,11 @@ def _settings_of_lmcache() -> dict[str, Any]:
             "kvtarn cannot run with LMCache's --shm-name: if an engine dies while it copies a chunk there, "
             "LMCache stores whatever that memory held"
         )
+    if any(server.null_block_id != 0 for server in servers):
+        raise ValueError(
+            "kvtarn cannot run with LMCache's --null-block-id: vLLM's empty block is block 0, and LMCache "
+            "would store that as a chunk's recurrent state"
+        )
     return {
         "version": importlib.metadata.version("lmcache"),
         "server": servers[0] if servers else None,

@@ -20,6 +20,7 @@ from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestState, 
 from lmcache.integration.vllm.utils import vllm_layout_hints
 from lmcache.v1.multiprocess.transfer_context.worker_transfer import EngineDrivenTransferContext
 from vllm import envs
+from vllm.config import KVTransferConfig, get_current_vllm_config
 from vllm.distributed import get_tp_group
 from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -30,7 +31,15 @@ from vllm.v1.request import Request
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import log
 from kvtarn.engines._callers import held_by_callers
-from kvtarn.engines.vllm._reuse import check_layers, check_model, keep_apart, may_share, watch_weights
+from kvtarn.engines.vllm import _combined
+from kvtarn.engines.vllm._reuse import (
+    check_layers,
+    check_model,
+    evict_false_states,
+    keep_apart,
+    may_share,
+    watch_weights,
+)
 from kvtarn.engines.vllm._settings import check_running, settings_of
 from kvtarn.engines.vllm._worker import hardware, watched_steps
 
@@ -44,6 +53,9 @@ _HARMLESS = (
 # The scheduler's calls to its workers in each step. Any other may change the weights.
 _CALLS_OF_A_STEP = ("execute_model", "sample_tokens", "take_draft_token_ids", "execute_dummy_batch")
 _NULL_BLOCK = 0  # What vLLM puts in a block table where it has no state.
+_UNSEALED = _identity.SEAL_MARK + _identity.NO_SEAL
+
+_combined.register(__name__, "GuardedLMCacheConnector")
 
 
 class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
@@ -68,16 +80,34 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         # A failed load is reported by its request, and not by its blocks. Those before a window are the null
         # block, and vLLM would have every request that has that block compute its head again, into it.
         self._report_request_errors = True
-        vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
-        if role is KVConnectorRole.SCHEDULER:
+        self._recurrent_groups = _recurrent_groups(kv_cache_config)
+        if role is KVConnectorRole.WORKER:
+            self._is_alone = _count_connectors(get_current_vllm_config().kv_transfer_config) == 1
+        else:
+            engine = held_by_callers(EngineCore)[0]
+            # Not in `vllm_config`, which under MultiConnector is a copy that the scheduler does not read.
+            engine.vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
+            # A lookup that dies with LMCache's server is never answered, even if the next heartbeat is.
+            self.scheduler_adapter._mq_timeout = _patience_s(self.scheduler_adapter)
             self._step_numbers = itertools.count(1)
-            groups = enumerate(kv_cache_config.kv_cache_groups if kv_cache_config else ())
-            self._recurrent_groups = {n for n, one in groups if isinstance(one.kv_cache_spec, MambaSpec)}
             self._loading: set[str] = set()
             self._aborted_in_load: set[str] = set()
             # vLLM makes its scheduler once the workers have registered their caches.
-            self._workers = _Workers(held_by_callers(EngineCore)[0].model_executor)
+            self._workers = _Workers(engine.model_executor)
             self.scheduler_adapter.model_name = self._workers.sealed_name()
+            self._goes_without_lmcache = self._would_store_missing_states()
+
+    def _would_store_missing_states(self) -> bool:
+        """LMCache leaves out a chunk's missing recurrent state only if the model has other groups of layers.
+        Nor is that known of an engine with no seal, which may store in other ways."""
+        cached = {group for group, tokens in enumerate(self._group_tokens_per_block) if tokens}
+        if cached <= self._recurrent_groups:
+            log.error("kvtarn: this model has only recurrent layers, so it goes without LMCache")
+        elif self._recurrent_groups and _UNSEALED in self.scheduler_adapter.model_name:
+            log.error("kvtarn: this model has recurrent layers and no seal, so it goes without LMCache")
+        else:
+            return False
+        return True
 
     # In the scheduler.
 
@@ -97,6 +127,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         return tracker
 
     def _may_share(self, request: Request) -> bool:
+        if self._goes_without_lmcache:
+            return False
         return not self._workers.have_new_weights() and may_share(request, self._harmless)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
@@ -108,10 +140,15 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             tracker = self._get_request_tracker(request_id)
             hit = max(tracker.num_vllm_hit_tokens, tracker.num_lmcache_hit_tokens)
             tracker.num_scheduled_tokens = tokens - hit
+            evict_false_states(
+                scheduler_output, request_id, tokens, self._group_tokens_per_block, self._gpu_block_pool
+            )
         metadata = super().build_connector_meta(scheduler_output)
         metadata.requests = [one for one in metadata.requests if not self._stores_null_block(one)]
         for request in metadata.requests:
-            self._leave_out_missing_states(request)
+            if request.direction == "STORE" and self._recurrent_groups:
+                scheduled = scheduler_output.num_scheduled_tokens[request.request_id]
+                self._leave_out_missing_states(request, computed[request.request_id] + scheduled)
         metadata.kvtarn_step = next(self._step_numbers) if scheduler_output.num_scheduled_tokens else 0
         return metadata
 
@@ -123,15 +160,21 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             for group, blocks in enumerate(request.op.block_ids)
         )
 
-    def _leave_out_missing_states(self, request: Any) -> None:
-        """A chunk's recurrent state is in its last block, which is null if no step ended there. LMCache
-        stores that all the same, unless the chunk's other blocks are null too."""
-        for group in self._recurrent_groups if request.direction == "STORE" else ():
-            blocks = request.op.block_ids[group]
-            size = self.scheduler_adapter.lmcache_tokens_per_chunk // self._group_tokens_per_block[group]
-            for end in range(size, len(blocks) + 1, size):
-                if blocks[end - 1] == _NULL_BLOCK:
-                    blocks[end - size : end] = [_NULL_BLOCK] * size
+    def _leave_out_missing_states(self, store: Any, step_end: int) -> None:
+        """A chunk's recurrent state is in its last block, but only if this step ends where the chunk does.
+
+        Any other block is null, or has the state at which some step ended inside it. Past the prompt,
+        speculation decides where a state lies. LMCache leaves out a chunk all of whose blocks are null.
+        """
+        prompt_tokens = self._get_request_tracker(store.request_id).num_prompt_tokens
+        ends_with_step = store.op.end == step_end <= prompt_tokens
+        for group in self._recurrent_groups:
+            blocks = store.op.block_ids[group]
+            missing = len(blocks)
+            if ends_with_step and blocks and blocks[-1] != _NULL_BLOCK:
+                chunk_tokens = self.scheduler_adapter.lmcache_tokens_per_chunk
+                missing -= chunk_tokens // self._group_tokens_per_block[group]
+            blocks[:missing] = [_NULL_BLOCK] * missing
 
     def update_state_after_alloc(self, request: Request, blocks: Any, num_external_tokens: int) -> None:
         super().update_state_after_alloc(request, blocks, num_external_tokens)
@@ -185,6 +228,11 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         check_layers(layers.values())
         if self.lazy_offload:
             raise ValueError("kvtarn has not been run with lmcache.mp.lazy_offload")
+        if not self._is_alone:
+            raise ValueError(
+                "kvtarn has not been run with LMCache beside another connector, and it is not known that "
+                "what that loads is fit to store"
+            )
         if not self._copies_in_step:
             raise ValueError(
                 "kvtarn needs lmcache.mp.mp_transfer_mode to be engine_driven, or else a late copy may meet "
@@ -197,6 +245,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             "layout": vllm_layout_hints(config),
             "connector": config.kv_transfer_config.kv_connector_extra_config,
         }
+        if self._recurrent_groups:  # The pool may still hold wrong states under the seal that lacked this.
+            settings["recurrent_states"] = "only at the ends of steps"
         harmless = _identity.harmless("kvtarn.engines.vllm", [*_HARMLESS, *self._harmless])
         return _identity.facts_of(settings, harmless)
 
@@ -209,6 +259,25 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         self._steps.end(self._get_connector_metadata().kvtarn_step)
         if not self._steps.has_failed and not _weights.have_changed():
             super().wait_for_save()
+
+
+def _recurrent_groups(kv_cache_config: Any) -> set[int]:
+    found = set()
+    for number, group in enumerate(kv_cache_config.kv_cache_groups if kv_cache_config else ()):
+        specs = getattr(group.kv_cache_spec, "kv_cache_specs", None) or {"": group.kv_cache_spec}
+        if any(isinstance(spec, MambaSpec) for spec in specs.values()):
+            found.add(number)
+    return found
+
+
+def _count_connectors(outermost: KVTransferConfig) -> int:
+    inner = outermost.kv_connector_extra_config.get("connectors")  # Of a MultiConnector.
+    return sum(_count_connectors(KVTransferConfig(**one)) for one in inner) if inner else 1
+
+
+def _patience_s(adapter: Any) -> float:
+    """How long a call waits for a silent server, which is no longer than a heartbeat does."""
+    return min(adapter._heartbeat_interval, adapter._mq_timeout)
 
 
 def _copy_in_step(adapter: Any, caches: dict[str, torch.Tensor]) -> bool:
@@ -234,7 +303,7 @@ class _CopiesInStep(EngineDrivenTransferContext):
 
     def __init__(self, adapter: Any) -> None:
         super().__init__(adapter.instance_id, adapter.req_client)
-        self._patience_s = min(adapter._heartbeat_interval, adapter._mq_timeout)
+        self._patience_s = _patience_s(adapter)
         self._server_is_healthy = adapter._health_event
 
     def register(self, *arguments: Any, **options: Any) -> None:

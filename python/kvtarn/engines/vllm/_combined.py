@@ -17,10 +17,10 @@ _KNOWN_CONNECTORS = ("NixlPullConnector", "OffloadingConnector")
 _NEED_A_HANDSHAKE = ("NixlPullConnector",)
 
 
-def register(module: str) -> None:
+def register(module: str, name: str = NAME) -> None:
     """MultiConnector passes on a connector's metrics under its class's name, and finds the class by that."""
-    if NAME not in KVConnectorFactory._registry:
-        KVConnectorFactory.register_connector(NAME, module, NAME)
+    if name not in KVConnectorFactory._registry:
+        KVConnectorFactory.register_connector(name, module, name)
 
 
 def ours_in(outermost: Any) -> Any:

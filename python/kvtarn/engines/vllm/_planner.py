@@ -17,7 +17,7 @@ from kvtarn.engines._paged import Chunk
 from kvtarn.engines.vllm._costs import Costs
 from kvtarn.engines.vllm._layout import Keeps, Layout, Part
 from kvtarn.engines.vllm._plan import Plan, PlannedLoad, PlannedSave, Prefill, Report, Share
-from kvtarn.engines.vllm._reuse import keep_apart, may_share
+from kvtarn.engines.vllm._reuse import evict_false_states, keep_apart, may_share
 from kvtarn.engines.vllm._settings import VllmSettings
 
 # vLLM schedules a request the moment that it arrives, and one that is not ready then waits for a whole step.
@@ -259,9 +259,11 @@ class Planner:
         plan.is_alone, plan.has_failed = self._workers == 1, self._has_failed
         plan.step = next(self._step_numbers) if step.num_scheduled_tokens else 0
         tokens = context = 0
+        block_tokens = [group.block_tokens for group in self._layout.groups]
         for name, scheduled in step.num_scheduled_tokens.items():
             request = self._visits[name].request
             first = request.num_computed_tokens
+            evict_false_states(step, name, first, block_tokens, self._block_pool)
             if first < request.num_prompt_tokens:
                 tokens += scheduled
                 context += scheduled * (first + scheduled / 2)

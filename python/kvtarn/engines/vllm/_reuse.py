@@ -138,6 +138,26 @@ def keep_apart(request: Request, harmless: Sequence[str]) -> None:
         request.update_block_hashes()
 
 
+def evict_false_states(
+    step: Any, request_id: str, start: int, block_tokens: Sequence[int], block_pool: Any
+) -> None:
+    """Takes out of vLLM's own cache a recurrent state that is not what its hash says.
+
+    1. A step ends inside a block, and leaves its state there.
+    2. This step goes on from `start`, and runs past the end of that block. Its state goes to a later one.
+    3. vLLM caches the first block as the state at that block's end.
+
+    A request that found it there would compute nonsense from then on, and save that to the pool. When it
+    speculates, vLLM itself copies the right state to the end of a block.
+    """
+    if request_id in step.scheduled_spec_decode_tokens:
+        return
+    end = start + step.num_scheduled_tokens[request_id]
+    for group, block, tokens in step.kv_connector_block_state.boundary_state_offloads.get(request_id, ()):
+        if tokens - block_tokens[group] < start < tokens < end:
+            block_pool.evict_blocks({block})
+
+
 def _unhashed_arguments(request: Request, harmless: Sequence[str]) -> dict[str, Any]:
     if request.pooling_params is not None:
         arguments = dict(request.pooling_params.extra_kwargs or {})
