@@ -6,8 +6,11 @@
 
 **Cause.** A shard that remembers 4,096 Removes forgets some at every 256th. It paused for a node that was gone, and not for a drive that had failed.
 
-**Fix.** It pauses for both, until it has 16,384. It begins when a heartbeat tells of the failure. Beyond that number the loss is [still open](bug-given-up-node-loses.md).
+**Fix.** For a failed drive it now pauses too, until it has 8,192. It begins when a heartbeat tells of the failure. Beyond that number the loss is [still open](bug-given-up-node-loses.md).
 
-**Test.** `tests/bugs/few_removes_cost_a_drive.py`.
+A first form paused until 16,384, and a tester of it found two new bugs. A drive can stay failed for good, and so left nothing to spare for a node that was given up. And the pause put off the
+first move of the horizon after an upgrade, which is what [ends the trust in drives of 0.2.0](bug-undated-drive.md), so removed objects came back. That move now waits for no drive.
 
-**Cost.** While any drive has failed, each shard keeps up to four times as many Removes, in memory and in etcd.
+**Tests.** `tests/bugs/few_removes_cost_a_drive.py` and `dead_drive_spends_removes.py`, and `tests/upgrade/failed_drive_prolongs_trust.py`.
+
+**Cost.** While any drive has failed, each shard keeps up to twice as many Removes, in memory and in etcd, and a node that is given up has 8,192 to spare, and not 12,288.

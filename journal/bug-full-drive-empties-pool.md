@@ -8,6 +8,9 @@
 
 **Fix.** A node that can demote nothing because a file system is full is treated like those. The piece goes alone, and is made again elsewhere.
 
-**Test.** `tests/bugs/full_drive_empties_pool.py`.
+A tester of that filled every node's file system. Pieces then went alone with nowhere to be made again, and one node's death lost objects. So where fewer nodes have room than the object has pieces,
+it is an ordinary eviction, as before.
+
+**Tests.** `tests/bugs/full_drive_empties_pool.py` and `full_drives_strip_copies.py`.
 
 **Cost.** Repairs, for as long as the file system is full.

@@ -161,6 +161,13 @@ def test_a_drive_that_does_not_open_at_its_upgrade_loses_nothing_and_brings_noth
     assert ran.returncode == 0, ran.stdout
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it makes namespaces")
+def test_a_failed_drive_does_not_prolong_the_trust_in_drives_of_the_last_release():
+    command = ["tests/bugs/one", "../upgrade/failed_drive_prolongs_trust"]
+    ran = subprocess.run(command, cwd=NEW.tree, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert ran.returncode == 0, ran.stdout + ran.stderr
+
+
 @pytest.mark.parametrize("removed", [False, True], ids=["loses nothing", "brings nothing back"])
 def test_a_node_that_is_down_while_the_only_metadata_server_is_upgraded(
     make_pool, request, monkeypatch, removed

@@ -285,10 +285,12 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   size_t expected = 0;
   ptrdiff_t roomy_less_full = 0;
   capacity_bytes_ = 0;
+  without_full_drives_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
+    without_full_drives_ += node.stats.ssd_drives_full() == 0;
     capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;

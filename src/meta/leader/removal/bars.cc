@@ -19,6 +19,7 @@ constexpr size_t kNameBytes = 1 + 2 * sizeof(Birth);
 constexpr ReplicaId kBoundsId{1};
 
 // The limits, as multiples of the number that is always kept.
+constexpr size_t kKeptWhileADriveIsOut = 2;  // That may last for good, and must leave room for a node.
 constexpr size_t kKeptWhileANodeIsGone = 4;
 constexpr size_t kMost = 6;
 constexpr size_t kStepsToForgetThem = 16;
@@ -160,8 +161,14 @@ Bars::ByStamp Bars::Surplus() const {
   const size_t step = std::max<size_t>(kept_ / kStepsToForgetThem, 1);
   if (loading_ || bars_.size() < kept_ + step) return {};
   const Fleet& fleet = leadership_.fleet();
+  // The first move since release 0.2.0 ends the trust in its drives, and so waits for no drive.
+  const SharedState& shared_state = leadership_.shared_state();
+  const bool ends_trust =
+      moved_in_ < shared_state.upgraded_in && (horizon_ != Birth{} || shared_state.upgraded_lately);
+  const bool waits_for_drives = !ends_trust && bars_.size() < kKeptWhileADriveIsOut * kept_ + step;
   for (uint32_t i = 0; i < fleet.size() && bars_.size() < kKeptWhileANodeIsGone * kept_ + step; ++i) {
-    if (MayReturn(fleet[NodeId{i}]) || HasDriveThatMayReturn(fleet[NodeId{i}])) return {};
+    const Node& node = fleet[NodeId{i}];
+    if (MayReturn(node) || (waits_for_drives && HasDriveThatMayReturn(node))) return {};
   }
   return {bars_.begin(), std::next(bars_.begin(), static_cast<ptrdiff_t>(step))};
 }
