@@ -6,7 +6,7 @@
 
 **Cause.** A new leader that had heard a node of 0.2.0 in the last 12 s supposed that this was after the horizon last moved, and so [trusted such drives](bug-undated-drive.md) again.
 
-**Fix.** Whenever a server hears such a node, it notes the horizons of its copies. A new leader whose horizon has moved since then knows that the order was the other way round.
+**Fix.** Whenever a server hears such a node, it notes the horizons of its copies. A new leader whose horizon has moved since then knows that the order was the other way round. One that had no copy then cannot tell, and still trusts them.
 
 **Test.** `test_a_failover_just_after_an_upgrade_brings_nothing_back`, in `tests/upgrade/test_horizons.py`.
 

@@ -11,6 +11,6 @@
 A first form paused until 16,384, and a tester of it found two new bugs. A drive can stay failed for good, and so left nothing to spare for a node that was given up. And the pause put off the
 first move of the horizon after an upgrade, which is what [ends the trust in drives of 0.2.0](bug-undated-drive.md), so removed objects came back. That move now waits for no drive.
 
-**Tests.** `tests/bugs/few_removes_cost_a_drive.py` and `dead_drive_spends_removes.py`, and `tests/upgrade/failed_drive_prolongs_trust.py`.
+**Tests.** `tests/bugs/few_removes_cost_a_drive.py` and `dead_drive_spends_removes.py`, and `tests/upgrade/failed_drive_prolongs_trust.py`. Two older tests make more Removes now, so that the shard still forgets in them.
 
 **Cost.** While any drive has failed, each shard keeps up to twice as many Removes, in memory and in etcd, and a node that is given up has 8,192 to spare, and not 12,288.

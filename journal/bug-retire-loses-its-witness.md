@@ -6,7 +6,7 @@
 
 **Cause.** The command watched through one other server, which had left too.
 
-**Fix.** It asks any that answers.
+**Fix.** It asks any that answers. The order itself may still go to a server that is just leaving. That command then fails at once, having changed nothing, and can be repeated.
 
 **Test.** `tests/bugs/retire_loses_its_witness.py`.
 

@@ -43,7 +43,7 @@ time.sleep(5)
 assert all(client.remove(key) for key in objects)
 assert len(missing(client, objects)) == len(objects)
 with ThreadPoolExecutor(16) as threads:
-    count = SHARDS * (3800 if "control" in sys.argv else 4400)
+    count = SHARDS * (3800 if "control" in sys.argv else 9000)  # Beside a failed drive a shard keeps 8,192.
     assert all(threads.map(client.remove, (f"none{i}" for i in range(count))))
 stop("n0")
 catalogue.rmdir()

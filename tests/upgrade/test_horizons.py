@@ -217,6 +217,7 @@ def upgraded_after_a_node_was_given_up(make_pool, monkeypatch, meanwhile=lambda 
     for name in pool.names("meta"):
         NEW.run("status", f"--may-restart={name}", "--wait=60s", "--dir", pool.dir)
         pool.restart(name)
+    time.sleep(2)  # Every server has a copy of the shard while it still hears a node of the last release.
     for name in ("store-a", "store-b"):
         pool.restart(name)
     await_attached(pool, 2)

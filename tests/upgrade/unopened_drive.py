@@ -48,9 +48,9 @@ def remount(mode):
     subprocess.run(["mount", "-o", f"remount,{mode}", drive], check=True)
 
 
-def remove_thousands():
+def remove_thousands(count=4400):
     with ThreadPoolExecutor(32) as threads:
-        assert all(threads.map(client.remove, (f"none{i}" for i in range(4400))))
+        assert all(threads.map(client.remove, (f"none{i}" for i in range(count))))
 
 
 def remove_ten():
@@ -58,7 +58,7 @@ def remove_ten():
         assert client.remove(key)
         removed[key] = objects.pop(key)
     if "removed" not in sys.argv:
-        remove_thousands()
+        remove_thousands(9000)  # Beside a failed drive a shard keeps 8,192.
         objects.clear()
 
 
