@@ -1,12 +1,44 @@
 # The promises of 0.3, checked from outside
 
 This holds the system to [the frozen list](promises-list.md) of 113 promises. Whoever ran it wrote none of the system, and changed nothing in it.
-**Everything here is of commit 84f2e6b.** So a bug that is called known or new was so there, and may have been fixed or listed since.
+**Everything here is of commit 84f2e6b,** but for [what a developer has added](#after-the-last-fixes). So a bug that is called known or new was so there, and may have been fixed or listed since.
 [Earlier checks](#earlier-checks) are at the end.
 
 **84 rows held, 19 are broken, and 10 were not checked.** Of those that held, 78 rest on this check's own record, 5 only on the project's tests, and D28 is carried over.
 No wrong byte was read. No known issue covered D1, D14, D37, D39, D52, D53, D65 and D73, nor all that breaks D19 and D84. 7 of the 23 histories reported violations.
 No seed was run twice on one pool. It all ran on eight cores of a shared machine.
+
+## After the last fixes
+
+The same recorder and checker ran once more at 17fc515, which has every fix to the servers and the client library. A developer started them. All 27 direct checks held.
+
+| Pool | Seed | Calls | Faults | Violations |
+|---|--:|--:|--:|---|
+| `pieces-drives` | 144190454 | 73,330 | 20 | none |
+| `pieces-budget` | 837432223 | 77,106 | 18 | none |
+| `pieces-racks` | 187423155 | 79,952 | 27 | none |
+| `three-full` | 778899309 | 76,445 | 18 | **71 of `P2 evicted with room`** |
+| `pieces-secure` | 687904391 | 80,559 | 23 | none |
+| `pieces-full` | 154692909 | 94,271 | 19 | none |
+| `pieces-reckless` | 718523579 | 79,868 | 32 | none |
+
+Those 71 were that pool's first evictions, 3 s after its first Put, and all were from SSD. By the leaders' logs, each SSD of 96 MiB had by then been sent 68 to 89 MiB. So the pool was full, and the check
+seems to have judged by samples from before it filled. That is the developer's reading, and nobody else has checked it.
+
+Every row that is broken in [the table](#the-verdicts) with no known issue has since been fixed or listed:
+
+| Rows | Now |
+|---|---|
+| D1 | [Fixed](bug-full-drive-empties-pool.md) |
+| D39, D52, D53 | [Fixed](bug-drained-bad-ssd-ends-wait.md) |
+| D14 | Broken. Known issue "Readers of a hot prompt can time out" |
+| D19, D65 | ["Corrupt" is fixed](bug-io-error-called-corrupt.md). Broken by the known issue "A client that gets very little processor time" |
+| D37 | [`retire` is fixed](bug-retire-loses-its-witness.md). Broken by the known issue "Where every drive is slow" |
+| D73 | Broken. Known issue "A node that is started on a copy of another node's SSD" |
+| D84 | [The Puts are fixed](bug-honest-puts-all-refused.md). Broken by the known issue "At three times the links' capacity" |
+
+Two more rows should count as broken: B5, by the known issue "After all metadata servers have restarted", and D88, by "If two requests to vLLM give different images the same `uuid`".
+That leaves **87 held, 17 broken and 9 not checked.**
 
 ## How
 
