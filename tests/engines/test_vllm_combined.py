@@ -8,7 +8,7 @@ import vllm
 from harness import free_address
 from kvtarn.engines.vllm._combined import check_connectors
 from vllm.config import KVTransferConfig
-from vllm_server import CHUNK, Answer, Server, connector, new_prompt, running
+from vllm_server import CHUNK, Answer, Server, agree, connector, new_prompt, running
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 FLAGS = ("--dtype=float32", f"--kv-cache-memory-bytes={4200 * 3 * 2 * 128 * 4}")
@@ -92,6 +92,25 @@ def test_beside_offloading_in_either_order(model, start, shared_pool, tmp_path):
             assert server.metric("kvtarn_loads_total", "miss") > 0
 
 
+def test_offloading_brings_back_no_recurrent_state_from_inside_a_block(shared_pool, tmp_path):
+    """On 0.32 a step ends at 640, and vLLM would offload its state as that at 768. So that is refused."""
+    folder = tiny_models.save(tiny_models.build("qwen3_next"), tmp_path / "model")
+    flags = "--dtype=bfloat16", "--enable-prefix-caching", "--num-gpu-blocks-override=100"
+    offloading = OFFLOADING | {"kv_connector_extra_config": OFFLOADING["kv_connector_extra_config"].copy()}
+    offloading["kv_connector_extra_config"]["cpu_bytes_to_use"] = 200 << 20
+    settings = combined(offloading, connector(shared_pool.address, wait_for_saves=True))
+    with Server(folder, tmp_path / "log", settings, *flags) as server:
+        if not server.starts():
+            assert IS_OLD and "recurrent layers beside OffloadingConnector" in server.log.read_text()
+            return
+        turns = new_prompt(4 * 384 + 9, "two turns")
+        server.ask(turns[:1000])
+        server.forget()
+        answer = server.ask(turns)
+        assert (answer.cached_tokens, server.metric("kvtarn_loads_total")) == (768, 0)
+        assert agree(answer, server.ask(turns, cache_salt="computed afresh"))
+
+
 @pytest.mark.skipif(IS_OLD, reason="vLLM 0.32 cannot combine these, and is refused")
 def test_beside_nixl_between_prefill_and_decode(model, start, shared_pool, tmp_path):
     with running(
@@ -143,4 +162,5 @@ def test_the_failure_policy_that_counts_is_the_schedulers(start, shared_pool):
 )
 def test_what_cannot_be_combined_is_refused(other, extra, refusal):
     with pytest.raises(ValueError, match=refusal):
-        check_connectors(KVTransferConfig(**combined(other, connector("127.0.0.1:1"), **extra)))
+        settings = KVTransferConfig(**combined(other, connector("127.0.0.1:1"), **extra))
+        check_connectors(settings, is_recurrent=False)

@@ -7,11 +7,13 @@ from dataclasses import dataclass
 import pytest
 import restore_prefix as example
 import tiny_models
+import vllm
 from harness import wait_until
 from vllm_server import CHUNK, Answer, Server, agree, connector, new_prompt, running
 
 # The tests count the pool's objects, so it must evict none. Together they put over 500 MiB on each node.
 NODE_MEMORY = "1GiB"
+IS_OLD = vllm.__version__.startswith("0.32.")
 TP2 = "--tensor-parallel-size=2"
 # On a CPU, vLLM cannot compute latent attention in several steps, and its own RoPE kernel gets it wrong.
 MLA = ("--max-num-batched-tokens=2048", '--compilation-config={"custom_ops": ["none"]}')
@@ -175,6 +177,22 @@ def test_a_recurrent_state_from_inside_a_block_is_not_built_upon(tmp_path, share
         answer = server.ask(turns)
         assert answer.cached_tokens == 4 * 384
         assert agree(answer, server.ask(turns, cache_salt="computed afresh"))
+
+
+def test_a_pipeline_does_not_build_upon_such_a_state_either(tmp_path, shared_pool):
+    """On 0.32 its next step would put that state back into vLLM's cache. So that is refused."""
+    folder = tiny_models.save(tiny_models.build("qwen3_next", num_hidden_layers=8), tmp_path / "model")
+    flags = "--dtype=bfloat16", "--enable-prefix-caching", "--num-gpu-blocks-override=100"
+    settings = connector(shared_pool.address)
+    with Server(folder, tmp_path / "log", settings, *flags, "--pipeline-parallel-size=2") as server:
+        if not server.starts():
+            assert IS_OLD and "add --block-size 384" in server.log.read_text()
+            return
+        if IS_OLD:  # On a CPU it skips the warm-up, in which a stage makes its buffers.
+            server.post("/collective_rpc", method="execute_dummy_batch")
+        turns = new_prompt(4 * 384 + 9, "two turns in a pipeline")
+        server.ask(turns[:1000])
+        assert agree(server.ask(turns), server.ask(turns, cache_salt="computed afresh"))
 
 
 def test_longrope_servers_of_different_lengths_share_nothing(tmp_path, shared_pool):

@@ -29,7 +29,7 @@ def ours_in(outermost: Any) -> Any:
     return next((connector for connector in inner if type(connector).__name__ == NAME), None)
 
 
-def check_connectors(outermost: KVTransferConfig) -> None:
+def check_connectors(outermost: KVTransferConfig, *, is_recurrent: bool) -> None:
     if outermost.kv_load_failure_policy != "recompute":
         raise ValueError(
             'kvtarn: add "kv_load_failure_policy": "recompute" at the top level of --kv-transfer-config, '
@@ -58,4 +58,10 @@ def check_connectors(outermost: KVTransferConfig) -> None:
             raise ValueError(
                 f"kvtarn cannot run beside {other} in vLLM 0.32, whose MultiConnector passes on only one "
                 "connector's handshake. Use vLLM 0.36"
+            )
+        # `evict_false_states` takes such a state out of vLLM's own cache, but not out of another connector's.
+        if is_recurrent and vllm.__version__.startswith("0.32."):
+            raise ValueError(
+                f"kvtarn cannot run a model with recurrent layers beside {other} in vLLM 0.32, which may "
+                "give that connector a state from inside a block as that of its end. Use vLLM 0.36"
             )

@@ -24,7 +24,7 @@ from kvtarn.engines._cache import Cache
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Observations, Series, Tally
 from kvtarn.engines.vllm import _combined
-from kvtarn.engines.vllm._layout import Layout, groups_of
+from kvtarn.engines.vllm._layout import Keeps, Layout, groups_of
 from kvtarn.engines.vllm._plan import Plan, Report, Share
 from kvtarn.engines.vllm._planner import Planner
 from kvtarn.engines.vllm._remote import RemoteWorkers
@@ -42,11 +42,14 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         self._settings = VllmSettings.parse(self._kv_transfer_config.kv_connector_extra_config)
-        if role is KVConnectorRole.WORKER:  # Only there can the server's own configuration be had.
-            _combined.check_connectors(get_current_vllm_config().kv_transfer_config)
         check_model(vllm_config, self._settings.harmless)
         self._groups = groups_of(kv_cache_config)
         check_supported(vllm_config, self._groups)
+        if role is KVConnectorRole.WORKER:  # Only there can the server's own configuration be had.
+            _combined.check_connectors(
+                get_current_vllm_config().kv_transfer_config,
+                is_recurrent=any(group.keeps is Keeps.STATE for group in self._groups),
+            )
         self._tally = Tally()
         self._cache: Cache | None = None
         self._planner: Planner | None = None

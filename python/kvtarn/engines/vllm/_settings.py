@@ -42,13 +42,22 @@ class VllmSettings(Settings):
 
 
 def check_supported(config: VllmConfig, groups: list[Group]) -> None:
-    cache = config.cache_config
+    cache, states = config.cache_config, [group for group in groups if group.keeps is Keeps.STATE]
     # In 0.32 a setting of its own can have vLLM keep the states in a way that is not known here.
     keeps_states = cache.enable_prefix_caching and (
         not vllm.__version__.startswith("0.32.") or cache.mamba_cache_mode == "align"
     )
-    if any(group.keeps is Keeps.STATE for group in groups) and not keeps_states:
+    if states and not keeps_states:
         raise ValueError("kvtarn: add --enable-prefix-caching, or vLLM keeps no recurrent state to save")
+    # On a CPU, 0.32 forgets the block size that it chose, and ends steps inside blocks. In a pipeline the
+    # next step then puts back into vLLM's cache what `evict_false_states` took out, and no connector is told.
+    forgets = vllm.__version__.startswith("0.32.") and config.device_config.device_type == "cpu"
+    is_pipeline = config.parallel_config.pipeline_parallel_size > 1
+    if states and is_pipeline and forgets and not cache.user_specified_block_size:
+        raise ValueError(
+            f"kvtarn: add --block-size {states[0].block_tokens}, or this pipeline caches a recurrent state "
+            "from inside a block as that of its end"
+        )
     check_running(config)
 
 
