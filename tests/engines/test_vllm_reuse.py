@@ -65,7 +65,7 @@ class TestWhatKeysCover:
         assert other.cached_tokens == 0 and agree(other, plain.see("green", **options))
         assert not agree(other, usual)
 
-    @pytest.mark.xfail(strict=True, reason="an open bug: an image's uuid is trusted across the fleet")
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open bug: a uuid is trusted")
     def test_another_image_with_the_same_uuid(self, trio):
         first, second, plain = trio
         first.see("black", uuid="photo")
