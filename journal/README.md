@@ -199,6 +199,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [vLLM's own flags for LMCache silently took the guard away](bug-offloading-flags-drop-guard.md)
 - [A server of one rank shared nothing with one of two](bug-one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](bug-only-meta-shares-name.md)
+- [A node's overhead at times passes its bound (open)](bug-overhead-at-its-limit.md)
 - [After a pause, a client said "overloaded" in an idle pool](bug-overloaded-after-pause.md)
 - [A pause failed while a loaded request waited for room in a step](bug-pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](bug-pause-during-load.md)
