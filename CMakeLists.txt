@@ -44,18 +44,12 @@ kvtarn_part(node kvtarn_peer PkgConfig::uring SQLite::SQLite3)
 kvtarn_part(meta kvtarn_net CURL::libcurl nlohmann_json::nlohmann_json)
 kvtarn_part(launch kvtarn_meta nlohmann_json::nlohmann_json)
 kvtarn_part(monitor kvtarn_launch Boost::headers PkgConfig::prometheus)
-kvtarn_part(bench kvtarn_client kvtarn_launch nlohmann_json::nlohmann_json)
-kvtarn_part(cli kvtarn_client kvtarn_meta kvtarn_monitor kvtarn_node CLI11::CLI11 PkgConfig::toml WITHOUT /cli/bench_)
+kvtarn_part(cli kvtarn_client kvtarn_meta kvtarn_monitor kvtarn_node CLI11::CLI11 PkgConfig::toml)
 
 add_executable(kvtarn src/main.cc)
 target_link_libraries(kvtarn PRIVATE kvtarn_cli)
 
-# The benchmarks are a program of their own, so that a server does not carry them. `kvtarn bench` runs it.
-file(GLOB bench_commands CONFIGURE_DEPENDS src/cli/bench_*.cc)
-add_executable(kvtarn-bench src/bench_main.cc ${bench_commands})
-target_link_libraries(kvtarn-bench PRIVATE kvtarn_bench kvtarn_cli)
-add_dependencies(kvtarn kvtarn-bench)
-
+add_subdirectory(bench)
 add_subdirectory(tools/peers EXCLUDE_FROM_ALL)
 
 if(KVTARN_PYTHON)

@@ -1,14 +1,9 @@
-# Makes the library kvtarn_NAME from every .cc and .proto file under src/NAME, linked to the other arguments. The
-# .cc files that match the pattern after WITHOUT are left out.
+# Makes the library kvtarn_NAME from every .cc and .proto file under src/NAME, linked to the other arguments.
 function(kvtarn_part name)
-  cmake_parse_arguments(PARSE_ARGV 1 part "" WITHOUT "")
   set(source_root ${PROJECT_SOURCE_DIR}/src)
   set(generated_root ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_root})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${source_root}/${name}/*.cc)
-  if(part_WITHOUT)
-    list(FILTER sources EXCLUDE REGEX ${part_WITHOUT})
-  endif()
   file(GLOB_RECURSE protos CONFIGURE_DEPENDS RELATIVE ${source_root} ${source_root}/${name}/*.proto)
   foreach(proto IN LISTS protos)
     string(REGEX REPLACE "\\.proto$" ".pb" stem ${generated_root}/${proto})
@@ -22,5 +17,5 @@ function(kvtarn_part name)
   add_library(kvtarn_${name} STATIC ${sources})
   target_include_directories(kvtarn_${name} PUBLIC ${source_root} ${PROJECT_SOURCE_DIR}/include)
   target_include_directories(kvtarn_${name} SYSTEM PUBLIC ${generated_root})
-  target_link_libraries(kvtarn_${name} PUBLIC ${part_UNPARSED_ARGUMENTS})
+  target_link_libraries(kvtarn_${name} PUBLIC ${ARGN})
 endfunction()

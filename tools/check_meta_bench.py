@@ -33,7 +33,7 @@ def received(pool: Pool) -> collections.Counter:
 
 
 class Traffic:
-    """The requests of src/bench/meta/stand_in_clients.cc."""
+    """The requests of bench/meta/stand_in_clients.cc."""
 
     def __init__(self, pool: Pool, args: argparse.Namespace) -> None:
         self.clients = [pool.client(local_node=name) for name in pool.names("node")]

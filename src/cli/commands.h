@@ -21,7 +21,7 @@ void AddMetaCommand(Command& kvtarn);
 void AddNodeCommand(Command& kvtarn);
 void AddTokenCommand(Command& kvtarn);
 
-// Only kvtarn-bench (src/bench_main.cc) links these, and the other files here that are named bench_*.
+// Only kvtarn-bench links these. They are in bench/cli.
 void AddBenchCommands(Command& kvtarn);
 
 }  // namespace kvtarn::cli

@@ -3,9 +3,10 @@
 # They are loaded into kvtarn, which allows no second copy of its protobuf messages, so they link no part.
 function(kvtarn_plugin name)
   set(src ${PROJECT_SOURCE_DIR}/src)
-  add_library(${name} MODULE ${name}.cc ${src}/bench/stores/lanes.cc ${src}/bench/blocking_io.cc
+  add_library(${name} MODULE ${name}.cc ${PROJECT_SOURCE_DIR}/bench/stores/lanes.cc ${PROJECT_SOURCE_DIR}/bench/blocking_io.cc
               ${src}/net/socket.cc)
   target_link_libraries(${name} PRIVATE kvtarn_base ${ARGN})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
   set_target_properties(${name} PROPERTIES PREFIX "")
 endfunction()
 

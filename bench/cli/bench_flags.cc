@@ -1,4 +1,4 @@
-#include "cli/bench_flags.h"
+#include "bench/cli/bench_flags.h"
 
 #include <absl/strings/str_cat.h>
 

@@ -5,7 +5,7 @@
 #include "bench/floor.h"
 #include "bench/report.h"
 #include "bench/stats.h"
-#include "cli/bench_flags.h"
+#include "bench/cli/bench_flags.h"
 #include "cli/commands.h"
 
 namespace kvtarn::cli {

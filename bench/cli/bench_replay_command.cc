@@ -18,7 +18,7 @@
 #include "bench/stores/plugin_servers.h"
 #include "bench/stores/reference.h"
 #include "bench/wide.h"
-#include "cli/bench_flags.h"
+#include "bench/cli/bench_flags.h"
 #include "net/thread.h"
 
 namespace kvtarn::cli {

@@ -8,7 +8,7 @@
 #include "bench/fanout/victim.h"
 #include "bench/stats.h"
 #include "bench/wide.h"
-#include "cli/bench_flags.h"
+#include "bench/cli/bench_flags.h"
 
 namespace kvtarn::cli {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/status.h"
 #include "bench/meta/meta_bench.h"
-#include "cli/bench_flags.h"
+#include "bench/cli/bench_flags.h"
 
 namespace kvtarn::cli {
 namespace {
