@@ -3,7 +3,7 @@ project(kvtarn VERSION 0.3.0 DESCRIPTION "A shared cache for attention state" LA
 
 # Gives the unit tests and the simulator. Off, since they need GoogleTest and more time to build (not
 # measured), and a pool runs without them. Turn it on to test a change, as the preset `check` does. No journal
-# entry covers the option; journal/bugs.md says what each kind of test has found.
+# entry covers the option; journal/bugs/early.md says what each kind of test has found.
 option(KVTARN_TESTS "Build the unit tests and the simulator" OFF)
 # Gives the Python client and the engines' adapters; there is no gain to measure. Off, since it needs Python's
 # headers, and servers and C++ clients do not. Turn it on to work on the package; building a wheel does so by

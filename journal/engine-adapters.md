@@ -30,7 +30,7 @@ in vLLM's own handshake, and that goes into the namespace.
 ### Everything, less what is known to be harmless
 
 The first namespaces listed what we knew to change the state. `--max-model-len` was not on the list, and gave wrong tokens
-([bugs.md](bugs.md#engine-adapters)). In vLLM 0.36 over forty files of models and layers read that one setting; SGLang has hundreds of
+([bugs/early.md](bugs/early.md#engine-adapters)). In vLLM 0.36 over forty files of models and layers read that one setting; SGLang has hundreds of
 arguments and nearly a thousand variables. The options were:
 
 | Option | Verdict |
@@ -46,7 +46,7 @@ A value with no form that is the same in every process, such as a function, make
 
 ### What a request or a model brings
 
-That rule covered settings, and left requests and models to the engines' hashes. It gave three wrong answers ([bugs.md](bugs.md#engine-adapters)). An
+That rule covered settings, and left requests and models to the engines' hashes. It gave three wrong answers ([bugs/early.md](bugs/early.md#engine-adapters)). An
 engine's hash only has to be right for one process's life, and only while the engine's own prefix cache is on. So we read vLLM 0.32 and 0.36, SGLang 1.0.1
 and LMCache 0.5.7 for every field of a request, and every place that turns a prefix cache off. The rule is now that **reuse needs evidence that it is
 safe.** A request without it goes without the pool. Where the adapter cannot tell requests apart, the server is refused.

@@ -1,7 +1,7 @@
 # When etcd's reads cannot be trusted
 
 **Problem.** A leader with no backup proved in each round that it still led by reading etcd (R9). But an ordinary read of etcd 3.4
-can be stale after a member has paused ([bugs.md](bugs.md#replication-and-etcd)). A server notices a value that is older than its
+can be stale after a member has paused ([bugs/early.md](bugs/early.md#replication-and-etcd)). A server notices a value that is older than its
 own. It cannot notice one that is old and *equal* to its own, which is just what a paused and replaced leader would get.
 
 ## Options

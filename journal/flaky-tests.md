@@ -5,7 +5,7 @@ checked that it left the test as strict as before.
 
 | Test | Cause | What changed |
 |---|---|---|
-| `test_repair.py`, a new node takes its share | The system: [`kvtarn add` returned too early](bug-add-returns-early.md) | The system |
+| `test_repair.py`, a new node takes its share | The system: [`kvtarn add` returned too early](bugs/add-returns-early.md) | The system |
 | `test_overload.py`, three times the capacity | The system: a surge of restores wastes the links | The system, in part. The goodput check is expected to fail, and the README lists the bug |
 | `test_wide.py`, no node is marked slow | The system: a crowd can get a sound node marked | Nothing. That one check is expected to fail, and the README lists the bug |
 | `test_tiny_pool.py` | The test waited for two Puts to overlap by luck | After a round in which both begin together, the second call begins once the first has evicted objects of its own |

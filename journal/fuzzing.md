@@ -26,7 +26,7 @@ low priority on 32 cores that were heavily overloaded. `./dev test fuzz --second
 | `catalogue` | 621,000 | 18 | Nothing |
 | `frames` | 3,203,000 | 14 | Nothing |
 | `trace` | 4,824,000 | 11 | Nothing |
-| `settings` | 1,119,000 | 10 | Undefined behaviour on a huge number in `pool.json`; see [bugs.md](bugs.md) |
+| `settings` | 1,119,000 | 10 | Undefined behaviour on a huge number in `pool.json`; see [bugs/early.md](bugs/early.md) |
 
 The other four were then run at 9c15c94 on idle machines, each as 16 processes on a core apiece for 235 s, which is 63 minutes:
 `frames` took 28 M inputs, `trace` 37 M, `settings` 11 M and `catalogue` 2.7 M. They found nothing.
@@ -80,10 +80,10 @@ The runs that did not pass:
   load was too slow to finish its rounds.
 - The one at 1f2917f, at a load of about 140, in the same way: before its fault, the metadata benchmark found its servers not
   ready. Starvation is the likely cause, but their logs were not kept.
-- One of `cluster` under `asan`, through a race in a test's own setup; see [bugs.md](bugs.md).
+- One of `cluster` under `asan`, through a race in a test's own setup; see [bugs/early.md](bugs/early.md).
 - One of `faults` under each, with three pools on under two cores. The pools never filled, and reads gave up on servers that were
   not being run; only a sample of those violations was traced. The one under `tsan` also had the report about `recv`.
 - One of the SSD pool under `tsan`, on the `absl::Status` report: `faults` had not been given the suppressions.
 
 When starved of CPU under a sanitizer, `kvtarn bench meta --kill-leader` reported lost objects in 5 of 20 runs that finished.
-Every case that could be reproduced was the benchmark's own accounting: see [bugs.md](bugs.md).
+Every case that could be reproduced was the benchmark's own accounting: see [bugs/early.md](bugs/early.md).

@@ -31,7 +31,7 @@ All on CPUs. The suite was run in parts, on the last few commits, and never whol
 | SGLang | None failed at 84f2e6b; 4 were not run |
 
 One lead, from reading alone, was not tried. With vLLM 0.36 on a GPU, and recurrent blocks larger than a hash's, a false state might be cached under the same hash as a true one, and
-[the connector](bug-vllm-caches-false-state.md) would then evict the true one. Speculation with a recurrent model could not be run on a CPU.
+[the connector](bugs/vllm-caches-false-state.md) would then evict the true one. Speculation with a recurrent model could not be run on a CPU.
 
 ## Not run on the last code
 

@@ -56,4 +56,4 @@ save little. Under a light load, a server's time goes to wake-ups and sends; the
   stuck at seven. Now a leader first makes the poorest server a backup (66a7e1e).
 - That libfaketime can move only the wall clock. It also shifts absolute timers on the monotonic clock, which stopped a
   node's loop for six hours. The test now preloads thirty lines of its own.
-- Two bugs in joining, which are in [bugs.md](bugs.md).
+- Two bugs in joining, which are in [bugs/early.md](bugs/early.md).

@@ -117,7 +117,7 @@ parts,** and took 18 min 38 s (108 of CPU). The README's times for two cores are
 | `spec`, `sim` | 71, 19 | passed |
 | `cluster` | 224 | **One of 313 failed,** and did so in three runs of ten. It looked for a demotion in one second, while the write budget of the benchmark's stand-ins was rightly in debt. With no budget, 16 runs of 16 demoted. 42bf83a asks the same in a test of its own. |
 | `faults`, `mutants` | 176, 63 | 4 pools with no violation; 70 of 70 caught |
-| `fuzz` | 71 | **Failed:** it had not linked since the benchmarks became a program of their own (e211fbf). That hid two more faults: [a misaligned load](bugs.md#nodes-and-disks) under Clang (013a776), and a null pointer in the simulator when a fuzzer lies about a piece (32ebcb8). |
+| `fuzz` | 71 | **Failed:** it had not linked since the benchmarks became a program of their own (e211fbf). That hid two more faults: [a misaligned load](bugs/early.md#nodes-and-disks) under Clang (013a776), and a null pointer in the simulator when a fuzzer lies about a piece (32ebcb8). |
 | `python`, `monitoring`, `deploy`, `upgrade` | 64, 49, 24, 82 | passed |
 
 The source built in a bare Debian 13, and the C++ example linked against the installed library. In another such root, the README and the
@@ -152,7 +152,7 @@ Each was read again by someone who had not changed it.
 | Test | Verdict |
 |---|---|
 | The simulator lets a rebuild swap an older object for a younger | Wider than R11: it held at any time after a rebuild. Now only in the grace period. Of two bugs planted to test that, seeds catch a reversed order; they no longer reach a replacement after the grace period, which a unit test catches. |
-| ... and either way round, across a recovery of etcd | This excused the loss of a saved object. The system was fixed and the excuse removed: see [bugs.md](bugs.md). [promises.md](../docs/promises.md) states the rarer case that remains. |
+| ... and either way round, across a recovery of etcd | This excused the loss of a saved object. The system was fixed and the excuse removed: see [bugs/early.md](bugs/early.md). [promises.md](../docs/promises.md) states the rarer case that remains. |
 | A node's memory with tiny objects | Weaker: 160,000 objects against a limit of 160,000. Back at 200,000 and 190,000, with its added load: 103 MiB over the donation. |
 | A refused write under TLS | Sharper, but it had lost its real client. It has both now. |
 | A lease's upper bound allows for a snapshot's transit | Wider, by a time that the servers report and a learner cannot know. Capped at 1 s; it is usually a few ms. |

@@ -99,7 +99,7 @@ Somebody who had not written them read these changes for holes, and wrote a scen
 
 ## What is left
 
-- A yes is [reserved](bug-gate-two-askers.md) for ten seconds only. An operator who acts on it later may meet another.
+- A yes is [reserved](bugs/gate-two-askers.md) for ten seconds only. An operator who acts on it later may meet another.
 - If every metadata server restarts at once while a node is away, none remembers that it is awaited, or that it existed.
 - A fragment's hour is counted for its whole shard, from the latest loss, because a record has no room for a time of its own.
 - An object whose duplicates are each needed to outlive some rack keeps them, and keeps repair's search running.

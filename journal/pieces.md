@@ -92,4 +92,4 @@ no prompt was whole until its few chunks were published again. Giving much-share
   demotion each by its own bucket, which leaves holes in prompts. Judging by the pool's mean (`--shared-budget`) gains up to 3 points in the
   model. It gains as much for two copies, so the share stays the same. It needs a new message, and is not built.
 
-[bugs.md](bugs.md) has the bugs that pieces brought.
+[bugs/early.md](bugs/early.md) has the bugs that pieces brought.

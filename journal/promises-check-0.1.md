@@ -48,10 +48,10 @@ The checker objects once for each key, so one restore can draw several. All but 
 
 | Commit | Objections | What happened | Verdict |
 |---|---|---|---|
-| 1ad15e4 | A seed | A damaged replica came back after its key's Remove. | [A bug](bugs.md#remove-and-clear), fixed in a6f35e5. |
+| 1ad15e4 | A seed | A damaged replica came back after its key's Remove. | [A bug](bugs/early.md#remove-and-clear), fixed in a6f35e5. |
 | | 3 | Misses, whose evictions were logged 62 to 68 ms after the read began. | The clocks: see below. |
 | | 3 | Two restores timed out at 50 Mbit/s, just after their other holder was wiped. One prompt alone was asked for 37 MB in those 5 s, in which the link carries 31. | Overload |
-| a6f35e5 | 3 | Three restores said "unavailable" although one holder was running. Slow links had no part in it. | [A bug](bugs.md#saved-objects), fixed in 1c5c737. |
+| a6f35e5 | 3 | Three restores said "unavailable" although one holder was running. Slow links had no part in it. | [A bug](bugs/early.md#saved-objects), fixed in 1c5c737. |
 | | 4 | Two restores of 7.1 MB were shed at once, at 50 Mbit/s, while others of that size were timing out. | Overload |
 | | 1 | A restore of 4.4 MB was shed in congestion, in which another of 3 MB took its client 4.1 s. | Overload |
 | 1c5c737 | 1 | A restore timed out at 50 Mbit/s. Slow reads that overlapped it wanted 70 MB, not all from that node; the link carries 31. Seven others of the same 2 MB were among them. | Overload |
@@ -73,7 +73,7 @@ A rehearsal also showed a recovered node keeping [the only mark](slow-nodes.md#w
 
 ## Earlier results
 
-Four bugs, all fixed; [bugs.md](bugs.md) has each. A Remove was undone by a returning node (7413653) and by a rebuild (d680cb7);
+Four bugs, all fixed; [bugs/early.md](bugs/early.md) has each. A Remove was undone by a returning node (7413653) and by a rebuild (d680cb7);
 cleared space leaked (d680cb7); and in a rebuild an outdated object displaced a saved one (8ac2cfd). No wrong byte, early free,
 second winner of a race or late call was ever seen.
 
@@ -92,7 +92,7 @@ second winner of a race or late call was ever seen.
 | 0aaf163 | ten virtual machines | 19 min; 101 power losses, 32 partitions, 258,604 calls | 0 |
 
 No run before the last check had slow links. The million [simulated seeds](simulator.md#campaigns) on 0aaf163 found
-[one more bug](bugs.md#remove-and-clear).
+[one more bug](bugs/early.md#remove-and-clear).
 
 On one machine, the SSD pool is 94 to 96% full at the median. The memory pool is 89 to 92%, and peaks at 96 to 98%: its nodes hold only eight of
 the largest objects.
@@ -118,7 +118,7 @@ A run that passes says little of a bug that one in thirty shows. So single pools
 commit, on shared cores at a load average of 30 to 210. Each had the default 100 s of faults, except 14 that had 150 s, with about
 half the peace between faults and three rebuilds.
 
-| Commits | Runs of a pool | Failed | Cause, with its entry in [bugs.md](bugs.md) |
+| Commits | Runs of a pool | Failed | Cause, with its entry in [bugs/early.md](bugs/early.md) |
 |---|---|---|---|
 | 902fefb to c9f5c23 | 60 | 1 | A Put took effect twice, across a Clear. Fixed in feda305. |
 | feda305 to f585b69 | 20 | 1 | A node was given up early by a server that had been cut off. Fixed in 45b085f. |
@@ -172,7 +172,7 @@ the nemesis nearly always has some node out, and clients cannot see which nodes 
 
 **What it found.** With Removes made twelve times as frequent (`_remove` in `load.py`), it objected to four keys in twelve runs of a
 pool. All four were one real bug: a Put that was read, removed, and then stored again by its own retry
-([bugs.md](bugs.md#remove-and-clear)). feda305 fixed that.
+([bugs/early.md](bugs/early.md#remove-and-clear)). feda305 fixed that.
 
 **False alarms.** After that fix the narrowed rules objected to nothing in eighteen runs of a pool: twelve of 250 s with the frequent
 Removes (seeds 589413916, 321993544, 986500235 and 744189405), and six as usual (757472987 and 356163912). But three of them failed on
@@ -181,7 +181,7 @@ other grounds, under the old checker too. Six pools were sharing 24 cores at a l
 | Failure | Cause |
 |---|---|
 | `liveness`: 240 KiB of SSD outlived the last Clear | A real leak: a FREE was sent only once to an absent node. It is now repeated. So, since, is one that is lost before the node is missed, or with its leader. |
-| `saved`, in the same run: an object with one replica was lost, and no log said so | Its node had restarted, and its shard was rebuilt. Nine seconds after a partition had healed, some shards still had only one copy, whose server was then killed. The checker allows 4 s for a server's return, so it did not expect a rebuild. The checker is not changed; [the copying no longer waits for etcd](bugs.md#replication-and-etcd). |
+| `saved`, in the same run: an object with one replica was lost, and no log said so | Its node had restarted, and its shard was rebuilt. Nine seconds after a partition had healed, some shards still had only one copy, whose server was then killed. The checker allows 4 s for a server's return, so it did not expect a rebuild. The checker is not changed; [the copying no longer waits for etcd](bugs/early.md#replication-and-etcd). |
 | `saved`: one restore said "overloaded" after 1.9 s | Probably shed by its own client, whose limit is a third of the call's time. **Not confirmed.** |
 | `saved`: one restore said "unavailable" after 2.3 s, with its only node up | **Not explained.** The next read of that key succeeded. |
 

@@ -29,13 +29,13 @@ Every row that is broken in [the table](#the-verdicts) with no known issue has s
 
 | Rows | Now |
 |---|---|
-| D1 | [Fixed](bug-full-drive-empties-pool.md) |
-| D39, D52, D53 | [Fixed](bug-drained-bad-ssd-ends-wait.md) |
+| D1 | [Fixed](bugs/full-drive-empties-pool.md) |
+| D39, D52, D53 | [Fixed](bugs/drained-bad-ssd-ends-wait.md) |
 | D14 | Broken. Known issue "Readers of a hot prompt can time out" |
-| D19, D65 | ["Corrupt" is fixed](bug-io-error-called-corrupt.md). Broken by the known issue "A client that gets very little processor time" |
-| D37 | [`retire` is fixed](bug-retire-loses-its-witness.md). Broken by the known issue "Where every drive is slow" |
+| D19, D65 | ["Corrupt" is fixed](bugs/io-error-called-corrupt.md). Broken by the known issue "A client that gets very little processor time" |
+| D37 | [`retire` is fixed](bugs/retire-loses-its-witness.md). Broken by the known issue "Where every drive is slow" |
 | D73 | Broken. Known issue "A node that is started on a copy of another node's SSD" |
-| D84 | [The Puts are fixed](bug-honest-puts-all-refused.md). Broken by the known issue "At three times the links' capacity" |
+| D84 | [The Puts are fixed](bugs/honest-puts-all-refused.md). Broken by the known issue "At three times the links' capacity" |
 
 Two more rows should count as broken: B5, by the known issue "After all metadata servers have restarted", and D88, by "If two requests to vLLM give different images the same `uuid`".
 That leaves **87 held, 17 broken and 9 not checked.**
@@ -95,7 +95,7 @@ In all: 2,222,037 calls, 1,436,607 chunks verified, and 645 faults. Runs took 85
 
 | Other runs | Result |
 |---|---|
-| The 24 first direct checks | 23 held. **`replayed_login` failed:** it needs a proxy, which [a fix](bug-port-squatter.md) forbids. One that replays from a packet tap took its place |
+| The 24 first direct checks | 23 held. **`replayed_login` failed:** it needs a proxy, which [a fix](bugs/port-squatter.md) forbids. One that replays from a packet tap took its place |
 | Four new direct checks, and later all 27 | All held |
 | 7 cases of open bugs | All showed their bug |
 | 29 cases of fixed bugs | 28 passed. **`overloaded_after_pause` [failed](#other-failures)** |
@@ -283,6 +283,6 @@ At d29fd84, eight histories reported violations, four of them of a Clear that wa
 said yes beside a bad drive, a repair that evicted after a power cut, and a large publish that collapsed; their cases pass now. In both, hundreds of 900 readers of
 a hot prompt failed on saturated cores.
 
-At 624c336, on starved cores, seven histories reported violations. That check found [drains that evicted beside slow drives](bug-slow-flush-drain-evicts.md),
-[an I/O error that is called "corrupt"](bug-io-error-called-corrupt.md), and the copied drive. It also lost one object of 253 in the graceful restart of an idle pool, once.
+At 624c336, on starved cores, seven histories reported violations. That check found [drains that evicted beside slow drives](bugs/slow-flush-drain-evicts.md),
+[an I/O error that is called "corrupt"](bugs/io-error-called-corrupt.md), and the copied drive. It also lost one object of 253 in the graceful restart of an idle pool, once.
 That did not recur here, in eight such restarts.

@@ -154,7 +154,7 @@ was a read that failed although its object was there.
 | 70227cf, 802226a, 69dcc10 | With one node or rack slow, readers of a hot chunk timed out although its other holders were well. Its fan-out copies went through the slow node, and readers stayed with them. | d50c99c, c9aa5b3 |
 | A rehearsal just before 802226a | A node took 1.3 s to find its way round to a metadata server, which called it absent meanwhile. | a21a9ff, in part |
 | 69dcc10 | 150 reads failed while no way led to any metadata server. The checker was wrong. That record does not name the callers that were cut, so it fails still. | 0da1c45 |
-| 764c817 | In mid-upgrade there was [no way round](bugs.md#saved-objects) to a metadata server of the last release. | e58468d |
+| 764c817 | In mid-upgrade there was [no way round](bugs/early.md#saved-objects) to a metadata server of the last release. | e58468d |
 | 1e284b8 | Four reads timed out with one node cut off and another at 50 Mbit/s. The checker took the target of a later repair for a holder. With the real holders, 1.08 to 1.18 times the link's bytes were wanted. | aa36cef |
 | 1e284b8 | A pool under a quota filled, which the check forbade. Two of its five nodes were down, and the rest were smaller than the quota. | acb4abf |
 | aa36cef | Two nodes took 1.35 and 1.5 s to find their way round, and one restore said "unavailable". | [**Not fixed**](#still-open) |
@@ -334,7 +334,7 @@ may now take 90 s. The third did not, since no promise bounds it. It has been le
 
 ## Still open
 
-- **A roll evicted 1.8% of a full pool** at 6300f09, where 1% is allowed. [A cause that fits](bug-roll-evicts.md) has since been forced and fixed.
+- **A roll evicted 1.8% of a full pool** at 6300f09, where 1% is allowed. [A cause that fits](bugs/roll-evicts.md) has since been forced and fixed.
 - **One restore ended 1.054 s late** on an overloaded machine, which is (e) above. Its cause is not known. In that second, two of the process's four
   workers began no call at all, where each begins about thirty a second. That points to the machine, but the recorder noted no stall, so the run stands as failed.
   One thing that the recorder cannot see is a single thread that is held up, as by the write of its own record between noting the time and making the call. That is a guess, and the
@@ -342,7 +342,7 @@ may now take 90 s. The third did not, since no promise bounds it. It has been le
 - **One restore said "unavailable" after 1.8 s** in `ssd`, with seed 285028105, at 3cd7f4d and a load average of 260. One metadata server was stopping, another had just woken, and etcd took up to 0.5 s for
   a request. The cause is **not known.** The same seed passed in one later run, which proves little, since a seed does not fix the timing.
 - **One pool of the last run was never 95% full,** as the checker demands: `ssd`, with seed 70860137, reached 94.9%. It broke no promise.
-  [The causes](eviction-policy.md#why-a-tiny-pool-with-ssds-does-not-fill) were found later, and then [one more](bug-pool-does-not-fill.md). After that, `ssd` was that full in 36 readings
+  [The causes](eviction-policy.md#why-a-tiny-pool-with-ssds-does-not-fill) were found later, and then [one more](bugs/pool-does-not-fill.md). After that, `ssd` was that full in 36 readings
   of 90. `memory` has the thinnest margin: 8 readings of 55, and a peak of 96.5%. Each is one run.
 - On a very busy machine, a node has taken 1.5 s to find its way round to a metadata server, where a second is the design. The cause is
   not known. Since c03f09f, lookups wait for such a node and do not fail.

@@ -17,9 +17,9 @@ two objects of a key wrapped round, so a rebuild could free the saved one.
 
 The median of 500 Removes in turn, from Python, was 0.9 ms with 4 nodes and 7 ms with 64. Those pools had no SSD, and shared
 24 cores with a load average of 140, so take the growth and not the figures. At 1,800 nodes one Remove is 3,600 messages, and 500
-at once stalled the pool ([bugs.md](bugs.md#overload-and-scale)). So Removes now share their messages: a shard has one batch of keys
+at once stalled the pool ([bugs/early.md](bugs/early.md#overload-and-scale)). So Removes now share their messages: a shard has one batch of keys
 out at a time, all the shards of a server go round the nodes together, in one frame for each, and they do so as background work.
-The price is that a node whose disk hangs on one key delays the other Removes of that batch, [by up to 3 s](bug-one-key-holds-batch.md). A workload that removes as often as it
+The price is that a node whose disk hangs on one key delays the other Removes of that batch, [by up to 3 s](bugs/one-key-holds-batch.md). A workload that removes as often as it
 writes would still need the third option.
 
 A node answers once its catalogue has no entry for the key, nor one on its way. To find a key's replicas it keeps its index of each

@@ -11,7 +11,7 @@ written beside it, and would have shared its author's beliefs. The checks read o
 the clients' results. Each answer is a fact about a key during an interval, and two facts that differ need a cause between
 them: a proposal to evict, a remove, a crash, a node unheard for a grace period. The price is the list of causes. Each is
 an excuse, so each can hide a bug, and one did: "any remove that arrives" hid [a repeat that deleted a later
-Put](bugs.md).
+Put](bugs/early.md).
 
 **Real bytes, and each guard on its own.** A checksum turns an early free into a miss that looks harmless. So bytes are
 really copied, in steps, and are compared with the writer's as the node hands them out; and a lease is checked when the
@@ -60,13 +60,13 @@ All are `./dev test sim --first N --seeds M`, on 12 to 16 cores of a machine tha
 | 88fec46 | 6,000 from 1, and 4,000 fresh | 16 hours | Clean. |
 | 9f08319, on 64 idle cores | 1,000,000 from 2,000,000 | 1,580 hours | **Clean**, in 11.6 billion events; without the allowance. |
 | 0ef1e3d, with the stricter checks of 6d988d4 | 150,000 from 7,000,000 | 237 hours | Clean. |
-| 0aaf163, on 96 idle cores | 1,000,008 from 955,304,191,561 | 1,580 hours | **One failure**, in 11.8 billion events: 955304600836, `removed`. [A stale heartbeat made a running node absent](bugs.md#remove-and-clear). |
+| 0aaf163, on 96 idle cores | 1,000,008 from 955,304,191,561 | 1,580 hours | **One failure**, in 11.8 billion events: 955304600836, `removed`. [A stale heartbeat made a running node absent](bugs/early.md#remove-and-clear). |
 | 4a640df, with the fix for that | 100,000 from 955,304,550,000 | 158 hours | No failure. They include the seed above. |
-| 1ad15e4, on 40 idle cores | 1,000,000 from 731,782,632,070 | 1,577 hours | **One failure**: 731782933294, `removed`. [A damaged replica came back](bugs.md#remove-and-clear). |
+| 1ad15e4, on 40 idle cores | 1,000,000 from 731,782,632,070 | 1,577 hours | **One failure**: 731782933294, `removed`. [A damaged replica came back](bugs/early.md#remove-and-clear). |
 | a6f35e5, with the fix for that | 1,000,000 from 377,888,505,503 | 1,577 hours | **Clean**, in 11.8 billion events. |
 | 1c5c737 | 1,000,000 from 803,014,457,021 | 1,578 hours | **Clean**, in 11.8 billion events. |
 
-No seed has shown a wrong byte. [bugs.md](bugs.md) has the bugs that were found. The one early free came in a single seed
+No seed has shown a wrong byte. [bugs/early.md](bugs/early.md) has the bugs that were found. The one early free came in a single seed
 of the first 1.6 million, though its code had been there throughout, so a million is not plenty.
 
 Five failures were the checks' own fault, and the checks were corrected. Two of those corrections excused too much, as

@@ -17,7 +17,7 @@ Debian. It swaps every server for the other release and back, while both release
 the two releases' messages by name, and so would have forbidden renaming a field, which no peer can see. Since e1d91af it goes by numbers.
 
 The first real change that it crossed was quotas, protocol 5. It had found a bug before that, with the same code on both sides: a node's
-graceful stop could leave a Put in doubt ([bugs.md](bugs.md)).
+graceful stop could leave a Put in doubt ([bugs/early.md](bugs/early.md)).
 
 ## Who decides what restarts next
 

@@ -38,7 +38,7 @@ confirms. At first that left out the one that a node had itself proposed, since 
 | **The node answers with its next heartbeat** | Two log entries for each eviction, and no frame | 0 |
 
 The Clear and the check were added to the simulator for the occasion. They were not kept, because one leak was still possible: a late
-repeat of a proposal is granted after the node has stopped asking, and that FREE is lost too. [That is fixed](bug-late-proposal-leaks.md), and the check is back.
+repeat of a proposal is granted after the node has stopped asking, and that FREE is lost too. [That is fixed](bugs/late-proposal-leaks.md), and the check is back.
 
 "No frame" was at first untrue: each confirmation began a round of its own, and each tombstone's timer woke the server. Now the erasure
 waits for the shard's next tombstone, and the timer for the next turn. Three builds ran side by side, five times, at a load average of

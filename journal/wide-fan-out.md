@@ -121,4 +121,4 @@ What to try next:
   not quite true when the crowd is the whole pool. A single whole copy is spread over half the nodes, where it was spread over all.
 - **The small test failed in its first shape,** whose pieces are too small to measure a link by. The pool guessed 100 Mbit/s for links of 10. We first changed the test's shape, which a reviewer
   rightly refused. The guess is now 10 Mbit/s, and the test has both shapes.
-- **A reviewer who had not written it found seven defects,** which are in [bugs.md](bugs.md#overload-and-scale). One could hang a whole pool for good.
+- **A reviewer who had not written it found seven defects,** which are in [bugs/early.md](bugs/early.md#overload-and-scale). One could hang a whole pool for good.

@@ -2,10 +2,10 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/files.h"
+#include "bench/cli/bench_flags.h"
 #include "bench/floor.h"
 #include "bench/report.h"
 #include "bench/stats.h"
-#include "bench/cli/bench_flags.h"
 #include "cli/commands.h"
 
 namespace kvtarn::cli {

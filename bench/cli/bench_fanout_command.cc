@@ -4,11 +4,11 @@
 
 #include "base/parity.h"
 #include "base/status.h"
+#include "bench/cli/bench_flags.h"
 #include "bench/fanout/fanout.h"
 #include "bench/fanout/victim.h"
 #include "bench/stats.h"
 #include "bench/wide.h"
-#include "bench/cli/bench_flags.h"
 
 namespace kvtarn::cli {
 namespace {

@@ -3,8 +3,8 @@
 #include <absl/strings/str_join.h>
 
 #include "base/status.h"
-#include "bench/meta/meta_bench.h"
 #include "bench/cli/bench_flags.h"
+#include "bench/meta/meta_bench.h"
 
 namespace kvtarn::cli {
 namespace {

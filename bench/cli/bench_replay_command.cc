@@ -11,6 +11,7 @@
 
 #include "base/parity.h"
 #include "base/status.h"
+#include "bench/cli/bench_flags.h"
 #include "bench/replay/replay.h"
 #include "bench/replay/workload.h"
 #include "bench/stats.h"
@@ -18,7 +19,6 @@
 #include "bench/stores/plugin_servers.h"
 #include "bench/stores/reference.h"
 #include "bench/wide.h"
-#include "bench/cli/bench_flags.h"
 #include "net/thread.h"
 
 namespace kvtarn::cli {

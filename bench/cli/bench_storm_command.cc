@@ -1,7 +1,7 @@
 // kvtarn bench storm.
 #include "base/status.h"
-#include "bench/storm/storm.h"
 #include "bench/cli/bench_flags.h"
+#include "bench/storm/storm.h"
 
 namespace kvtarn::cli {
 namespace {

@@ -253,14 +253,14 @@ void AddStatusCommand(Command& kvtarn) {
   status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
   // Keeps a stop hook from giving up while etcd is down, when stopping one metadata server would stop the
   // pool; that gain was not measured. Off, since it can hold up a stop for all of this time. Turn it on in a
-  // metadata server's stop hook, as the chart and the systemd unit do. See journal/bug-stop-hook-gives-up.md.
+  // metadata server's stop hook, as the chart and the systemd unit do. See journal/bugs/stop-hook-gives-up.md.
   status.Add("--wait-for-etcd", flags.wait_for_etcd,
              "With --may-restart, wait this long if the pool is serving, and would stop since etcd cannot "
              "record a failover",
              0s);
   // Spares other restarts the 10 s for which a yes holds them up; no other gain was measured. Off, since two
   // askers could both be told yes, and together lose objects. Turn it on only in a script that restarts
-  // nothing. See journal/bug-gate-two-askers.md.
+  // nothing. See journal/bugs/gate-two-askers.md.
   status.Add("--no-reserve", flags.no_reserve,
              "With --may-restart, only look: a yes then holds up no other restart");
   status.Run([&flags] { return ShowStatus(flags); });

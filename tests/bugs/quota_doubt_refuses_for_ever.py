@@ -2,7 +2,7 @@
 
 A tenant that writes at its limit is above it, by the margin and by what is being evicted. The rebuild adopts all that, the limit is in doubt and
 evicts nothing, and so no claim is ever granted. That doubt has been taken out
-again (journal/bug-recovery-restores-small-quota.md). Passes if a Put is stored within 20 s. With `control`, the tenant is idle when the servers are stopped.
+again (journal/bugs/recovery-restores-small-quota.md). Passes if a Put is stored within 20 s. With `control`, the tenant is idle when the servers are stopped.
 """
 
 import json

@@ -100,7 +100,7 @@ class LMCacheSettings(Settings):
     # Shares keys that have no seal, on the operator's word that `engine` is complete and stays true. That
     # lets an engine with no guard, such as SGLang, use the pool; the gain was not measured. Off, since other
     # servers answer wrongly if that word is untrue. Turn it on only for such an engine, whose weights never
-    # change while it runs. See journal/bug-lmcache-believes-engine.md.
+    # change while it runs. See journal/bugs/lmcache-believes-engine.md.
     trust_engine: bool = False
 
     def __post_init__(self) -> None:

@@ -8,7 +8,7 @@
 // That is right in a pool that is full. In one that has room, the piece goes to a node with room, even in a
 // shared rack, or else waits. But an object that has no piece on the full node is never evicted, and would
 // wait for ever. So repairs may evict there as much as Puts have had to
-// (journal/bug-repair-evicts-beside-room.md). The same holds while the pool may be full only for want of
+// (journal/bugs/repair-evicts-beside-room.md). The same holds while the pool may be full only for want of
 // nodes that have yet to start. A repair that stands in for a restarting node never evicts.
 #pragma once
 
