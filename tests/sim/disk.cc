@@ -68,7 +68,7 @@ void SimDisk::Open(PoolId, Opened opened) {
   Step([this, opened](Instant now, bool fails) {
     if (fails) return opened(now, DiskError());
     opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false),
-                                   !HasHorizons()});
+                                   !HasHorizons(), now_.notebook});
   });
 }
 
@@ -92,6 +92,13 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
       if (!fails || stage_.scheduler.Chance(0.5)) now_.catalogue.push_back(entry);
       done(then, fails ? DiskError() : absl::OkStatus());
     });
+  });
+}
+
+void SimDisk::StoreNotebook(std::string notebook, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    if (!fails || stage_.scheduler.Chance(0.5)) now_.notebook = notebook;
+    done(now, fails ? DiskError() : absl::OkStatus());
   });
 }
 
@@ -130,6 +137,7 @@ void SimDisk::RollBack(bool bytes_too) {
   LoseAll();
   clean_ = false;
   now_.catalogue = old_.catalogue;
+  now_.notebook = old_.notebook;
   MarkStale();
   if (bytes_too) return void(now_.bytes = old_.bytes);
   LoseAll();
@@ -160,6 +168,7 @@ void SimDisk::Wipe() {
   stage_.scheduler.Trace(owner_.name(), " gets an empty disk");
   LoseAll();
   now_.catalogue.clear();
+  now_.notebook.clear();
 }
 
 void SimDisk::EraseHorizons() {

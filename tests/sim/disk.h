@@ -14,6 +14,7 @@ class SimDisk final : public node::Disk {
 
   void Open(PoolId pool, Opened opened) override;
   void Store(node::CatalogueEntry entry, ConstPieces payload, Done done) override;
+  void StoreNotebook(std::string notebook, Done done) override;
   void Load(node::CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
   void Rewrite(uint64_t, bool, Done done) override {
@@ -52,6 +53,7 @@ class SimDisk final : public node::Disk {
   struct Contents {
     std::vector<std::byte> bytes;
     std::vector<node::CatalogueEntry> catalogue;
+    std::string notebook;
   };
 
   Pieces At(const node::Extents& extents, uint64_t size_bytes);

@@ -36,6 +36,7 @@ struct KeptMemory {
   // placement would take the node for a crowded one.
   Standings on_ssd;
   std::optional<Horizons> horizons = Horizons();  // Nothing if it comes from release 0.2.0.
+  std::string notebook = {};                      // As for Disk::StoreNotebook.
 };
 
 // Every replica in memory that an inventory would list, unless it is known to be damaged.

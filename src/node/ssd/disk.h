@@ -51,6 +51,7 @@ struct CatalogueEntry {
   Extents extents;
   std::string name_space = {};  // The name of the object's, or empty (replicas/owners.h).
   Horizons horizons{};
+  std::string notebook = {};  // Only in entries that a Disk makes for itself, and does not list.
 };
 
 struct DiskContents {
@@ -60,6 +61,7 @@ struct DiskContents {
   bool closed_cleanly = false;
   // It is new, or was last used by release 0.2.0, which erases them.
   bool lacks_horizons = false;
+  std::string notebook = {};  // The last that was stored, or empty.
 };
 
 // A range of a replica as it streams off the disk. It may be dropped at any time.
@@ -94,6 +96,9 @@ class Disk {
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
+  // Durably replaces the node's notebook. It is kept in the catalogue, so it goes back in time only if the
+  // entries do. After a failure the disk has the old notebook or the new. One call at a time.
+  virtual void StoreNotebook(std::string notebook, Done done) = 0;
   // Reads and verifies a payload. With no pieces, only verifies.
   virtual void Load(CatalogueEntry entry, Pieces into, Done done) = 0;
   // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.

@@ -10,10 +10,9 @@
 
 #include "base/log.h"
 #include "base/status.h"
-#include "node/shell/disk/catalogue.pb.h"
 #include "node/shell/disk/folder.h"
+#include "node/shell/disk/row.h"
 #include "node/shell/disk/salvage.h"
-#include "wire/convert.h"
 
 namespace kvtarn::node {
 namespace {
@@ -106,29 +105,6 @@ absl::Status MakePrivate(const std::filesystem::path& folder) {
 }
 
 }  // namespace
-
-void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
-  ToWire(entry.object, row->mutable_object());
-  ToWire(entry.payload_sum, row->mutable_payload_sum());
-  if (!entry.name_space.empty()) row->set_name_space(entry.name_space);
-  for (const Extent& extent : entry.extents) {
-    row->add_extents(extent.offset);
-    row->add_extents(extent.length);
-  }
-  for (const Birth& horizon : entry.horizons.by_shard()) ToWire(horizon, row->add_horizons());
-}
-
-CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
-  CatalogueEntry entry{replica, FromWire(row.object()), FromWire(row.payload_sum())};
-  entry.name_space = row.name_space();
-  for (int i = 0; i + 1 < row.extents_size(); i += 2) {
-    entry.extents.push_back({row.extents(i), row.extents(i + 1)});
-  }
-  std::vector<Birth> horizons;
-  for (const wire::Birth& horizon : row.horizons()) horizons.push_back(FromWire(horizon));
-  entry.horizons = Horizons(std::move(horizons));
-  return entry;
-}
 
 absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
                                           std::vector<CatalogueEntry>& entries,

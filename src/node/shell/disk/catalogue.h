@@ -11,10 +11,6 @@ struct sqlite3;
 
 namespace kvtarn::node {
 
-class CatalogueRow;
-void ToRow(const CatalogueEntry& entry, CatalogueRow* row);
-CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row);
-
 // Blocks on the disk. One thread at a time.
 class Catalogue {
  public:

@@ -14,6 +14,21 @@ constexpr size_t kReservedBuffers = ReadPlaces::kPlaces;
 constexpr size_t kBuffersPerThread = 4;
 constexpr int kThreads = 4;
 
+// The notebook is in two entries, far apart so that no bad page takes both.
+constexpr ReplicaId kNotebookEntry{(uint64_t{1} << 63) + 1};
+constexpr ReplicaId kSpareNotebookEntry{INT64_MAX - 1};
+
+// Takes out the notebook's entries, and returns the later one's.
+std::string TakeNotebook(std::vector<CatalogueEntry>& entries) {
+  std::string notebook;
+  std::erase_if(entries, [&](const CatalogueEntry& entry) {
+    if (entry.replica != kNotebookEntry && entry.replica != kSpareNotebookEntry) return false;
+    notebook = entry.notebook;
+    return true;
+  });
+  return notebook;
+}
+
 uint64_t EndOf(const std::vector<CatalogueEntry>& entries) {
   uint64_t end = 0;
   for (const CatalogueEntry& entry : entries) {
@@ -81,6 +96,7 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   DiskContents contents{.closed_cleanly = *clean};
   absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder_.path(), contents.entries, &progress_);
   if (!catalogue.ok()) return catalogue.status();
+  contents.notebook = TakeNotebook(contents.entries);
   contents.lacks_horizons = std::ranges::none_of(contents.entries, HoldsHorizons, &CatalogueEntry::replica);
   std::unique_ptr<IoQueue> ring = MakeRingQueue();
   const bool has_ring = ring != nullptr;
@@ -119,6 +135,14 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
         HoldsHorizons(entry.replica) ? absl::OkStatus() : WritePayload(*segments_, buffers, entry, payload);
     written.ok() ? committer_->Add(entry, failed_flushes, done) : done(written);
   });
+}
+
+void FileDisk::StoreNotebook(std::string notebook, Done done) {
+  const uint64_t failed_flushes = committer_->failed_flushes();
+  committer_->Add(CatalogueEntry{.replica = kSpareNotebookEntry, .notebook = notebook}, failed_flushes,
+                  [](const absl::Status&) {});
+  committer_->Add(CatalogueEntry{.replica = kNotebookEntry, .notebook = std::move(notebook)}, failed_flushes,
+                  OnActor(std::move(done)));
 }
 
 void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {

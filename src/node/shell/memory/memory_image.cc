@@ -16,8 +16,8 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "net/clock.h"
-#include "node/shell/disk/catalogue.h"
 #include "node/shell/disk/folder.h"
+#include "node/shell/disk/row.h"
 #include "node/shell/memory/arena.h"
 #include "node/shell/memory/image_folder.h"
 #include "node/shell/memory/image_key.h"
@@ -28,6 +28,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint32_t kFormat = 1;
 constexpr char kTable[] = "table";
 constexpr char kPartPrefix[] = "part-";
 // A file takes one writer at a time, so this is also the most threads that are of any use.
@@ -370,9 +371,9 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
     stored.set_merit(standing.merit);
   }
   table.set_has_horizons(kept.horizons.has_value());
-  if (kept.horizons) {
-    for (const Birth& horizon : kept.horizons->by_shard()) ToWire(horizon, table.add_horizons());
-  }
+  if (kept.horizons) ToRow(*kept.horizons, table.mutable_horizons());
+  table.set_notebook(kept.notebook);
+  table.set_format(kFormat);
   table.set_origin(Origin(owner.name));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
@@ -408,9 +409,8 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
       kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
                                              static_cast<uint8_t>(stored.merit())};
     }
-    std::vector<Birth> horizons;
-    for (const wire::Birth& horizon : table->horizons()) horizons.push_back(FromWire(horizon));
-    kept.horizons = table->has_horizons() ? std::optional(Horizons(std::move(horizons))) : std::nullopt;
+    kept.horizons = table->has_horizons() ? std::optional(FromRow(table->horizons())) : std::nullopt;
+    kept.notebook = table->notebook();
   }
   Delete();
   if (table.ok()) {

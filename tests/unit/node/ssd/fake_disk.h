@@ -20,7 +20,10 @@ class FakeDisk final : public Disk {
 
   void Open(PoolId, Opened opened) override {
     pending.push_back([this, opened](Instant now) {
-      opened(now, DiskContents{bytes.size(), catalogue, closed_cleanly});
+      opened(now, DiskContents{.capacity_bytes = bytes.size(),
+                               .entries = catalogue,
+                               .closed_cleanly = closed_cleanly,
+                               .notebook = notebook});
     });
   }
 
@@ -32,6 +35,13 @@ class FakeDisk final : public Disk {
       if (PayloadSum(payload) != entry.payload_sum) return absl::DataLossError("bad source");
       Copy(payload, PiecesOf(entry.extents, entry.object.piece_bytes()));
       catalogue.push_back(entry);
+      return absl::OkStatus();
+    });
+  }
+
+  void StoreNotebook(std::string text, Done done) override {
+    Enqueue(done, [this, text] {
+      notebook = text;
       return absl::OkStatus();
     });
   }
@@ -76,6 +86,7 @@ class FakeDisk final : public Disk {
 
   std::vector<std::byte> bytes;
   std::vector<CatalogueEntry> catalogue;
+  std::string notebook;
   std::vector<std::function<void(Instant)>> pending;
   std::vector<uint64_t> rewritten;
   uint64_t rows_read = 0;

@@ -49,6 +49,9 @@ class Life {
   absl::Status Store(const Stored& stored) {
     return Await([&](auto done) { disk_.Store(stored.entry, {stored.payload}, done); });
   }
+  absl::Status StoreNotebook(const std::string& notebook) {
+    return Await([&](auto done) { disk_.StoreNotebook(notebook, done); });
+  }
   absl::Status Load(const CatalogueEntry& entry, const Pieces& into) {
     return Await([&](auto done) { disk_.Load(entry, into, done); });
   }
@@ -161,6 +164,20 @@ TEST(Committer, AFailedFlushTakesEveryPayloadThatHadBeenBegun) {
   EXPECT_FALSE(commit(1, 0));
   EXPECT_FALSE(commit(2, 0));
   EXPECT_TRUE(commit(3, committer.failed_flushes()));
+}
+
+TEST(FileDisk, KeepsTheLastNotebookApartFromTheEntries) {
+  const Scratch folder;
+  const std::string longer_than_a_page(100'000, 'n');
+  {
+    Life life(folder.path());
+    EXPECT_EQ(life.Open().value().notebook, "");
+    ASSERT_TRUE(life.StoreNotebook("first").ok());
+    ASSERT_TRUE(life.StoreNotebook(longer_than_a_page).ok());
+  }
+  const DiskContents contents = Life(folder.path()).Open().value();
+  EXPECT_EQ(contents.notebook, longer_than_a_page);
+  EXPECT_TRUE(contents.entries.empty());
 }
 
 TEST(FileDisk, KeepsWhatWasStoredAndNotWhatWasErased) {
