@@ -4,6 +4,7 @@ file(GLOB commands CONFIGURE_DEPENDS cli/*.cc)
 list(REMOVE_ITEM sources ${commands})
 
 add_library(kvtarn_bench STATIC ${sources})
+kvtarn_protos(kvtarn_bench ${PROJECT_SOURCE_DIR} bench)
 target_include_directories(kvtarn_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(kvtarn_bench PUBLIC kvtarn_client kvtarn_launch nlohmann_json::nlohmann_json)
 
