@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "meta/control/eras.h"
 
 namespace kvtarn::meta {
 
@@ -96,8 +97,16 @@ class ShardLog {
   virtual Generation GenerationForClears(Generation generation, Epoch /*epoch*/) const { return generation; }
   // The first two know nothing of these, which go by names (tenants/namespaces.h).
   virtual const ClearedPrefixes& cleared_prefixes() const = 0;
-  // Grows whenever any generation changes.
+  // Grows whenever any generation, the order of the eras or the hold changes.
   virtual uint64_t generations_version() const = 0;
+
+  // Orders births, epochs and generations. By default, they are all of one history.
+  virtual const Eras& eras() const {
+    static const Eras kOneHistory(UINT64_MAX, {});
+    return kOneHistory;
+  }
+  // Whether objects of this epoch must miss, since etcd may have lost a call that took them.
+  virtual bool IsHeld(Epoch /*epoch*/) const { return false; }
 };
 
 }  // namespace kvtarn::meta

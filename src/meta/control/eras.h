@@ -1,0 +1,95 @@
+// The order of the record's versions, across restores of etcd.
+//
+// A restored etcd would issue again the numbers that it has lost. So its history is cut into *eras*, and a
+// server begins one whenever etcd might have been restored without its knowledge. A version is 24 bits of the
+// era's number, 24 of a random tag, and 16 of a count. So two histories share no version after they part.
+// Epochs and generations are versions too.
+//
+// Within one history a later version is greater. One from a lost history may be greater than those that came
+// after the restore, so whatever may be that old is compared by its *rank*.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "base/object.h"
+
+namespace kvtarn::meta {
+
+// Valid only until the record next changes, so it is never stored.
+struct Rank {
+  uint32_t place = 0;
+  uint64_t version = 0;
+
+  auto operator<=>(const Rank&) const = default;
+};
+
+class Eras {
+ public:
+  static constexpr int kCountBits = 16;
+  static constexpr int kTagBits = 24;
+  static constexpr uint64_t kMaxCount = (uint64_t{1} << kCountBits) - 1;
+  // Earlier eras are forgotten, and their versions are taken for this history's.
+  static constexpr size_t kMostKept = 2048;
+
+  struct Era {
+    uint64_t base = 0;  // Its versions are this plus a count, from one on.
+    // The last count that this history has: kMaxCount in the newest era, and zero in one that was lost whole.
+    uint32_t kept = 0;
+    // The last lost count whose Clears and quotas have been given back.
+    uint32_t given_back = 0;
+
+    bool operator==(const Era&) const = default;
+  };
+
+  static constexpr uint64_t BaseOf(uint64_t version) { return version & ~kMaxCount; }
+  // Zero for the numbers that were stored before there were eras.
+  static constexpr uint64_t NumberOf(uint64_t version) { return version >> (kTagBits + kCountBits); }
+
+  Eras() = default;
+  Eras(uint64_t floor, std::vector<Era> by_rank);
+
+  // An era that has been given back ranks just after the one that it followed. An unknown one ranks below all
+  // others, but above zero.
+  Rank RankOf(uint64_t version) const;
+  Rank RankOf(Epoch epoch) const { return RankOf(Raw(epoch)); }
+  Rank RankOf(Generation generation) const { return RankOf(Raw(generation)); }
+  std::pair<Rank, ObjectId> RankOf(Birth birth) const { return {RankOf(birth.epoch), birth.id}; }
+  template <typename Moment>
+  bool Before(Moment first, Moment second) const {
+    return RankOf(first) < RankOf(second);
+  }
+  template <typename Moment>
+  Moment Later(Moment first, Moment second) const {
+    return Before(first, second) ? second : first;
+  }
+
+  // Whether the version is of this history, or may yet be in its newest era.
+  bool IsOwn(uint64_t version) const;
+  bool IsGivenBack(uint64_t version) const;
+  bool IsForgotten(uint64_t version) const { return NumberOf(version) > 0 && version <= floor_; }
+  // The base of the first era of this history that surely began after the version was issued, or zero.
+  uint64_t FirstAfter(uint64_t version) const;
+
+  // Ends the newest era at the version `last`, and returns the base of the next, which is beyond `past` too.
+  uint64_t Begin(uint64_t last, uint64_t past, uint64_t random);
+  // Adds what is missing of another history, which reached the version `last`.
+  void GiveBack(const Eras& other, uint64_t last);
+
+  // The last version before the eras that are listed.
+  uint64_t floor() const { return floor_; }
+  const std::vector<Era>& by_rank() const { return by_rank_; }
+  bool operator==(const Eras& other) const { return floor_ == other.floor_ && by_rank_ == other.by_rank_; }
+
+ private:
+  const Era* Find(uint64_t version) const;
+  void ForgetEarliest();
+  void Reindex();
+
+  uint64_t floor_ = 0;
+  std::vector<Era> by_rank_;
+  absl::flat_hash_map<uint64_t, uint32_t> index_of_;  // By base.
+};
+
+}  // namespace kvtarn::meta
