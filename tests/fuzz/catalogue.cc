@@ -1,5 +1,5 @@
 // A damaged SSD catalogue. The input says where to overwrite a real one, and where to cut it short. It must
-// still open, and every entry that comes out must be one that went in.
+// open, or be kept as beyond saving, and every entry that comes out must be one that went in.
 #include "node/shell/disk/catalogue.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
@@ -44,7 +44,9 @@ void Fuzz(std::string_view bytes) {
   WriteFile(folder / "catalogue.db", file);
 
   std::vector<node::CatalogueEntry> entries;
-  KVTARN_CHECK(node::Catalogue::Open(folder, entries).ok());
+  const absl::Status opened = node::Catalogue::Open(folder, entries).status();
+  KVTARN_CHECK(opened.ok() || (absl::IsDataLoss(opened) && entries.empty() &&
+                               std::filesystem::exists(folder / "catalogue.db")));
   KVTARN_CHECK(file != kSound || entries.size() == kEntries);
   for (const node::CatalogueEntry& entry : entries) {
     const node::CatalogueEntry stored = EntryFor(Raw(entry.replica));

@@ -11,7 +11,9 @@ void Fuzz(std::string_view input) {
   absl::StatusOr<node::Folder> folder = node::Folder::Lock(path);
   KVTARN_CHECK(folder.ok());
   if (folder->pool() == PoolId{}) return;
-  KVTARN_CHECK(folder->Label(folder->pool()).ok() && input.starts_with(*ReadFile(path / "pool")));
+  const PoolId pool = folder->pool();
+  KVTARN_CHECK(node::Folder::Lock(path / "new")->JoinPool(pool).ok());
+  KVTARN_CHECK(input.starts_with(*ReadFile(path / "new" / "pool")));
 }
 
 }  // namespace kvtarn::fuzz

@@ -117,9 +117,9 @@ void FinishPuts(SharedNode& node, Duration back_within) {
 
 // Serves until `wait_for_stop` returns how soon the node is to be back, or zero. `kept` is what `memory`
 // holds at the start, and then at the end.
-absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
-                   std::span<std::byte> memory, KeptMemory& kept, net::Fd listener,
-                   net::Window<wire::NodeStatus>& window, const std::function<Duration()>& wait_for_stop) {
+void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
+           std::span<std::byte> memory, KeptMemory& kept, net::Fd listener,
+           net::Window<wire::NodeStatus>& window, const std::function<Duration()>& wait_for_stop) {
   // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
   // link needs the kernel's own tuning more.
   if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
@@ -136,15 +136,8 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
       shared->With([&](StorageNode&, Instant now) { event(now); });
     });
   };
-  absl::Status refusal;
-  const auto refused = [&](absl::Status why) {
-    post([&refusal, why](Instant) {
-      refusal = why;
-      kill(getpid(), SIGTERM);
-    });
-  };
-  drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1), post,
-                refused);
+  drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1),
+                post);
   const std::vector<Disk*> disks = drives.disks();
   SocketMover mover(loop, workers, link, options.identity, kConnectionsToOtherNodes);
   SharedNode node({.name = options.name,
@@ -185,7 +178,6 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
     }
     kept = logic.KeepMemory(now);
   });
-  return refusal;
 }
 
 }  // namespace
@@ -213,8 +205,8 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
     return image || !options.ssd_folders.empty() ? options.keep_memory : Duration::zero();
   };
   Drives drives;
-  const absl::Status status = Serve(options, *std::move(folders), drives, (*arena)->bytes(), kept,
-                                    std::move(listener), window, wait_for_stop);
+  Serve(options, *std::move(folders), drives, (*arena)->bytes(), kept, std::move(listener), window,
+        wait_for_stop);
   drives.BeginClosing();
   drives.AwaitClosed(kTimeToCloseFirst);
   // Only now, with every connection closed, so that no peer waits for the node while it copies.
@@ -222,9 +214,9 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   if (image)
     std::move(*image).Save(OwnerOf(options), std::move(kept), (*arena)->bytes(), options.keep_memory);
   image.reset();
-  if (drives.AwaitClosed(kTimeToClose)) return status;
+  if (drives.AwaitClosed(kTimeToClose)) return absl::OkStatus();
   KVTARN_LOG(kError, "an SSD does not answer; stopping without closing it");
-  std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+  std::_Exit(EXIT_SUCCESS);
 }
 
 }  // namespace kvtarn::node

@@ -39,9 +39,8 @@ struct NodeHooks {
   std::function<void()> on_keeping_memory;
 };
 
-// Serves until `wait_for_stop` returns, and then lets the transfers in progress finish. A node that finds
-// its SSD to be another pool's sends itself SIGTERM, and returns why. If an SSD hangs, it ends the process
-// in place of returning.
+// Serves until `wait_for_stop` returns, and then lets the transfers in progress finish. If an SSD hangs, it
+// ends the process in place of returning.
 absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<wire::NodeStatus>& window,
                      const NodeHooks& hooks);
 

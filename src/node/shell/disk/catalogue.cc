@@ -1,8 +1,10 @@
 #include "node/shell/disk/catalogue.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sqlite3.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -16,9 +18,6 @@
 
 namespace kvtarn::node {
 namespace {
-
-constexpr char kFile[] = "catalogue.db";
-constexpr char kLog[] = "catalogue.db-wal";
 
 using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 
@@ -79,13 +78,22 @@ uint64_t PutInOrder(std::vector<SequencedEntry> rows, std::vector<CatalogueEntry
   return rows.empty() ? 0 : rows.back().sequence;
 }
 
-// SQLite's own scan, which found `entries`, ends at the first bad page. Closing the database has moved its
-// log into the file. If that failed, the file may still list rows that were erased, and is of no use by
-// itself.
-void Salvage(const std::filesystem::path& folder, std::vector<CatalogueEntry>& entries) {
-  if (struct stat log; stat((folder / kLog).c_str(), &log) == 0 && log.st_size > 0) return;
+std::filesystem::path LogOf(const std::filesystem::path& file) { return file.string() + "-wal"; }
+
+// Closing a database moves its log into its file. Until then the file may lack rows, and list erased ones.
+bool HasLog(const std::filesystem::path& file) {
+  struct stat log = {};
+  return stat(LogOf(file).c_str(), &log) == 0 ? log.st_size > 0 : errno != ENOENT;
+}
+
+void Delete(const std::filesystem::path& file) {
+  for (const char* suffix : {"-wal", "-journal", ""}) unlink((file.string() + suffix).c_str());
+}
+
+// SQLite's own scan, which found `entries`, ends at the first bad page.
+void Salvage(const std::filesystem::path& file, std::vector<CatalogueEntry>& entries) {
   std::vector<SequencedEntry> rows;
-  ForEachIntactRow(folder / kFile, [&](int64_t id, std::string_view bytes, int64_t sum) {
+  ForEachIntactRow(file, [&](int64_t id, std::string_view bytes, int64_t sum) {
     if (std::optional<SequencedEntry> row = Decode(id, bytes, sum)) rows.push_back(*std::move(row));
   });
   if (rows.size() > entries.size()) PutInOrder(std::move(rows), entries);
@@ -93,13 +101,13 @@ void Salvage(const std::filesystem::path& folder, std::vector<CatalogueEntry>& e
 
 // A row holds a key's digest, against which a reader could test guesses at a prompt. SQLite would make the
 // file readable by all, as it is in a folder of release 0.2.0. It gives a new log the mode of the file.
-absl::Status MakePrivate(const std::filesystem::path& folder) {
-  const net::Fd file(open((folder / kFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (file.get() < 0) return FileError("open", folder / kFile);
-  for (const char* name : {kFile, kLog}) {
-    if (chmod((folder / name).c_str(), 0600) == 0 || errno == ENOENT) continue;
+absl::Status MakePrivate(const std::filesystem::path& file) {
+  const net::Fd fd(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (fd.get() < 0) return FileError("open", file);
+  for (const std::filesystem::path& each : {file, LogOf(file)}) {
+    if (chmod(each.c_str(), 0600) == 0 || errno == ENOENT) continue;
     KVTARN_LOG(kWarn, "other users may be able to read the SSD's catalogue",
-               {"error", std::string(FileError("change the mode of", folder / name).message())});
+               {"error", std::string(FileError("change the mode of", each).message())});
   }
   return absl::OkStatus();
 }
@@ -109,30 +117,43 @@ absl::Status MakePrivate(const std::filesystem::path& folder) {
 absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
                                           std::vector<CatalogueEntry>& entries,
                                           std::atomic<uint64_t>* progress) {
+  const std::filesystem::path file = folder / kCatalogueFile;
   Catalogue catalogue;
-  absl::Status status = catalogue.Connect(folder, progress);
+  absl::Status status = catalogue.Connect(file, progress);
   if (status.ok()) status = catalogue.Scan(entries);
   if (status.ok()) return catalogue;
   // A full or failing disk may be better tomorrow, so its catalogue is left alone.
   if (!absl::IsDataLoss(status)) return status;
 
   catalogue.database_.reset();
-  Salvage(folder, entries);
+  HasLog(file) ? entries.clear() : Salvage(file, entries);
+  if (entries.empty()) {
+    return absl::DataLossError(
+        absl::StrCat(file.string(), " is too damaged to be read (", status.message(),
+                     "); mend it or put a copy back, or delete the folder to start empty"));
+  }
   KVTARN_LOG(kWarn, "SSD catalogue is damaged; keeping the entries that are intact",
              {"entries", entries.size()}, {"folder", folder.string()},
              {"error", std::string(status.message())});
-  Destroy(folder);
-  status = catalogue.Connect(folder, progress);
-  if (status.ok()) status = catalogue.Commit({.added = entries});
-  if (!status.ok()) return status;
+  KVTARN_TRY(Replace(file, entries, progress));
+  KVTARN_TRY(catalogue.Connect(file, progress));
+  catalogue.last_sequence_ = entries.size();
   return catalogue;
 }
 
-void Catalogue::Destroy(const std::filesystem::path& folder) {
-  for (const char* suffix : {"-wal", "-journal", ""}) {
-    std::error_code ignored;
-    std::filesystem::remove(folder / (std::string(kFile) + suffix), ignored);
+// The new file is finished under another name, so that a crash or a full disk leaves the old one.
+absl::Status Catalogue::Replace(const std::filesystem::path& file, const std::vector<CatalogueEntry>& entries,
+                                std::atomic<uint64_t>* progress) {
+  const std::filesystem::path draft = file.string() + ".new";
+  Delete(draft);
+  const absl::Cleanup tidy = [&] { Delete(draft); };
+  {
+    Catalogue rebuilt;
+    KVTARN_TRY(rebuilt.Connect(draft, progress));
+    KVTARN_TRY(rebuilt.Commit({.added = entries}));
   }
+  if (HasLog(draft)) return absl::UnavailableError("cannot finish " + draft.string() + "; is the disk full?");
+  return rename(draft.c_str(), file.c_str()) == 0 ? absl::OkStatus() : FileError("replace", file);
 }
 
 absl::Status Catalogue::Commit(const Changes& changes) {
@@ -142,12 +163,11 @@ absl::Status Catalogue::Commit(const Changes& changes) {
   return absl::IsDataLoss(error) ? absl::UnavailableError(error.message()) : error;
 }
 
-absl::Status Catalogue::Connect(const std::filesystem::path& folder, std::atomic<uint64_t>* progress) {
-  KVTARN_TRY(MakePrivate(folder));
+absl::Status Catalogue::Connect(const std::filesystem::path& file, std::atomic<uint64_t>* progress) {
+  KVTARN_TRY(MakePrivate(file));
   sqlite3* database = nullptr;
-  const int opened =
-      sqlite3_open_v2((folder / kFile).c_str(), &database,
-                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int opened = sqlite3_open_v2(
+      file.c_str(), &database, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
   database_ = {database, sqlite3_close};
   if (opened == SQLITE_OK && progress != nullptr)
     sqlite3_progress_handler(database, 1000, CountProgress, progress);

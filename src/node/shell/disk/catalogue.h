@@ -20,12 +20,11 @@ class Catalogue {
   };
 
   // Fills `entries` with those that are stored, oldest first. A damaged file is replaced by one with the rows
-  // that could be saved, so this fails only if the disk does. `progress` is counted up as the work goes on,
-  // and must outlive the catalogue.
+  // that are intact. If those cannot be got at, this fails with DataLoss, and the file stays. `progress` is
+  // counted up as the work goes on, and must outlive the catalogue.
   static absl::StatusOr<Catalogue> Open(const std::filesystem::path& folder,
                                         std::vector<CatalogueEntry>& entries,
                                         std::atomic<uint64_t>* progress = nullptr);
-  static void Destroy(const std::filesystem::path& folder);
 
   // All or nothing, and durable on success. Never DataLoss, which Disk keeps for payloads.
   absl::Status Commit(const Changes& changes);
@@ -33,7 +32,9 @@ class Catalogue {
  private:
   Catalogue() = default;
 
-  absl::Status Connect(const std::filesystem::path& folder, std::atomic<uint64_t>* progress);
+  static absl::Status Replace(const std::filesystem::path& file, const std::vector<CatalogueEntry>& entries,
+                              std::atomic<uint64_t>* progress);
+  absl::Status Connect(const std::filesystem::path& file, std::atomic<uint64_t>* progress);
   absl::Status Scan(std::vector<CatalogueEntry>& entries);
   bool Apply(const Changes& changes);
   bool Execute(const char* sql);

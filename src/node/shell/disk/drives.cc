@@ -2,26 +2,19 @@
 
 namespace kvtarn::node {
 
-void Drives::Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Post post,
-                    FileDisk::Refused refused) {
+void Drives::Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Post post) {
   listener_->post = std::move(post);
-  listener_->refused = std::move(refused);
   const auto pass_event = [listener = listener_](std::function<void(Instant)> event) {
     const std::lock_guard lock(listener->mutex);
     if (listener->post) listener->post(std::move(event));
   };
-  const auto pass_refusal = [listener = listener_](absl::Status why) {
-    const std::lock_guard lock(listener->mutex);
-    if (listener->refused) listener->refused(std::move(why));
-  };
   for (Folder& folder : folders)
-    disks_.push_back(std::make_unique<FileDisk>(std::move(folder), bytes, pass_event, pass_refusal));
+    disks_.push_back(std::make_unique<FileDisk>(std::move(folder), bytes, pass_event));
 }
 
 void Drives::Detach() {
   const std::lock_guard lock(listener_->mutex);
   listener_->post = nullptr;
-  listener_->refused = nullptr;
 }
 
 std::vector<Disk*> Drives::disks() const {

@@ -11,8 +11,8 @@ namespace kvtarn::node {
 
 class Drives {
  public:
-  // Each gets `bytes`. Until Detach, their events go to `post`, and a refusal to `refused`.
-  void Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Post post, FileDisk::Refused refused);
+  // Each gets `bytes`. Until Detach, their events go to `post`.
+  void Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Post post);
   void Detach();
 
   std::vector<Disk*> disks() const;
@@ -27,7 +27,6 @@ class Drives {
   struct Listener {
     std::mutex mutex;
     FileDisk::Post post;
-    FileDisk::Refused refused;
   };
 
   const std::shared_ptr<Listener> listener_ = std::make_shared<Listener>();

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/log.h"
+#include "base/status.h"
 #include "node/ssd/read_places.h"
 
 namespace kvtarn::node {
@@ -52,11 +53,10 @@ std::vector<ReplicaId> RemoveLost(const Segments& segments, std::vector<Catalogu
 
 }  // namespace
 
-FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused)
+FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post)
     : folder_(std::move(folder)),
       wanted_bytes_(wanted_bytes),
       post_(std::move(post)),
-      refused_(std::move(refused)),
       serving_buffers_(std::make_shared<Staging>(kServingBuffers, kReservedBuffers)) {
   for (int i = 0; i < kThreads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
@@ -77,7 +77,6 @@ FileDisk::~FileDisk() {
 
 void FileDisk::Open(PoolId pool, Opened opened) {
   Enqueue([this, pool, opened = std::move(opened)](Staging&) {
-    if (absl::Status admitted = folder_.Admit(pool); !admitted.ok()) return refused_(std::move(admitted));
     auto contents = std::make_shared<absl::StatusOr<DiskContents>>(OpenFiles(pool));
     post_([opened, contents](Instant now) { opened(now, std::move(*contents)); });
   });
@@ -85,17 +84,16 @@ void FileDisk::Open(PoolId pool, Opened opened) {
 
 absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   const std::string path = folder_.path().string();
-  if (folder_.pool() == PoolId{}) {
-    KVTARN_LOG(kInfo, "SSD folder is new, or has lost its label; starting empty", {"folder", path});
-    Catalogue::Destroy(folder_.path());
-    if (absl::Status labelled = folder_.Label(pool); !labelled.ok()) return labelled;
-  }
+  const bool is_new = folder_.pool() == PoolId{};
+  KVTARN_TRY(folder_.JoinPool(pool));
+  if (is_new) KVTARN_LOG(kInfo, "SSD folder is new; starting empty", {"folder", path});
 
   const absl::StatusOr<bool> clean = folder_.TakeCleanMark();
   if (!clean.ok()) return clean.status();
   DiskContents contents{.closed_cleanly = *clean};
   absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder_.path(), contents.entries, &progress_);
   if (!catalogue.ok()) return catalogue.status();
+  KVTARN_TRY(folder_.Sync());  // The catalogue, before any segment.
   contents.notebook = TakeNotebook(contents.entries);
   contents.lacks_horizons = std::ranges::none_of(contents.entries, HoldsHorizons, &CatalogueEntry::replica);
   std::unique_ptr<IoQueue> ring = MakeRingQueue();
@@ -114,8 +112,8 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
     if (absl::Status erased = catalogue->Commit({.erased = lost}); !erased.ok()) return erased;
   }
   // Only a safeguard, and no reason to do without what a full disk holds.
-  if (const absl::Status recorded = folder_.RecordOwner(); !recorded.ok()) {
-    KVTARN_LOG(kWarn, "the SSD's folder does not say which node uses it",
+  if (const absl::Status recorded = folder_.RecordUse(); !recorded.ok()) {
+    KVTARN_LOG(kWarn, "the SSD's folder may not say what its format is, or which node uses it",
                {"error", std::string(recorded.message())});
   }
   if (absl::Status synced = folder_.Sync(); !synced.ok()) return synced;
@@ -196,6 +194,17 @@ Committer::Done FileDisk::OnActor(Done done) {
   return [this, done = std::move(done)](const absl::Status& status) {
     post_([done, status](Instant now) { done(now, status); });
   };
+}
+
+absl::StatusOr<std::string> ReadNotebook(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::file_size(path / kCatalogueFile, error) == 0 || error)
+    return absl::InvalidArgumentError(path.string() + " has no catalogue; is it a node's --dir?");
+  const absl::StatusOr<Folder> folder = Folder::Lock(path);
+  KVTARN_TRY(folder.status());
+  std::vector<CatalogueEntry> entries;
+  KVTARN_TRY(Catalogue::Open(path, entries).status());
+  return TakeNotebook(entries);
 }
 
 }  // namespace kvtarn::node

@@ -17,10 +17,7 @@ class FileDisk final : public Disk {
   // Hands an event to the node's actor, from any thread.
   using Post = std::function<void(std::function<void(Instant now)> event)>;
 
-  // Told, on any thread, that the folder is another pool's. Open then never ends.
-  using Refused = std::function<void(absl::Status why)>;
-
-  FileDisk(Folder folder, uint64_t wanted_bytes, Post post, Refused refused);
+  FileDisk(Folder folder, uint64_t wanted_bytes, Post post);
   ~FileDisk() override;
 
   // The logic has stopped, and had nothing unchecked. The next Open will then say that it was closed cleanly.
@@ -48,7 +45,6 @@ class FileDisk final : public Disk {
   Folder folder_;
   const uint64_t wanted_bytes_;
   const Post post_;
-  const Refused refused_;
   const std::shared_ptr<Staging> serving_buffers_;
   std::atomic<uint64_t> progress_ = 0;
   std::unique_ptr<Segments> segments_;
@@ -60,5 +56,8 @@ class FileDisk final : public Disk {
   std::deque<Job> jobs_;  // Bounded by the logic.
   std::vector<std::jthread> threads_;
 };
+
+// The notebook on the drive of a node that is not running. Empty if it has none. Blocks.
+absl::StatusOr<std::string> ReadNotebook(const std::filesystem::path& path);
 
 }  // namespace kvtarn::node

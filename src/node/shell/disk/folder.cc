@@ -1,5 +1,6 @@
 #include "node/shell/disk/folder.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
@@ -9,10 +10,12 @@
 
 #include <charconv>
 #include <fstream>
+#include <optional>
 #include <set>
 #include <thread>
 
 #include "base/files.h"
+#include "base/probe.h"
 #include "base/status.h"
 #include "base/time.h"
 
@@ -20,34 +23,72 @@ namespace kvtarn::node {
 namespace {
 
 constexpr char kLabelFile[] = "pool";
+constexpr char kFormatFile[] = "format";
 constexpr char kOwnerFile[] = "node";
 constexpr char kCleanFile[] = "clean";
+// This must never change: releases up to 0.3.0 erase a drive whose label they do not know.
 constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
+// Also that of a folder which states none (docs/formats.md).
+constexpr char kFormat[] = "1";
 
 // The id is followed by its complement, so that a damaged label does not pass for another pool's.
 std::string LabelText(PoolId pool) {
   return absl::StrFormat("%s%016x %016x\n", std::string(kLabelPrefix), Raw(pool), ~Raw(pool));
 }
 
-// A label that cannot be read is not one that is lost: it may be readable tomorrow.
-absl::StatusOr<PoolId> ReadLabel(const std::filesystem::path& file) {
-  std::string text(LabelText(PoolId{}).size(), '\0');
-  const net::Fd label(open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  if (label.get() < 0 ? errno != ENOENT : read(label.get(), text.data(), text.size()) < 0) {
-    return FileError("read", file);
-  }
-  uint64_t id = 0;
-  std::from_chars(text.data() + kLabelPrefix.size(), text.data() + text.size(), id, 16);
-  return text == LabelText(PoolId{id}) ? PoolId{id} : PoolId{};
+// The start of a small file, or nothing if there is none. One that cannot be read may be readable tomorrow,
+// so that is an error.
+absl::StatusOr<std::optional<std::string>> ReadIfPresent(const std::filesystem::path& file) {
+  const net::Fd fd(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (fd.get() < 0 && errno == ENOENT) return std::nullopt;
+  std::string text(4096, '\0');
+  const ssize_t size = fd.get() < 0 ? -1 : read(fd.get(), text.data(), text.size());
+  if (size < 0) return FileError("read", file);
+  return text.substr(0, size);
 }
 
-// The name is there twice, so that a damaged file does not pass for another node's.
-std::string OwnerText(const std::string& node) { return node + "\n" + node + "\n"; }
+PoolId ParseLabel(std::string_view text) {
+  if (!text.starts_with(kLabelPrefix)) return {};
+  uint64_t id = 0;
+  std::from_chars(text.data() + kLabelPrefix.size(), text.data() + text.size(), id, 16);
+  return text.starts_with(LabelText(PoolId{id})) ? PoolId{id} : PoolId{};
+}
 
-std::string ReadOwner(const std::filesystem::path& file) {
-  const std::string text = ReadFile(file, 4096).value_or("");
-  std::string node = text.substr(0, text.find('\n'));
-  return text == OwnerText(node) ? node : "";
+// A value is stored twice, so that a damaged file does not pass for one with another value.
+std::string Twice(const std::string& value) { return value + "\n" + value + "\n"; }
+
+// Empty if the text is damaged.
+std::string ParseTwice(const std::string& text) {
+  std::string value = text.substr(0, text.find('\n'));
+  return text == Twice(value) ? value : "";
+}
+
+absl::Status CheckFormat(const std::filesystem::path& folder, const std::string& text) {
+  const std::string format = ParseTwice(text);
+  if (format == kFormat) return absl::OkStatus();
+  if (format.empty()) {
+    return absl::DataLossError(
+        absl::StrFormat("%s is damaged, so the drive's format is unknown; if no later release has used the "
+                        "drive, delete that file",
+                        (folder / kFormatFile).string()));
+  }
+  return absl::UnimplementedError(
+      absl::StrFormat("the folder %s has format %s, and this release reads format %s; run the release that "
+                      "wrote it, or delete the folder to discard what it holds",
+                      folder.string(), format, kFormat));
+}
+
+// Whether any file whose name begins like this has bytes in it.
+absl::StatusOr<bool> HasBytesIn(const std::filesystem::path& folder, std::string_view prefix) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator it(folder, error), end; !error && it != end; it.increment(error)) {
+    if (!it->path().filename().string().starts_with(prefix)) continue;
+    struct stat file = {};
+    if (stat(it->path().c_str(), &file) != 0) return FileError("examine", it->path());
+    if (file.st_size > 0) return true;
+  }
+  if (error) return FileError("list", folder, error.value());
+  return false;
 }
 
 std::string DataFingerprint(const std::filesystem::path& folder) {
@@ -108,10 +149,15 @@ absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path, std::stri
         "the folder %s is in use by another node; stop that node, or give this one a folder of its own",
         path.string()));
   }
-  const absl::StatusOr<PoolId> pool = ReadLabel(path / kLabelFile);
-  if (!pool.ok()) return pool.status();
-  Folder folder(path, std::move(lock), *pool);
-  if (*pool != PoolId{}) folder.owner_ = ReadOwner(path / kOwnerFile);
+  const absl::StatusOr<std::optional<std::string>> format = ReadIfPresent(path / kFormatFile);
+  KVTARN_TRY(format.status());
+  KVTARN_TRY(CheckFormat(path, format->value_or(Twice(kFormat))));
+  const absl::StatusOr<std::optional<std::string>> label = ReadIfPresent(path / kLabelFile);
+  KVTARN_TRY(label.status());
+
+  Folder folder(path, std::move(lock), ParseLabel(label->value_or("")));
+  folder.states_format_ = format->has_value();
+  if (folder.pool_ != PoolId{}) folder.owner_ = ParseTwice(ReadFile(path / kOwnerFile, 4096).value_or(""));
   folder.node_ = std::move(node);
   return folder;
 }
@@ -130,23 +176,45 @@ absl::Status CheckOneOwner(const std::vector<Folder>& folders) {
   return absl::OkStatus();
 }
 
-absl::Status Folder::RecordOwner() {
-  if (owner_ == node_) return absl::OkStatus();
-  KVTARN_TRY(WriteDurably(path_ / kOwnerFile, OwnerText(node_)));
+absl::Status Folder::RecordUse() {
+  // Whole or not at all, since half of it would fail the drive.
+  if (!states_format_) KVTARN_TRY(ReplaceFile(path_ / kFormatFile, Twice(kFormat), 0600));
+  states_format_ = true;
+  if (owner_ != node_) KVTARN_TRY(WriteDurably(path_ / kOwnerFile, Twice(node_)));
   owner_ = node_;
   return absl::OkStatus();
 }
 
-absl::Status Folder::Admit(PoolId pool) const {
-  if (pool_ == PoolId{} || pool_ == pool) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "the folder %s belongs to another pool (%016x; this one is %016x); choose another folder, or delete "
-      "this one to discard what it holds",
-      path_.string(), Raw(pool_), Raw(pool)));
-}
+// A folder gets its label, then its catalogue and then its segments, each durably. So no crash leaves a later
+// one of them without an earlier.
+absl::Status Folder::JoinPool(PoolId pool) {
+  if (pool_ != PoolId{} && pool_ != pool) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the folder %s belongs to another pool (%016x; this one is %016x); check --address, "
+                        "choose another folder, or delete this one to discard what it holds",
+                        path_.string(), Raw(pool_), Raw(pool)));
+  }
+  const absl::StatusOr<bool> has_catalogue = HasBytesIn(path_, kCatalogueFile);
+  KVTARN_TRY(has_catalogue.status());
+  const absl::StatusOr<bool> has_segments = HasBytesIn(path_, kSegmentPrefix);
+  KVTARN_TRY(has_segments.status());
 
-absl::Status Folder::Label(PoolId pool) {
-  // A crash in here leaves no valid label, and nothing has been stored yet.
+  if (pool_ == pool) {
+    struct stat file = {};
+    const bool lost =
+        stat((path_ / kCatalogueFile).c_str(), &file) == 0 ? file.st_size == 0 : errno == ENOENT;
+    if (!lost || !*has_segments) return absl::OkStatus();
+    return absl::DataLossError(
+        absl::StrFormat("%s is missing or empty, so nothing says what the drive holds; put it back, or "
+                        "delete the folder to start empty",
+                        (path_ / kCatalogueFile).string()));
+  }
+  if ((*has_catalogue || *has_segments) && !KVTARN_MUTANT("unlabelled_drive_taken")) {
+    return absl::DataLossError(
+        absl::StrFormat("the label %s is damaged or missing, so nothing says whose data the drive holds; if "
+                        "it is this pool's, put the line '%s' in that file, and otherwise delete the folder",
+                        (path_ / kLabelFile).string(), absl::StripTrailingAsciiWhitespace(LabelText(pool))));
+  }
   KVTARN_TRY(WriteDurably(path_ / kLabelFile, LabelText(pool)));
   pool_ = pool;
   return Sync();

@@ -12,26 +12,29 @@
 
 namespace kvtarn::node {
 
-// A refusal is FailedPrecondition, with a sentence for the operator, and leaves the folder untouched. Any
-// other error means that the disk is bad.
+inline constexpr char kCatalogueFile[] = "catalogue.db";
+inline constexpr char kSegmentPrefix[] = "segment-";
+
+// Nothing in here erases or overwrites what it cannot understand. It fails instead, with a sentence that
+// gives the operator the cause and the remedy.
 class Folder {
  public:
-  // Makes the folder if need be, and keeps other nodes out until this object or its process ends.
+  // Makes the folder if need be, and keeps other nodes out until this object or its process ends. The error
+  // is FailedPrecondition if another node has it. Any other means that the drive is bad, or of an unknown
+  // format.
   static absl::StatusOr<Folder> Lock(const std::filesystem::path& path, std::string node = "");
 
   const std::filesystem::path& path() const { return path_; }
-  // Zero for a new folder, and for one whose label is gone or garbled: nothing in that can be trusted.
+  // Zero for a new folder, and for one whose label is gone or garbled.
   PoolId pool() const { return pool_; }
 
   // The name of the node that last used it. Empty if that is not known.
   const std::string& owner() const { return owner_; }
 
-  // Refuses a pool other than the one that the folder belongs to.
-  absl::Status Admit(PoolId pool) const;
-  // Durably makes the folder this pool's.
-  absl::Status Label(PoolId pool);
-  // Makes it the folder of the node that has locked it.
-  absl::Status RecordOwner();
+  // Durably makes a new folder this pool's. Any other must be this pool's already, and have its catalogue.
+  absl::Status JoinPool(PoolId pool);
+  // Records its format, and that it is the folder of the node that has locked it.
+  absl::Status RecordUse();
   // Leaves a note that the files are sound as they now stand. Call once they have been flushed and closed.
   absl::Status MarkClean() const;
   // Whether there is such a note, and no file has been changed, replaced or copied since. Removes the note,
@@ -47,6 +50,7 @@ class Folder {
   std::filesystem::path path_;
   net::Fd lock_;
   PoolId pool_;
+  bool states_format_ = false;
   std::string owner_;
   std::string node_;
 };

@@ -2,10 +2,13 @@
 
 #include <absl/strings/str_format.h>
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <mutex>
+#include <utility>
 
 #include "base/check.h"
 #include "base/log.h"
@@ -17,31 +20,60 @@ namespace {
 namespace fs = std::filesystem;
 
 fs::path SegmentPath(const fs::path& folder, uint64_t index) {
-  return folder / absl::StrFormat("segment-%04d", index);
+  return folder / absl::StrFormat("%s%04d", kSegmentPrefix, index);
 }
 
 uint64_t AllocatedBytes(const struct stat& file) {
   return std::min(static_cast<uint64_t>(file.st_size), static_cast<uint64_t>(file.st_blocks) * 512);
 }
 
-// How much the segments may take, leaving room for the catalogue and for the machine's other files. That room
-// is a share of what the segments have and could have, so it is the same at every start. To restore it they
-// give back what holds nothing, and no more.
-uint64_t RoomFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t used_bytes, uint64_t segment_bytes) {
+// How long the segments are to be, in all.
+//
+// They leave room for the catalogue and for the machine's other files. That room is a share of what the
+// segments have and could have, so it is the same at every start. A size that does not fit was not chosen
+// for this file system, which may be the machine's own, so they then grow no further than leaves a sixth:
+// Kubernetes evicts pods when under 15% is free.
+//
+// Whatever the reason to shrink, they give back what holds nothing, and no more.
+uint64_t LengthFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t used_bytes,
+                   uint64_t segment_bytes) {
+  const uint64_t needed = used_bytes + used_bytes / 128;  // A drive with less to spare would evict.
   uint64_t length = 0, allocated = 0;
-  for (uint64_t index = 0; index * segment_bytes < wanted_bytes; ++index) {
+  for (uint64_t index = 0; index * segment_bytes < std::max(wanted_bytes, needed); ++index) {
     struct stat file;
     if (stat(SegmentPath(folder, index).c_str(), &file) != 0) continue;
-    length += static_cast<uint64_t>(file.st_size);
+    length = index * segment_bytes + static_cast<uint64_t>(file.st_size);
     allocated += AllocatedBytes(file);
   }
   std::error_code error;
-  const uint64_t available = fs::space(folder, error).available;
-  if (error) return wanted_bytes;
-  const uint64_t total = allocated + available;
-  const uint64_t headroom = std::min(total, (uint64_t{16} << 20) + total / 50);
-  const uint64_t needed = used_bytes + used_bytes / 128;  // A drive with less to spare would evict.
-  return std::min(wanted_bytes, std::max(total - headroom, std::min(needed, length)));
+  const uint64_t total = allocated + fs::space(folder, error).available;
+  const uint64_t room = total - std::min(total, (uint64_t{16} << 20) + total / 50);
+  const uint64_t allowed =
+      error || wanted_bytes <= room ? wanted_bytes : std::min(room, std::max(length, total - total / 6));
+  return std::max(allowed, std::min(needed, length));
+}
+
+// btrfs would otherwise put every overwrite in new space, of which there is none beside the segments. It
+// takes the flag only from an empty file. Other file systems refuse it, and do not need it.
+void OverwriteInPlace(const net::Fd& empty_file) {
+  int flags = 0;
+  if (ioctl(empty_file.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ioctl(empty_file.get(), FS_IOC_SETFLAGS, &flags);
+}
+
+// Space that cannot be allocated is no reason to do without the replicas. The file is then sparse, and a full
+// disk shows later, as failed writes.
+bool Resize(const net::Fd& file, const struct stat& before, off_t length) {
+  if (before.st_size == 0) OverwriteInPlace(file);
+  // XFS wants free space for all that it is asked to allocate, even if the file has it already.
+  const off_t from = std::cmp_less(AllocatedBytes(before), before.st_size) ? 0 : before.st_size;
+  if (from < length && fallocate(file.get(), 0, from, length - from) != 0) {
+    if (errno != EOPNOTSUPP && errno != ENOSPC && errno != EDQUOT) return false;
+    // What the attempt added to the file may be the last of the catalogue's room.
+    if (ftruncate(file.get(), before.st_size) != 0) return false;
+  }
+  return before.st_size == length || (ftruncate(file.get(), length) == 0 && fsync(file.get()) == 0);
 }
 
 }  // namespace
@@ -49,11 +81,16 @@ uint64_t RoomFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t used_by
 absl::StatusOr<std::unique_ptr<Segments>> Segments::Open(const fs::path& folder, uint64_t wanted_bytes,
                                                          std::unique_ptr<IoQueue> queue,
                                                          uint64_t segment_bytes, uint64_t used_bytes) {
-  const uint64_t room = RoomFor(folder, wanted_bytes, used_bytes, segment_bytes);
-  const uint64_t capacity = room / kSectorBytes * kSectorBytes;
+  const uint64_t length = LengthFor(folder, wanted_bytes, used_bytes, segment_bytes);
+  const uint64_t capacity = length / kSectorBytes * kSectorBytes;
   if (capacity == 0) return absl::ResourceExhaustedError("the disk is full: no room in " + folder.string());
-  if (room < wanted_bytes) {
+  if (length < wanted_bytes) {
     KVTARN_LOG(kWarn, "SSD is too full for what the node should donate; using what there is",
+               {"folder", folder.string()}, {"wanted_bytes", wanted_bytes}, {"bytes", capacity});
+  } else if (length > wanted_bytes) {
+    KVTARN_LOG(kWarn,
+               "SSD has replicas beyond what the node should donate, and keeps them; to shrink it, drain the "
+               "node and restart it",
                {"folder", folder.string()}, {"wanted_bytes", wanted_bytes}, {"bytes", capacity});
   }
 
@@ -76,11 +113,7 @@ absl::Status Segments::AddFile(const fs::path& path, uint64_t bytes) {
   struct stat before;
   if (fd.get() < 0 || fstat(fd.get(), &before) != 0) return FileError("open", path);
   const auto length = static_cast<off_t>(bytes);
-  // Without preallocation the file is sparse, and a full disk shows later, as failed writes.
-  if ((fallocate(fd.get(), 0, 0, length) != 0 && errno != EOPNOTSUPP) ||
-      (before.st_size != length && (ftruncate(fd.get(), length) != 0 || fsync(fd.get()) != 0))) {
-    return FileError("allocate", path);
-  }
+  if (!Resize(fd, before, length)) return FileError("allocate", path);
 
   // Some file systems accept the flag and then refuse the I/O.
   alignas(kSectorBytes) std::byte sector[kSectorBytes];

@@ -18,8 +18,8 @@ class Segments {
  public:
   static constexpr uint64_t kSegmentBytes = uint64_t{16} << 30;
 
-  // Grows or shrinks the files to `wanted_bytes`, or to what the file system has room for. For want of room
-  // it takes nothing off their first `used_bytes`.
+  // Grows or shrinks the files to `wanted_bytes`, or to what the file system has room for. But it never
+  // takes anything off their first `used_bytes`, where the replicas are.
   static absl::StatusOr<std::unique_ptr<Segments>> Open(const std::filesystem::path& folder,
                                                         uint64_t wanted_bytes, std::unique_ptr<IoQueue> queue,
                                                         uint64_t segment_bytes = kSegmentBytes,

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "unit/node/ssd/scratch.h"
@@ -86,8 +87,14 @@ TEST(Catalogue, AnyDamageYieldsOnlyTrueEntriesAndAUsableCatalogue) {
       for (int flips = 0; flips < 3; ++flips)
         FlipBit(file, random.Below(size), static_cast<int>(random.Below(8)));
     }
+    const std::string damaged = ReadFile(file).value();
     std::vector<CatalogueEntry> entries;
     absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder.path(), entries);
+    if (absl::IsDataLoss(catalogue.status())) {
+      EXPECT_LT(damaged.size(), 3 * 4096) << "its first page of rows is whole";
+      EXPECT_EQ(ReadFile(file).value(), damaged);
+      continue;
+    }
     ASSERT_TRUE(catalogue.ok()) << catalogue.status();
     saved += CheckedIds(entries).size();
     ASSERT_EQ(catalogue->Commit(changes), absl::OkStatus());

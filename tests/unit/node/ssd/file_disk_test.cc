@@ -1,7 +1,8 @@
 #include "node/shell/disk/file_disk.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 #include <map>
 
@@ -39,12 +40,10 @@ Stored MakeStored(uint64_t id, uint64_t offset, uint32_t size) {
 class Life {
  public:
   explicit Life(const fs::path& path, uint64_t bytes = 64 * kMiB)
-      : disk_(
-            Folder::Lock(path).value(), bytes, [](const auto& event) { event(Now()); },
-            [this](absl::Status why) { opened_(Now(), why); }) {}
+      : disk_(Folder::Lock(path).value(), bytes, [](const auto& event) { event(Now()); }) {}
 
   absl::StatusOr<DiskContents> Open(PoolId pool = kPool) {
-    return Await<absl::StatusOr<DiskContents>>([&](auto done) { disk_.Open(pool, opened_ = done); });
+    return Await<absl::StatusOr<DiskContents>>([&](auto done) { disk_.Open(pool, done); });
   }
   absl::Status Store(const Stored& stored) {
     return Await([&](auto done) { disk_.Store(stored.entry, {stored.payload}, done); });
@@ -84,7 +83,6 @@ class Life {
     return result->get_future().get();
   }
 
-  Disk::Opened opened_;
   FileDisk disk_;
 };
 
@@ -327,22 +325,85 @@ TEST(FileDisk, ALabelThatCannotBeReadTodayCostsNothingTomorrow) {
   EXPECT_EQ(Life(folder.path()).Open().value().entries.size(), 1);
 }
 
-TEST(FileDisk, ADamagedLabelOrALostSegmentMeansAnEmptyDisk) {
-  const std::function<void(const fs::path&)> damages[] = {
-      [](const fs::path& folder) { FlipBit(folder / "pool", 29); },
-      [](const fs::path& folder) { fs::remove(folder / "segment-0000"); },
+TEST(FileDisk, AFolderThatCannotBeUnderstoodFailsUntouchedAndOpensWholeOnceMended) {
+  using Damage = std::function<void(const fs::path&)>;
+  const Damage remove = [](const fs::path& file) { fs::remove(file); };
+  const Damage empty = [](const fs::path& file) { fs::resize_file(file, 0); };
+  const auto write = [](const std::string& text) -> Damage {
+    return [text](const fs::path& file) { std::ofstream(file) << text; };
   };
-  for (const auto& damage : damages) {
-    const Scratch folder;
+  const struct {
+    const char* file;
+    Damage damage;
+    const char* cause;
+  } cases[] = {
+      {"pool", [](const fs::path& file) { FlipBit(file, 0); }, "is damaged or missing"},
+      {"pool", [](const fs::path& file) { FlipBit(file, 29); }, "is damaged or missing"},
+      {"pool", remove, "is damaged or missing"},
+      {"pool", empty, "is damaged or missing"},
+      {"format", write("2\n2\n"), "has format 2"},
+      {"format", write("1\n3\n"), "format is unknown"},
+      {"format", empty, "format is unknown"},
+      {"catalogue.db", remove, "is missing or empty"},
+      {"catalogue.db", empty, "is missing or empty"},
+      {"catalogue.db", write(std::string(8192, 'x')), "too damaged"},
+  };
+  for (const auto& each : cases) {
+    SCOPED_TRACE(absl::StrCat(each.file, " ", each.cause));
+    const Scratch folder, aside;
     {
       Life life(folder.path());
       ASSERT_TRUE(life.Open().ok());
       ASSERT_TRUE(life.Store(MakeStored(1, 0, 100)).ok());
     }
-    damage(folder.path());
-    for (int restart = 0; restart < 2; ++restart)
-      EXPECT_TRUE(Life(folder.path()).Open().value().entries.empty());
+    fs::copy(folder.path() / each.file, aside.path());
+    each.damage(folder.path() / each.file);
+    const auto before = Snapshot(folder.path());
+    absl::Status status = Folder::Lock(folder.path()).status();
+    if (status.ok()) status = Life(folder.path()).Open().status();
+    EXPECT_THAT(std::string(status.message()), testing::HasSubstr(each.cause));
+    EXPECT_TRUE(Snapshot(folder.path()) == before);
+
+    fs::rename(aside.path() / each.file, folder.path() / each.file);
+    EXPECT_EQ(Life(folder.path()).Open().value().entries.size(), 1);
   }
+}
+
+TEST(FileDisk, AFirstStartThatWasCutShortInItsLabelIsBegunAgain) {
+  const Scratch folder;
+  std::ofstream(folder.path() / "pool") << "kvtarn s";
+  EXPECT_TRUE(Life(folder.path()).Open().ok());
+}
+
+TEST(FileDisk, ASmallerDonationGivesBackOnlyWhatHoldsNothing) {
+  const Scratch folder;
+  const Stored stored = MakeStored(1, 32 * kMiB, 100);
+  {
+    Life life(folder.path());
+    ASSERT_TRUE(life.Open().ok());
+    ASSERT_TRUE(life.Store(stored).ok());
+  }
+  {
+    Life life(folder.path(), kMiB);
+    const DiskContents contents = life.Open().value();
+    ASSERT_EQ(contents.entries.size(), 1);
+    EXPECT_LT(contents.capacity_bytes, 33 * kMiB);
+    EXPECT_TRUE(life.Load(stored.entry, {}).ok());
+    ASSERT_TRUE(life.Erase(stored.entry.replica).ok());
+  }
+  EXPECT_EQ(Life(folder.path(), kMiB).Open().value().capacity_bytes, kMiB);
+}
+
+TEST(FileDisk, ALostSegmentTakesItsEntriesWithIt) {
+  const Scratch folder;
+  {
+    Life life(folder.path());
+    ASSERT_TRUE(life.Open().ok());
+    ASSERT_TRUE(life.Store(MakeStored(1, 0, 100)).ok());
+  }
+  fs::remove(folder.path() / "segment-0000");
+  for (int restart = 0; restart < 2; ++restart)
+    EXPECT_TRUE(Life(folder.path()).Open().value().entries.empty());
 }
 
 }  // namespace
