@@ -23,7 +23,7 @@ using Candidates = absl::InlinedVector<Candidate, 10>;
 // Reachable comes before doubtful. Of whole copies, memory then comes before SSD, the reader's own node
 // before others, and a slow one last; then chance spreads the readers. Of pieces, a reader does without the
 // last, which is the parity unless a node is slow.
-Candidates Rank(const Leader& leader, const Record& record, std::optional<NodeId> readers_node) {
+Candidates Ranked(const Leader& leader, const Record& record, std::optional<NodeId> readers_node) {
   const Object& object = record.object;
   Candidates candidates;
   for (const Replica& replica : record.replicas) {
@@ -81,7 +81,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   const Fleet& fleet = leadership.fleet();
   const std::optional<NodeId> readers_node =
       request.local_node().empty() ? fleet.FindOn(sender_host) : fleet.Find(request.local_node());
-  const Candidates candidates = record ? Rank(leader, *record, readers_node) : Candidates();
+  const Candidates candidates = record ? Ranked(leader, *record, readers_node) : Candidates();
   if (record && MaySoonKnowBetter(leader, *record, candidates)) {
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::NOT_LEADER);
   }
