@@ -1,6 +1,8 @@
 #include "base/token.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <openssl/crypto.h>
@@ -23,6 +25,12 @@ constexpr char kTokenPrefix[] = "kvt1";
 constexpr std::array<std::string_view, 4> kLevelNames = {"monitor", "read", "write", ""};
 
 unsigned char* Unsigned(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+
+// For a line beside other tokens. A line that stands alone may be any passphrase.
+bool LooksLikeText(const std::string& line) {
+  return std::ranges::any_of(line, absl::ascii_isspace) || std::ranges::none_of(line, absl::ascii_isalnum) ||
+         line.starts_with(';') || line.ends_with(':') || (line.starts_with('[') && line.ends_with(']'));
+}
 
 }  // namespace
 
@@ -73,6 +81,30 @@ std::string Credential::ToToken() const {
   if (scope.empty()) return secret;
   return absl::StrCat(kTokenPrefix, ".", absl::WebSafeBase64Escape(scope), ".",
                       absl::WebSafeBase64Escape(secret));
+}
+
+absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff"))
+    return absl::InvalidArgumentError("it is in UTF-16; save it as UTF-8");
+  std::vector<std::string> tokens;
+  int number = 0;
+  int doubtful = 0;
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  for (const std::string& raw : lines) {
+    // On any line, since files with a byte order mark may have been joined.
+    const std::string line(absl::StripAsciiWhitespace(absl::StripPrefix(raw, "\xef\xbb\xbf")));
+    ++number;
+    if (line.empty() || line.starts_with('#')) continue;
+    if (absl::StrContains(line, " #") || absl::StrContains(line, "\t#")) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("line ", number, " has a comment after its token; put it on a line of its own"));
+    }
+    if (doubtful == 0 && LooksLikeText(line)) doubtful = number;
+    tokens.push_back(line);
+  }
+  if (doubtful == 0 || tokens.size() == 1) return tokens;
+  return absl::InvalidArgumentError(absl::StrCat(
+      "line ", doubtful, " does not look like a token; give one token a line, and begin a comment with #"));
 }
 
 std::string Mac(std::string_view secret, std::initializer_list<std::string_view> fields) {

@@ -4,6 +4,8 @@
 // token. So servers keep no list of them, and nobody can widen one.
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -36,6 +38,11 @@ struct Credential {
   static Credential Derive(std::string_view pool_token, std::string_view scope);
   std::string ToToken() const;
 };
+
+// The tokens in a file or a setting, one a line. Blank lines and lines that begin with "#" are skipped. Any
+// line that a server takes opens the pool, so one that looks like another kind of comment is an error. The
+// error names the line, and never quotes it.
+absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text);
 
 // HMAC-SHA-256 over the fields, each preceded by its length.
 std::string Mac(std::string_view secret, std::initializer_list<std::string_view> fields);

@@ -7,11 +7,22 @@
 #include "base/files.h"
 #include "base/namespaces.h"
 #include "base/status.h"
+#include "base/token.h"
 #include "kvtarn/limits.h"
 #include "launch/pool_file.h"
 #include "net/socket.h"
 
 namespace kvtarn::cli {
+namespace {
+
+// Text with no token in it must not pass for a token, or a server would listen with none.
+absl::Status CheckTokens(const std::string& text) {
+  const auto tokens = ParseTokens(text);
+  if (!tokens.ok() || !tokens->empty()) return tokens.status();
+  return absl::InvalidArgumentError("it has no token; a line that begins with # is a comment");
+}
+
+}  // namespace
 
 void AddTokenFlags(Command& command, std::string& token, std::string* token_file) {
   // A token keeps out callers who do not know it; that gain has no figure. Off, since you must make the
@@ -21,8 +32,8 @@ void AddTokenFlags(Command& command, std::string& token, std::string* token_file
   //
   // The two flags are one setting, so the first source that gives either wins.
   const auto take = [&token](const std::string& text) {
-    if (!text.empty() && absl::StripAsciiWhitespace(text).empty())
-      return absl::InvalidArgumentError("it is blank");
+    if (text.empty()) return absl::OkStatus();
+    KVTARN_TRY(CheckTokens(text));
     if (token.empty()) token = text;
     return absl::OkStatus();
   };
@@ -31,8 +42,11 @@ void AddTokenFlags(Command& command, std::string& token, std::string* token_file
     const absl::StatusOr<std::string> text = ReadFile(path);
     if (!text.ok()) return text.status();
     if (token_file != nullptr) *token_file = path;
-    token = std::string(absl::StripAsciiWhitespace(*text));
-    return token.empty() ? absl::InvalidArgumentError(path + " is empty") : absl::OkStatus();
+    token = *text;
+    if (absl::StripAsciiWhitespace(token).empty()) return absl::InvalidArgumentError(path + " is empty");
+    KVTARN_TRY(CheckTokens(token));
+    absl::StripAsciiWhitespace(&token);
+    return absl::OkStatus();
   };
   command
       .AddCustom({"--token", "The pool's secret; a variable or a file hides it better", "SECRET", "", take})

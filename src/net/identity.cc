@@ -1,8 +1,5 @@
 #include "net/identity.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-
 #include <array>
 #include <condition_variable>
 #include <filesystem>
@@ -11,17 +8,12 @@
 
 #include "base/files.h"
 #include "base/log.h"
+#include "base/token.h"
 #include "net/clock.h"
 #include "net/thread.h"
 
 namespace kvtarn::net {
 namespace {
-
-std::vector<std::string> Lines(const std::string& text) {
-  std::vector<std::string> lines = absl::StrSplit(text, '\n', absl::SkipWhitespace());
-  for (std::string& line : lines) absl::StripAsciiWhitespace(&line);
-  return lines;
-}
 
 using TlsTimes = std::array<std::filesystem::file_time_type, 3>;
 
@@ -78,16 +70,19 @@ using TokenList = std::vector<std::string>;
 
 TokenList FollowTokens(const std::shared_ptr<Followed<TokenList>>& last, const Identity& identity,
                        Manner manner) {
-  if (identity.token_file.empty()) return Lines(identity.token);
+  TokenList given = ParseTokens(identity.token).value_or(TokenList());
+  if (identity.token_file.empty()) return given;
   const auto read = [path = identity.token_file](const std::optional<TokenList>& before) {
     // A pipe can be read only once, and has been.
     std::error_code ignored;
-    const TokenList now =
-        Lines(std::filesystem::is_regular_file(path, ignored) ? ReadFile(path).value_or("") : "");
-    return now.empty() ? before : now;
+    const absl::StatusOr<TokenList> now =
+        ParseTokens(std::filesystem::is_regular_file(path, ignored) ? ReadFile(path).value_or("") : "");
+    if (now.ok()) return now->empty() ? before : *now;
+    KVTARN_LOG(kError, "ignoring the token file", {"file", path},
+               {"error", std::string(now.status().message())});
+    return before;
   };
-  return Follow(last, identity.files_may_hang ? manner : Manner::kInline, read)
-      .value_or(Lines(identity.token));
+  return Follow(last, identity.files_may_hang ? manner : Manner::kInline, read).value_or(given);
 }
 
 struct LoadedTls {

@@ -13,7 +13,8 @@ namespace kvtarn::net {
 
 // Thread-safe. Its files may be replaced at any time. While one cannot be read, what it last held stands.
 struct Identity {
-  // One token a line, or none. The first is presented, and a server accepts any: that is how one is replaced.
+  // Text that ParseTokens takes. The first is presented, and a server accepts any: that is how one is
+  // replaced.
   std::string token;
   std::string name_space;  // Clients only.
   std::string token_file;  // Overrides `token`.
