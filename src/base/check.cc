@@ -1,12 +1,17 @@
 #include "base/check.h"
 
-#include <cstdio>
+#include <absl/strings/str_cat.h>
+
 #include <cstdlib>
+
+#include "base/standard_error.h"
 
 namespace kvtarn {
 
 void CheckFailed(const char* condition, const char* file, int line) {
-  std::fprintf(stderr, "kvtarn has a bug: %s:%d: check failed: %s\n", file, line, condition);
+  WriteToStandardError(
+      absl::StrCat("kvtarn has a bug: ", file, ":", line, ": check failed: ", condition, "\n"));
+  FlushStandardError();
   std::abort();
 }
 

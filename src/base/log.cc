@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>
-#include <pthread.h>
+#include <spdlog/details/null_mutex.h>
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 
 #include <array>
 #include <atomic>
@@ -12,6 +12,8 @@
 #include <memory>
 #include <mutex>
 
+#include "base/per_process.h"
+#include "base/standard_error.h"
 #include "base/time.h"
 
 namespace kvtarn {
@@ -27,6 +29,20 @@ struct Allowance {
   uint64_t dropped = 0;
 };
 
+// Counts the lines for which there was no room, and says so at the end of the next.
+class QueuedSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t formatted;
+    formatter_->format(message, formatted);
+    std::string line(formatted.data(), formatted.size());
+    if (unread_ > 0) line.insert(line.size() - 1, absl::StrCat(" lost_lines=", unread_));
+    unread_ = WriteToStandardError(line) ? 0 : unread_ + 1;
+  }
+  void flush_() override {}
+
+  uint64_t unread_ = 0;
+};
+
 struct Log {
   Log() {
     logger.set_level(spdlog::level::debug);
@@ -34,28 +50,16 @@ struct Log {
   }
 
   std::mutex mutex;
-  spdlog::logger logger{"kvtarn", std::make_shared<spdlog::sinks::stderr_sink_st>()};
+  spdlog::logger logger{"kvtarn", std::make_shared<QueuedSink>()};
   absl::flat_hash_map<std::string, Allowance> allowances;
 };
 
-// Never destroyed, since other threads may log during exit. A forked child makes its own, since it may have
-// inherited the mutex closed. The fork must not wait for that, or it would wait for whoever reads the log.
-std::atomic<Log*> current = nullptr;
-
 [[gnu::constructor]] void Prepare() {
-  pthread_atfork(nullptr, nullptr, [] { current = nullptr; });
-  // The first conversion of a time reads files under a lock of the C library's, which a child would inherit
-  // too.
+  // The first conversion of a time reads files under a lock of the C library's, which a forked child could
+  // inherit closed.
   const std::time_t epoch = 0;
   std::tm converted{};
   gmtime_r(&epoch, &converted);
-}
-
-Log& TheLog() {
-  Log* log = current;
-  if (log != nullptr) return *log;
-  auto made = std::make_unique<Log>();
-  return current.compare_exchange_strong(log, made.get()) ? *made.release() : *log;
 }
 
 std::string Quoted(const std::string& value) {
@@ -71,7 +75,7 @@ void SetLogLevel(LogLevel level) { threshold = level; }
 bool ShouldLog(LogLevel level) { return level >= threshold.load(std::memory_order_relaxed); }
 
 void WriteLog(LogLevel level, std::string_view message, std::initializer_list<LogField> fields) {
-  Log& log = TheLog();
+  Log& log = PerProcess<Log>::Get();
   std::string line = "msg=" + Quoted(std::string(message));
   for (const LogField& field : fields) line.append(" ").append(field.name).append("=" + Quoted(field.value));
 

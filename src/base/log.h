@@ -1,5 +1,5 @@
 // Structured log lines on standard error: a time, a level, a fixed message, and name=value fields.
-// Never log a secret, a caller's key or payload.
+// Logging never waits for the log's reader (standard_error.h). Never log a secret, a caller's key or payload.
 #pragma once
 
 #include <absl/strings/str_cat.h>

@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/release.h"
+#include "base/standard_error.h"
 #include "cli/settings.h"
 #include "kvtarn/client.h"
 
@@ -86,8 +87,7 @@ class Parser {
     if (status.ok()) status = Fill(command, *app);
     if (status.ok()) status = RunCatching(command.body_);
     std::fflush(stdout);
-    if (!status.message().empty())
-      std::fputs(absl::StrCat(title, ": ", status.message(), "\n").c_str(), stderr);
+    if (!status.message().empty()) WriteToStandardError(absl::StrCat(title, ": ", status.message(), "\n"));
     return ExitCodeOf(status);
   }
 

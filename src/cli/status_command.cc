@@ -253,7 +253,8 @@ void AddStatusCommand(Command& kvtarn) {
   status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
   // Keeps a stop hook from giving up while etcd is down, when stopping one metadata server would stop the
   // pool; that gain was not measured. Off, since it can hold up a stop for all of this time. Turn it on in a
-  // metadata server's stop hook, as the chart and the systemd unit do. See journal/bugs/stop-hook-gives-up.md.
+  // metadata server's stop hook, as the chart and the systemd unit do. See
+  // journal/bugs/stop-hook-gives-up.md.
   status.Add("--wait-for-etcd", flags.wait_for_etcd,
              "With --may-restart, wait this long if the pool is serving, and would stop since etcd cannot "
              "record a failover",

@@ -11,9 +11,9 @@
 #include "base/namespaces.h"
 #include "base/object.h"
 #include "base/openssl_use.h"
+#include "base/signals_blocked.h"
 #include "base/token.h"
 #include "client/client_thread.h"
-#include "net/signals_blocked.h"
 
 namespace kvtarn {
 namespace {
@@ -45,6 +45,8 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
 
 net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {
   Require(options.token.empty() || options.token_file.empty(), "give a token or a token file, not both");
+  const absl::Status tokens = ParseTokens(options.token).status();
+  Require(tokens.ok(), "token: ", tokens.message());
   const net::Identity identity{.token = options.token,
                                .name_space = options.name_space,
                                .token_file = options.token_file,
@@ -162,13 +164,13 @@ class Client::Impl {
 };
 
 Client::Client(ClientOptions options) {
-  const net::SignalsBlocked blocked;
+  const SignalsBlocked blocked;
   BeginMemoryReserve();
   impl_ = std::make_unique<Impl>(options, nullptr);
 }
 
 Client::Client(ClientOptions options, const Client& inherited) {
-  const net::SignalsBlocked blocked;
+  const SignalsBlocked blocked;
   BeginMemoryReserve();
   impl_ = std::make_unique<Impl>(options, inherited.impl_.get());
 }

@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "base/openssl_use.h"
-#include "net/signals_blocked.h"
+#include "base/signals_blocked.h"
 
 namespace kvtarn::net {
 namespace {

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <cstdio>
 
+#include "base/standard_error.h"
+
 namespace kvtarn::sim {
 
 void Scheduler::After(Duration delay, std::function<void()> event) {
@@ -42,6 +44,7 @@ Duration Scheduler::Spread(Duration low, Duration high) {
 }
 
 void Scheduler::Print(const std::string& line) const {
+  FlushStandardError();  // The log's lines keep their places in the trace.
   std::fprintf(stderr, "%10.6f %s\n", ToSeconds(now_), line.c_str());
 }
 

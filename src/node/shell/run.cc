@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "base/parallel.h"
+#include "base/standard_error.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "net/ask.h"
@@ -224,6 +225,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   image.reset();
   if (drives.AwaitClosed(kTimeToClose)) return status;
   KVTARN_LOG(kError, "an SSD does not answer; stopping without closing it");
+  FlushStandardError();
   std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "base/random.h"
+#include "base/standard_error.h"
 #include "net/clock.h"
 #include "unit/node/ssd/write_cache.h"
 
@@ -103,6 +104,7 @@ TEST(FileDisk, ItsLogLineCountsOnlyReplicas) {
   SetLogLevel(LogLevel::kInfo);
   testing::internal::CaptureStderr();
   const absl::StatusOr<DiskContents> contents = life->Open();
+  FlushStandardError();
   const std::string log = testing::internal::GetCapturedStderr();
   SetLogLevel(LogLevel::kWarn);
   EXPECT_EQ(contents.value().entries.size(), 2);

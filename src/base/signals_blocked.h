@@ -4,7 +4,7 @@
 #include <csignal>
 #include <initializer_list>
 
-namespace kvtarn::net {
+namespace kvtarn {
 
 // Threads made while this lives inherit a mask that leaves the application's signals to its own threads.
 class SignalsBlocked {
@@ -21,4 +21,4 @@ class SignalsBlocked {
   sigset_t before_;
 };
 
-}  // namespace kvtarn::net
+}  // namespace kvtarn
