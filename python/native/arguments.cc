@@ -142,6 +142,15 @@ std::span<std::byte> Borrowed::Borrow(PyObject* piece, bool writable) {
 std::span<std::byte> Borrowed::BorrowTensor(PyObject* piece, bool writable) {
   if (!PyObject_HasAttrString(piece, "__dlpack__"))
     WrongType("a buffer must be bytes-like, a tensor or a list of those", piece);
+  // PyTorch keeps these two operations as flags of a view, which DLPack cannot carry.
+  for (const char* lazy : {"is_neg", "is_conj"}) {
+    if (!PyObject_HasAttrString(piece, lazy)) continue;
+    const Object is_lazy = Own(MayLoseGil([&] { return PyObject_CallMethod(piece, lazy, nullptr); }));
+    if (is_lazy.get() != Py_True) continue;
+    Raise(PyExc_ValueError,
+          "a lazily negated or conjugated view does not hold its own values; use resolve_neg() or "
+          "resolve_conj()");
+  }
   // We never mark the capsule as used, so it is the capsule that lets go of the tensor when it is dropped.
   PyObject* capsule = tensors_.emplace_back(ExportTensor(piece)).get();
   const DLTensor* tensor = nullptr;

@@ -34,6 +34,16 @@ def test_tensors_that_cannot_be_filled_in_place_are_refused(shared_pool):
             shared_pool.client().restore(["key"], [tensor])
 
 
+def test_a_view_that_does_not_hold_its_own_values_is_refused(shared_pool):
+    client = shared_pool.client()
+    for view in (torch._neg_view(torch.ones(16)), torch.tensor([1j]).conj().imag, torch.tensor([1j]).conj()):
+        with pytest.raises(ValueError, match="resolve_neg"):
+            client.put("lazy", view)
+        with pytest.raises(ValueError, match="resolve_neg"):
+            client.restore(["lazy"], [view])
+    assert client.get("lazy") is None
+
+
 def compute_and_publish(address: str, dtype: torch.dtype) -> list[float]:
     """Returns the logits that come from state that was kept in place."""
     torch.set_num_threads(2)
