@@ -105,6 +105,7 @@ class StandInNodes : public Actor {
  private:
   struct Shard {
     uint64_t epoch = 0;
+    uint64_t session_began_in = 0;
     uint64_t session = 0;
     bool attached = false;
     std::vector<ObjectNumber> listed;  // For an inventory. It may name some that have been freed.
@@ -299,8 +300,10 @@ class StandInNodes : public Actor {
 
   void List(Node& node, const Address& line, const wire::InventoryRequest& request) {
     Shard* shard = Heed(node, request.scope());
-    if (shard == nullptr || request.scope().session() < shard->session) return;
-    if (request.scope().session() > shard->session) {
+    const std::pair asked(request.scope().epoch(), request.scope().session());
+    if (shard == nullptr || asked < std::pair(shard->session_began_in, shard->session)) return;
+    if (asked > std::pair(shard->session_began_in, shard->session)) {
+      shard->session_began_in = asked.first;
       const ShardId id{request.scope().shard()};
       ledger_.Session(node.number, id) = 0;
       shard->session = request.scope().session();

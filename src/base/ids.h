@@ -8,7 +8,8 @@
 namespace kvtarn {
 
 enum class ShardId : uint32_t {};
-// Counts the leaders of one shard. Below 2^40.
+// One leader's time in one shard, numbered with the version of the pool's record in which it began. Across a
+// restore of etcd, epochs and generations are ordered by meta/control/eras.h.
 enum class Epoch : uint64_t {};
 // One for each Put attempt. Each leader counts up from a random start, so no rollback can make one repeat.
 enum class ObjectId : uint64_t {};
@@ -18,7 +19,7 @@ enum class ReplicaId : uint64_t {};
 enum class Incarnation : uint64_t {};
 // Random, and drawn when a pool is created.
 enum class PoolId : uint64_t {};
-// The epoch that opened it, times 2^24, plus a count. So a later session of a node to a shard is greater.
+// Of a node to a shard. Of those that one epoch opens, a later one is greater.
 enum class SessionId : uint64_t {};
 // A digest of the namespace's name.
 enum class NamespaceId : uint64_t {};

@@ -16,7 +16,6 @@
 #include "launch/survey.h"
 #include "launch/usage.h"
 #include "meta/control/gateway.h"
-#include "meta/control/recovery.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "wire/convert.h"
@@ -304,20 +303,6 @@ absl::Status Retire(AdminFlags& flags) {
   return absl::OkStatus();
 }
 
-absl::Status Recover(const meta::EtcdAccess& etcd) {
-  KVTARN_TRY(CheckEtcd(etcd));
-  const absl::StatusOr<bool> found = meta::RecoverPool(etcd, meta::Servers::kMayBeRunning);
-  KVTARN_TRY(found.status());
-  if (!*found) {
-    return absl::FailedPreconditionError(
-        "this etcd holds no pool; a metadata server that is started on it makes a new, empty one");
-  }
-  absl::PrintF(
-      "Every epoch is raised. Now start the metadata servers.\nThen repeat any recent `clear` or change of a "
-      "quota.\n");
-  return absl::OkStatus();
-}
-
 AdminFlags& AddMovingFlags(Command& command, const std::string& what, const std::string& help) {
   auto& flags = command.Keep<AdminFlags>();
   command.Add(what, flags.name, help).Required();
@@ -358,24 +343,13 @@ void AddRetire(Command& kvtarn) {
   retire.Run([&flags] { return Retire(flags); });
 }
 
-void AddRecover(Command& kvtarn) {
-  Command& recover =
-      kvtarn.Subcommand("recover", "Make a pool safe to start on an etcd that has been restored");
-  recover.Footer(
-      "Stop every metadata server first, and start them afterwards. This raises every epoch, and has\n"
-      "every shard rebuilt from the nodes. For a local pool, `kvtarn up` does all of that.");
-  auto& etcd = recover.Keep<meta::EtcdAccess>();
-  AddEtcdFlags(recover, etcd);
-  recover.Run([&etcd] { return Recover(etcd); });
-}
-
 }  // namespace
 
 void AddAdminCommands(Command& kvtarn) {
   AddExplain(kvtarn);
   AddDrain(kvtarn);
   AddRetire(kvtarn);
-  AddRecover(kvtarn);
+  AddRecoverCommand(kvtarn);
 }
 
 }  // namespace kvtarn::cli

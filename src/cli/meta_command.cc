@@ -5,7 +5,6 @@
 #include "cli/server_flags.h"
 #include "kvtarn/limits.h"
 #include "meta/control/record.h"
-#include "meta/control/recovery.h"
 #include "meta/run.h"
 #include "monitor/routes.h"
 
@@ -43,8 +42,6 @@ void AddMetaCommand(Command& kvtarn) {
   AddServerFlags(command, flags.server);
   AddEtcdFlags(command, flags.options.etcd);
   meta::MetaConfig& config = flags.options.config;
-  config.recovery_floor = meta::RecoveryFloor();
-  config.recovery_clock = meta::RecoveryFloor;
   command.Add("--shards", config.shards, "For a new pool: how many shards its index has", 1,
               meta::kMaxShards);
   command.Add("--replicas", config.replicas,

@@ -27,11 +27,6 @@ std::string Naming(const std::vector<Server>& servers, const Test& test) {
   return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
 }
 
-bool FindsEtcdBehind(const Survey::Meta& server) {
-  const auto found = server.status.counters().find("etcd_behind");
-  return found != server.status.counters().end() && found->second > 0;
-}
-
 bool WaitsForRoom(const Survey::Meta& server) {
   const auto found = server.status.counters().find("waits_for_room");
   return found != server.status.counters().end() && found->second > 0;
@@ -118,9 +113,6 @@ std::vector<std::string> Problems(const Survey& survey) {
     if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
   };
   if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
-  name(Naming(survey.meta, FindsEtcdBehind),
-       "etcd has lost writes that the nodes have seen, so reads and Puts may fail. Stop every metadata "
-       "server, and run `kvtarn recover`.");
   note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
   note(survey.stalled_shards, "shard",
        "stalled, waiting for etcd or for a metadata server that does not answer: reads there miss, and Puts "

@@ -1,7 +1,6 @@
 // What a metadata server's logic is told when it starts.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 
@@ -20,9 +19,7 @@ struct MetaConfig {
   std::optional<uint32_t> least_piece_bytes = {};  // For the simulator, whose objects are tiny.
   std::optional<uint32_t> bars_kept = {};          // Likewise, since its Removes are few.
   bool no_fan_out = false;
-  bool keep_leaders = false;                      // Never hand a shard over merely to even the load.
-  uint64_t recovery_floor = 0;                    // RecoveryFloor() when the server started.
-  std::function<uint64_t()> recovery_clock = {};  // RecoveryFloor itself, unless there is no wall clock.
+  bool keep_leaders = false;  // Never hand a shard over merely to even the load.
 };
 
 }  // namespace kvtarn::meta

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/release.h"
-#include "meta/control/recovery.h"
 #include "meta/tenants/namespaces.h"
 
 namespace kvtarn::meta {
@@ -10,9 +9,6 @@ namespace {
 
 // For so long after a caller last used its detour, the status counts it.
 constexpr Duration kDetourShown = 2s;
-// In the first of these a server reads etcd several times, and in the second it hears each node.
-constexpr Duration kAheadBelieved = 5s;
-constexpr Duration kAheadForgotten = 1s;
 
 bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
   return PoolId{pool} == record.id && version >= record.version;
@@ -22,24 +18,31 @@ bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
 
 MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive,
                        Executor backups)
-    : replicator_(
-          config, random, etcd, outbox(),
-          [this, &random, &archive, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
-            shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
-                            outbox());
-            shards_->UseArchive(archive, record.id);
-            if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
-            shards_->SetRecoveryFloor(config.recovery_floor);
-            shards_->ApplyBackupsWith(backups);
-            if (config.no_fan_out) shards_->DisableFanOut();
-            if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
-            for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
-              Greeted(peer, name_space.first, name_space.second);
-            return *shards_;
-          }) {}
+    : random_(random),
+      etcd_(etcd),
+      archive_(archive),
+      replicator_(config, random, etcd, outbox(),
+                  [this, &random, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
+                    shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
+                                    outbox());
+                    shards_->UseArchive(archive_, record.id);
+                    if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
+                    shards_->ApplyBackupsWith(backups);
+                    if (config.no_fan_out) shards_->DisableFanOut();
+                    if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
+                    for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
+                      Greeted(peer, name_space.first, name_space.second);
+                    return *shards_;
+                  }) {}
+
+std::optional<absl::Status> MetaServer::outcome() const {
+  if (replicator_.record_store().found_behind() && !(restitution_ && restitution_->over()))
+    return std::nullopt;
+  return replicator_.outcome();
+}
 
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
-  if (outcome()) return;
+  if (replicator_.outcome()) return;
   if (message.has_quota_report() && shards_) shards_->HearQuotaReport(now, message.quota_report());
   for (const wire::AwaitedNode& report : message.awaited_nodes()) {
     if (shards_) shards_->HearOfAwaitedNode(report);
@@ -55,34 +58,41 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
   if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
-  if (nodes_pool == record().id) {
-    const wire::Heartbeat& heartbeat = message.heartbeat();
-    replicator_.clears().NoteVersion(std::max(heartbeat.map_version(), heartbeat.newest_generation()));
-    if (heartbeat.map_version() > record().version) NoteNodeAhead(now);
-    node_has_skipped_version_ |= record().Skipped(heartbeat.map_version());
-  }
-  if (nodes_pool == PoolId{} || nodes_pool == record().id) shards_->Receive(now, from, message);
-  if (message.has_map_request()) {
-    have_map_from_here_.insert(from);
-    // Every client that waits for an answer asks, so this is cheap just when the server is behind.
-    wire::ShardMap& answer = *outbox().To(from).mutable_map();
-    // A version that is far ahead may be from a fast clock, in a history that etcd has lost. It then says
-    // nothing of which leaders the client knows. The client goes by their epochs, so an older map does it no
-    // harm.
-    const wire::MapRequest& request = message.map_request();
-    if (!HasMap(request.pool(), request.version(), record()) ||
-        request.version() > record().version + kTicksPerSecond)
-      answer = map();
-  }
-  // A node that has a skipped version keeps it, as evidence for the other servers.
-  const uint64_t nodes_version = message.heartbeat().map_version();
-  const bool is_witness = nodes_pool == record().id && record().Skipped(nodes_version);
-  if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), nodes_version, record()) && !is_witness) {
+  if (nodes_pool == record().id) replicator_.witnesses().Hear(now, from, message.heartbeat());
+  if (message.has_notebook()) replicator_.witnesses().Hear(message.notebook());
+  if (nodes_pool == PoolId{} || nodes_pool == record().id) PassToShards(now, from, message);
+  if (message.has_map_request()) AnswerMapRequest(from, message.map_request());
+  if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), message.heartbeat().map_version(), record()))
     *outbox().To(from).mutable_map() = map();
-  }
+  if (message.has_release_hold()) replicator_.Release(from, message.release_hold());
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
   if (message.has_retire()) Retire(now, from, message.retire());
+}
+
+void MetaServer::PassToShards(Instant now, const Address& from, const wire::Message& message) {
+  const auto admitted = [&](const wire::Inventory& page) {
+    return replicator_.witnesses().Admits(now, page);
+  };
+  if (std::ranges::all_of(message.inventories(), admitted)) return shards_->Receive(now, from, message);
+  wire::Message rest = message;
+  auto& pages = *rest.mutable_inventories();
+  pages.erase(std::remove_if(pages.begin(), pages.end(), std::not_fn(admitted)), pages.end());
+  shards_->Receive(now, from, rest);
+}
+
+void MetaServer::AnswerMapRequest(const Address& from, const wire::MapRequest& request) {
+  have_map_from_here_.insert(from);
+  // Every client that waits for an answer asks, so this is cheap just when the server is behind.
+  wire::ShardMap& answer = *outbox().To(from).mutable_map();
+  if (!HasMap(request.pool(), request.version(), record())) {
+    answer = map();
+  } else if (!record().eras.IsOwn(request.version()) && !replicator_.record_store().era_due()) {
+    // The asker's map is from a history that etcd has lost, unless an era has only just begun. It then goes
+    // back to an older map for a moment, which costs it one more request.
+    answer = map();
+    answer.set_replaces(request.version());
+  }
 }
 
 void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request) {
@@ -91,25 +101,6 @@ void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::Stat
   if (request.probe()) replicator_.ProbeEtcd();
   if (request.probe() && shards_) shards_->ProbeDrives();
   *outbox().To(from).mutable_meta_status() = Status(now);
-}
-
-// That is usual for a moment after each swap. It lasts only if etcd has lost the version that the node has
-// seen.
-void MetaServer::NoteNodeAhead(Instant now) {
-  if (now >= node_ahead_at_ + kAheadForgotten || ahead_of_version_ != record().version ||
-      !replicator_.etcd_reachable())
-    node_ahead_since_ = now;
-  node_ahead_at_ = now;
-  ahead_of_version_ = record().version;
-}
-
-// A server that has itself seen more than etcd holds stops (R12). One that was started afterwards has only
-// the nodes' word for it. It stays, so that it can say so, and since its supervisor would only start it
-// again.
-bool MetaServer::EtcdIsBehindNodes(Instant now) const {
-  const bool maps_ahead =
-      now < node_ahead_at_ + kAheadForgotten && node_ahead_at_ >= node_ahead_since_ + kAheadBelieved;
-  return maps_ahead || node_has_skipped_version_ || (shards_ && shards_->SeesLostHistory(now));
 }
 
 void MetaServer::Retire(Instant now, const Address& from, const wire::Retire& request) {
@@ -130,7 +121,7 @@ void MetaServer::Greeted(const Address& peer, NamespaceId id, const std::string&
 }
 
 void MetaServer::Disconnected(Instant now, const Address& peer) {
-  if (outcome()) return;
+  if (replicator_.outcome()) return;
   replicator_.Disconnected(now, peer);
   detoured_at_.erase(peer);
   have_map_from_here_.erase(peer);
@@ -150,25 +141,29 @@ void MetaServer::HasUnread(Duration period) {
 }
 
 Instant MetaServer::Poll(Instant now) {
-  if (outcome()) return kNever;
+  if (replicator_.record_store().found_behind() && !restitution_)
+    restitution_.emplace(now, record(), etcd_, archive_, random_);
+  if (restitution_) return restitution_->Poll(now);
+  if (replicator_.outcome()) return kNever;
+  FollowWrites(now);
   if (shards_) replicator_.set_nodes_heard(shards_->nodes_heard());
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
-  if (shards_) shards_->FollowUpgrade(record(), replicator_.UpgradedLately());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
-  if (const bool behind = EtcdIsBehindNodes(now); std::exchange(said_behind_, behind) != behind && behind) {
-    KVTARN_LOG(kError,
-               "etcd is behind what the nodes have seen; stop every metadata server and recover the pool",
-               {"version", record().version});
-  }
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
-  if (shards_) replicator_.clears().NoteVersion(Raw(shards_->newest_generation_held_up()));
-  replicator_.clears().set_nodes_have_reported(shards_ && shards_->NodesHaveReported(now) &&
-                                               !node_has_skipped_version_);
   return std::min(index_wakes, replicator_.Flush(now));
+}
+
+// Nothing would show that etcd had lost a write that has no mark yet. So after a lapse it is simply repeated.
+void MetaServer::FollowWrites(Instant now) {
+  const RecordStore& store = replicator_.record_store();
+  replicator_.NoteWrites(archive_.count());
+  archive_.NoteMark(store.mark().writes, store.mark().version);
+  if (std::exchange(lapses_seen_, store.lapses()) != store.lapses()) archive_.WriteBack(record());
+  if (store.can_swap()) archive_.Poll(now);
 }
 
 // A client that asked for the map in mid-handover would get the old one, and wait before it asked again. So
@@ -200,7 +195,6 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
   (*status.mutable_counters())["detoured_callers"] = std::ranges::count_if(
       detoured_at_, [&](const auto& entry) { return now - entry.second < kDetourShown; });
-  (*status.mutable_counters())["etcd_behind"] = EtcdIsBehindNodes(now);
   return status;
 }
 

@@ -1,6 +1,7 @@
 // A metadata server: replication and the index, as one actor.
 #pragma once
 
+#include "meta/control/restitution.h"
 #include "meta/leaves.h"
 #include "meta/replicator.h"
 #include "meta/shards.h"
@@ -23,7 +24,7 @@ class MetaServer : public Actor {
   // Begins to hand this server's shards to the others, as an event of a turn.
   void Stop(Instant now) { replicator_.Stop(now); }
   // Set once the server has stopped acting, and its process should exit.
-  std::optional<absl::Status> outcome() const { return replicator_.outcome(); }
+  std::optional<absl::Status> outcome() const;
 
   // Its version is zero until etcd has answered.
   const PoolRecord& record() const { return replicator_.record(); }
@@ -35,11 +36,15 @@ class MetaServer : public Actor {
  private:
   void AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request);
   void Retire(Instant now, const Address& from, const wire::Retire& request);
-  void NoteNodeAhead(Instant now);
-  bool EtcdIsBehindNodes(Instant now) const;
+  void AnswerMapRequest(const Address& from, const wire::MapRequest& request);
+  void PassToShards(Instant now, const Address& from, const wire::Message& message);
+  void FollowWrites(Instant now);
   void Redirect();
   const wire::ShardMap& map();
 
+  Random& random_;
+  Etcd& etcd_;
+  RecentWrites archive_;
   std::optional<Shards> shards_;  // From enrolment on.
   // Until then: the clients that have connected, and their namespaces.
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
@@ -51,12 +56,8 @@ class MetaServer : public Actor {
   absl::flat_hash_map<Address, Instant> detoured_at_;  // By connection.
   absl::btree_set<Address> have_map_from_here_;        // Likewise.
   absl::btree_set<Address> addresses_told_;            // To those, of the servers.
-  // Of the latest spell in which nodes have had a newer map than this version of the record.
-  uint64_t ahead_of_version_ = 0;
-  Instant node_ahead_since_{};
-  Instant node_ahead_at_{};
-  bool node_has_skipped_version_ = false;  // That is proof at once, and lasts until a recovery.
-  bool said_behind_ = false;
+  uint64_t lapses_seen_ = 0;
+  std::optional<Restitution> restitution_;
 };
 
 }  // namespace kvtarn::meta

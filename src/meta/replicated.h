@@ -31,9 +31,10 @@ struct Generations {
   Generation cleared_before{};  // Objects of earlier generations are void. Never beyond `generation`.
 
   // All generations come from one series, so those of a namespace and of its prefixes can be compared.
-  void Raise(const Generations& other) {
+  // `generation` is always of this history, but a cutoff may have been given back from a lost one.
+  void Raise(const Generations& other, const Eras& eras) {
     generation = std::max(generation, other.generation);
-    cleared_before = std::max(cleared_before, other.cleared_before);
+    cleared_before = eras.Later(cleared_before, other.cleared_before);
   }
   bool operator==(const Generations&) const = default;
 };
@@ -91,8 +92,6 @@ class ShardLog {
   // any step of a Clear that has been answered while it led. The first is the generation for new tickets.
   virtual Generation CurrentGeneration(NamespaceId name_space) const = 0;
   virtual bool IsCleared(NamespaceId name_space, Generation generation) const = 0;
-  // Whether the generation is later than any that the record can have begun.
-  virtual bool IsBeyondRecord(Generation generation) const = 0;
   // What to ask IsCleared about, for an object of this generation and epoch (control/record.h).
   virtual Generation GenerationForClears(Generation generation, Epoch /*epoch*/) const { return generation; }
   // The first two know nothing of these, which go by names (tenants/namespaces.h).

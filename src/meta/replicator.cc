@@ -3,19 +3,13 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "meta/control/planner.h"
-#include "meta/control/recovery.h"
 
 namespace kvtarn::meta {
 namespace {
 
 constexpr Duration kHandoverLimit = 2s;
-// A server that runs has a turn at every heartbeat.
-constexpr Duration kLongestTurn = 1s;
-// For PlanGenerations.
-constexpr uint64_t kLeadAllowed = kTicksPerSecond / 4;
-constexpr Duration kPausePerServer = 10ms;
-// As long as a fleet remembers a node that is gone.
-constexpr Duration kUpgradeIsRecentFor = 1h;
+// Each swap leaves a copy of the record on etcd's disk, and has every node fetch the map.
+constexpr int64_t kMarkedBytesPerSecond = 64 << 10;
 
 int64_t CountLed(const PoolRecord& record, Incarnation server) {
   return std::ranges::count(record.shards, server, &ShardRecord::leader);
@@ -29,14 +23,17 @@ int64_t CountHeld(const PoolRecord& record, Incarnation server) {
 
 Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& outbox, MakeIndex make_index)
     : config_(std::move(config)),
+      random_(random),
       make_index_(std::move(make_index)),
       peers_(random.NewId<Incarnation>(), config_.timing, outbox),
       record_store_(
           etcd, config_.timing,
           {.changed = [this](Instant now, const PoolRecord& previous) { RecordChanged(now, previous); },
            .answered =
-               [this](Instant) {
-                 if (copies_) copies_->EtcdAnswered();
+               [this](Instant now) {
+                 if (!copies_) return;
+                 if (record_store_.era_due() && record_store_.can_swap()) copies_->RenewLoneEpochs(now);
+                 copies_->EtcdAnswered();
                },
            // As after a swap that lost to another, the backups that resigned for it take batches again.
            .refused =
@@ -45,15 +42,17 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
                  if (copies_) copies_->FollowRecord(now);
                }}),
       membership_(config_, peers_, random),
-      clears_(record_store_.record(), peers_, random, outbox, config_.recovery_clock),
+      clears_(record_store_.record(), peers_, random, outbox),
       quota_changes_(record_store_.record(), peers_, outbox),
-      retirements_(record_store_.record(), peers_) {}
+      retirements_(record_store_.record(), peers_),
+      releases_(record_store_.record(), peers_, outbox),
+      witnesses_(record_store_.record(), config_.timing, outbox) {}
 
 void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   peers_.AdvanceClock(now);
   peers_.Track(record());
-  if (record().upgraded_in != previous.upgraded_in) upgrade_seen_after_ = peers_.awake();
   membership_.Follow(previous, record());
+  witnesses_.FollowRecord();
   review_due_ = true;
   if (!membership_.enrolled()) return;
   if (!copies_) {
@@ -62,6 +61,7 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
     if (record().shards.size() != config_.shards || record().default_replicas != config_.replicas) {
       KVTARN_LOG(kWarn, "the pool was created with other --shards or --replicas, and keeps them");
     }
+    witnesses_.Listen(now);
     copies_.emplace(record(), peers_, config_.timing);
     copies_->Drive(make_index_(record(), *copies_));
   }
@@ -70,12 +70,17 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
 }
 
 void Replicator::LogChanges(const PoolRecord& previous) {
+  if (record().hold() > previous.hold()) {
+    KVTARN_LOG(kError,
+               "etcd has been restored or has lost writes, so earlier objects are held; repeat any lost "
+               "Remove or Clear, then run `kvtarn release`");
+  }
   for (size_t i = 0; i < previous.shards.size(); ++i) {
     const ShardRecord& shard = record().shards[i];
     if (shard.leader != peers_.self() || shard.epoch == previous.shards[i].epoch) continue;
     const Incarnation predecessor = previous.shards[i].leader;
     failovers_ += predecessor != Incarnation{} && !shard.Has(predecessor) && !peers_.Stopping(predecessor);
-    if (shard.emptied_in == shard.epoch && shard.epoch != Epoch{1}) {
+    if (shard.emptied_in == shard.epoch) {
       KVTARN_LOG(kWarn, "every copy of a shard was lost; rebuilding it from the nodes", {"shard", i});
     }
   }
@@ -104,11 +109,13 @@ void Replicator::Disconnected(Instant now, const Address& peer) {
 
 void Replicator::Advance(Instant now) {
   peers_.AdvanceClock(now);
+  if (copies_ && record_store_.can_swap()) copies_->RenewEarlyEpochs(now);
   if (copies_) review_due_ |= copies_->Advance(now);
   // Or those shards would be down until etcd was well again.
   if (copies_ && !record_store_.can_swap() && !record_store_.undecided()) copies_->CallOffHandovers(now);
   clears_.Answer();
   quota_changes_.Answer();
+  releases_.Answer();
   for (Address& asker : retirements_.Answer()) retire_askers_.push_back(std::move(asker));
 }
 
@@ -116,8 +123,6 @@ Instant Replicator::Flush(Instant now) {
   const bool heartbeat = peers_.Beat(now);
   review_due_ |= heartbeat;
   if (!record_store_.reachable()) membership_.EtcdFailed();
-  if (now > std::exchange(flushed_at_, now) + kLongestTurn || !record_store_.reachable())
-    clears_.NoteOutOfTouch();
   bool more = copies_ && copies_->Flush(now, heartbeat);
   if (!record_store_.busy()) more |= TalkToEtcd(now);
   if (copies_) peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever});
@@ -125,43 +130,38 @@ Instant Replicator::Flush(Instant now) {
   return more ? now : peers_.next_beat();
 }
 
-bool Replicator::UpgradedLately() const { return record().upgraded_in == 0 || record().upgraded_lately; }
-
-// The hour is counted by one server that has seen all of it, since wall clocks need not agree.
-void Replicator::PlanUpgrade(PoolRecord& next) {
-  if (next.upgraded_in != 0) {
-    if (peers_.awake() >= upgrade_seen_after_ + kUpgradeIsRecentFor) next.upgraded_lately = false;
-  } else if (next.version != 0 && (next != record() || record_store_.undecided())) {
-    // That is no reason for a swap: Bars goes by whether release 0.2.0 made the last one.
-    next.upgraded_lately = true;
-  }
+void Replicator::PlanEra(PoolRecord& next) {
+  const uint64_t missing = witnesses_.newest_missing();
+  const bool era_is_full = next.version + 1 - Eras::BaseOf(next.version) >= Eras::kMaxCount;
+  if (!record_store_.era_due() && missing == 0 && !era_is_full) return;
+  next.BeginEra(KVTARN_MUTANT("era_without_a_tag") ? 0 : random_.Next(), missing);
+  witnesses_.Plan(next);
 }
 
-// Leaps and recoveries pass a lost history only if its version had not outrun the clock, and only Clears and
-// changes of quotas can come that fast. So while the version is ahead, the servers together make those swaps
-// more slowly than the clock ticks. They do not wait for the clock, which may be wrong.
-void Replicator::PlanGenerations(Instant now, PoolRecord& next) {
-  const uint64_t clock = Clock();
-  const bool ahead = clock != 0 && next.version > clock + kLeadAllowed;
-  if (ahead && now < next_paced_swap_) return;
-  clears_.Plan(next);
-  quota_changes_.Plan(next);
-  if (ahead && next != record()) next_paced_swap_ = now + kPausePerServer * std::ssize(next.servers);
+void Replicator::PlanMark(Instant now, PoolRecord& next) {
+  if (!record_store_.mark_due() || KVTARN_MUTANT("removes_leave_no_mark")) return;
+  if (now < next_mark_ && next == record()) return;
+  next.mark = random_.Next();
+  next_mark_ = now + config_.timing.node_heartbeat +
+               Duration(1s) * std::ssize(record_store_.bytes()) / kMarkedBytesPerSecond;
 }
 
 // A plan may resign a backup or stop a leader, so none is made while etcd seems to be down or full: the
 // shards then go on as they are. Returns whether a plan was made, which may have begun work for the next
 // turn.
 bool Replicator::TalkToEtcd(Instant now) {
-  const bool planned = review_due_ && record_store_.can_swap();
+  const bool planned = (review_due_ || record_store_.era_due()) && record_store_.can_swap();
   if (planned) {
     review_due_ = false;
     PoolRecord next = record();
+    PlanEra(next);
     if (copies_) Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
-    PlanGenerations(now, next);
+    clears_.Plan(next);
+    quota_changes_.Plan(next);
+    releases_.Plan(next);
     retirements_.Plan(next);
     membership_.Plan(next);
-    PlanUpgrade(next);
+    PlanMark(now, next);
     record_store_.Propose(std::move(next));
   }
   // Rounds may rest on a glance only where no swap could have replaced their leader. A sole server still
@@ -240,6 +240,7 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
   status.set_etcd_proofs(1 + record_store_.logged_calls());
   if (!copies_) return;
   *status.mutable_map() = MapOf(record());
+  status.set_hold(record().hold());
   status.set_in_sync(CountHeld(record(), peers_.self()));
   (*status.mutable_counters())["failovers"] = failovers_;
   (*status.mutable_counters())["etcd_failed_calls"] = record_store_.failed_calls();

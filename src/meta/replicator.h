@@ -7,7 +7,9 @@
 #include "meta/control/membership.h"
 #include "meta/control/quota_changes.h"
 #include "meta/control/record_store.h"
+#include "meta/control/releases.h"
 #include "meta/control/retirements.h"
+#include "meta/control/witnesses.h"
 #include "meta/replication/copies.h"
 
 namespace kvtarn::meta {
@@ -29,6 +31,10 @@ class Replicator {
     review_due_ = true;
     quota_changes_.Receive(from, request);
   }
+  void Release(const Address& from, const wire::ReleaseHold& request) {
+    review_due_ = true;
+    releases_.Receive(from, request);
+  }
   // Returns why not, or nothing if the request is taken.
   std::string Retire(const Address& from, const wire::Retire& request) {
     review_due_ = true;
@@ -39,7 +45,8 @@ class Replicator {
   void ProbeEtcd() { probe_wanted_ = true; }
 
   void set_nodes_heard(uint32_t count) { peers_.set_nodes_heard(count); }
-  Clears& clears() { return clears_; }
+  Witnesses& witnesses() { return witnesses_; }
+  void NoteWrites(uint64_t count) { record_store_.NoteWrites(count); }
 
   // A turn ends with Advance, then the index's own work, then Flush, which returns when to end another.
   void Advance(Instant now);
@@ -55,9 +62,7 @@ class Replicator {
   // It is handing a shard over, or has stopped serving it, and etcd does not yet name the heir.
   bool BetweenLeaders() const { return copies_ && copies_->BetweenLeaders(); }
   const PoolRecord& record() const { return record_store_.record(); }
-  // Whether a server of release 0.2.0 may have written the record within the last hour.
-  bool UpgradedLately() const;
-  bool etcd_reachable() const { return record_store_.reachable(); }
+  const RecordStore& record_store() const { return record_store_; }
   Incarnation self() const { return peers_.self(); }
   // Why it would be a bad time to stop the next server, or nothing.
   std::string Unready() const;
@@ -68,13 +73,13 @@ class Replicator {
   void RecordChanged(Instant now, const PoolRecord& previous);
   void LogChanges(const PoolRecord& previous);
   bool TalkToEtcd(Instant now);
-  void PlanGenerations(Instant now, PoolRecord& next);
-  void PlanUpgrade(PoolRecord& next);
-  uint64_t Clock() const { return config_.recovery_clock ? config_.recovery_clock() : 0; }
+  void PlanEra(PoolRecord& next);
+  void PlanMark(Instant now, PoolRecord& next);
   Duration EtcdPollInterval() const;
   bool HasHandedOver() const;
 
   const MetaConfig config_;
+  Random& random_;
   MakeIndex make_index_;
   Peers peers_;
   RecordStore record_store_;
@@ -82,14 +87,14 @@ class Replicator {
   Clears clears_;
   QuotaChanges quota_changes_;
   Retirements retirements_;
+  Releases releases_;
+  Witnesses witnesses_;
   std::optional<Copies> copies_;  // From enrolment on.
   std::vector<Address> retire_askers_;
   bool review_due_ = true;
   bool probe_wanted_ = false;
   Instant next_probe_{};
-  Instant next_paced_swap_{};
-  Duration upgrade_seen_after_{};  // How long this server had been awake by then.
-  Instant flushed_at_{};
+  Instant next_mark_{};
   Instant stop_by_ = kNever;
   bool stopped_ = false;
   uint64_t failovers_ = 0;

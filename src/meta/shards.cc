@@ -53,8 +53,6 @@ void Shards::UseArchive(Archive& archive, PoolId pool) {
 
 void Shards::SetBarsKept(uint32_t count) { shared_state_->bars_kept = count; }
 
-void Shards::SetRecoveryFloor(uint64_t floor) { shared_state_->recovery_floor = floor; }
-
 void Shards::ApplyBackupsWith(Executor executor) {
   shared_state_->unapplied.set_executor(std::move(executor));
 }
@@ -269,12 +267,6 @@ void Shards::Disconnected(Instant, const Address& peer) {
   shared_state_->namespaces.Disconnected(peer);
 }
 
-void Shards::FollowUpgrade(const PoolRecord& record, bool lately) {
-  shared_state_->upgraded_lately = lately;
-  shared_state_->record_version = record.version;
-  shared_state_->upgraded_in = record.upgraded_in;
-}
-
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
   if (std::exchange(record_version_, record.version) != record.version)
     shared_state_->namespaces.FollowQuotas(record, self);
@@ -366,19 +358,6 @@ void Shards::SendWithdrawals() {
 }
 
 uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
-
-bool Shards::SeesLostHistory(Instant now) const { return now < shared_state_->lost_history_until; }
-
-Generation Shards::newest_generation_held_up() const { return shared_state_->newest_generation_held_up; }
-
-bool Shards::NodesHaveReported(Instant now) {
-  first_asked_at_ = std::min(first_asked_at_, now);
-  const auto is_rebuilt = [](const auto& leader) { return leader && !leader->leadership.rebuilding(); };
-  has_led_outside_rebuild_ = has_led_outside_rebuild_ || std::ranges::any_of(leaders_, is_rebuilt);
-  const bool has_looked_on =
-      shared_state_->shards_led == 0 && now - first_asked_at_ > shared_state_->timing.grace;
-  return (has_led_outside_rebuild_ || has_looked_on) && !SeesLostHistory(now);
-}
 
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 

@@ -42,8 +42,6 @@ class Shards : public Replicated {
   void SetLeastPieceBytes(uint32_t bytes);
   // For tests, whose Removes are few.
   void SetBarsKept(uint32_t count);
-  // What RecoveryFloor() gave when the server started.
-  void SetRecoveryFloor(uint64_t floor);
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.
@@ -51,7 +49,6 @@ class Shards : public Replicated {
   void Disconnected(Instant now, const Address& peer);
   // Call it before every Poll.
   void FollowQuotas(const PoolRecord& record, Incarnation self);
-  void FollowUpgrade(const PoolRecord& record, bool lately);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
   // Between servers: see Fleet::ListAwaited. Call the first in every turn.
   void TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnation self);
@@ -66,11 +63,6 @@ class Shards : public Replicated {
   // The clients that have been deferred for want of a leader here, since the last call.
   absl::btree_set<Address> TakeMisdirected();
   uint32_t nodes_heard() const;
-  // Whether some node is kept waiting, because its objects are from a history that etcd has lost.
-  bool SeesLostHistory(Instant now) const;
-  Generation newest_generation_held_up() const;  // As in SharedState.
-  // Whether the nodes have had a rebuild's time to tell this server what they hold, and etcd accounts for it.
-  bool NodesHaveReported(Instant now);
   Namespaces& namespaces();
   // Stops reporting a node that has died. Returns false if it is still heard.
   bool RetireNode(const std::string& name);
@@ -116,8 +108,6 @@ class Shards : public Replicated {
   uint32_t last_asked_ = 0;      // The node that was last sent withdrawals.
   Instant next_news_of_nodes_ = Instant::min();
   Instant next_note_of_horizons_ = Instant::min();
-  Instant first_asked_at_ = kNever;  // For NodesHaveReported.
-  bool has_led_outside_rebuild_ = false;
   TimeBudget chore_budget_;
 };
 

@@ -53,7 +53,6 @@ void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& o
   out.Gauge("records", "Index records in all its copies, led or not.", counters.Take("records_held"));
   out.Counter("failovers", "Shards taken over from a leader that failed.", counters.Take("failovers"));
   out.Gauge("etcd_reachable", "1 if etcd answers.", status.etcd_reachable());
-  out.Gauge("etcd_behind", "1 if the nodes have seen more than etcd holds.", counters.Take("etcd_behind"));
   out.Counter("etcd_failed_calls", "Calls to etcd that failed.", counters.Take("etcd_failed_calls"));
   out.Counter("deferred_requests", "Requests turned away: shed under overload, or sent to the wrong server.",
               "reason", counters.TakeAll("requests_"));

@@ -50,6 +50,9 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   tickets_.NoteVersion(from, wire::VersionOf(message));
   if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
+  for (const auto& answer : message.notebook_answers()) {
+    if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) Reincarnate();
+  }
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
     if (const std::optional<Birth> horizon = sessions_.OnAttached(from, attached))
@@ -73,6 +76,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
 
 void StorageNode::Join(Instant now, PoolId pool) {
   pool_ = pool;
+  if (kept_.pool == pool) notebooks_.Found(kept_.notebook);
   if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
   if (kept_.pool == pool) withdrawals_.RestoreMemoryHorizons(kept_.horizons);
@@ -90,6 +94,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
   KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
                   withdrawals_.memory_horizons()};
   std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
+  kept.notebook = notebooks_.ToKeep();
   return kept;
 }
 
@@ -111,6 +116,8 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
 void StorageNode::OnInventoryRequest(Instant now, const Address& from,
                                      const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
+  TendNotebooks(now);
+  if (!notebooks_.all_checked() && !KVTARN_MUTANT("inventory_taken_unchecked")) return;
   const ShardId shard{request.scope().shard()};
   const auto review = [&](Replica& replica) {
     return withdrawals_.Review(now, shard, FromWire(request.horizon()), replica);
@@ -201,7 +208,6 @@ void StorageNode::Free(Replica& replica) {
   table_.Drop(replica);
 }
 
-// A new incarnation makes every leader take a new inventory, and so forget what is no longer in it.
 void StorageNode::DriveFailed(DriveId drive) {
   if (KVTARN_MUTANT("one_drive_takes_all")) {
     for (Replica* replica = table_.FirstAfter({}); replica != nullptr;) {
@@ -210,8 +216,21 @@ void StorageNode::DriveFailed(DriveId drive) {
       replica = table_.FirstAfter(id);
     }
   }
+  Reincarnate();
+}
+
+// A new incarnation makes every leader take a new inventory, and so forget what is no longer in it.
+void StorageNode::Reincarnate() {
   incarnation_ = random_.NewId<Incarnation>();
   next_heartbeat_ = {};
+}
+
+void StorageNode::TendNotebooks(Instant now) {
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+    SsdStore& store = ssd_.store(static_cast<DriveId>(i));
+    if (notebooks_.Found(store.TakeNotebook())) next_heartbeat_ = {};
+    store.KeepNotebook(now, notebooks_.to_store());
+  }
 }
 
 void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
@@ -252,6 +271,7 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 
 Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
+  TendNotebooks(now);
   reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
@@ -393,7 +413,8 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_rack(config_.rack);
   heartbeat.set_pool(Raw(pool_));
   heartbeat.set_map_version(leaders_.map().version());
-  heartbeat.set_newest_generation(Raw(table_.newest_restored()));
+  heartbeat.set_newest_epoch(Raw(sessions_.newest_epoch()));
+  notebooks_.Show(heartbeat);
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
   heartbeat.set_drain_unknown(drain_unknown_);

@@ -15,6 +15,7 @@
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
+#include "node/sessions/notebooks.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
 #include "node/sessions/withdrawals.h"
@@ -117,6 +118,8 @@ class StorageNode final : public Actor {
   void ReportOn(const Key& key, ReplicaId id, bool just_verified = false);
   void ReportFreed();
   void DriveFailed(DriveId drive);
+  void Reincarnate();
+  void TendNotebooks(Instant now);
   ReservationQueue& ReservationQueueOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.reservation_queue(replica.drive) : reservation_queue_;
   }
@@ -135,6 +138,7 @@ class StorageNode final : public Actor {
   KeptMemory kept_;                             // Until the node knows its pool, and has taken it up.
   absl::btree_map<Address, Instant> heard_at_;  // Of each metadata server.
   Leaders leaders_;
+  Notebooks notebooks_;
   Routes routes_{config_.timing, random_};
 
   ReplicaTable table_;

@@ -14,21 +14,20 @@ bool Leaders::Learn(const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
   bool changed = map.pool() != map_.pool() || map.shards_size() != map_.shards_size();
   if (changed) map_ = map;
+  if (map.version() < map_.version() && map.replaces() != map_.version()) return false;
   for (int i = 0; i < map.shards_size(); ++i) {
     const auto& offered = map.shards(i);
     auto& known = *map_.mutable_shards(i);
-    if (offered.epoch() > known.epoch()) {
+    if (offered.epoch() != known.epoch()) {
       known = offered;
       changed = true;
     }
   }
-  if (map.version() >= map_.version()) {
-    map_.set_version(map.version());
-    *map_.mutable_servers() = map.servers();
-    std::vector<Address> servers;
-    for (const auto& server : map.servers()) servers.push_back(server.address());
-    Expect(PoolId{map.pool()}, std::move(servers));
-  }
+  map_.set_version(map.version());
+  *map_.mutable_servers() = map.servers();
+  std::vector<Address> servers;
+  for (const auto& server : map.servers()) servers.push_back(server.address());
+  Expect(PoolId{map.pool()}, std::move(servers));
   if (changed) asks_without_news_ = 0;
   return changed;
 }

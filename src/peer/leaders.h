@@ -15,7 +15,7 @@ class Leaders {
   // `seeds` are the metadata servers that the user named. The map names the others.
   Leaders(std::vector<Address> seeds, const Timing& timing, Random& random);
 
-  // Keeps the newest entry for each shard, or the whole of another pool's map. Returns whether any leader or
+  // Keeps the newest map, or another pool's. Returns whether any leader or
   // epoch changed.
   bool Learn(const wire::ShardMap& map);
 

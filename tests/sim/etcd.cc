@@ -5,7 +5,7 @@ namespace {
 
 std::string Describe(const meta::PoolRecord& record) {
   const auto name = [&](Incarnation id) { return record.Server(id) ? record.Server(id)->name : "(gone)"; };
-  std::string text = absl::StrCat("version ", record.version, ":");
+  std::string text = absl::StrCat("version ", record.version, record.holding ? ", holding:" : ":");
   for (const auto& server : record.servers) {
     absl::StrAppend(&text, " ", server.name, "=", Raw(server.id), server.retiring ? "(retiring)" : "");
   }
@@ -24,6 +24,11 @@ void EtcdCluster::Mend(const Process& server) {
 }
 
 void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done, bool shows) {
+  if (landing) {
+    landing = [this, restarts = restarts_, land = std::move(landing)] {
+      if (restarts == restarts_) land();
+    };
+  }
   if (cuts_[server.index()] > 0 || scheduler_.Chance(flakiness)) {
     if (landing && cuts_[server.index()] == 0 && scheduler_.Chance(0.7)) {
       scheduler_.After(scheduler_.Spread(latency, timeout * 8), std::move(landing));
@@ -33,11 +38,11 @@ void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd
   }
   const Duration there = scheduler_.Between(latency / 4, latency) + network_.Latency();
   scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, glance, done,
-                                              shows] {
+                                              shows, restarts = restarts_] {
     if (landing) landing();
     if (server.life() != life) return;
     std::optional<std::string> value;
-    if (cuts_[server.index()] == 0) value = shows ? Show(server, glance) : "";
+    if (cuts_[server.index()] == 0 && restarts == restarts_) value = shows ? Show(server, glance) : "";
     server.PostAfter(std::min(network_.Latency(), timeout), [done, value](Instant now) { done(now, value); });
   });
 }
@@ -59,6 +64,8 @@ void EtcdCluster::Overwrite(const meta::PoolRecord& record) {
 void EtcdCluster::Write(const std::string& value) {
   const auto parsed = meta::ParseRecord(value);
   if (!parsed) return scheduler_.Fail("etcd", "a server wrote a record that cannot be read");
+  if (restarts_ == 0 && parsed->least_epoch() != Epoch{})
+    scheduler_.Fail("alarm", "a server found a loss in an etcd that has lost nothing");
   values_.push_back(value);
   const meta::PoolRecord before = std::exchange(record_, *parsed);
   if (scheduler_.tracing()) scheduler_.Trace("etcd holds ", Describe(record_));

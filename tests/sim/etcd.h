@@ -1,5 +1,5 @@
-// The simulated etcd: one register, which never goes back but may be slow, out of reach, or late. A glance at
-// it may see the past. Beside it is the archive, which fails in the same ways.
+// The simulated etcd: one register, which goes back only if it is restored, but may be slow, out of reach, or
+// late. A glance at it may see the past. Beside it is the archive, which fails in the same ways.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,8 +20,17 @@ class EtcdCluster {
   EtcdCluster(Scheduler& scheduler, Network& network) : scheduler_(scheduler), network_(network) {}
 
   const meta::PoolRecord& record() const { return record_; }
-  // What an operator's recovery does.
+  // Restarts etcd with this record, which may be an older one. Calls on their way are lost.
   void Overwrite(const meta::PoolRecord& record);
+  struct Backup {
+    meta::PoolRecord record;
+    absl::btree_map<std::string, std::string> archive;
+  };
+  Backup BackUp() const { return {record_, archive_}; }
+  void Restore(const Backup& backup) {
+    archive_ = backup.archive;
+    Overwrite(backup.record);
+  }
 
   const absl::btree_map<std::string, std::string>& archive() const { return archive_; }
 
@@ -58,6 +67,7 @@ class EtcdCluster {
   std::vector<std::string> values_{1};     // All that it has held.
   absl::btree_map<size_t, size_t> shown_;  // To each server: the last of those.
   meta::PoolRecord record_;
+  uint64_t restarts_ = 0;
   absl::btree_map<std::string, std::string> archive_;
   absl::btree_set<std::pair<size_t, Process::Life>> failed_to_archive_;
   absl::btree_map<size_t, uint32_t> cuts_;
@@ -70,6 +80,7 @@ class EtcdClient final : public meta::Etcd, public meta::Archive {
   void Read(Done done) override { cluster_.Call(server_, nullptr, false, std::move(done)); }
   void Glance(Done done) override { cluster_.Call(server_, nullptr, true, std::move(done)); }
   void Swap(std::string expected, std::string desired, Done done) override;
+  uint64_t restarts() const override { return cluster_.restarts_; }
   void Write(Edit edit, Written done) override;
   void List(std::string prefix, Listed done) override;
 

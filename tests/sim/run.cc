@@ -2,6 +2,7 @@
 
 #include "sim/nemesis.h"
 #include "sim/operator.h"
+#include "sim/restores.h"
 #include "sim/workload.h"
 #include "wire/convert.h"
 
@@ -178,6 +179,7 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
 }
 
 RunResult Run(uint64_t seed, const RunOptions& options) {
+  if (options.restored) return RunRestored(seed, options);
   if (options.operated) return RunOperated(seed, options);
   World world(seed, Settings::Draw(seed), options.tracing);
   Scheduler& scheduler = world.scheduler;

@@ -16,6 +16,7 @@ struct RunOptions {
   bool tracing = false;
   bool digest_messages = false;
   bool operated = false;  // By an Operator, in place of the workload and the nemesis.
+  bool restored = false;  // Likewise, as restores.h says.
 };
 
 struct RunResult {

@@ -2,6 +2,7 @@
 
 #include "launch/restart_check.h"
 #include "launch/tally.h"
+#include "meta/control/give_back.h"
 #include "meta/control/recovery.h"
 
 namespace kvtarn::sim {
@@ -64,11 +65,27 @@ void World::Heal() {
 void World::Recover(const meta::PoolRecord& backup) {
   scheduler.Trace("the pool is recovered");
   for (MetaHost& server : metas) server.Kill();
-  // Recovery may forget a Clear that the backup lacks, which is not what is being tested.
   meta::PoolRecord record = backup;
-  record.namespaces = etcd.record().namespaces;
-  record.prefixes = etcd.record().prefixes;
-  etcd.Overwrite(meta::Recovered(record, ++recoveries_ << 26));
+  record.BeginEra(scheduler.random().Next(), etcd.record().version);
+  meta::GiveBack(etcd.record(), record);
+  record.Succeed(backup);
+  record = meta::Recovered(record, scheduler.random().Next());
+  record.holding = false;
+  etcd.Overwrite(record);
+}
+
+bool World::ReleaseHold(uint64_t hold) {
+  const auto refusal = std::make_shared<std::optional<std::string>>();
+  network.on_sent.push_back([refusal](const Packet& packet) {
+    if (packet.message->has_release_answer()) *refusal = packet.message->release_answer().refusal();
+  });
+  for (int tries = 0; tries < 30 && !*refusal; ++tries) {
+    auto message = std::make_unique<wire::Message>();
+    message->mutable_release_hold()->set_hold(hold);
+    network.Send(clients.front(), scheduler.Pick(metas).name(), std::move(message));
+    scheduler.RunUntil(6s, [&] { return refusal->has_value(); });
+  }
+  return *refusal == "";
 }
 
 void World::Retire(MetaHost& server, MetaHost& through, bool dead) {
@@ -206,6 +223,14 @@ StopReason World::Get(ClientHost& client, const Item& item, Duration timeout) {
         client.Restore({{item.key, 0}}, timeout, [done](auto result) { done(result.stopped_by); });
       },
       timeout, StopReason::kTimeout);
+}
+
+bool World::ConfirmsRemove(ClientHost& client, const Item& item, Duration timeout) {
+  return Wait<bool>([&](auto done) { client.Remove(item.key.key, timeout, done); }, timeout, false);
+}
+
+bool World::ConfirmsClear(ClientHost& client, NamespaceId name_space, Duration timeout) {
+  return Wait<bool>([&](auto done) { client.Clear(name_space, timeout, done); }, timeout, false);
 }
 
 bool World::LookUpEach(ClientHost& client, const std::vector<Item>& items) {

@@ -23,8 +23,11 @@ class World : public Stage {
 
   // Ends every fault: starts and resumes each process, and mends each link.
   void Heal();
-  // R12: stops every metadata server, and recovers etcd from a backup that held this.
+  // R12: stops every metadata server, and recovers etcd from a backup that held this. No call is lost, and
+  // the hold is released at once, so that every check still applies. restores.h does without both.
   void Recover(const meta::PoolRecord& backup);
+  // What `kvtarn release` does. Returns whether it was confirmed.
+  bool ReleaseHold(uint64_t hold);
   // What `kvtarn retire` does.
   void Retire(MetaHost& server, MetaHost& through, bool dead);
   // And with --dead, for a node.
@@ -52,6 +55,8 @@ class World : public Stage {
   PutResult Put(ClientHost& client, const Item& item, Duration timeout = 5s);
   StopReason Get(ClientHost& client, const Item& item, Duration timeout = 5s);
   StopReason Lookup(ClientHost& client, const Item& item, Duration timeout = 5s);
+  bool ConfirmsRemove(ClientHost& client, const Item& item, Duration timeout = 30s);
+  bool ConfirmsClear(ClientHost& client, NamespaceId name_space, Duration timeout = 30s);
   // Returns whether each key was answered with a hit or a miss.
   bool LookUpEach(ClientHost& client, const std::vector<Item>& items);
 
@@ -64,8 +69,6 @@ class World : public Stage {
   template <typename Result>
   Result Wait(const std::function<void(std::function<void(Result)>)>& call, Duration timeout,
               Result otherwise);
-
-  uint64_t recoveries_ = 0;
 };
 
 }  // namespace kvtarn::sim

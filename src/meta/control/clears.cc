@@ -5,16 +5,12 @@
 #include "base/namespaces.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
-#include "meta/control/recovery.h"
 
 namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kMaxWaiting = 256;
 constexpr Duration kHeldFor = 5s;
-constexpr size_t kLeapsKept = 16;
-// Beyond any that a clock gives, and far from an overflow.
-constexpr uint64_t kIncredibleVersion = uint64_t{1} << 52;
 
 // After a burst, a server makes at most ten swaps a second for tenants, and writes at most 64 KiB a second.
 // etcd compacts every five minutes, by when that comes to 19 MiB.
@@ -103,27 +99,15 @@ bool Clears::HasPlaceFor(const Request& request) const {
 }
 
 void Clears::Plan(PoolRecord& next) {
-  // A lost leap was made by a server's clock, which may be ahead of the one that a recovery will go by.
-  if (newest_version_ > next.version + kTicksPerSecond && newest_version_ < kIncredibleVersion)
-    next.version_seen_by_nodes = std::max(next.version_seen_by_nodes, newest_version_);
   bool for_a_tenant = false;
   for (Request& request : waiting_) {
     if (request.recorded_by != 0 || request.refused || IsPaused(request)) continue;
-    // Either this server is behind, or the client has made its cutoff up.
-    if (Raw(request.cutoff) > next.version) continue;
-    if (request.first && (!nodes_have_reported_ || newest_version_ > next.version)) continue;
+    // Either this server is behind, or etcd has lost the cutoff, or the client has made it up.
+    if (!record_.Contains(Raw(request.cutoff))) continue;
     request.refused = !Apply(request, next);
     for_a_tenant |= request.narrow && !request.refused;
   }
   if (for_a_tenant) paced_until_ = std::max(paced_until_, peers_.awake()) + PauseAfter(next);
-}
-
-void Clears::LeapIfDue(PoolRecord& next) {
-  if (!least_version_) least_version_ = clock_ ? clock_() : 0;
-  if (next.version >= *least_version_) return;
-  if (next.leaps.size() >= kLeapsKept) next.leaps.erase(next.leaps.begin());
-  next.leaps.push_back({.from = next.version, .to = *least_version_ + 1});
-  next.version = *least_version_;
 }
 
 bool Clears::Apply(Request& request, PoolRecord& next) {
@@ -136,11 +120,10 @@ bool Clears::Apply(Request& request, PoolRecord& next) {
   if (request.first) {
     if (next.clear_nonce == record_.clear_nonce) next.clear_nonce = random_.NewId<uint64_t>();
     request.nonce = next.clear_nonce;
-    LeapIfDue(next);
     entry.generation = Generation{next.version + 1};
   } else {
-    // The generation changes only if its entry has gone since the first request, as by a recovery of etcd.
-    entry.Raise({request.cutoff, request.cutoff});
+    // The generation changes only if its entry has gone since the first request.
+    entry.Raise({request.cutoff, request.cutoff}, next.eras);
   }
   return true;
 }
@@ -166,36 +149,30 @@ bool Clears::Answer(Request& request) {
     if (request.first) {
       if (request.nonce == 0 || request.nonce != record_.clear_nonce) return false;
       request.cutoff = entry->generation;
-    } else if (entry->cleared_before < request.cutoff) {
+    } else if (!record_.Contains(Raw(request.cutoff)) ||
+               record_.eras.Before(entry->cleared_before, request.cutoff)) {
       return false;
     }
     request.recorded_by = record_.version;
   }
+  // Both requests wait for every leader. If the second did not, a leader that had yet to hear would serve a
+  // cleared object after the Clear had returned. If the first did not:
+  //   1. The client is given its cutoff while one shard's leader still has the old generation.
+  //   2. That leader goes on issuing tickets of the old generation.
+  //   3. The second request, which may arrive at any time, voids those objects too. So what it takes would
+  //      depend on when it arrives.
   if (request.first) {
-    if (!LeadersHave(request.recorded_by) && !KVTARN_MUTANT("clear_cutoff_given_early")) return false;
+    if (!peers_.LeadersHave(record_, request.recorded_by) && !KVTARN_MUTANT("clear_cutoff_given_early"))
+      return false;
     wire::Cutoff& answer = *outbox_.To(request.from).add_cutoffs();
     answer.set_tag(request.tag);
     answer.set_generation(Raw(request.cutoff));
   } else {
-    if (!LeadersHave(request.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early")) return false;
+    if (!peers_.LeadersHave(record_, request.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early"))
+      return false;
     outbox_.To(request.from).add_dones()->set_tag(request.tag);
   }
   return true;
-}
-
-// Both requests wait for this. If the second did not, a leader that had yet to hear would serve a cleared
-// object after the Clear had returned. If the first did not:
-//   1. The client is given its cutoff while one shard's leader still has the old generation.
-//   2. That leader goes on issuing tickets of the old generation.
-//   3. The second request, which may arrive at any time, voids those objects too. So what it takes would
-//      depend on when it arrives.
-// It is enough to ask the leaders that this record names. Earlier ones are fenced, and later ones will learn
-// that they lead from a later record.
-bool Clears::LeadersHave(uint64_t version) const {
-  return std::ranges::all_of(record_.shards, [&](const ShardRecord& shard) {
-    return shard.leader == peers_.self() || peers_.Gone(shard.leader) ||
-           peers_.RecordVersion(shard.leader) >= version;
-  });
 }
 
 }  // namespace kvtarn::meta

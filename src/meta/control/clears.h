@@ -1,7 +1,6 @@
 // Clearing namespaces, by changing the pool's record.
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "base/random.h"
@@ -25,17 +24,7 @@ namespace kvtarn::meta {
 // looks new to this server may be old, if its record is out of date, and objects of it may have been stored
 // before the call began. So each swap carries a nonce, and only the server's own nonce counts.
 //
-// If etcd has come back with an older disk, the nodes hold objects of generations that the record has yet to
-// reach, and a cutoff would miss them. So none is given until the record has reached every version that the
-// nodes know of. Every server restarts after such a loss, so the rebuild is when the nodes say so.
-//
-// But the nodes that know may be away, and need not even be listed in that etcd. So a server that has
-// started, or has been out of touch with etcd, makes the version *leap* to the clock before it gives a
-// cutoff, as a recovery would. Whatever history it has missed was made earlier, and so has lower generations.
-// The record notes the leap, so that a node which returns from that history is still noticed.
-//
-// A server's clock may have been fast, and a lost leap may then lie beyond both a recovery and later cutoffs.
-// No server's clock moves an epoch, so those tell what is from before a recovery (GenerationForClears).
+// A cutoff from after a restore of etcd outranks every generation that etcd has lost (eras.h).
 //
 // A tenant's token is enough to clear, so a tenant must not be able to use up what Clears need:
 //   - Room in the record, and places among the requests that wait here. A tenant may take more of either only
@@ -48,19 +37,12 @@ namespace kvtarn::meta {
 // A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class Clears {
  public:
-  // `clock` is as MetaConfig::recovery_clock.
-  Clears(const PoolRecord& record, const Peers& peers, Random& random, Outbox& outbox,
-         std::function<uint64_t()> clock)
-      : record_(record), peers_(peers), random_(random), outbox_(outbox), clock_(std::move(clock)) {}
+  Clears(const PoolRecord& record, const Peers& peers, Random& random, Outbox& outbox)
+      : record_(record), peers_(peers), random_(random), outbox_(outbox) {}
 
   // Returns whether there is now something to plan. What is held back by a pause waits for the next plan, of
   // which there is one at every heartbeat.
   bool Receive(const Address& from, const wire::ClearNamespace& request);
-  // A node of this pool has seen this version of the record.
-  void NoteVersion(uint64_t version) { newest_version_ = std::max(newest_version_, version); }
-  void set_nodes_have_reported(bool have) { nodes_have_reported_ = have; }
-  // etcd may have been written to and set back, with this server seeing neither.
-  void NoteOutOfTouch() { least_version_.reset(); }
   // Edits the record that is about to be proposed.
   void Plan(PoolRecord& next);
   // Answers each request that every shard's leader has heard of.
@@ -87,22 +69,16 @@ class Clears {
   static bool HasRoomFor(const Request& request, const PoolRecord& record);
   bool IsPaused(const Request& request) const;
   bool HasPlaceFor(const Request& request) const;
-  void LeapIfDue(PoolRecord& next);
   // Returns false if the record has no room for it.
   bool Apply(Request& request, PoolRecord& next);
   // Returns whether the request is finished with.
   bool Answer(Request& request);
-  bool LeadersHave(uint64_t version) const;
 
   const PoolRecord& record_;
   const Peers& peers_;
   Random& random_;
   Outbox& outbox_;
-  const std::function<uint64_t()> clock_;
   std::vector<Request> waiting_;
-  std::optional<uint64_t> least_version_;  // For a cutoff. The clock is read when the first is wanted.
-  uint64_t newest_version_ = 0;
-  bool nodes_have_reported_ = true;
   // Until when tenants' swaps would last, if each were followed by its pause.
   Duration paced_until_{};
 };

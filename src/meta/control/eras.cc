@@ -62,7 +62,7 @@ uint64_t Eras::Begin(uint64_t last, uint64_t past, uint64_t random) {
     by_rank_.back().kept = static_cast<uint32_t>(last & kMaxCount);
   }
   const uint64_t number = NumberOf(std::max(last, past)) + 1;
-  const uint64_t base = (number << kTagBits | random >> (64 - kTagBits)) << kCountBits;
+  const uint64_t base = (number << kTagBits | random % (uint64_t{1} << kTagBits)) << kCountBits;
   KVTARN_CHECK(base > last);
   by_rank_.push_back({.base = base, .kept = kMaxCount});
   ForgetEarliest();

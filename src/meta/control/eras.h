@@ -68,7 +68,6 @@ class Eras {
   // Whether the version is of this history, or may yet be in its newest era.
   bool IsOwn(uint64_t version) const;
   bool IsGivenBack(uint64_t version) const;
-  bool IsForgotten(uint64_t version) const { return NumberOf(version) > 0 && version <= floor_; }
   // The base of the first era of this history that surely began after the version was issued, or zero.
   uint64_t FirstAfter(uint64_t version) const;
 

@@ -29,6 +29,8 @@ class Etcd {
   // still be tried, at any later time.
   virtual void Swap(std::string expected, std::string desired, Done done) = 0;
 
+  // Grows when an answer shows that etcd has restarted or held an election, as it does after any restore.
+  virtual uint64_t restarts() const { return 0; }
   // Whether etcd said lately that it is at its quota. It then refuses reads and swaps, but answers a glance.
   virtual bool full() const { return false; }
   // Whether the last call was a swap that failed for that reason, has not taken effect, and never will.

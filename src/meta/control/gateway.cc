@@ -12,6 +12,7 @@
 #include <list>
 
 #include "base/check.h"
+#include "meta/control/record_pages.h"
 #include "net/clock.h"
 #include "net/socket.h"
 #include "net/tls.h"
@@ -92,16 +93,32 @@ class Attempt {
 
 std::string Base64(std::string_view bytes) { return absl::Base64Escape(std::string(bytes)); }
 
+// The pool's key is read together with its pages.
+json RangeOf(std::string_view path) {
+  json range = {{"key", Base64(path)}};
+  if (path == Gateway::kPoolKey) range["range_end"] = Base64(std::string(path) + char{'/' + 1});
+  return range;
+}
+
+std::map<std::string, std::string> PartsOf(std::string_view path, std::string_view value) {
+  if (path == Gateway::kPoolKey) return SplitRecord(value);
+  return {{"", std::string(value)}};
+}
+
 // The value in the range response at `where`.
 absl::StatusOr<std::string> ValueIn(const json& answer, const std::string& where) {
   const auto strange = absl::UnavailableError("the answer is not from etcd's v3 gateway");
   if (!answer.is_object() || !answer.contains(json::json_pointer(where + "/header"))) return strange;
-  const json::json_pointer value_at(where + "/kvs/0/value");
-  std::string value;
-  if (!answer.contains(value_at)) return value;
-  if (!answer[value_at].is_string()) return strange;
-  if (!absl::Base64Unescape(answer[value_at].get<std::string>(), &value)) return strange;
-  return value;
+  const json::json_pointer pairs_at(where + "/kvs");
+  if (!answer.contains(pairs_at)) return "";
+  std::vector<std::string> parts;
+  for (const json& pair : answer[pairs_at]) {
+    if (!pair.contains("value")) continue;
+    if (!pair["value"].is_string() ||
+        !absl::Base64Unescape(pair["value"].get<std::string>(), &parts.emplace_back()))
+      return strange;
+  }
+  return JoinRecord(parts);
 }
 
 std::optional<int64_t> RevisionOf(const json& answer) {
@@ -187,6 +204,7 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
     while (auto outcome = race.Await(hedge_at)) {
       if (outcome->ok()) {
         preferred_ = race.last_url() - urls_.data();
+        NoteTerm(**outcome);
         return *std::move(outcome);
       }
       failure = outcome->status();
@@ -195,6 +213,15 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
     }
   }
   return failure;
+}
+
+// The header comes first in an answer, and holds no other object.
+void Gateway::NoteTerm(const std::string& answer) {
+  const json start = json::parse(answer.substr(0, answer.find('}')) + "}}", nullptr, false);
+  if (!start.contains("header") || !start["header"].contains("raft_term")) return;
+  const std::string term =
+      start["header"].value("cluster_id", json()).dump() + start["header"]["raft_term"].dump();
+  restarts_ += std::exchange(term_, term) != term;
 }
 
 // etcd logs a transaction that could write, whether or not it does. No record is this short, so this one
@@ -207,7 +234,7 @@ absl::StatusOr<std::string> Gateway::ReadWhileFull(Duration timeout) {
   const Instant deadline = Now() + timeout;
   const auto logged = Post("/v3/kv/deleterange", json{{"key", Base64("kvtarn/nothing")}}.dump(), timeout);
   if (!logged.ok()) return logged;
-  const auto text = Post("/v3/kv/range", json{{"key", Base64(kPoolKey)}}.dump(), deadline - Now());
+  const auto text = Post("/v3/kv/range", RangeOf(kPoolKey).dump(), deadline - Now());
   if (!text.ok()) return text;
   const json answer = json::parse(*text, nullptr, false);
   const std::optional<int64_t> least = RevisionOf(json::parse(*logged, nullptr, false));
@@ -216,7 +243,7 @@ absl::StatusOr<std::string> Gateway::ReadWhileFull(Duration timeout) {
 }
 
 absl::StatusOr<std::string> Gateway::Glance(Duration timeout, std::string_view path) {
-  const auto answer = Post("/v3/kv/range", json{{"key", Base64(path)}}.dump(), timeout);
+  const auto answer = Post("/v3/kv/range", RangeOf(path).dump(), timeout);
   if (!answer.ok()) return answer;
   return ValueIn(json::parse(*answer, nullptr, false), "");
 }
@@ -246,13 +273,23 @@ absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string
                                           Duration timeout, std::string_view path) {
   // It compares values, which never repeat, and not revisions, which do once etcd has been restored.
   const std::string key = Base64(path);
+  const auto before = PartsOf(path, expected), after = PartsOf(path, desired);
+  const auto key_of = [&](const std::string& part) { return Base64(std::string(path) + part); };
+  json writes = json::array();
+  for (const auto& [part, value] : before) {
+    if (!after.contains(part)) writes.push_back({{"request_delete_range", {{"key", key_of(part)}}}});
+  }
+  for (const auto& [part, value] : after) {
+    if (part.empty() || !before.contains(part) || before.at(part) != value)
+      writes.push_back({{"request_put", {{"key", key_of(part)}, {"value", Base64(value)}}}});
+  }
   const json unchanged = expected.empty()
                              ? json{{"key", key}, {"target", "CREATE"}, {"create_revision", "0"}}
-                             : json{{"key", key}, {"target", "VALUE"}, {"value", Base64(expected)}};
+                             : json{{"key", key}, {"target", "VALUE"}, {"value", Base64(before.at(""))}};
   const json request = {
       {"compare", json::array({unchanged})},
-      {"success", json::array({{{"request_put", {{"key", key}, {"value", Base64(desired)}}}}})},
-      {"failure", json::array({{{"request_range", {{"key", key}}}}})},
+      {"success", writes},
+      {"failure", json::array({{{"request_range", RangeOf(path)}}})},
   };
   const auto text = Post("/v3/kv/txn", request.dump(), timeout);
   if (!text.ok()) return text;

@@ -44,13 +44,19 @@ class Gateway {
 
   // Whether etcd has raised its alarm for lack of space, which stays until an operator disarms it.
   absl::StatusOr<bool> IsFull(Duration timeout);
+  // How often an answer has come from another cluster or Raft term than the one before.
+  uint64_t restarts() const { return restarts_; }
 
  private:
   class Race;
 
+  void NoteTerm(const std::string& answer);
+
   const std::vector<std::string> urls_;
   const std::string tls_dir_;
   size_t preferred_ = 0;
+  std::string term_;
+  uint64_t restarts_ = 0;
   void* multi_;  // libcurl's CURLM.
 };
 

@@ -94,6 +94,7 @@ void GatewayEtcd::Work(std::stop_token stop) {
                  {"error", std::string(result.status().message())});
     }
     failing = !result.ok();
+    restarts_ = gateway_.restarts();
     std::optional<std::string> value;
     if (result.ok()) value = *std::move(result);
     loop_.Post([done = std::move(done), value = std::move(value)](Instant now) { done(now, value); });

@@ -20,6 +20,7 @@ class GatewayEtcd : public Etcd {
   void Read(Done done) override;
   void Glance(Done done) override;
   void Swap(std::string expected, std::string desired, Done done) override;
+  uint64_t restarts() const override { return restarts_; }
   bool full() const override { return full_; }
   bool refused() const override { return refused_; }
 
@@ -40,6 +41,7 @@ class GatewayEtcd : public Etcd {
   std::condition_variable_any submitted_;
   Call call_;
   Done done_;
+  std::atomic<uint64_t> restarts_ = 0;
   std::atomic<bool> full_ = false;
   std::atomic<bool> refused_ = false;
   Instant alarms_due_{};

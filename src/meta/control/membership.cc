@@ -54,7 +54,7 @@ bool Membership::Sole(const PoolRecord& record) const {
 }
 
 void Membership::Enrol(PoolRecord& next) {
-  if (next.version == 0) {
+  if (next.id == PoolId{}) {
     next.id = random_.NewId<PoolId>();
     next.default_replicas = config_.replicas;
     next.shards.resize(config_.shards);

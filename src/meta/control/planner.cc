@@ -191,14 +191,15 @@ void Planner::Succeed(ShardRecord& record) {
   if (heir == kNobody) heir = record.HasBackup(self_) ? self_ : record.backups.front();
   std::erase(record.backups, heir);
   record.leader = heir;
-  record.epoch = Epoch{Raw(record.epoch) + 1};
+  record.epoch = Epoch{next_.version + 1};
 }
 
 void Planner::StartEmpty(ShardRecord& record) {
   if (record.epoch != Epoch{}) KVTARN_REACHED("shard_rebuilt");
-  const Epoch epoch{Raw(record.epoch) + 1};
+  const Epoch epoch{next_.version + 1};
+  const Epoch emptied_in = record.epoch == Epoch{} ? kNeverEmptied : epoch;
   const Incarnation leader = FewestLeads(usable_);
-  record = {.epoch = epoch, .leader = leader == kNobody ? self_ : leader, .emptied_in = epoch};
+  record = {.epoch = epoch, .leader = leader == kNobody ? self_ : leader, .emptied_in = emptied_in};
   while (record.backups.size() + 1 < kCopies && EmptiestOutsider(record) != kNobody) {
     record.backups.push_back(EmptiestOutsider(record));
   }

@@ -27,7 +27,16 @@ void MergeOldGenerations(PoolRecord& record) {
   if (unused.size() <= kRemovalsKept) return;
   const auto [generation, pattern] = std::ranges::min(unused);
   record.prefixes.erase(pattern);
-  record.prefixes["*"].Raise({.generation = generation});
+  record.prefixes["*"].Raise({.generation = generation}, record.eras);
+}
+
+// A removal is remembered so that a limit which is given back after a restore of etcd does not undo it.
+void ForgetOldRemovals(PoolRecord& record) {
+  std::vector<std::pair<Rank, std::string>> removed;
+  for (const auto& [pattern, version] : record.quota_changed_in) {
+    if (!record.quotas.contains(pattern)) removed.emplace_back(record.eras.RankOf(version), pattern);
+  }
+  if (removed.size() > kRemovalsKept) record.quota_changed_in.erase(std::ranges::min(removed).second);
 }
 
 }  // namespace
@@ -57,12 +66,14 @@ std::string QuotaChanges::Objection(const Request& request, const PoolRecord& re
 void QuotaChanges::Plan(PoolRecord& next) {
   for (const Request& request : waiting_) {
     const bool overtaken = record_.quotas_changed_in > request.as_of;
-    if (overtaken || request.as_of > record_.version || !Objection(request, next).empty()) continue;
+    if (overtaken || !record_.Contains(request.as_of) || !Objection(request, next).empty()) continue;
     next.quotas[request.pattern] = request.limit_bytes;
     if (request.limit_bytes == 0) next.quotas.erase(request.pattern);
-    next.quotas_changed_in = next.version + 1;
+    next.quota_changed_in[request.pattern] = next.quotas_changed_in = next.version + 1;
     next.prefixes[request.pattern].generation = Generation{next.quotas_changed_in};
-    if (request.limit_bytes == 0) MergeOldGenerations(next);
+    if (request.limit_bytes != 0) continue;
+    MergeOldGenerations(next);
+    ForgetOldRemovals(next);
   }
 }
 

@@ -1,10 +1,61 @@
 #include "meta/control/record.h"
 
+#include <absl/strings/str_cat.h>
 #include <google/protobuf/unknown_field_set.h>
 
-#include "meta/control/stored.pb.h"
+#include "base/probe.h"
+#include "meta/control/record.pb.h"
 
 namespace kvtarn::meta {
+namespace {
+
+constexpr uint32_t kFormat = 2;
+
+bool IsOfFirstRelease(const stored::Pool& pool) {
+  return std::ranges::any_of(pool.namespaces(), [](const auto& in) { return in.random_generation() != 0; });
+}
+
+void WriteEras(const Eras& eras, stored::Pool& pool) {
+  pool.set_before_eras(eras.floor());
+  for (const Eras::Era& era : eras.by_rank()) {
+    auto& out = *pool.add_eras();
+    out.set_base(era.base);
+    out.set_kept(era.kept);
+    out.set_given_back(era.given_back);
+  }
+}
+
+std::optional<Eras> ReadEras(const stored::Pool& pool) {
+  std::vector<Eras::Era> eras;
+  for (const auto& in : pool.eras()) eras.push_back({in.base(), in.kept(), in.given_back()});
+  const uint64_t base = Eras::BaseOf(pool.version());
+  if (!eras.empty() && (eras.back() != Eras::Era{base, Eras::kMaxCount} || base == pool.version()))
+    return std::nullopt;
+  return Eras(pool.before_eras(), std::move(eras));
+}
+
+void WriteQuotas(const PoolRecord& record, stored::Pool& pool) {
+  absl::btree_map<std::string_view, std::pair<uint64_t, uint64_t>> quotas;
+  for (const auto& [pattern, limit_bytes] : record.quotas) quotas[pattern].first = limit_bytes;
+  for (const auto& [pattern, version] : record.quota_changed_in) quotas[pattern].second = version;
+  for (const auto& [pattern, quota] : quotas) {
+    auto& out = *pool.add_quotas();
+    out.set_pattern(std::string(pattern));
+    out.set_limit_bytes(quota.first);
+    out.set_changed_in(quota.second);
+  }
+  pool.set_quotas_changed_in(record.quotas_changed_in);
+}
+
+void ReadQuotas(const stored::Pool& pool, PoolRecord& record) {
+  for (const auto& in : pool.quotas()) {
+    if (in.limit_bytes() != 0) record.quotas[in.pattern()] = in.limit_bytes();
+    if (in.changed_in() != 0) record.quota_changed_in[in.pattern()] = in.changed_in();
+  }
+  record.quotas_changed_in = pool.quotas_changed_in();
+}
+
+}  // namespace
 
 const ServerRecord* PoolRecord::Server(Incarnation server) const {
   const auto it = std::ranges::find(servers, server, &ServerRecord::id);
@@ -15,20 +66,51 @@ ServerRecord* PoolRecord::Server(Incarnation server) {
   return const_cast<ServerRecord*>(std::as_const(*this).Server(server));
 }
 
-bool PoolRecord::Skipped(uint64_t other_version) const {
-  return std::ranges::any_of(
-      leaps, [&](const Leap& leap) { return leap.from < other_version && other_version < leap.to; });
+bool PoolRecord::Contains(uint64_t other_version) const {
+  return other_version <= version &&
+         (eras.by_rank().empty() || eras.IsOwn(other_version) || KVTARN_MUTANT("loss_judged_by_number"));
 }
 
+// A ticket from after a restore has the generation that the backup had, which a Clear that is given back
+// would take. Its epoch shows that it is later.
+//
+// An epoch from before eras is no version. But it shows whether the object is from before a recovery, beyond
+// whose version a fast clock may have taken its generation. It then counts as of that version.
 Generation PoolRecord::GenerationForClears(Generation generation, Epoch epoch) const {
-  for (const Recovery& recovery : recoveries) {
+  if (Eras::NumberOf(Raw(epoch)) > 0 && !KVTARN_MUTANT("clear_ignores_epoch"))
+    return eras.Later(generation, Generation{Raw(epoch)});
+  for (const ClockRecovery& recovery : clock_recoveries) {
     if (epoch < recovery.epoch) return std::min(generation, Generation{recovery.version});
   }
   return generation;
 }
 
+void PoolRecord::Succeed(const PoolRecord& previous) {
+  ++version;
+  if (FactsOf(*this) != FactsOf(previous)) facts_changed_in = version;
+}
+
+PoolRecord FactsOf(PoolRecord record) {
+  record.version = record.facts_changed_in;
+  record.servers.clear();
+  std::ranges::fill(record.shards, ShardRecord{});
+  record.clear_nonce = record.mark = 0;
+  return record;
+}
+
+std::optional<PoolRecord> RecordIn(const wire::Notebook& notebook) {
+  std::optional<PoolRecord> record = ParseRecord(notebook.facts());
+  if (!record || record->eras.by_rank().empty() || record->version != notebook.facts_version() ||
+      record->version > notebook.version() ||
+      Eras::BaseOf(record->version) != Eras::BaseOf(notebook.version()))
+    return std::nullopt;
+  record->version = notebook.version();
+  return record;
+}
+
 std::string Serialize(const PoolRecord& record) {
   stored::Pool pool;
+  pool.set_format(kFormat);
   pool.set_id(Raw(record.id));
   pool.set_version(record.version);
   pool.set_default_replicas(record.default_replicas);
@@ -48,7 +130,6 @@ std::string Serialize(const PoolRecord& record) {
     for (const Incarnation backup : shard.backups) out.add_backups(Raw(backup));
     out.set_emptied_in(Raw(shard.emptied_in));
   }
-  if (!record.shards.empty()) pool.mutable_shards(0)->set_upgraded_in(record.upgraded_in);
   for (const auto& [id, name_space] : record.namespaces) {
     auto& out = *pool.add_namespaces();
     out.set_id(Raw(id));
@@ -63,21 +144,15 @@ std::string Serialize(const PoolRecord& record) {
     out.set_cleared_before(Raw(cleared.cleared_before));
   }
   pool.set_clear_nonce(record.clear_nonce);
-  for (const auto& [pattern, limit_bytes] : record.quotas) {
-    auto& out = *pool.add_quotas();
-    out.set_pattern(pattern);
-    out.set_limit_bytes(limit_bytes);
-  }
-  pool.set_quotas_changed_in(record.quotas_changed_in);
-  for (const Leap& leap : record.leaps) {
-    auto& out = *pool.add_leaps();
-    out.set_from(leap.from);
-    out.set_to(leap.to);
-  }
-  pool.set_version_seen_by_nodes(record.version_seen_by_nodes);
-  pool.set_upgraded_lately(record.upgraded_lately);
-  for (const Recovery& recovery : record.recoveries) {
-    auto& out = *pool.add_recoveries();
+  WriteQuotas(record, pool);
+  WriteEras(record.eras, pool);
+  pool.set_held_before(record.held_before);
+  pool.set_holding(record.holding);
+  pool.set_newest_lost(record.newest_lost);
+  pool.set_facts_changed_in(record.facts_changed_in);
+  pool.set_mark(record.mark);
+  for (const ClockRecovery& recovery : record.clock_recoveries) {
+    auto& out = *pool.add_clock_recoveries();
     out.set_version(recovery.version);
     out.set_epoch(Raw(recovery.epoch));
   }
@@ -87,12 +162,22 @@ std::string Serialize(const PoolRecord& record) {
 std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   if (bytes.empty()) return PoolRecord{};
   stored::Pool pool;
-  if (!pool.ParseFromString(bytes) || pool.id() == 0 || pool.version() == 0 || pool.shards().empty() ||
-      pool.shards_size() > int{kMaxShards}) {
+  if (!pool.ParseFromString(bytes) || pool.format() > kFormat || IsOfFirstRelease(pool)) return std::nullopt;
+  const PoolId id{pool.format() == kFormat ? pool.id() : pool.id_in_format_1()};
+  std::optional<Eras> eras = ReadEras(pool);
+  if (id == PoolId{} || !eras || pool.version() <= std::max(pool.held_before(), pool.newest_lost()) ||
+      pool.shards().empty() || pool.shards_size() > int{kMaxShards}) {
     return std::nullopt;
   }
-  PoolRecord record{
-      .id = PoolId{pool.id()}, .version = pool.version(), .default_replicas = pool.default_replicas()};
+  PoolRecord record{.id = id,
+                    .version = pool.version(),
+                    .default_replicas = pool.default_replicas(),
+                    .eras = *std::move(eras),
+                    .held_before = pool.held_before(),
+                    .holding = pool.holding(),
+                    .newest_lost = pool.newest_lost(),
+                    .facts_changed_in = pool.facts_changed_in(),
+                    .mark = pool.mark()};
   for (const auto& server : pool.servers()) {
     if (server.id() == 0 || record.Server(Incarnation{server.id()}) != nullptr) return std::nullopt;
     record.servers.push_back({server.name(), server.address(), Incarnation{server.id()}, server.retiring(),
@@ -113,16 +198,26 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   }
   for (const auto& in : pool.prefixes())
     record.prefixes[in.pattern()] = {Generation{in.generation()}, Generation{in.cleared_before()}};
-  record.upgraded_in = pool.shards(0).upgraded_in();
   record.clear_nonce = pool.clear_nonce();
-  for (const auto& in : pool.quotas()) record.quotas[in.pattern()] = in.limit_bytes();
-  record.quotas_changed_in = pool.quotas_changed_in();
-  for (const auto& in : pool.leaps()) record.leaps.push_back({in.from(), in.to()});
-  record.version_seen_by_nodes = pool.version_seen_by_nodes();
-  record.upgraded_lately = pool.upgraded_lately();
-  for (const auto& in : pool.recoveries()) record.recoveries.push_back({in.version(), Epoch{in.epoch()}});
+  ReadQuotas(pool, record);
+  for (const auto& in : pool.clock_recoveries())
+    record.clock_recoveries.push_back({in.version(), Epoch{in.epoch()}});
   pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
   return record;
+}
+
+absl::Status WhyNotARecord(const std::string& bytes) {
+  stored::Pool pool;
+  std::string reason = "does not hold a pool's record";
+  if (pool.ParseFromString(bytes) && pool.format() > kFormat) {
+    reason = absl::StrCat("holds a record of format ", pool.format(), ", and this release reads none beyond ",
+                          kFormat, "; run the release that wrote it");
+  } else if (IsOfFirstRelease(pool)) {
+    reason =
+        "holds a record of release 0.1.0, whose Clears no later release can read; nothing was changed, "
+        "so run 0.1.0 again, or give this release an empty etcd";
+  }
+  return absl::FailedPreconditionError("the key kvtarn/pool in etcd " + reason);
 }
 
 wire::ShardMap MapOf(const PoolRecord& record) {

@@ -1,8 +1,9 @@
-// All that a pool keeps in etcd. It is one value, so one swap can fail over every shard, and any later
-// version proves that an earlier swap has either landed or never will.
+// What a pool keeps in etcd, apart from its archive. It is one value, so one swap can fail over every shard,
+// and any later version proves that an earlier swap has either landed or never will.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/status/status.h>
 
 #include <array>
 #include <optional>
@@ -40,12 +41,14 @@ struct ServerRecord {
   bool operator==(const ServerRecord&) const = default;
 };
 
+inline constexpr Epoch kNeverEmptied{1};
+
 struct ShardRecord {
   Epoch epoch{};
   // With the backups, the in-sync set. None before the first epoch, and after a recovery.
   Incarnation leader{};
   std::vector<Incarnation> backups;
-  // The last epoch whose whole set began with empty copies.
+  // The last epoch whose whole set began with empty copies, or kNeverEmptied if that was the first.
   Epoch emptied_in{};
 
   bool HasBackup(Incarnation id) const { return std::ranges::count(backups, id) > 0; }
@@ -59,25 +62,17 @@ struct NamespaceRecord : Generations {
   bool operator==(const NamespaceRecord&) const = default;
 };
 
-// A swap that took the version from one number to a much greater one (clears.h).
-struct Leap {
-  uint64_t from = 0;
-  uint64_t to = 0;
-
-  bool operator==(const Leap&) const = default;
-};
-
-// Where a recovery of etcd left the record (recovery.h).
-struct Recovery {
+// Where a recovery by the wall clock left a record of format 1. Objects from then may still be stored.
+struct ClockRecovery {
   uint64_t version = 0;
   Epoch epoch{};  // The least of the shards'.
 
-  bool operator==(const Recovery&) const = default;
+  bool operator==(const ClockRecovery&) const = default;
 };
 
 struct PoolRecord {
   PoolId id{};
-  uint64_t version = 0;  // Zero until the pool exists; grows with every swap.
+  uint64_t version = 0;  // Zero until the pool exists; grows with every swap (eras.h).
   uint32_t default_replicas = 0;
   std::vector<ServerRecord> servers;
   std::vector<ShardRecord> shards;
@@ -87,33 +82,52 @@ struct PoolRecord {
   uint64_t clear_nonce = 0;
   absl::btree_map<std::string, uint64_t> quotas;  // Limits in bytes, by pattern. No two overlap.
   uint64_t quotas_changed_in = 0;                 // A version.
-  std::vector<Leap> leaps;                        // The latest few, since the last recovery.
-  // Far beyond `version`, if etcd has lost a leap or a recovery. The next recovery passes it.
-  uint64_t version_seen_by_nodes = 0;
-  std::vector<Recovery> recoveries;  // The latest few, in order.
+  // The same for each pattern, and for those whose quotas were removed last.
+  absl::btree_map<std::string, uint64_t> quota_changed_in;
+  std::vector<ClockRecovery> clock_recoveries;  // In order.
+  Eras eras;
+  // The base of the first era after the latest known restore of etcd, or zero. While `holding`, objects from
+  // before it miss (witnesses.h).
+  uint64_t held_before = 0;
+  bool holding = false;
+  uint64_t newest_lost = 0;       // The greatest version that etcd is known to have lost.
+  uint64_t facts_changed_in = 0;  // A version: see FactsOf.
+  uint64_t mark = 0;              // Drawn for each swap that marks writes to the archive (recent_writes.h).
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
   // written back with every swap, or a server that is yet to be upgraded would erase them.
   std::string unknown_fields;
-  // The first version since release 0.2.0 last wrote the record. Zero if it wrote this one.
-  uint64_t upgraded_in = 0;
-  // No server has yet seen an hour pass since then. False if that release has never written the record.
-  bool upgraded_lately = false;
 
   // Null for one that is gone.
   const ServerRecord* Server(Incarnation server) const;
   ServerRecord* Server(Incarnation server);
-  // Whether a leap passed over that version. Whoever has seen it has seen a history that etcd has lost.
-  bool Skipped(uint64_t other_version) const;
-  // The generation by which Clears judge an object. That is its own, unless its epoch shows that it is from
-  // before a recovery, and a fast clock had taken its generation beyond that recovery's version. It then
-  // counts as of that version, so that every Clear since the recovery takes it, and no earlier one does.
+  // Whether this record is that version, or follows from it.
+  bool Contains(uint64_t other_version) const;
+  // The generation by which Clears judge an object.
   Generation GenerationForClears(Generation generation, Epoch epoch) const;
+  // Names the hold that is in force. Zero if there is none.
+  uint64_t hold() const { return holding ? held_before : 0; }
+  bool IsHeld(Epoch epoch) const { return holding && eras.Before(Raw(epoch), held_before); }
+  // A leader of an earlier epoch must take a new one. Its objects would be held, or nodes would not obey it.
+  Epoch least_epoch() const { return Epoch{std::max(held_before, newest_lost)}; }
+
+  // These two edit a record that is about to be proposed. The first comes before any other edit, if at all,
+  // and takes the version beyond `past`. The second comes last, and adds one to the version.
+  void BeginEra(uint64_t random, uint64_t past = 0) { version = eras.Begin(version, past, random); }
+  void Succeed(const PoolRecord& previous);
+
   bool operator==(const PoolRecord&) const = default;
 };
 
 std::string Serialize(const PoolRecord& record);
 // No bytes make the record of a pool that does not exist yet.
 std::optional<PoolRecord> ParseRecord(const std::string& bytes);
+// For bytes that it refuses.
+absl::Status WhyNotARecord(const std::string& bytes);
+
+// What the nodes keep in their notebooks: the record as of `facts_changed_in`, without servers or epochs.
+PoolRecord FactsOf(PoolRecord record);
+// Those facts, with the notebook's version. Nothing if they cannot be read.
+std::optional<PoolRecord> RecordIn(const wire::Notebook& notebook);
 
 wire::ShardMap MapOf(const PoolRecord& record);
 

@@ -7,12 +7,15 @@
 namespace kvtarn::meta {
 namespace {
 
+// Of Timing::copy_silence. A server that runs asks etcd after three, and a call seldom takes as many.
+constexpr int kSilencesInALapse = 6;
+
 bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
   if (earlier.version == 0) return true;
   const auto follows = [](const ShardRecord& now, const ShardRecord& before) {
     return now.epoch > before.epoch || (now.epoch == before.epoch && now.leader == before.leader);
   };
-  return later.id == earlier.id && !later.Skipped(earlier.version) &&
+  return later.id == earlier.id && later.Contains(earlier.version) &&
          std::ranges::equal(later.shards, earlier.shards, follows);
 }
 
@@ -35,10 +38,19 @@ void RecordStore::Propose(PoolRecord next) {
   if (next == record_ && !undecided_) return;
   if (undecided_) KVTARN_REACHED("swap_outcome_unknown");
   const bool only_one = !std::exchange(undecided_, true);
-  ++next.version;
-  if (next.upgraded_in == 0) next.upgraded_in = next.version;
-  etcd_.Swap(bytes_, Serialize(next),
-             [this, only_one, done = BeginCall()](Instant now, std::optional<std::string> value) {
+  const bool begins_era = Eras::BaseOf(next.version) != Eras::BaseOf(record_.version);
+  const bool marks = next.mark != record_.mark;
+  next.Succeed(record_);
+  const std::string desired = Serialize(next);
+  const auto heard = [=, this, lapses = lapses_,
+                      mark = Mark{writes_, next.version}](const std::string& value) {
+    if (value != desired) return;
+    if (begins_era) lapses_before_era_ = lapses;
+    if (marks && lapses == lapses_) mark_ = mark;
+  };
+  etcd_.Swap(bytes_, desired,
+             [this, only_one, done = BeginCall(/*logged=*/true, heard)](Instant now,
+                                                                        std::optional<std::string> value) {
                const bool decided = !value && only_one && etcd_.refused();
                done(now, std::move(value));
                if (!decided) return;
@@ -47,17 +59,22 @@ void RecordStore::Propose(PoolRecord next) {
              });
 }
 
-Etcd::Done RecordStore::BeginCall(bool logged) {
+Etcd::Done RecordStore::BeginCall(bool logged, std::function<void(const std::string& value)> heard) {
   busy_ = true;
-  return [this, logged, version_when_asked = record_.version](Instant now, std::optional<std::string> value) {
+  return [this, logged, heard = std::move(heard), version_when_asked = record_.version](
+             Instant now, std::optional<std::string> value) {
     busy_ = false;
     reachable_ = value.has_value();
+    const uint64_t restarts = etcd_.restarts();
+    lapses_ += std::exchange(restarts_seen_, restarts) != restarts || !value ||
+               now - call_ended_ > kSilencesInALapse * timing_.copy_silence;
     call_ended_ = now;
     if (!value) {
       ++failed_calls_;
       return;
     }
     logged_calls_ += logged;
+    if (heard) heard(*value);
     Learn(now, *value, version_when_asked);
     if (verdict_.ok()) events_.answered(now);
   };
@@ -72,16 +89,20 @@ void RecordStore::Learn(Instant now, const std::string& bytes, uint64_t at_least
   if (!verdict_.ok() || bytes == bytes_) return;
   auto learned = ParseRecord(bytes);
   if (!learned) {
-    verdict_ = absl::FailedPreconditionError("the key kvtarn/pool in etcd does not hold a pool's record");
+    verdict_ = WhyNotARecord(bytes);
     return;
   }
-  if (learned->version >= at_least && learned->version < record_.version) return;  // A peer was quicker.
+  if (*learned == record_) return;  // Another release has encoded it.
+  if (learned->version >= at_least && learned->version < record_.version &&
+      record_.Contains(learned->version))
+    return;  // A peer was quicker.
   if (learned->version <= record_.version || !CanFollow(*learned, record_)) {
     KVTARN_REACHED("etcd_found_behind");
+    found_behind_ = true;
     verdict_ = absl::FailedPreconditionError(absl::StrCat(
         "etcd is behind what this server has seen: it holds version ", learned->version,
         " of the pool's record, which cannot follow version ", record_.version,
-        ". etcd has lost writes or been replaced; stop every metadata server and recover the pool"));
+        ". etcd has lost writes or been replaced; start this server again, and see `kvtarn status`"));
     return;
   }
   const PoolRecord previous = std::exchange(record_, *std::move(learned));

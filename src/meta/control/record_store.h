@@ -31,6 +31,24 @@ class RecordStore {
   // An error once etcd has contradicted what this server had seen (R12). The record changes no more.
   const absl::Status& verdict() const { return verdict_; }
 
+  // That error is that etcd lacks this server's record.
+  bool found_behind() const { return found_behind_; }
+
+  // Counts the times when etcd may have been restored without this server's knowledge: its start, a call that
+  // failed, a long time without one, and a restart of etcd.
+  uint64_t lapses() const { return lapses_; }
+  // Whether the server has yet to begin an era since the last of those (eras.h).
+  bool era_due() const { return lapses_before_era_ != lapses_; }
+
+  // So many writes to the archive have been confirmed, and each wants a swap after it (recent_writes.h).
+  void NoteWrites(uint64_t count) { writes_ = count; }
+  bool mark_due() const { return mark_.writes != writes_; }
+  struct Mark {
+    uint64_t writes = 0;
+    uint64_t version = 0;
+  };
+  Mark mark() const { return mark_; }
+
   bool busy() const { return busy_; }
   // Whether the last call ended well.
   bool reachable() const { return reachable_; }
@@ -57,7 +75,8 @@ class RecordStore {
   void Overhear(Instant now, const std::string& bytes);
 
  private:
-  Etcd::Done BeginCall(bool logged = true);
+  // `heard` is told of an answer before the events are.
+  Etcd::Done BeginCall(bool logged = true, std::function<void(const std::string& value)> heard = nullptr);
   void Learn(Instant now, const std::string& bytes, uint64_t at_least);
 
   Etcd& etcd_;
@@ -66,11 +85,17 @@ class RecordStore {
   PoolRecord record_;
   std::string bytes_;
   absl::Status verdict_;
+  bool found_behind_ = false;
   bool busy_ = false;
   bool reachable_ = false;
   bool undecided_ = false;  // A swap from the present version has been sent.
   uint64_t failed_calls_ = 0;
   uint64_t logged_calls_ = 0;
+  uint64_t lapses_ = 1;
+  uint64_t lapses_before_era_ = 0;
+  uint64_t restarts_seen_ = 0;
+  uint64_t writes_ = 0;
+  Mark mark_;
   Instant call_ended_{};
 };
 

@@ -46,10 +46,6 @@ class Leadership {
   }
 
   Generation GenerationOf(NamespaceId name_space) const { return namespaces().CurrentGeneration(name_space); }
-  // No leader can have issued its ticket, by this server's record. So etcd has gone back (R12).
-  bool IsFromLostHistory(const Object& object) const {
-    return shared_state_.log.IsBeyondRecord(object.generation);
-  }
   bool IsCleared(const Object& object) const {
     return IsCleared(object.key.name_space, object.generation, object.epoch);
   }

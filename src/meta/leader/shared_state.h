@@ -36,9 +36,6 @@ struct SharedState {
   // server that repeated its questions while the answers stood in its own queue would never catch up.
   Instant heard_until() const { return now - unread; }
 
-  // A node has offered an object that etcd cannot account for. It is asked again and again.
-  void NoteLostHistory() { lost_history_until = now + 2 * timing.node_absent; }
-
   // Greater than any before. Ids follow the clock, because a count of one shard's tickets would show each
   // writer on which shards the keys of others lie.
   ObjectId NextObjectId() {
@@ -70,7 +67,6 @@ struct SharedState {
   std::string archive_root{};               // Of this pool's keys.
   std::vector<ShardId> archive_answered{};  // Since the last poll.
   uint32_t bars_kept = 4'096;
-  uint64_t recovery_floor = 0;  // Any recovery from now on passes the epochs below this.
   // For Bars: two versions of the pool's record, and when a node of release 0.2.0 was last heard.
   uint64_t record_version = 0;
   uint64_t upgraded_in = 0;
@@ -90,10 +86,6 @@ struct SharedState {
   Instant repairs_lacked_room_at = Instant::min();
   Instant overwhelmed_until{};
   Duration unread{};
-  Instant lost_history_until{};
-  // Of the objects in inventories that wait for a recovery. It must pass this, which may be beyond every
-  // node's map: a ticket can reach a node before the map does.
-  Generation newest_generation_held_up{};
   Instant now{};  // Of the event being handled.
 };
 

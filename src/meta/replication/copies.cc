@@ -13,11 +13,6 @@ constexpr int kMaxSnapshots = 2;
 }  // namespace
 
 void Copies::FollowRecord(Instant now) {
-  if (namespaces_ != record_.namespaces || prefixes_ != record_.prefixes) {
-    namespaces_ = record_.namespaces;
-    prefixes_ = record_.prefixes;
-    ++generations_version_;
-  }
   for (uint32_t i = 0; i < copies_.size(); ++i) {
     Copy& copy = copies_[i];
     const ShardRecord& record = record_.shards[i];
@@ -69,9 +64,9 @@ void Copies::Lead(Instant now, ShardId shard, LogTail tail) {
   }
   // The first batch after a rebuild holds the grace period. A leader that lacks it must begin its own.
   const ShardRecord& record = record_.shards[Raw(shard)];
-  const Succession succession = tail.last() > 0                 ? Succession::kInherited
-                                : record.emptied_in == Epoch{1} ? Succession::kFirst
-                                                                : Succession::kRebuilt;
+  const Succession succession = tail.last() > 0                      ? Succession::kInherited
+                                : record.emptied_in == kNeverEmptied ? Succession::kFirst
+                                                                     : Succession::kRebuilt;
   Copy& copy = copies_[Raw(shard)];
   copy.leader = std::make_unique<LeaderLog>(shard, record, std::move(tail), peers_, timing_);
   copy.serving = true;
@@ -205,6 +200,26 @@ void Copies::BeginHandover(ShardId shard, Incarnation heir) {
   copies_[Raw(shard)].handover_began = copies_[Raw(shard)].wound_down = peers_.awake();
 }
 
+void Copies::RenewEpoch(Instant now, ShardId shard) {
+  if (!Serving(shard)) return;
+  StopServing(now, shard);
+  if (Heir(shard) == Incarnation{}) BeginHandover(shard, peers_.self());
+}
+
+void Copies::RenewEarlyEpochs(Instant now) {
+  if (record_.least_epoch() == Epoch{} || KVTARN_MUTANT("early_epoch_kept")) return;
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    if (copies_[i].epoch < record_.least_epoch()) RenewEpoch(now, ShardId{i});
+  }
+}
+
+void Copies::RenewLoneEpochs(Instant now) {
+  if (KVTARN_MUTANT("lone_epoch_kept")) return;
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    if (record_.shards[i].backups.empty()) RenewEpoch(now, ShardId{i});
+  }
+}
+
 void Copies::CallOffHandovers(Instant now) {
   for (uint32_t i = 0; i < copies_.size(); ++i) {
     Copy& copy = copies_[i];
@@ -223,13 +238,13 @@ bool Copies::BetweenLeaders() const {
 }
 
 Generation Copies::CurrentGeneration(NamespaceId name_space) const {
-  const auto it = namespaces_.find(name_space);
-  return it == namespaces_.end() ? Generation{} : it->second.generation;
+  const auto it = record_.namespaces.find(name_space);
+  return it == record_.namespaces.end() ? Generation{} : it->second.generation;
 }
 
 bool Copies::IsCleared(NamespaceId name_space, Generation generation) const {
-  const auto it = namespaces_.find(name_space);
-  return it != namespaces_.end() && generation < it->second.cleared_before;
+  const auto it = record_.namespaces.find(name_space);
+  return it != record_.namespaces.end() && record_.eras.Before(generation, it->second.cleared_before);
 }
 
 }  // namespace kvtarn::meta

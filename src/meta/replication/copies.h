@@ -41,6 +41,11 @@ class Copies : public ShardLog {
   // in progress if one comes soon. Once all that it did is committed it has Yielded, and may name a
   // successor.
   void BeginHandover(ShardId shard, Incarnation heir);
+  // These stop some leaders at once, and have them begin new epochs: those whose epochs are below the
+  // record's least, or those without backups, whom another server may have replaced in a history that etcd
+  // has lost.
+  void RenewEarlyEpochs(Instant now);
+  void RenewLoneEpochs(Instant now);
   // Leaders that have yielded go on in the same epoch, as a successor would in the next. No swap that names a
   // successor may still take effect.
   void CallOffHandovers(Instant now);
@@ -55,12 +60,13 @@ class Copies : public ShardLog {
   bool Stuck(ShardId shard) const override { return copies_[Raw(shard)].leader->Stuck(); }
   Generation CurrentGeneration(NamespaceId name_space) const override;
   bool IsCleared(NamespaceId name_space, Generation generation) const override;
-  bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > record_.version; }
   Generation GenerationForClears(Generation generation, Epoch epoch) const override {
     return record_.GenerationForClears(generation, epoch);
   }
-  const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
-  uint64_t generations_version() const override { return generations_version_; }
+  const ClearedPrefixes& cleared_prefixes() const override { return record_.prefixes; }
+  uint64_t generations_version() const override { return record_.facts_changed_in; }
+  const Eras& eras() const override { return record_.eras; }
+  bool IsHeld(Epoch epoch) const override { return record_.IsHeld(epoch); }
 
  private:
   struct Copy {
@@ -79,6 +85,7 @@ class Copies : public ShardLog {
   void EnterEpoch(Instant now, ShardId shard);
   void Lead(Instant now, ShardId shard, LogTail tail);
   void StopServing(Instant now, ShardId shard);
+  void RenewEpoch(Instant now, ShardId shard);
   void DropBackup(ShardId shard);
   void Accept(Instant now, const wire::Replication& frame, const wire::LogBatch& batch);
   // Null unless the shard exists and is in that epoch.
@@ -90,9 +97,6 @@ class Copies : public ShardLog {
   Replicated* index_ = nullptr;
   std::vector<Copy> copies_;
   std::vector<std::pair<Incarnation, wire::LogAck>> dismissals_;
-  absl::btree_map<NamespaceId, NamespaceRecord> namespaces_;
-  ClearedPrefixes prefixes_;
-  uint64_t generations_version_ = 0;
 };
 
 }  // namespace kvtarn::meta

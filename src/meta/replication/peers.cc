@@ -230,4 +230,13 @@ const Peers::Peer& Peers::Of(Incarnation id) const {
   return it == peers_.end() ? kBlank : it->second;
 }
 
+// A greater version from another era may be of a history that etcd has lost.
+bool Peers::LeadersHave(const PoolRecord& record, uint64_t version) const {
+  return std::ranges::all_of(record.shards, [&](const ShardRecord& shard) {
+    if (shard.leader == self() || Gone(shard.leader)) return true;
+    const uint64_t theirs = Of(shard.leader).record_version;
+    return theirs >= version && record.eras.IsOwn(theirs);
+  });
+}
+
 }  // namespace kvtarn::meta

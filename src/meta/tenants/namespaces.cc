@@ -85,7 +85,7 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   name_space.tenant->digest = Raw(HashNamespace(TenantOf(name)));
   ++name_space.tenant->namespaces;
   for (const auto& [pattern, cleared] : prefixes_) {
-    if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared);
+    if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared, log_.eras());
   }
   if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   if (nameless_.erase(name_space.id) == 0) return;
@@ -140,7 +140,7 @@ void Namespaces::FollowClears() {
   prefixes_ = log_.cleared_prefixes();
   for (const auto& [name, name_space] : by_name_) name_space->by_prefix = {};
   for (const auto& [pattern, cleared] : prefixes_)
-    ForEachMatch(pattern, [&](Namespace& name_space) { name_space.by_prefix.Raise(cleared); });
+    ForEachMatch(pattern, [&](Namespace& name_space) { name_space.by_prefix.Raise(cleared, log_.eras()); });
 }
 
 Generations Namespaces::ByPrefix(NamespaceId id) {
@@ -154,7 +154,7 @@ Generation Namespaces::CurrentGeneration(NamespaceId id) {
 }
 
 bool Namespaces::IsCleared(NamespaceId id, Generation generation) {
-  return log_.IsCleared(id, generation) || generation < ByPrefix(id).cleared_before;
+  return log_.IsCleared(id, generation) || log_.eras().Before(generation, ByPrefix(id).cleared_before);
 }
 
 // ---- Claims ----

@@ -139,7 +139,6 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   replica.extents = extents;
   replica.state = ReplicaState::kPublished;
   replica.catalogued = on_ssd;
-  newest_restored_ = std::max(newest_restored_, object.generation);
   replica.readable_bytes = object.piece_bytes();
   CountOnSsd(replica, 1);
   return &replica;

@@ -149,8 +149,6 @@ class ReplicaTable {
   uint64_t CapacityOf(DriveId drive) const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   uint64_t size() const { return replicas_.size(); }
-  // Of all that Restore has taken.
-  Generation newest_restored() const { return newest_restored_; }
   Owners& owners() { return owners_; }
   const Owners::Owner& OwnerOf(const Replica& replica) const {
     return owners_.Of(replica.object.key.name_space);
@@ -180,7 +178,6 @@ class ReplicaTable {
   uint64_t reserved_bytes_ = 0;
   std::vector<Drive> drives_;
   uint64_t spare_ssd_replicas_;
-  Generation newest_restored_{};
 };
 
 }  // namespace kvtarn::node

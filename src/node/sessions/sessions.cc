@@ -39,11 +39,14 @@ Sessions::Shard* Sessions::HearFrom(const Address& leader, const wire::Scope& sc
 bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, Review review) {
   Shard* shard = HearFrom(from, request.scope());
   const SessionId session{request.scope().session()};
-  if (shard == nullptr || session < shard->session || session == SessionId{}) return false;
+  if (shard == nullptr || session == SessionId{}) return false;
+  const auto order = std::pair(shard->epoch, session) <=> std::pair(shard->session_began_in, shard->session);
+  if (std::is_lt(order)) return false;
 
   const ShardId id{request.scope().shard()};
-  const bool begins = session > shard->session;
+  const bool begins = std::is_gt(order);
   if (begins) {
+    shard->session_began_in = shard->epoch;
     shard->session = session;
     shard->horizon = FromWire(request.horizon());
     shard->open = false;
@@ -107,6 +110,10 @@ SessionId Sessions::OpenSession(const Key& key) const {
 }
 
 bool Sessions::ServesReads(const Key& key) const { return !shards_.empty() && ShardFor(key).ever_open; }
+
+Epoch Sessions::newest_epoch() const {
+  return shards_.empty() ? Epoch{} : std::ranges::max_element(shards_, {}, &Shard::epoch)->epoch;
+}
 
 std::vector<ShardId> Sessions::Unattached() const {
   std::vector<ShardId> unattached;

@@ -32,6 +32,7 @@ class Sessions {
   bool IsOpen(const Key& key) const { return OpenSession(key) != SessionId{}; }
   // Whether the shard has checked an inventory since this process started.
   bool ServesReads(const Key& key) const;
+  Epoch newest_epoch() const;
   std::vector<ShardId> Unattached() const;
   bool AllOpen() const { return shard_count() > 0 && Unattached().empty(); }
   bool IsIn(ShardId shard, const Key& key) const { return ShardOf(key, shard_count()) == shard; }
@@ -59,6 +60,7 @@ class Sessions {
   struct Shard {
     Epoch epoch{};
     Address leader;
+    Epoch session_began_in{};
     SessionId session{};
     Birth horizon;
     bool open = false;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMostWaitingChecks = 4096;
 constexpr int kMostChecks = 2;  // At once.
+constexpr int64_t kNotebookBytesPerSecond = 64 << 10;
 
 }  // namespace
 
@@ -141,6 +142,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
   state_ = State::kRestoring;
   lacks_horizons_ = contents->lacks_horizons;
   if (contents->entries.empty()) NoteHorizons();
+  found_notebook_ = std::move(contents->notebook);
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
@@ -356,6 +358,16 @@ Instant SsdStore::Poll(Instant now) {
     StoreHorizons(kSpareHorizonsEntry, wanted_horizons_);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   return scrubber_.doubting() ? now : scrubber_.due();
+}
+
+void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string>& notebook) {
+  if (!notebook || notebook == stored_notebook_ || now < next_notebook_ || !usable()) return;
+  next_notebook_ = kNever;
+  disk_.StoreNotebook(*notebook, [this, notebook](Instant then, const absl::Status& status) {
+    if (status.ok()) stored_notebook_ = notebook;
+    next_notebook_ = then + (status.ok() ? timing_.node_heartbeat : timing_.node_absent) +
+                     Duration(1s) * std::ssize(*notebook) / kNotebookBytesPerSecond;
+  });
 }
 
 void SsdStore::Tick(Instant now) {

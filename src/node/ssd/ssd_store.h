@@ -87,6 +87,11 @@ class SsdStore {
   bool horizons_unstored() const { return horizons_unstored_; }
   bool can_store_horizons() const { return takes_writes() && !lacks_horizons_ && !horizons_refused_; }
 
+  // The notebook that the drive had when it opened, once (sessions/notebooks.h).
+  std::string TakeNotebook() { return std::exchange(found_notebook_, {}); }
+  // Begins to store this one, unless it has been stored, or it is too soon. Call it often.
+  void KeepNotebook(Instant now, const std::shared_ptr<const std::string>& notebook);
+
   // Returns when to call again.
   Instant Poll(Instant now);
   void Tick(Instant now);
@@ -155,6 +160,9 @@ class SsdStore {
   std::optional<Pin> rewritten_;  // By the probe.
   absl::btree_map<uint64_t, Wake> readers_;
   uint64_t reads_opened_ = 0;
+  std::string found_notebook_;
+  std::shared_ptr<const std::string> stored_notebook_;
+  Instant next_notebook_{};  // Never, while one is being stored.
 };
 
 }  // namespace kvtarn::node

@@ -22,7 +22,8 @@ namespace {
 constexpr const char* kUsage =
     "Usage: sim_campaign [--first SEED] [--seeds COUNT] [--jobs COUNT] [--failures COUNT] [--until CHECK]\n"
     "       sim_campaign --trace SEED\n"
-    "Either takes --operated, for the runs of an operator (sim/operator.h).\n";
+    "Either takes --operated, for the runs of an operator (sim/operator.h), or --restored "
+    "(sim/restores.h).\n";
 // Every so many seeds, one is run twice and must do exactly the same.
 constexpr uint64_t kReplayEvery = 64;
 // No run comes near this, even under a sanitizer on a busy machine. One that does is in an endless loop.
@@ -37,6 +38,7 @@ struct Options {
   std::string until;       // If set, only this check's failures count toward that.
   std::optional<uint64_t> trace;
   bool operated = false;
+  bool restored = false;
 };
 
 // In memory that all the workers share. Each is a process, so that a failed CHECK loses only one seed.
@@ -59,8 +61,8 @@ std::optional<Options> Parse(int argc, char** argv) {
                                                        {"--failures", &options.failures}};
   for (int i = 1; i < argc; i += 2) {
     const std::string_view flag = argv[i];
-    if (flag == "--operated") {
-      options.operated = true;
+    if (flag == "--operated" || flag == "--restored") {
+      (flag == "--operated" ? options.operated : options.restored) = true;
       --i;
       continue;
     }
@@ -89,7 +91,9 @@ void ReportFailure(const Options& options, Tally& tally, uint64_t seed, const st
                       (seed = tally.next_seed++) - options.first < options.seeds;) {
     tally.running[job] = seed;
     alarm(kSecondsPerRun);
-    const RunOptions run_options{.digest_messages = seed % kReplayEvery == 0, .operated = options.operated};
+    const RunOptions run_options{.digest_messages = seed % kReplayEvery == 0,
+                                 .operated = options.operated,
+                                 .restored = options.restored};
     RunResult result = Run(seed, run_options);
     if (run_options.digest_messages && Run(seed, run_options).digest != result.digest) {
       result.failure = "replay: a second run went differently";
@@ -148,7 +152,8 @@ int Main(int argc, char** argv) {
   if (!options) return std::fputs(kUsage, stderr), 2;
   SetLogLevel(options->trace ? LogLevel::kDebug : LogLevel::kOff);
   if (!options->trace) return Campaign(*options);
-  const RunResult result = Run(*options->trace, {.tracing = true, .operated = options->operated});
+  const RunResult result =
+      Run(*options->trace, {.tracing = true, .operated = options->operated, .restored = options->restored});
   std::printf("%s\n", result.failure.empty() ? "passed" : result.failure.c_str());
   return result.failure.empty() ? 0 : 1;
 }

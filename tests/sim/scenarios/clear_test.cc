@@ -1,5 +1,4 @@
 // A Clear acts at one moment within its call, however often and however late its requests arrive.
-#include "meta/control/recovery.h"
 #include "sim/scenarios/scenario.h"
 
 namespace kvtarn::sim {
@@ -73,98 +72,6 @@ TEST_F(Clear, OneLeaderIsSlowToHearOfIt) {
   world().etcd.Mend(slow);
   ASSERT_TRUE(RunUntil([&] { return confirmed; }));
   EXPECT_EQ(Get(item), StopReason::kMiss);
-}
-
-// A server's fast clock takes the version far ahead, and etcd then loses that.
-class LostLeap : public Clear {
- protected:
-  void Leap() {
-    backup_ = world().etcd.record();
-    meta::PoolRecord leapt = backup_;
-    leapt.version = uint64_t{1} << 50;
-    world().etcd.Overwrite(leapt);
-    RunFor(3s);
-  }
-  void RecoverFrom(meta::PoolRecord record) {
-    for (MetaHost& server : world().metas) server.Kill();
-    world().etcd.Overwrite(meta::Recovered(std::move(record), clock_ += 1 << 20));
-    Restart(Metas());
-    RunFor(2 * kTiming.grace);
-  }
-  Item SavedAfterAClear(NamespaceId name_space) {
-    const Item item = world().NewItem(name_space);
-    EXPECT_TRUE(Cleared(item));
-    EXPECT_EQ(Put(item), PutResult::kStored);
-    return item;
-  }
-  bool IsNode(const Process& process) {
-    return std::ranges::any_of(world().nodes, [&](const Process& node) { return &node == &process; });
-  }
-
-  meta::PoolRecord backup_;
-  uint64_t clock_ = 0;
-};
-
-TEST_F(LostLeap, ASecondRecoveryPassesObjectsThatAreBeyondEveryNodesMap) {
-  Boot({});
-  world().network.filter = [this](Packet& packet) {
-    if (IsNode(packet.to)) packet.message->clear_map();
-    return true;
-  };
-  Leap();
-  const Item item = SavedAfterAClear(NamespaceId{1});
-  for (MetaHost& server : world().metas) server.Kill();
-  RunFor(1s);
-  StopHolding();
-  RecoverFrom(backup_);
-  RecoverFrom(world().etcd.record());
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_EQ(Get(item), StopReason::kNone);
-}
-
-TEST_F(LostLeap, AClientThatSawItStillFindsNewLeaders) {
-  Boot({});
-  world().network.filter = [this](Packet& packet) {
-    if (IsNode(packet.to) && packet.message->map().version() >> 50) packet.message->clear_map();
-    return true;
-  };
-  const Item item = Saved();
-  Leap();
-  leader().Kill();
-  RunFor(3s);
-  ASSERT_EQ(Lookup(item), StopReason::kNone);  // For which it has fetched the map.
-  RecoverFrom(backup_);
-  ASSERT_TRUE(AwaitReady());
-  StopHolding();
-  EXPECT_EQ(Get(item), StopReason::kNone);
-  leader().Kill();
-  RunFor(3s);
-  EXPECT_EQ(Get(item), StopReason::kNone);
-}
-
-TEST_F(LostLeap, AClearAfterTheRecoveryTakesWhatAbsentNodesHoldAndNothingElse) {
-  Boot({});
-  const Item kept = world().NewItem(NamespaceId{2});
-  ASSERT_TRUE(Cleared(kept));  // This one is in the backup, and earlier than the object.
-  Leap();
-  ASSERT_TRUE(Cleared(kept));
-  ASSERT_EQ(Put(kept), PutResult::kStored);
-  const Item cleared = SavedAfterAClear(NamespaceId{1});
-  RunFor(1s);
-  world().network.filter = [this](Packet& packet) { return !IsNode(packet.to) && !IsNode(packet.from); };
-  RecoverFrom(backup_);
-  ASSERT_TRUE(Cleared(cleared, 20s));
-  StopHolding();
-  RunFor(10s);
-  RecoverFrom(world().etcd.record());
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_EQ(Get(cleared), StopReason::kMiss);
-  EXPECT_EQ(Get(kept), StopReason::kNone);
-
-  ASSERT_EQ(Put(cleared), PutResult::kStored);
-  RecoverFrom(world().etcd.record());
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_EQ(Get(cleared), StopReason::kNone);
 }
 
 }  // namespace

@@ -164,7 +164,7 @@ TEST_F(Quota, ItHoldsAfterEveryServerHasRestarted) {
 class LostChange : public Quota, public testing::WithParamInterface<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Quota, LostChange, testing::Values(100, 0));
 
-TEST_P(LostChange, TheOldLimitIsNotHeldAgainstWhatWasStoredAfterIt) {
+TEST_P(LostChange, ItIsGivenBackBeforeTheOldLimitEvictsAnything) {
   BootWithLimit(10);
   const meta::PoolRecord backup = world().etcd.record();
   Limit(GetParam() * kStoredBytes);
@@ -176,11 +176,12 @@ TEST_P(LostChange, TheOldLimitIsNotHeldAgainstWhatWasStoredAfterIt) {
   Restart({&leader()});
   ASSERT_TRUE(AwaitReady());
 
-  // The tenant is neither refused nor let off.
+  EXPECT_EQ(world().QuotaLimit(), GetParam() * kStoredBytes);
+  ASSERT_TRUE(world().ReleaseHold(world().etcd.record().hold()));
   const Items after = Save(20);
   RunFor(1s);
   EXPECT_EQ(Held(saved), Picture(0, 60));
-  EXPECT_EQ(Held(after), Picture(10, 10));
+  EXPECT_EQ(Held(after), Picture(0, 20));
 
   Limit(10 * kStoredBytes);
   RunFor(20s);

@@ -65,7 +65,6 @@ class Remove : public Scenario {
     RunFor(1s);
     meta::PoolRecord record = world().etcd.record();
     ++record.version;
-    record.upgraded_in = 0;
     world().etcd.Overwrite(record);
     Rebuild();
   }

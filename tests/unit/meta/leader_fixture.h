@@ -55,7 +55,6 @@ class LeaderTest : public testing::Test, private ShardLog {
   void TellBackup(const Entry& entry);
   void ClearNamespace();
   // The record forgets the last Clear.
-  void RollBackEtcd() { --generation_; }
 
   // These return what the sender has heard once all is quiet again.
   wire::Message Send(const Address& client, const wire::Message& message);
@@ -111,7 +110,6 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool Stuck(ShardId) const override { return stuck_; }
   Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
   bool IsCleared(NamespaceId, Generation generation) const override { return Raw(generation) < generation_; }
-  bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > generation_; }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return generation_; }
 

@@ -170,81 +170,6 @@ TEST_F(LeaderTest, ANodeThatKeepsRestartingDoesNotKeepARebuildOpen) {
   }
 }
 
-TEST_F(LeaderTest, ObjectsOfAGenerationThatEtcdHasLostAreKeptUntilThePoolIsRecovered) {
-  AddNodes({"a"});
-  ClearNamespace();
-  const auto saved = Put(1, 1);
-  RollBackEtcd();
-  Rebuild();
-  Pass(5 * timing_.grace);
-  EXPECT_TRUE(Holds(saved[0]));
-  EXPECT_TRUE(leader_->SeesLostHistory(now_));
-}
-
-TEST_F(LeaderTest, AnObjectOfAnEpochThatEtcdHasLostIsKeptAndNoPutIsTaken) {
-  AddNodes({"a"});
-  const auto saved = Put(1, 1);
-  nodes_["a"].published[saved[0].replica()].mutable_object()->set_epoch(100);
-  AddNodes({"b"});
-  Rebuild();
-  Pass(5 * timing_.grace);
-  EXPECT_TRUE(Holds(saved[0]));
-  EXPECT_TRUE(leader_->SeesLostHistory(now_));
-  EXPECT_NE(Claim(1, 1, 1).outcome(), wire::ClaimAnswer::GRANTED);
-}
-
-TEST_F(LeaderTest, AnObjectOfThisEpochThatAnotherLeaderIssuedShowsThatEtcdIsBehind) {
-  AddNodes({"a"});
-  const auto saved = Put(1, 1);
-  auto& object = *nodes_["a"].published[saved[0].replica()].mutable_object();
-  object.set_epoch(object.epoch() + 1);
-  object.set_id(uint64_t{1} << 63);
-  Rebuild();
-  Pass(5 * timing_.grace);
-  EXPECT_TRUE(Holds(saved[0]));
-  EXPECT_TRUE(leader_->SeesLostHistory(now_));
-}
-
-TEST_F(LeaderTest, SoDoesOneWhoseIdIsBelowAllThatThisLeaderCanIssue) {
-  AddNodes({"a"});
-  const auto saved = Put(1, 1);
-  auto& object = *nodes_["a"].published[saved[0].replica()].mutable_object();
-  object.set_epoch(object.epoch() + 1);
-  object.set_id(1);
-  Rebuild();
-  Pass(5 * timing_.grace);
-  EXPECT_TRUE(Holds(saved[0]));
-  EXPECT_TRUE(leader_->SeesLostHistory(now_));
-  EXPECT_NE(Claim(2, 1, 1).outcome(), wire::ClaimAnswer::GRANTED);
-}
-
-TEST_F(LeaderTest, ItsOwnFirstAndLastObjectsAndThoseOfEarlierEpochsShowALeaderNoLostHistory) {
-  AddNodes({"a"});
-  Put(1, 1);
-  FailOver();
-  Put(2, 1);
-  Put(3, 1);
-  Restart("a", /*keeps_replicas=*/true);
-  EXPECT_FALSE(leader_->SeesLostHistory(now_));
-  for (const uint64_t key : {1, 2, 3}) EXPECT_EQ(Readable(key).size(), 1) << key;
-}
-
-TEST_F(LeaderTest, AnObjectFromAfterALostRecoveryShowsThatEtcdIsBehindIfAnotherWouldPassIt) {
-  constexpr uint64_t kRecoveredTo = uint64_t{1} << 37;
-  AddNodes({"a"});
-  const auto saved = Put(1, 1);
-  nodes_["a"].published[saved[0].replica()].mutable_object()->set_epoch(kRecoveredTo);
-  for (const uint64_t floor : {kRecoveredTo - 1, kRecoveredTo + 1}) {
-    nodes_["a"].silent = true;
-    Rebuild();
-    leader_->SetRecoveryFloor(floor);
-    nodes_["a"].silent = false;
-    Pass(5 * timing_.grace);
-    EXPECT_TRUE(Holds(saved[0]));
-    EXPECT_EQ(leader_->SeesLostHistory(now_), floor > kRecoveredTo);
-  }
-}
-
 TEST_F(LeaderTest, ARepeatedPublishIsNotCalledRefusedAfterARebuild) {
   AddNodes({"a", "b"});
   const wire::Publish publish = Write(Claim(1, 1));
@@ -305,17 +230,6 @@ TEST_F(TwoObjectsTest, AYoungerObjectWinsEvenAfterTheRebuildIsOver) {
   EXPECT_EQ(Readable(1), (std::set<std::string>{"b", "c"}));
   EXPECT_FALSE(Holds(older_[0]));
   EXPECT_TRUE(Holds(younger_[0]) && Holds(younger_[1]));
-}
-
-TEST_F(TwoObjectsTest, AnObjectFromAnEpochThatWasLostDisplacesNothingOnceTheRebuildIsOver) {
-  for (const wire::Target& target : younger_)
-    nodes_[target.node()].published[target.replica()].mutable_object()->set_epoch(uint64_t{1} << 39);
-  Pass(timing_.grace + 1min);
-  nodes_["b"].silent = nodes_["c"].silent = false;
-  Pass(2 * timing_.grace);
-  EXPECT_EQ(Readable(1), std::set<std::string>{"a"});
-  EXPECT_TRUE(Holds(older_[0]));
-  EXPECT_FALSE(Holds(younger_[0]) || Holds(younger_[1]));
 }
 
 TEST_F(LeaderTest, ALeaderThatWasCutOffWaitsAWhileForTheLastHolderToBeHeard) {

@@ -51,7 +51,6 @@ class NamespacesTest : public testing::Test, ShardLog {
   bool Stuck(ShardId) const override { return false; }
   Generation CurrentGeneration(NamespaceId) const override { return {}; }
   bool IsCleared(NamespaceId, Generation) const override { return false; }
-  bool IsBeyondRecord(Generation) const override { return false; }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return version_; }
 

@@ -10,20 +10,6 @@ namespace {
 constexpr size_t kPagesAwaited = 2;
 constexpr int kReplicasAtOnce = 32;
 constexpr int kMaxReplicasPerPage = 1'024;
-// Any recovery raises an epoch by more than this, or to the clock's floor. An object that is ahead of both
-// may stay ahead, as when a recovery went by a wrong clock, and it is adopted rather than kept waiting for
-// ever.
-constexpr uint64_t kMostLostEpochs = 1 << 23;
-
-// Whether etcd has lost the leader that issued the object, and a recovery would pass it.
-bool IsOfLostEpoch(const Object& object, Epoch epoch, const SharedState& shared_state) {
-  // An epoch has one leader, so an id that this server cannot have issued is from another use of the epoch.
-  // A lower one would be harmless itself, but may be the only sign of later epochs, on nodes that are away.
-  if (object.epoch == epoch)
-    return Raw(object.id) < shared_state.first_object_id || Raw(object.id) > shared_state.last_object_id;
-  return object.epoch > epoch && (Raw(object.epoch) - Raw(epoch) <= kMostLostEpochs ||
-                                  Raw(object.epoch) < shared_state.recovery_floor);
-}
 
 }  // namespace
 
@@ -64,19 +50,6 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   if (taking == taking_.end() || taking->page != page.page() ||
       std::max(page.replicas_size(), page.names_size()) > kMaxReplicasPerPage)
     return;
-  // Such an object can be neither adopted, since a Clear or a Remove might miss it and it would outrank any
-  // later Put, nor freed. So the node waits, with all that it holds, for the pool to be recovered.
-  const auto from_lost_history = [&](const wire::Inventory::Replica& offered) {
-    const Object object = FromWire(offered.object());
-    return leadership_.IsFromLostHistory(object) ||
-           IsOfLostEpoch(object, leadership_.epoch(), leadership_.shared_state());
-  };
-  if (std::ranges::any_of(page.replicas(), from_lost_history)) {
-    Generation& newest = leadership_.shared_state().newest_generation_held_up;
-    for (const auto& offered : page.replicas())
-      newest = std::max(newest, FromWire(offered.object()).generation);
-    return leadership_.shared_state().NoteLostHistory();
-  }
   rebuild_.NotePage(taking->node, page.page(), page.last());
 
   for (int begin = 0; begin < page.replicas_size(); begin += kReplicasAtOnce) {
@@ -172,9 +145,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   //   4. The others offer the younger object, which is the one that a writer was last told is stored.
   const bool younger = record && record->object.id != object.id &&
                        (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
-  // An epoch beyond this one shows that epochs have gone back, and then says nothing of which was put last.
-  const bool may_displace = object.epoch <= leadership_.epoch() && !KVTARN_MUTANT("late_younger_freed");
-  if (younger && (may_displace || leadership_.rebuilding() || IsFragment(*record))) {
+  if (younger && (leadership_.rebuilding() || !KVTARN_MUTANT("late_younger_freed"))) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }

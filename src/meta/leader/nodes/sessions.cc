@@ -1,5 +1,7 @@
 #include "meta/leader/nodes/sessions.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "base/probe.h"
 #include "wire/convert.h"
@@ -24,7 +26,7 @@ namespace {
 using State = Session::State;
 
 Sessions::Sessions(Leadership& leadership)
-    : leadership_(leadership), last_id_(Raw(leadership.epoch()) << 24) {
+    : leadership_(leadership), last_id_(std::rotl(Raw(leadership.epoch()), 24)) {
   const Index& index = leadership.index();
   for (uint32_t i = 0; i < index.slot_count(); ++i) {
     const Session& session = index.session(Slot{i});

@@ -18,9 +18,8 @@ namespace kvtarn::meta {
 void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   Leadership& leadership = leader.leadership;
   const Caller caller{from, request.tag()};
-  if (leadership.rebuilding() || leadership.now() < leadership.shared_state().lost_history_until) {
-    // The nodes that are still to report would all count as absent, and bring the key back. And while etcd is
-    // behind, a cutoff would be too early for objects of the epochs that it has lost.
+  if (leadership.rebuilding()) {
+    // The nodes that are still to report would all count as absent, and bring the key back.
     KVTARN_REACHED("remove_deferred_while_rebuilding");
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   }
@@ -35,9 +34,8 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   if (!leader.withdrawals.HasRoomFor(key, cutoff))
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   if (std::optional<Record> record = leader.removals.Find(key)) {
-    // An epoch beyond this one is from before a recovery that set the epochs back.
     const Object& object = record->object;
-    if (object.birth() < cutoff || object.epoch > leadership.epoch() || KVTARN_MUTANT("remove_acts_twice")) {
+    if (object.birth() < cutoff || KVTARN_MUTANT("remove_acts_twice")) {
       leader.copies.CondemnDemotions(key);
       leader.removals.DropAll(*record, Cause::kRemoved);
     } else {

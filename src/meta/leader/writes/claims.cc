@@ -78,8 +78,7 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return Defer(leadership_.shared_state().outbox, writer.caller.peer, writer.caller.tag,
                  wire::Deferral::NOT_LEADER);
   }
-  // While etcd is behind, so are the epochs, and a new object might rank below an earlier one of its key.
-  if (leadership_.rebuilding() || leadership_.now() < leadership_.shared_state().lost_history_until) {
+  if (leadership_.rebuilding()) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }

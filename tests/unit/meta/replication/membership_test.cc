@@ -153,77 +153,35 @@ TEST(Clear, TakesTheGenerationsThatEtcdHasLost) {
   constexpr NamespaceId kSpace{7};
   for (const std::string_view way : {"started", "paused", "cut"}) {
     TestPool pool(1);
-    pool.clock = uint64_t{1} << 37;
     ASSERT_TRUE(pool.Settle());
     ASSERT_EQ(Clear(pool, kSpace).cutoffs_size(), 1);
     pool.Run(100ms);
-    const PoolRecord old_disk = pool.record();
-    const uint64_t lost = old_disk.version + 250;  // As many swaps as the clock allows in 2 s.
+    const uint64_t lost = pool.record().version + 250;
 
     pool[0].paused = way == "paused";
     pool[0].cut_from_etcd = way == "cut";
     pool.Run(2s);
-    pool.clock += 256;
     pool[0].paused = pool[0].cut_from_etcd = false;
     if (way == "started") pool.Start(0);
     ASSERT_TRUE(pool.Settle());
     const uint64_t cutoff = Clear(pool, kSpace).cutoffs().at(0).generation();
     ASSERT_EQ(Clear(pool, kSpace, cutoff).dones_size(), 1);
     EXPECT_TRUE(pool[0].index->log().IsCleared(kSpace, Generation{lost})) << way;
-    EXPECT_TRUE(pool.record().Skipped(lost)) << way;
-    EXPECT_FALSE(pool.record().Skipped(old_disk.version) || pool.record().Skipped(cutoff));
-    EXPECT_FALSE(Recovered(pool.record(), pool.clock + 1).Skipped(lost));
-
-    pool.clock += 256;
-    EXPECT_EQ(Clear(pool, kSpace).cutoffs().at(0).generation(), cutoff + 2);  // One leap is enough.
+    EXPECT_FALSE(pool.record().Contains(lost)) << way;
+    EXPECT_TRUE(pool.record().eras.Before(Epoch{lost}, pool.record().shards[0].epoch)) << way;
   }
 }
 
-// Release 0.2.0 recovers to the clock too.
-TEST(Clear, AFloodDoesNotTakeTheVersionBeyondARecovery) {
-  constexpr uint64_t kClock = uint64_t{1} << 37;
-  TestPool pool(3, 1);
-  pool.clock = kClock;
-  ASSERT_TRUE(pool.Settle());
-  const PoolRecord backup = pool.record();
-  for (uint32_t millis = 0; millis < 10'000; ++millis) {
-    pool.clock = kClock + millis * kTicksPerSecond / 1000;
-    wire::ClearNamespace request;
-    request.set_name_space(7);
-    request.set_tag(millis);
-    for (int server = 0; server < 3; ++server) pool[server].replicator->Clear("client", request);
-    pool.Run(1ms);
-  }
-  EXPECT_GT(pool.record().version, pool.clock - kTicksPerSecond);
-  EXPECT_LT(pool.record().version, pool.clock + kTicksPerSecond / 2);
-  EXPECT_EQ(Recovered(backup, pool.clock).version, pool.clock);
-
-  pool.clock = kClock / 2;  // A wrong clock stops no Clear.
-  pool.Run(6s);
-  EXPECT_EQ(Clear(pool, NamespaceId{8}).cutoffs_size(), 1);
-}
-
-TEST(Upgrade, IsRecentUntilAServerHasSeenAnHourPassWhateverItsWallClockSays) {
+TEST(Eras, AFullOneIsFollowedByAnother) {
   TestPool pool(1, 1);
-  pool.clock = uint64_t{1} << 37;
   ASSERT_TRUE(pool.Settle());
-  EXPECT_FALSE(pool[0].replicator->UpgradedLately());
-  PoolRecord record = pool.record();
-  ++record.version;
-  record.upgraded_in = 0;  // As release 0.2.0 writes it.
-  pool.etcd_value = Serialize(record);
-  for (int starts = 0; starts < 3; ++starts, pool.clock += 2 * 3600 * kTicksPerSecond) {
-    pool.Start(0);
-    ASSERT_TRUE(pool.Settle());
-    EXPECT_TRUE(pool[0].replicator->UpgradedLately());
-  }
-  pool.Run(59min);
-  EXPECT_TRUE(pool[0].replicator->UpgradedLately());
-  pool.Run(2min);
-  EXPECT_FALSE(pool[0].replicator->UpgradedLately());
-  pool.Start(0);
-  ASSERT_TRUE(pool.Settle());
-  EXPECT_FALSE(pool[0].replicator->UpgradedLately());
+  PoolRecord nearly_full = pool.record();
+  nearly_full.version = Eras::BaseOf(nearly_full.version) + Eras::kMaxCount - 3;
+  pool.etcd_value = Serialize(nearly_full);
+  pool.Run(1s);
+  for (int i = 0; i < 5; ++i) ASSERT_EQ(Clear(pool, NamespaceId{7}).cutoffs_size(), 1);
+  EXPECT_EQ(Eras::NumberOf(pool.record().version), Eras::NumberOf(nearly_full.version) + 1);
+  EXPECT_TRUE(pool.record().Contains(nearly_full.version + 1));
 }
 
 TEST(Clear, KeepsItsRoomHoweverManyQuotasComeAndGo) {
@@ -288,18 +246,21 @@ TEST(Recovery, PassesEveryEpochThatWasUsedAndRebuildsEveryShard) {
   pool.etcd_value = Serialize(Recovered(old_disk, 0));
   ASSERT_TRUE(pool.Settle());
   EXPECT_EQ(pool.ledger.rebuilds, 12);
-  EXPECT_GT(pool.record().version, lost.version);
-  for (size_t i = 0; i < lost.shards.size(); ++i)
-    EXPECT_GT(pool.record().shards[i].epoch, lost.shards[i].epoch);
+  const PoolRecord record = pool.record();
+  EXPECT_TRUE(record.eras.Before(lost.version, record.version));
+  for (size_t i = 0; i < lost.shards.size(); ++i) {
+    EXPECT_TRUE(record.eras.Before(lost.shards[i].epoch, record.shards[i].epoch));
+    EXPECT_TRUE(record.IsHeld(lost.shards[i].epoch) && record.IsHeld(old_disk.shards[i].epoch));
+    EXPECT_FALSE(record.IsHeld(record.shards[i].epoch));
+  }
 }
 
 TEST(Recovery, PassesEveryEarlierRecoveryFromWhicheverDisk) {
-  constexpr uint64_t kClock = uint64_t{1} << 37;
   const PoolRecord disk{.version = 7, .shards = {{.epoch = Epoch{3}}}};
-  const PoolRecord twice = Recovered(Recovered(disk, kClock), kClock + 128);
-  const PoolRecord later = Recovered(disk, kClock + 256);
-  EXPECT_GT(later.version, twice.version);
-  EXPECT_GT(later.shards[0].epoch, twice.shards[0].epoch);
+  const PoolRecord twice = Recovered(Recovered(disk, 1), 2);
+  const PoolRecord later = Recovered(disk, 3);
+  EXPECT_TRUE(later.eras.Before(twice.version, later.version));
+  EXPECT_TRUE(later.eras.Before(twice.shards[0].epoch, later.shards[0].epoch));
 }
 
 TEST(Recovery, AServerThatItOverlookedFailsSoThatItIsStartedAgain) {

@@ -42,8 +42,7 @@ void TestPool::Start(int number, std::string name) {
   server.pool = this;
   const MetaConfig config{.name = name.empty() ? "meta-" + AddressOf(number) : name,
                           .address = AddressOf(number),
-                          .shards = shards_,
-                          .recovery_clock = [this] { return clock; }};
+                          .shards = shards_};
   server.replicator = std::make_unique<Replicator>(
       config, random, server, server.outbox,
       [this, &server](const PoolRecord& record, ShardLog& log) -> Replicated& {

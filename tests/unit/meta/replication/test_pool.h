@@ -74,8 +74,7 @@ class TestPool {
   std::vector<std::pair<std::string, std::string>> held_swaps;
   bool etcd_full = false;  // Nobody knows that until it has refused a swap.
   bool etcd_alarmed = false;
-  uint64_t clock = 0;  // As RecoveryFloor.
-  double loss = 0;     // Also the chance that a frame is repeated.
+  double loss = 0;  // Also the chance that a frame is repeated.
   Duration jitter{};
   Duration etcd_delay{};      // Of each answer.
   double write_chance = 0.1;  // For each shard, each millisecond.

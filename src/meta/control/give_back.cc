@@ -1,0 +1,88 @@
+#include "meta/control/give_back.h"
+
+#include "base/check.h"
+#include "base/namespaces.h"
+#include "base/probe.h"
+
+namespace kvtarn::meta {
+namespace {
+
+bool IsClearedByPrefix(const std::string& pattern, Generation cutoff, const PoolRecord& record) {
+  return std::ranges::any_of(record.prefixes, [&](const auto& entry) {
+    return Covers(entry.first, pattern) && !record.eras.Before(entry.second.cleared_before, cutoff);
+  });
+}
+
+// New tickets get a generation of this history, which outranks the lost cutoff.
+void GiveBackClears(const PoolRecord& lost, PoolRecord& next) {
+  const auto raise = [&](Generations& entry, Generation cutoff) {
+    if (next.eras.Before(entry.cleared_before, cutoff)) entry = {Generation{next.version + 1}, cutoff};
+  };
+  for (const auto& [pattern, entry] : lost.prefixes) {
+    if (entry.cleared_before != Generation{} && !IsClearedByPrefix(pattern, entry.cleared_before, next))
+      raise(next.prefixes[pattern], entry.cleared_before);
+  }
+  for (const auto& [id, entry] : lost.namespaces) {
+    if (entry.cleared_before == Generation{} || IsClearedByPrefix(entry.tenant, entry.cleared_before, next))
+      continue;
+    raise(next.namespaces.try_emplace(id, NamespaceRecord{{}, entry.tenant}).first->second,
+          entry.cleared_before);
+  }
+}
+
+// Of two changes to one pattern, or of two limits that overlap, the later stands.
+void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
+  for (const auto& change : lost.quota_changed_in) {
+    const std::string& pattern = change.first;
+    const auto is_earlier = [&](const std::string& other) {
+      const auto ours = next.quota_changed_in.find(other);
+      return ours == next.quota_changed_in.end() || next.eras.Before(ours->second, change.second);
+    };
+    const auto overlaps = [&](const auto& quota) {
+      return Covers(quota.first, pattern) || Covers(pattern, quota.first);
+    };
+    if (next.Contains(change.second) || !is_earlier(pattern)) continue;
+    next.quotas.erase(pattern);
+    if (const auto limit = lost.quotas.find(pattern); limit != lost.quotas.end()) {
+      absl::erase_if(next.quotas,
+                     [&](const auto& quota) { return overlaps(quota) && is_earlier(quota.first); });
+      if (std::ranges::none_of(next.quotas, overlaps)) next.quotas.insert(*limit);
+    }
+    next.quota_changed_in[pattern] = change.second;
+    next.quotas_changed_in = next.version + 1;
+    next.prefixes[pattern].generation = Generation{next.quotas_changed_in};
+  }
+}
+
+}  // namespace
+
+bool HasFactsOf(const PoolRecord& record, uint64_t version) {
+  return record.Contains(version) || record.eras.IsGivenBack(version);
+}
+
+bool AccountsFor(const PoolRecord& record, uint64_t version) {
+  return record.Contains(version) ||
+         (version <= record.newest_lost && record.eras.FirstAfter(version) <= record.held_before);
+}
+
+void NoteLoss(uint64_t version, PoolRecord& next) {
+  KVTARN_CHECK(version < next.version);
+  if (next.Contains(version)) return;
+  next.newest_lost = std::max(next.newest_lost, version);
+  const uint64_t restored_before = next.eras.FirstAfter(version);
+  if (restored_before <= next.held_before) return;
+  next.held_before = restored_before;
+  next.holding = !KVTARN_MUTANT("loss_holds_nothing");
+}
+
+void GiveBack(const PoolRecord& lost, PoolRecord& next) {
+  next.eras.GiveBack(lost.eras, lost.version);
+  NoteLoss(lost.version, next);
+  next.newest_lost = std::max(next.newest_lost, lost.newest_lost);
+  if (KVTARN_MUTANT("nothing_given_back")) return;
+  GiveBackClears(lost, next);
+  GiveBackQuotas(lost, next);
+  KVTARN_INVARIANT(AccountsFor(next, lost.version));
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,20 @@
+// What a record must be given once etcd is known to have lost part of its history.
+#pragma once
+
+#include "meta/control/record.h"
+
+namespace kvtarn::meta {
+
+// Whether the record has the Clears, quotas and eras of the record that had this version.
+bool HasFactsOf(const PoolRecord& record, uint64_t version);
+// Whether the version is of the record's history, or its loss has been dealt with.
+bool AccountsFor(const PoolRecord& record, uint64_t version);
+
+// These two edit a record that is about to be proposed, and that has begun an era beyond the lost version.
+
+// Holds every object from before the restore that lost this version, unless that has been done before.
+void NoteLoss(uint64_t version, PoolRecord& next);
+// Also adds the eras, Clears and quotas of a lost record. What has been done since the restore stands.
+void GiveBack(const PoolRecord& lost, PoolRecord& next);
+
+}  // namespace kvtarn::meta

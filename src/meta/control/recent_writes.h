@@ -1,0 +1,55 @@
+// The archive, with a memory of what this server has lately put there, in case etcd loses it.
+//
+// A write to the archive leaves the pool's record as it is, so no notebook would show its loss. Each is
+// therefore followed soon by a swap of the record, its *mark*. An etcd that has the mark has the write.
+#pragma once
+
+#include <deque>
+
+#include "meta/control/archive.h"
+#include "meta/control/record.h"
+
+namespace kvtarn::meta {
+
+class RecentWrites : public Archive {
+ public:
+  explicit RecentWrites(Archive& archive) : archive_(archive) {}
+
+  void Write(Edit edit, Written done) override;
+  void List(std::string prefix, Listed done) override { archive_.List(std::move(prefix), std::move(done)); }
+
+  // How many puts etcd has confirmed.
+  uint64_t count() const { return forgotten_ + puts_.size(); }
+  // The swap that made this version began after the first `count` of them.
+  void NoteMark(uint64_t count, uint64_t version);
+
+  // Begins to put again whatever has no mark in that record. Erasures are not repeated.
+  void WriteBack(const PoolRecord& record);
+  // How many puts that has left.
+  uint64_t unwritten() const { return write_back_end_ - write_back_next_; }
+  // Call it in every turn.
+  void Poll(Instant now);
+
+ private:
+  struct Put {
+    std::string key;
+    std::string value;
+    uint64_t marked_in = 0;
+  };
+
+  void Remember(Put put);
+
+  Archive& archive_;
+  std::deque<Put> puts_;
+  size_t bytes_ = 0;
+  // These four count puts from the server's start.
+  uint64_t forgotten_ = 0;
+  uint64_t marked_ = 0;
+  uint64_t write_back_next_ = 0;
+  uint64_t write_back_end_ = 0;
+  size_t in_flight_ = 0;     // Of the batch that is being written back.
+  bool batch_void_ = false;  // It must be written again.
+  Instant next_batch_{};
+};
+
+}  // namespace kvtarn::meta

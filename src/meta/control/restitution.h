@@ -1,0 +1,42 @@
+// The last work of a server that has found etcd behind its own memory (R12). It holds the objects from before
+// the restore and gives back its record's facts, in one swap. Then it writes back its Removes, and swaps
+// again, so that any leader that has already read the archive reads it anew.
+#pragma once
+
+#include "base/random.h"
+#include "meta/control/etcd.h"
+#include "meta/control/recent_writes.h"
+
+namespace kvtarn::meta {
+
+class Restitution {
+ public:
+  // Nothing else may call `etcd` from now on.
+  Restitution(Instant now, const PoolRecord& remembered, Etcd& etcd, RecentWrites& writes, Random& random);
+
+  // Call it in every turn. Returns when to call again.
+  Instant Poll(Instant now);
+  // It has succeeded, or etcd holds no record of this pool, or has long taken nothing.
+  bool over() const { return step_ == Step::kOver; }
+
+ private:
+  enum class Step { kGiveBack, kWriteBack, kAnnounce, kOver };
+
+  void Call();
+  void Learn(const std::string& bytes);
+
+  const PoolRecord& remembered_;
+  Etcd& etcd_;
+  RecentWrites& writes_;
+  Random& random_;
+  std::string restored_bytes_;
+  std::optional<PoolRecord> restored_;
+  std::string proposed_bytes_;
+  bool calling_ = false;
+  Step step_ = Step::kGiveBack;
+  uint64_t unwritten_ = 0;
+  Instant next_call_{};
+  Instant give_up_at_;
+};
+
+}  // namespace kvtarn::meta

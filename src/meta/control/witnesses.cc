@@ -1,0 +1,126 @@
+#include "meta/control/witnesses.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "meta/control/give_back.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// Of each kind of evidence. Whatever finds no room is shown again.
+constexpr size_t kMostMissing = 16;
+// A version that is further ahead was never issued, and believing it would use up the eras' numbers.
+constexpr uint64_t kMostLostEras = 1 << 16;
+// Every node is sent the facts whenever they change, and they can be hundreds of kilobytes.
+constexpr int64_t kFactsBytesPerSecond = 16 << 20;
+
+bool IsCredible(uint64_t version, const PoolRecord& record) {
+  if (Eras::NumberOf(version) <= Eras::NumberOf(record.version) + kMostLostEras) return true;
+  KVTARN_LOG(kError, "a node has a version of the pool's record that cannot have been issued",
+             {"version", version});
+  return false;
+}
+
+}  // namespace
+
+bool Witnesses::Check(uint64_t version) {
+  if (AccountsFor(record_, version)) return true;
+  if (missing_versions_.size() < kMostMissing && IsCredible(version, record_))
+    missing_versions_.insert(version);
+  return false;
+}
+
+bool Witnesses::LacksFacts(uint64_t facts_version) const {
+  return !HasFactsOf(record_, facts_version) && !unreadable_.contains(facts_version);
+}
+
+wire::NotebookAnswer& Witnesses::Answer(const Address& to, const wire::Notebook& notebook) {
+  wire::NotebookAnswer& answer = *outbox_.To(to).add_notebook_answers();
+  answer.set_version(notebook.version());
+  return answer;
+}
+
+void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& heartbeat) {
+  bool asked = false;
+  for (const wire::Notebook& notebook : heartbeat.notebooks()) {
+    const bool trusted = KVTARN_MUTANT("notebook_replaced_unchecked");
+    if (!trusted && LacksFacts(notebook.facts_version())) {
+      AskForFacts(now, from, notebook);
+      asked = true;
+    } else if (trusted || Check(notebook.version())) {
+      const bool is_own = &notebook == &heartbeat.notebooks(0);
+      is_own ? BringUpToDate(now, from, notebook) : void(Answer(from, notebook));
+    }
+  }
+  // The facts say where the histories parted. A bare version does not, and may hold more than is needed.
+  if (asked) return;
+  Check(heartbeat.map_version());
+  Check(heartbeat.newest_epoch());
+}
+
+void Witnesses::AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook) {
+  if (missing_records_.contains(notebook.facts_version()) || missing_records_.size() >= kMostMissing) return;
+  absl::erase_if(awaited_until_, [&](const auto& entry) { return entry.second <= now; });
+  awaited_until_[notebook.facts_version()] = now + timing_.node_absent;
+  Answer(from, notebook).set_wanted(true);
+}
+
+void Witnesses::BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook) {
+  if (notebook.version() == record_.version) return;
+  const bool needs_facts = notebook.facts_version() != record_.facts_changed_in;
+  if (needs_facts && facts_paced_until_ > now + timing_.node_heartbeat) return;
+  wire::NotebookAnswer& answer = Answer(from, notebook);
+  answer.set_was_lost(!record_.Contains(notebook.version()));
+  answer.mutable_next()->set_version(record_.version);
+  answer.mutable_next()->set_facts_version(record_.facts_changed_in);
+  if (!needs_facts) return;
+  if (current_.facts_version() != record_.facts_changed_in) {
+    current_.set_facts_version(record_.facts_changed_in);
+    current_.set_facts(Serialize(FactsOf(record_)));
+  }
+  answer.mutable_next()->set_facts(current_.facts());
+  facts_paced_until_ =
+      std::max(facts_paced_until_, now) + Duration(1s) * std::ssize(current_.facts()) / kFactsBytesPerSecond;
+}
+
+void Witnesses::Hear(const wire::Notebook& notebook) {
+  if (awaited_until_.erase(notebook.facts_version()) == 0) return;
+  std::optional<PoolRecord> lost = RecordIn(notebook);
+  if (lost && lost->id == record_.id && IsCredible(lost->version, record_)) {
+    missing_records_.emplace(notebook.facts_version(), *std::move(lost));
+    return;
+  }
+  KVTARN_LOG(kError, "a node's notebook cannot be read, so its Clears and quotas are not given back to etcd");
+  unreadable_.insert(notebook.facts_version());
+}
+
+bool Witnesses::Admits(Instant now, const wire::Inventory& page) {
+  if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
+  const auto is_awaited = [&](const auto& entry) { return now < entry.second; };
+  if (now < listened_by_ || newest_missing() != 0 || std::ranges::any_of(awaited_until_, is_awaited))
+    return false;
+  // A ticket can reach a node before the record that it was issued under does.
+  return std::ranges::all_of(page.replicas(), [&](const wire::Inventory::Replica& offered) {
+    return Check(offered.object().epoch()) && Check(offered.object().generation());
+  });
+}
+
+void Witnesses::FollowRecord() {
+  const auto has_facts = [&](const auto& entry) { return HasFactsOf(record_, entry.first); };
+  absl::erase_if(awaited_until_, has_facts);
+  absl::erase_if(missing_records_, has_facts);
+  absl::erase_if(missing_versions_, [&](uint64_t version) { return AccountsFor(record_, version); });
+}
+
+uint64_t Witnesses::newest_missing() const {
+  uint64_t newest = missing_versions_.empty() ? 0 : *missing_versions_.rbegin();
+  for (const auto& [facts_version, lost] : missing_records_) newest = std::max(newest, lost.version);
+  return newest;
+}
+
+void Witnesses::Plan(PoolRecord& next) const {
+  for (const auto& [facts_version, lost] : missing_records_) GiveBack(lost, next);
+  for (const uint64_t version : missing_versions_) NoteLoss(version, next);
+}
+
+}  // namespace kvtarn::meta

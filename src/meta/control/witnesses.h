@@ -1,0 +1,63 @@
+// Noticing, from what the nodes have seen, that etcd has lost part of its history (R12).
+//
+// Each node keeps a *notebook*: a version of the pool's record, and the facts that the record then had. Every
+// version that a node shows, be it in a notebook, a map or an object, was once in etcd. So if the record does
+// not contain it, either this server's record is out of date, or etcd has lost that version. The server need
+// not know which. It proposes a *hold*, with the notebook's facts given back, and the swap lands only if its
+// record was not out of date. That is why no partition, pause or stale glance can raise a false alarm.
+//
+// A hold makes every object from before the restore miss, until an operator releases it (releases.h). A call
+// can be confirmed before any node hears of it, so not even all the notebooks prove that nothing else was
+// lost.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "base/timing.h"
+#include "meta/control/record.h"
+
+namespace kvtarn::meta {
+
+class Witnesses {
+ public:
+  Witnesses(const PoolRecord& record, const Timing& timing, Outbox& outbox)
+      : record_(record), timing_(timing), outbox_(outbox) {}
+
+  // The server has joined the pool, and hears nodes from now on.
+  void Listen(Instant now) { listened_by_ = now + timing_.node_absent; }
+  // Checks the node's notebooks, and only then brings its own up to date.
+  void Hear(Instant now, const Address& from, const wire::Heartbeat& heartbeat);
+  void Hear(const wire::Notebook& notebook);
+  // Whether a leader may take the page. If not, it will ask again. No object is taken until the running nodes
+  // have had time to be heard, nor while anything that they have shown is unaccounted for.
+  bool Admits(Instant now, const wire::Inventory& page);
+
+  // After each change of the record.
+  void FollowRecord();
+  // The greatest version that is unaccounted for, or zero.
+  uint64_t newest_missing() const;
+  // Edits the record that is about to be proposed, which has begun an era beyond that version.
+  void Plan(PoolRecord& next) const;
+
+ private:
+  // Returns whether the record accounts for it.
+  bool Check(uint64_t version);
+  bool LacksFacts(uint64_t facts_version) const;
+  void AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook);
+  void BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook);
+  wire::NotebookAnswer& Answer(const Address& to, const wire::Notebook& notebook);
+
+  const PoolRecord& record_;
+  const Timing& timing_;
+  Outbox& outbox_;
+  absl::btree_set<uint64_t> missing_versions_;
+  // These three are by the version of a notebook's facts.
+  absl::btree_map<uint64_t, Instant> awaited_until_;
+  absl::btree_map<uint64_t, PoolRecord> missing_records_;
+  absl::btree_set<uint64_t> unreadable_;
+  wire::Notebook current_;  // Kept for its facts, which are costly to encode.
+  Instant listened_by_ = kNever;
+  Instant facts_paced_until_{};  // Until when sending them would last, at their allowed rate.
+};
+
+}  // namespace kvtarn::meta

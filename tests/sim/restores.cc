@@ -1,0 +1,230 @@
+#include "sim/restores.h"
+
+#include "meta/control/recovery.h"
+#include "wire/convert.h"
+
+namespace kvtarn::sim {
+namespace {
+
+constexpr uint64_t kAmpleQuotaBytes = 1 << 30;
+
+Settings DrawSettings(uint64_t seed) {
+  Random random(seed);
+  return {.metas = random.Chance(0.4) ? 1U : 3U,
+          .nodes = 4,
+          .racks = 0,
+          .clients = 1,
+          .shards = 2,
+          .replicas = 1 + static_cast<uint32_t>(random.Below(2)),
+          .object_bytes = 100,
+          .memory_bytes = 100'000,
+          .ssd_bytes = random.Chance(0.5) ? uint64_t{4} << 20 : 0};
+}
+
+class Restorer {
+ public:
+  explicit Restorer(World& world);
+
+  // From a backup, through its restore, to the release.
+  void Round();
+
+ private:
+  struct KeyFacts {
+    Item item;
+    Time void_before = kNotYet;  // A call that began then, and was confirmed, took every earlier object.
+    Time put_at = kNotYet;       // Of a confirmed Put, if no Remove or Clear has begun since.
+    bool remove_lost = false;
+  };
+  enum class Servers { kRecovered, kRestarted, kRunning, kOneAsleep };
+
+  ClientHost& client() { return world_.clients.front(); }
+  void Require(const char* what, const std::function<bool()>& condition);
+  void MakeCalls(bool reads);
+  void Put(KeyFacts& key);
+  void Remove(KeyFacts& key);
+  void Clear(NamespaceId name_space);
+  void SetQuota();
+  void SendAway(NodeHost& node);
+  void BringAllBack();
+  void Restore(const EtcdCluster::Backup& backup, Servers servers);
+  // When the object that the key now has was put, if it has one.
+  std::optional<Time> Read(const KeyFacts& key);
+  void CheckWhole();
+
+  World& world_;
+  Scheduler& dice_;
+  std::vector<KeyFacts> keys_;
+  uint64_t quota_bytes_ = 0;
+  uint64_t last_hit_ = 0;
+  Time restored_at_{};
+};
+
+Restorer::Restorer(World& world) : world_(world), dice_(world.scheduler) {
+  // These take etcd for one that never goes back, and know nothing of holds.
+  dice_.excuses = [](std::string_view check) {
+    return check == "removed" || check == "cleared" || check == "saved" || check == "winners" ||
+           check == "revived" || check == "deposed" || check == "committed";
+  };
+  for (MetaHost& server : world.metas) server.may_fail = true;
+  for (uint64_t i = 0; i < 6; ++i) keys_.push_back({world.NewItem(NamespaceId{1 + i % 3})});
+  world.network.on_received.push_back([this](const Packet& packet) {
+    for (const auto& answer : packet.message->lookup_answers()) {
+      if (answer.outcome() == wire::LookupAnswer::HIT) last_hit_ = answer.object().id();
+    }
+  });
+}
+
+// Meanwhile a supervisor starts each server that has stopped.
+void Restorer::Require(const char* what, const std::function<bool()>& condition) {
+  const auto supervised = [&] {
+    for (MetaHost& server : world_.metas) server.Start();
+    return condition();
+  };
+  if (!world_.Await(2min, supervised)) dice_.Fail("liveness", what);
+}
+
+void Restorer::Put(KeyFacts& key) {
+  const Time began_at = dice_.now();
+  if (world_.Put(client(), key.item) == PutResult::kStored) key.put_at = began_at;
+}
+
+void Restorer::Remove(KeyFacts& key) {
+  key = {.item = key.item, .void_before = dice_.now(), .remove_lost = true};
+  Require("no Remove is confirmed", [&] { return world_.ConfirmsRemove(client(), key.item, 5s); });
+}
+
+void Restorer::Clear(NamespaceId name_space) {
+  for (KeyFacts& key : keys_) {
+    if (key.item.key.key.name_space == name_space) key = {.item = key.item, .void_before = dice_.now()};
+  }
+  Require("no Clear is confirmed", [&] { return world_.ConfirmsClear(client(), name_space, 5s); });
+}
+
+void Restorer::SetQuota() {
+  quota_bytes_ = dice_.Chance(0.3) ? 0 : kAmpleQuotaBytes + dice_.Between(0, 1000);
+  const uint64_t changed_in = world_.etcd.record().quotas_changed_in;
+  Require("the quota does not change", [&] {
+    world_.SetQuota(dice_.Pick(world_.metas), quota_bytes_);
+    world_.RunFor(100ms);
+    return world_.QuotaLimit() == quota_bytes_ && world_.etcd.record().quotas_changed_in != changed_in;
+  });
+}
+
+std::optional<Time> Restorer::Read(const KeyFacts& key) {
+  if (world_.Get(client(), key.item, 1s) != StopReason::kNone) return std::nullopt;
+  const Time put_at = world_.ledger.object(last_hit_).put->began_at;
+  if (put_at < key.void_before)
+    dice_.Fail("undone", "object ", last_hit_, " has outlived the call at ", ToSeconds(key.void_before));
+  return put_at;
+}
+
+void Restorer::MakeCalls(bool reads) {
+  // Some histories have only Puts and Removes, which leave the least trace in the record.
+  const uint64_t kinds = dice_.Chance(0.4) ? 7 : 10;
+  for (uint64_t calls = dice_.Between(0, 10); calls > 0; --calls) {
+    KeyFacts& key = dice_.Pick(keys_);
+    const uint64_t kind = dice_.random().Below(kinds);
+    if (kind < 4) {
+      Put(key);
+    } else if (kind < 7) {
+      Remove(key);
+    } else if (kind < 9) {
+      Clear(key.item.key.key.name_space);
+    } else {
+      SetQuota();
+    }
+    if (reads) Read(dice_.Pick(keys_));
+  }
+}
+
+void Restorer::SendAway(NodeHost& node) {
+  if (node.running()) dice_.Chance(0.5) ? node.Pause() : node.Terminate();
+}
+
+void Restorer::BringAllBack() {
+  world_.Heal();
+  world_.RunFor(2s);
+  Require("the pool does not become ready", [&] { return world_.Ready(); });
+}
+
+void Restorer::Restore(const EtcdCluster::Backup& backup, Servers servers) {
+  dice_.Trace("etcd is restored, in way ", static_cast<int>(servers));
+  for (MetaHost& server : world_.metas) {
+    if (servers == Servers::kOneAsleep && &server == &world_.metas.front() && world_.metas.size() > 1) {
+      server.Pause();
+    } else if (servers != Servers::kRunning) {
+      server.Kill();
+    }
+  }
+  world_.etcd.Restore(backup);
+  restored_at_ = dice_.now();
+  if (servers == Servers::kRecovered)
+    world_.etcd.Overwrite(meta::Recovered(backup.record, dice_.random().Next()));
+  if (servers == Servers::kRunning) world_.RunFor(3s);
+  for (MetaHost& server : world_.metas) server.Start();
+}
+
+void Restorer::CheckWhole() {
+  if (world_.QuotaLimit() != quota_bytes_) dice_.Fail("undone", "the quota is ", world_.QuotaLimit());
+  for (const KeyFacts& key : keys_) {
+    if (Read(key).value_or(kNotYet) < key.put_at)
+      dice_.Fail("outranked", "the Put at ", ToSeconds(key.put_at), " has given way to an earlier call");
+  }
+}
+
+void Restorer::Round() {
+  BringAllBack();
+  MakeCalls(/*reads=*/true);
+  world_.RunFor(dice_.Spread(1ms, 2s));
+  const EtcdCluster::Backup backup = world_.etcd.BackUp();
+  for (KeyFacts& key : keys_) key.remove_lost = false;
+
+  // The history that will be lost. The first node may hear nothing of it.
+  if (dice_.Chance(0.5)) SendAway(world_.nodes.front());
+  for (uint64_t restarts = dice_.Chance(0.5) ? dice_.Between(1, 4) : 0; restarts > 0; --restarts) {
+    MetaHost& server = dice_.Pick(world_.metas);
+    server.Kill();
+    server.Start();
+    world_.RunFor(15s);
+  }
+  MakeCalls(/*reads=*/true);
+  world_.RunFor(1s);
+
+  const auto servers = static_cast<Servers>(dice_.random().Below(4));
+  const bool witness_stays = dice_.Chance(0.5);
+  for (size_t i = witness_stays ? 2 : 1; i < world_.nodes.size(); ++i) SendAway(world_.nodes[i]);
+  Restore(backup, servers);
+  world_.nodes.front().Resume();
+  world_.nodes.front().Start();
+  // Otherwise nothing that runs knows of the loss, and lost calls are undone until a witness returns.
+  const bool can_tell = witness_stays || servers == Servers::kRecovered || servers == Servers::kRunning;
+  for (const Time end = dice_.now() + dice_.Between(1s, 25s); dice_.now() < end && dice_.failure().empty();) {
+    if (can_tell) Read(dice_.Pick(keys_));
+    world_.RunFor(dice_.Spread(10ms, 1s));
+  }
+  MakeCalls(can_tell);
+
+  BringAllBack();
+  for (KeyFacts& key : keys_) {
+    Read(key);
+    if (key.remove_lost && servers != Servers::kRunning && key.void_before < restored_at_) Remove(key);
+  }
+  if (!world_.ReleaseHold(world_.etcd.record().hold())) dice_.Fail("liveness", "the hold is not released");
+  BringAllBack();
+  if (world_.etcd.record().holding) dice_.Fail("alarm", "one restore has been held twice");
+  CheckWhole();
+}
+
+}  // namespace
+
+RunResult RunRestored(uint64_t seed, const RunOptions& options) {
+  World world(seed, DrawSettings(seed), options.tracing);
+  Scheduler& scheduler = world.scheduler;
+  world.network.digest_messages = options.digest_messages;
+  Restorer restorer(world);
+  for (uint64_t rounds = scheduler.Between(1, 3); rounds > 0 && scheduler.failure().empty(); --rounds)
+    restorer.Round();
+  return {scheduler.failure(), scheduler.digest(), scheduler.events(), scheduler.now()};
+}
+
+}  // namespace kvtarn::sim

@@ -1,0 +1,121 @@
+// etcd is restored from a backup. These are the orders of events that the random runs (sim/restores.h) seldom
+// make.
+#include "meta/control/recovery.h"
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class Restore : public Scenario {
+ protected:
+  void Boot(const Settings& settings) {
+    Scenario::Boot(settings);
+    // These know nothing of holds. Each test says what must miss and what must not.
+    world().scheduler.excuses = [](std::string_view check) {
+      return check == "saved" || check == "revived" || check == "winners";
+    };
+  }
+  const meta::PoolRecord& record() { return world().etcd.record(); }
+  bool Cleared(const Item& item) { return world().ConfirmsClear(client(), item.key.key.name_space); }
+  // Takes the eras' numbers and the epoch beyond any that a restored pool soon reaches.
+  void RunAhead() {
+    for (int i = 0; i < 12; ++i) {
+      Restart({&leader()});
+      RunFor(2s);
+    }
+  }
+  void PutBack(const EtcdCluster::Backup& backup, bool recover) {
+    for (MetaHost& server : world().metas) server.Kill();
+    world().etcd.Restore(backup);
+    if (recover) world().etcd.Overwrite(meta::Recovered(backup.record, world().scheduler.random().Next()));
+    Restart(Metas());
+  }
+  bool IsNode(const Process& process) {
+    return std::ranges::any_of(world().nodes, [&](const Process& node) { return &node == &process; });
+  }
+  void TellNodesNothingOfTheRecord() {
+    world().network.filter = [this](Packet& packet) {
+      if (IsNode(packet.to)) packet.message->clear_map();
+      packet.message->clear_notebook_answers();
+      return true;
+    };
+  }
+};
+
+TEST_F(Restore, AnObjectAloneShowsTheLoss) {
+  Boot({});
+  RunFor(2s);
+  const EtcdCluster::Backup backup = world().etcd.BackUp();
+  const Item cleared = Saved();
+  TellNodesNothingOfTheRecord();
+  ASSERT_TRUE(Cleared(cleared));
+  RunFor(5s);
+  const Item later = Saved();
+  PutBack(backup, /*recover=*/false);
+  StopHolding();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(later), StopReason::kMiss);
+  ASSERT_TRUE(world().ReleaseHold(record().hold()));
+  EXPECT_EQ(Get(later), StopReason::kNone);
+}
+
+TEST_F(Restore, ADriveAloneGivesBackAClearThoughAnotherNodeReportsFirst) {
+  Boot({.nodes = 2, .replicas = 1, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  auto& holder = static_cast<NodeHost&>(*HoldersOf(item).front());
+  NodeHost& witness = world().nodes[&holder == &world().nodes[0] ? 1 : 0];
+  RunFor(2s);
+  const EtcdCluster::Backup backup = world().etcd.BackUp();
+  holder.Terminate();
+  ASSERT_TRUE(Cleared(item));
+  RunFor(1s);
+  witness.CutPower();
+  PutBack(backup, /*recover=*/false);
+  holder.Start();
+  world().scheduler.After(1200ms, [&] { witness.Start(); });
+  for (int i = 0; i < 40; ++i, RunFor(50ms)) EXPECT_NE(world().Get(client(), item, 50ms), StopReason::kNone);
+  ASSERT_TRUE(AwaitReady());
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+}
+
+TEST_F(Restore, AClientThatAloneSawTheLostHistoryStillFindsNewLeaders) {
+  Boot({});
+  const Item item = Saved();
+  RunFor(2s);
+  const EtcdCluster::Backup backup = world().etcd.BackUp();
+  for (NodeHost& node : world().nodes) node.Terminate();
+  RunAhead();
+  Lookup(item);  // For which it fetches the map.
+  const uint64_t lost = record().version;
+  PutBack(backup, /*recover=*/true);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  ASSERT_TRUE(world().ReleaseHold(record().hold()));
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  leader().Kill();
+  RunFor(3s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  EXPECT_LT(record().version, lost);
+}
+
+TEST_F(Restore, ALateReleaseLeavesALaterHold) {
+  Boot({});
+  const Item item = Saved();
+  PutBack(world().etcd.BackUp(), /*recover=*/true);
+  const uint64_t first = record().hold();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  for (int repeats = 0; repeats < 2; ++repeats) ASSERT_TRUE(world().ReleaseHold(first));
+  EXPECT_EQ(Get(item), StopReason::kNone);
+
+  PutBack(world().etcd.BackUp(), /*recover=*/true);
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_FALSE(world().ReleaseHold(first));
+  EXPECT_FALSE(world().ReleaseHold(record().hold() + 1));  // As from a lost history.
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  ASSERT_TRUE(world().ReleaseHold(record().hold()));
+}
+
+}  // namespace
+}  // namespace kvtarn::sim

@@ -1,0 +1,84 @@
+#include "meta/control/give_back.h"
+
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+
+namespace kvtarn::meta {
+namespace {
+
+class GiveBackTest : public testing::Test {
+ protected:
+  using Edit = std::function<void(PoolRecord&)>;
+
+  PoolRecord InNewEra(const PoolRecord& record, const Edit& edit = nullptr, uint64_t past = 0) {
+    PoolRecord next = record;
+    next.BeginEra(random_.Next(), past);
+    if (edit) edit(next);
+    next.Succeed(record);
+    return ParseRecord(Serialize(next)).value();
+  }
+  PoolRecord Given(const PoolRecord& record, const PoolRecord& lost) {
+    return InNewEra(
+        record, [&](PoolRecord& next) { GiveBack(lost, next); }, lost.version);
+  }
+  PoolRecord WithQuota(const PoolRecord& record, const std::string& pattern, uint64_t limit_bytes) {
+    return InNewEra(record, [&](PoolRecord& next) {
+      next.quotas[pattern] = limit_bytes;
+      next.quota_changed_in[pattern] = next.version + 1;
+    });
+  }
+
+  Random random_{1};
+  const PoolRecord backup_ = InNewEra({.id = PoolId{1}, .shards = {ShardRecord{}}});
+};
+
+TEST_F(GiveBackTest, ALostEraRanksLowestAndThenJustAfterTheOneThatItFollowed) {
+  const PoolRecord lost = InNewEra(InNewEra(InNewEra(backup_)));
+  const PoolRecord restored = InNewEra(backup_);
+  EXPECT_TRUE(restored.eras.Before(lost.version, backup_.version));
+
+  const PoolRecord mended = Given(restored, lost);
+  EXPECT_TRUE(mended.eras.Before(backup_.version, lost.version));
+  EXPECT_TRUE(mended.eras.Before(lost.version, restored.version));
+  EXPECT_TRUE(mended.IsHeld(Epoch{backup_.version}) && mended.IsHeld(Epoch{lost.version}));
+  EXPECT_FALSE(mended.IsHeld(Epoch{restored.version}));
+  EXPECT_GT(mended.version, lost.version);
+}
+
+TEST_F(GiveBackTest, ASecondRestoreKeepsTheOrderThatTheFirstFound) {
+  const PoolRecord first_lost = InNewEra(InNewEra(InNewEra(backup_)));
+  const PoolRecord second_lost = InNewEra(backup_);
+  const PoolRecord mended = Given(InNewEra(backup_), Given(second_lost, first_lost));
+  EXPECT_TRUE(mended.eras.Before(first_lost.version, second_lost.version));
+  EXPECT_TRUE(AccountsFor(mended, first_lost.version));
+}
+
+TEST_F(GiveBackTest, MoreNewsOfALossThatWasReleasedHoldsNothing) {
+  const PoolRecord lost = InNewEra(backup_);
+  PoolRecord released = Given(InNewEra(backup_), lost);
+  released.holding = false;
+  EXPECT_FALSE(Given(released, InNewEra(InNewEra(InNewEra(lost)))).holding);
+}
+
+TEST_F(GiveBackTest, AChangeOfAQuotaSinceTheRestoreStands) {
+  const PoolRecord backup = WithQuota(WithQuota(backup_, "a/*", 1), "e/x", 1);
+  PoolRecord lost = WithQuota(WithQuota(backup, "a/*", 0), "e/x", 0);
+  for (const char* pattern : {"b/*", "c/*", "d/*", "e/*"}) lost = WithQuota(lost, pattern, 2);
+  const PoolRecord restored = WithQuota(WithQuota(WithQuota(backup, "b/*", 3), "c/*", 0), "d/x", 3);
+  using testing::Pair;
+  EXPECT_THAT(Given(restored, lost).quotas, ElementsAre(Pair("b/*", 3), Pair("d/x", 3), Pair("e/*", 2)));
+}
+
+TEST_F(GiveBackTest, ErasTakeBoundedRoomAndForgottenOnesRaiseNoAlarm) {
+  PoolRecord record = backup_;
+  for (size_t i = 0; i < Eras::kMostKept + 100; ++i, ++record.version) record.BeginEra(random_.Next());
+  EXPECT_EQ(record.eras.by_rank().size(), Eras::kMostKept);
+  EXPECT_LT(Serialize(record).size(), 32 << 10);
+  EXPECT_TRUE(record.Contains(backup_.version));
+  EXPECT_TRUE(record.eras.Before(backup_.version, record.eras.floor()));
+  EXPECT_TRUE(record.eras.Before(record.eras.floor(), record.eras.by_rank().front().base + 1));
+}
+
+}  // namespace
+}  // namespace kvtarn::meta
