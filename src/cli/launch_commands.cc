@@ -97,12 +97,9 @@ void AddDir(Command& command, std::string& dir) {
 void AddUp(Command& kvtarn) {
   Command& up = kvtarn.Subcommand("up", "Start a pool on this machine, or bring back the one in a folder");
   up.Footer(
-      "It starts three etcd members and the servers on free loopback ports, lists them in DIR/pool.json, "
-      "and\n"
-      "does not restart what dies. On a folder that it has used, it starts whatever is not running. If etcd "
-      "has\n"
-      "lost its quorum, that is a recovery: the metadata servers restart, and rebuild the index from the "
-      "nodes.");
+      "It starts three etcd members and the servers on free loopback ports, lists them in DIR/pool.json,\n"
+      "and does not restart what dies. On a folder that it has used, it starts whatever is not running.\n"
+      "If only one of etcd's disks is left, that is a recovery: objects miss until `kvtarn release`.");
   auto& flags = up.Keep<UpFlags>();
   launch::PoolSpec& spec = flags.spec;
   AddDir(up, flags.dir);

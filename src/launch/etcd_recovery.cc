@@ -10,6 +10,7 @@
 #include "base/files.h"
 #include "base/status.h"
 #include "launch/etcd_members.h"
+#include "launch/memory_folder.h"
 #include "meta/control/recovery.h"
 
 namespace kvtarn::launch::etcd {
@@ -112,6 +113,8 @@ absl::StatusOr<Json> ReadEveryKey(Launcher& launcher, const Process& member) {
 // to the last commit that was flushed, and its database may be ahead of that. New members would replay the
 // log, and silently come to hold other values than it does.
 absl::Status Salvage(Launcher& launcher, Process& member) {
+  launcher.Say("Only the disk of " + member.name + " is left, and it may lack etcd's latest writes. Recovering.");
+  KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
   KVTARN_TRY(Start(launcher, member, {"--force-new-cluster"}));
   const absl::StatusOr<Json> all = ReadEveryKey(launcher, member);
   KVTARN_TRY(launcher.Stop({&member}, 0s));
@@ -119,8 +122,9 @@ absl::Status Salvage(Launcher& launcher, Process& member) {
   return ReplaceFile(SalvageFile(launcher), all->dump());
 }
 
-// Makes a new cluster, which holds what was salvaged, if anything was.
+// Makes a new cluster. If anything was salvaged, the cluster holds that, and the pool is recovered.
 absl::Status Bootstrap(Launcher& launcher) {
+  KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
   const absl::StatusOr<std::string> text =
       fs::exists(SalvageFile(launcher)) ? ReadFile(SalvageFile(launcher), SIZE_MAX) : std::string("[]");
   KVTARN_TRY(text.status());
@@ -145,6 +149,8 @@ absl::Status Bootstrap(Launcher& launcher) {
       return Call(first, "/v3/kv/txn", {{"success", puts}}).has_value();
     }));
   }
+  if (!fs::exists(SalvageFile(launcher))) return absl::OkStatus();
+  KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped).status());
   fs::remove(SalvageFile(launcher));
   return absl::OkStatus();
 }
@@ -159,34 +165,37 @@ absl::Status StartFromDisks(Launcher& launcher, std::span<Process* const> ranked
   return Bootstrap(launcher);
 }
 
-// Leaves a quorum running. Unless the pool is new, its epochs are yet to be raised.
+// In its process, its kept memory or its SSD.
+bool MayHoldObjects(const Process* node) {
+  std::error_code no_folder;
+  const auto is_data = [](const fs::directory_entry& file) { return file.path().filename() != "log"; };
+  return IsRunning(node->id) || fs::exists(DefaultMemoryFolder(node->name, node->listen)) ||
+         std::ranges::any_of(fs::directory_iterator(node->dir, no_folder), is_data);
+}
+
+absl::Status StartWithoutDisks(Launcher& launcher) {
+  if (std::ranges::none_of(launcher.All(Role::kNode), MayHoldObjects)) {
+    launcher.Say("Every etcd disk and every node is empty, so this is a new pool.");
+    return Bootstrap(launcher);
+  }
+  const std::string& dir = launcher.pool().dir;
+  return absl::FailedPreconditionError(absl::StrCat(
+      "every etcd disk is empty, but the nodes may hold objects. Nothing was erased. Put ", dir,
+      "/etcd-*/data back; or, to start afresh, run `kvtarn down` and delete ", dir));
+}
+
+// Leaves a quorum running. The metadata servers stay if they can, since they write back what etcd has lost.
 absl::Status RestoreQuorum(Launcher& launcher) {
-  KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kEtcd), 0s));
   if (!launcher.pool().was_ever_ready || fs::exists(SalvageFile(launcher))) return Bootstrap(launcher);
   const absl::StatusOr<std::vector<Process*>> ranked = RankDisks(launcher);
   KVTARN_TRY(ranked.status());
-  if (ranked->empty()) {
-    launcher.Say("Every etcd disk is empty, so this is a new pool, with nothing in it.");
-    KVTARN_TRY(launcher.Stop(launcher.All(Role::kNode), 0s));
-    WipeNodes(launcher.pool());
-    return Bootstrap(launcher);
-  }
-  launcher.Say("Recovering etcd from its newest disk. The pool takes Puts once its old leases have run out.");
+  if (ranked->empty()) return StartWithoutDisks(launcher);
+  launcher.Say("Starting etcd from its newest disk.");
   return StartFromDisks(launcher, *ranked);
 }
 
 }  // namespace
-
-void WipeNodes(const PoolFile& pool) {
-  for (const Process& process : pool.processes) {
-    if (process.role != Role::kNode) continue;
-    std::error_code ignored;  // The node will say what is left.
-    for (const fs::directory_entry& file : fs::directory_iterator(process.dir, ignored)) {
-      if (file.path().filename() != "log") fs::remove_all(file, ignored);
-    }
-  }
-}
 
 absl::Status BringUp(Launcher& launcher) {
   const std::vector<Process*> members = launcher.All(Role::kEtcd);
@@ -197,11 +206,6 @@ absl::Status BringUp(Launcher& launcher) {
   });
   KVTARN_TRY(healthy.status());
   if (*healthy == nullptr || fs::exists(SalvageFile(launcher))) KVTARN_TRY(RestoreQuorum(launcher));
-  // This is also safe, and needed, after a recovery that was cut short with etcd already running.
-  const auto is_running = [](const Process* server) { return IsRunning(server->id); };
-  if (std::ranges::none_of(launcher.All(Role::kMeta), is_running)) {
-    KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped).status());
-  }
   for (Process* member : members) {
     if (!IsRunning(member->id) || IsLearner(launcher, *member)) KVTARN_TRY(Rejoin(launcher, *member));
   }

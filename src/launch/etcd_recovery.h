@@ -9,12 +9,9 @@
 
 namespace kvtarn::launch::etcd {
 
-// Leaves every member running. If those that run now are no quorum, it stops the metadata servers, starts
-// etcd from its newest disk, and raises every epoch.
+// Leaves every member running. If those that run now are no quorum, it starts etcd from its newest disk. If no
+// second disk can be used, it also stops the metadata servers and recovers the pool, which holds every object.
+// With no disk at all it fails, unless the nodes are empty too.
 absl::Status BringUp(Launcher& launcher);
-
-// For when etcd is made anew. What is on the nodes' SSDs then belongs to a pool that no longer exists, and
-// they would refuse to start on it. They must be stopped.
-void WipeNodes(const PoolFile& pool);
 
 }  // namespace kvtarn::launch::etcd

@@ -82,12 +82,23 @@ absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
   return pool;
 }
 
+// For a pool that was never ready. Its nodes' drives hold no object, but may be labelled as that pool's.
+void WipeNodes(const PoolFile& pool) {
+  for (const Process& process : pool.processes) {
+    if (process.role != Role::kNode) continue;
+    std::error_code ignored;  // The node will say what is left.
+    for (const fs::directory_entry& file : fs::directory_iterator(process.dir, ignored)) {
+      if (file.path().filename() != "log") fs::remove_all(file, ignored);
+    }
+  }
+}
+
 absl::StatusOr<PoolFile> OldOrNewPool(const std::string& dir, const PoolSpec& spec) {
   if (fs::exists(dir + "/pool.json")) {
     absl::StatusOr<PoolFile> old = LoadPoolFile(dir);
     if (!old.ok() || old->was_ever_ready) return old;
     for (const Process& leftover : old->processes) Stop({leftover.id}, 0s);
-    etcd::WipeNodes(*old);
+    WipeNodes(*old);
   } else if (fs::exists(dir + "/etcd-a")) {
     return absl::InvalidArgumentError(dir +
                                       " holds a pool's disks but no pool.json; empty it or choose another");

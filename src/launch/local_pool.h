@@ -25,7 +25,7 @@ struct LaunchOptions {
 // Starts a new pool, or whatever is not running of the one that the folder already holds, and returns once it
 // is ready. If that fails, what it started is stopped. The servers run this very program.
 //
-// If etcd has lost its quorum, this is the explicit recovery of R12, and restarts the metadata servers.
+// If only one of etcd's disks is left, this is the explicit recovery of R12 (etcd_recovery.h).
 absl::StatusOr<PoolFile> Up(const std::string& dir, const PoolSpec& spec, const LaunchOptions& options = {});
 
 // Stops the process if it is running, starts it, and returns once it listens.

@@ -236,12 +236,27 @@ def test_recovery_from_the_one_disk_that_is_left(make_pool):
     assert not missing(client, objects)
 
 
-def test_with_no_disk_left_it_is_a_new_pool(make_pool):
-    pool = make_pool(nodes=2, ssd="16MiB")
+def test_with_no_etcd_disk_up_refuses_and_the_nodes_keep_what_they_hold(make_pool):
+    pool = make_pool(meta=1, nodes=2, ssd="16MiB")
+    client = pool.client()
+    objects = save(client, "key", 10, KIB)
+    pool.kill(*pool.names("etcd"), "meta-a")
+    for member in pool.servers("etcd"):
+        (member.dir / "data").rename(member.dir / "aside")
+    assert "Nothing was erased" in pool.run("up", "--detach", code=3).stderr
+
+    for member in pool.servers("etcd"):
+        (member.dir / "aside").rename(member.dir / "data")
+    pool.up()
+    assert not missing(client, objects)
+
+
+def test_with_no_etcd_disk_and_empty_nodes_it_is_a_new_pool(make_pool):
+    pool = make_pool(nodes=2)
     outsider = pool.add_node("outsider", "--ssd=16MiB", folder=(folder := pool.dir / "outsider" / "data"))
     client = pool.client()
     objects = save(client, "key", 10, KIB)
-    pool.kill(*pool.names("etcd"))
+    pool.down()
     for member in pool.servers("etcd"):
         shutil.rmtree(member.dir / "data")
     assert "new pool" in pool.run("up", "--detach").stderr
