@@ -155,7 +155,7 @@ class Cluster:
         volumes = {
             ACCOUNT: make(own / "account", account | {"ca.crt": (self.folder / "api.crt").read_text()})
         }
-        volumes["data"] = make(own / "claim", {})
+        volumes["data"] = make(self.claim(pod.name), {})
         for volume in spec.get("volumes", []):
             folder, files, mode = own / volume["name"], {}, 0o777
             if "secret" in volume:
@@ -168,6 +168,10 @@ class Cluster:
                 folder, mode = self.folder / "machines" / pod.machine / volume["hostPath"]["path"][1:], 0o755
             volumes[volume["name"]] = make(folder, files, mode)
         return volumes
+
+    def claim(self, pod: str) -> Path:
+        """The volume that a StatefulSet keeps for the pod of that name."""
+        return self.folder / "volumes" / f"claim-{pod}"
 
     @property
     def shared_memory(self) -> Path:

@@ -36,14 +36,12 @@ spec:
         - name: etcd
           {{- include "kvtarn.container" . | nindent 10 }}
           command:
-            - etcd
-            - --name=$(POD_NAME)
-            - --data-dir=/var/lib/etcd/data
-            - --listen-client-urls=http://$(POD_IP):2379
-            - --listen-peer-urls=http://$(POD_IP):2380
-            - --advertise-client-urls=http://$(POD_NAME).{{ $domain }}:2379
-            - --initial-advertise-peer-urls=http://$(POD_NAME).{{ $domain }}:2380
-            - --initial-cluster={{ range $i := until 3 }}{{ if $i }},{{ end }}{{ $name }}-{{ $i }}=http://{{ $name }}-{{ $i }}.{{ $domain }}:2380{{ end }}
+            - sh
+            - -c
+            - {{ .Files.Get "files/etcd.sh" | toYaml | indent 12 | trim }}
+            - etcd.sh
+            # The check would hold up each change of members for five seconds. The script checks the quorum itself.
+            - --strict-reconfig-check=false
             - --heartbeat-interval=30
             - --election-timeout=300
             - --pre-vote=true
@@ -54,6 +52,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: MEMBERS
+              value: {{ range $i := until 3 }} {{ $name }}-{{ $i }}={{ $name }}-{{ $i }}.{{ $domain }}{{ end }}
+            - {name: VOLUME, value: /var/lib/etcd}
           ports:
             - {name: client, containerPort: 2379}
             - {name: peer, containerPort: 2380}
