@@ -13,6 +13,7 @@
 #include "cli/pool_flags.h"
 #include "cli/table.h"
 #include "launch/local_pool.h"
+#include "launch/orders.h"
 #include "launch/survey.h"
 #include "launch/usage.h"
 #include "meta/control/gateway.h"
@@ -137,7 +138,7 @@ bool IsEmptyInTheIndex(const AdminFlags& flags) {
   if (!survey.ok() || survey->shards == 0 || survey->unserved_shards() + survey->rebuilding_shards > 0)
     return false;
   const auto unaware = [&](const wire::NodeStatus& node) {
-    return node.name() == flags.name && node.up() && (!node.draining() || node.stats().replicas() > 0);
+    return node.name() == flags.name && node.up() && !node.emptied();
   };
   const auto lists_it = [&](const wire::MetaStatus::Shard& shard) {
     return std::ranges::count(shard.draining_holders(), flags.name) > 0;
@@ -149,24 +150,40 @@ bool IsEmptyInTheIndex(const AdminFlags& flags) {
          });
 }
 
-// Another node may have taken its address. One of release 0.2.0 would obey an order that is not meant for it,
-// so the name is checked first.
-absl::StatusOr<wire::NodeStatus> OrderDrain(const AdminFlags& flags, const Address& address) {
-  wire::NodeMessage question, order;
+absl::Status Order(const AdminFlags& flags, const Survey& survey, wire::NodeOrder::Kind kind) {
+  return launch::GiveOrder(survey.map, flags.pool.identity(), [&](uint64_t as_of) {
+    wire::Message request;
+    request.mutable_node_order()->set_node(flags.name);
+    request.mutable_node_order()->set_kind(kind);
+    request.mutable_node_order()->set_as_of(as_of);
+    return request;
+  });
+}
+
+// Fails if another node has taken its address.
+absl::StatusOr<wire::NodeStatus> AskNodeItself(const AdminFlags& flags, const Address& address) {
+  wire::NodeMessage question;
   question.mutable_status_request();
-  order.mutable_drain()->set_node(flags.name);
-  order.mutable_drain()->set_cancel(flags.cancel);
-  absl::StatusOr<wire::NodeMessage> answer;
-  for (const wire::NodeMessage* message : {&question, &order}) {
-    answer = net::AskNode(address, flags.pool.identity(), *message, kAskPatience);
-    KVTARN_TRY(answer.status());
-    if (const std::string& name = answer->node_status().name(); name != flags.name) {
-      return absl::FailedPreconditionError(
-          absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
-                       "'. If it is gone for good, use `kvtarn retire --dead`"));
-    }
+  const absl::StatusOr<wire::NodeMessage> answer = net::AskNode(address, flags.pool.identity(), question, kAskPatience);
+  KVTARN_TRY(answer.status());
+  if (const std::string& name = answer->node_status().name(); name != flags.name) {
+    return absl::FailedPreconditionError(absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
+                     "'. If it is gone for good, use `kvtarn retire --dead`"));
   }
   return answer->node_status();
+}
+
+// A node that is running learns of it with its next heartbeat, and until then refuses Puts.
+absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, const Address& address) {
+  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::CANCEL));
+  const Instant deadline = Now() + kAskPatience;
+  const auto drains = [&](const wire::NodeStatus& node) { return node.name() == flags.name && node.draining(); };
+  const auto avoids_it = [&](const Survey::Meta& server) { return std::ranges::any_of(server.status.nodes(), drains); };
+  while (Now() < deadline &&
+         (drains(AskNodeItself(flags, address).value_or(wire::NodeStatus())) ||
+          std::ranges::any_of(launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey()).meta, avoids_it)))
+    std::this_thread::sleep_for(kPollInterval);
+  return absl::OkStatus();
 }
 
 absl::Status Drain(AdminFlags& flags, const Survey& survey) {
@@ -176,15 +193,15 @@ absl::Status Drain(AdminFlags& flags, const Survey& survey) {
         absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
   }
   Address address = node->address();
-  if (const absl::Status status = OrderDrain(flags, address).status(); !status.ok()) {
-    return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be told: ", status.message()));
+  if (flags.cancel) return CancelDrain(flags, survey, address);
+  if (const absl::Status status = AskNodeItself(flags, address).status(); !status.ok()) {
+    return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be drained: ", status.message()));
   }
-  if (flags.cancel) return absl::OkStatus();
+  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN));
 
-  // The order is repeated, for a node of release 0.2.0 forgets it when it restarts. Any node may then have
-  // another address.
+  // The node may restart meanwhile, at another address.
   KVTARN_TRY(CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
-    const absl::StatusOr<wire::NodeStatus> answer = OrderDrain(flags, address);
+    const absl::StatusOr<wire::NodeStatus> answer = AskNodeItself(flags, address);
     if (!answer.ok()) {
       const Survey latest = launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey());
       const auto moved = std::ranges::find(latest.nodes, flags.name, &wire::NodeStatus::name);
@@ -250,13 +267,12 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   return absl::OkStatus();
 }
 
-absl::Status TellNodeIsDead(const AdminFlags& flags, const Address& server) {
-  wire::Message order;
-  order.mutable_retire()->set_dead_node(flags.name);
-  const absl::StatusOr<wire::Message> answer = OrderRetirement(flags, server, order);
-  KVTARN_TRY(answer.status());
-  const std::string& refusal = answer->meta_status().refusal();
-  return refusal.empty() ? absl::OkStatus() : absl::InvalidArgumentError(refusal);
+// As for a metadata server, a refusal is not final at once.
+absl::Status CallNodeDead(const AdminFlags& flags, const Survey& survey) {
+  for (const Instant until = Now() + 2 * Timing().node_absent;; std::this_thread::sleep_for(kPollInterval)) {
+    absl::Status status = Order(flags, survey, wire::NodeOrder::RETIRE);
+    if (!absl::IsInvalidArgument(status) || Now() >= until) return status;
+  }
 }
 
 // Whoever mistyped the name of a metadata server must not be left to believe that it is fenced.
@@ -264,9 +280,7 @@ absl::Status RetireDeadNode(const AdminFlags& flags, const Survey& survey) {
   if (const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
       node != survey.nodes.end()) {
     if (node->up()) return NotDead(flags.name);
-    for (const Survey::Meta& server : survey.meta) {
-      if (server.up) KVTARN_TRY(TellNodeIsDead(flags, server.address));
-    }
+    KVTARN_TRY(CallNodeDead(flags, survey));
     absl::PrintF("%s is retired. What it held is copied again from the other nodes, if they have it.\n",
                  flags.name);
     return absl::OkStatus();

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/release.h"
 #include "meta/control/recovery.h"
+#include "meta/leader/nodes/fleet.h"
 #include "meta/tenants/namespaces.h"
 
 namespace kvtarn::meta {
@@ -82,7 +83,8 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   }
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
-  if (message.has_retire()) Retire(now, from, message.retire());
+  if (message.has_retire()) Retire(from, message.retire());
+  if (message.has_node_order()) Order(from, message.node_order());
 }
 
 void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request) {
@@ -112,16 +114,15 @@ bool MetaServer::EtcdIsBehindNodes(Instant now) const {
   return maps_ahead || node_has_skipped_version_ || (shards_ && shards_->SeesLostHistory(now));
 }
 
-void MetaServer::Retire(Instant now, const Address& from, const wire::Retire& request) {
-  if (request.dead_node().empty()) {
-    const std::string refusal = replicator_.Retire(from, request);
-    if (!refusal.empty()) outbox().To(from).mutable_meta_status()->set_refusal(refusal);
-  } else if (shards_->RetireNode(request.dead_node())) {
-    *outbox().To(from).mutable_meta_status() = Status(now);
-  } else {
-    outbox().To(from).mutable_meta_status()->set_refusal(request.dead_node() +
-                                                         " is not dead: its heartbeats still arrive");
-  }
+void MetaServer::Retire(const Address& from, const wire::Retire& request) {
+  const std::string refusal = replicator_.Retire(from, request);
+  if (!refusal.empty()) outbox().To(from).mutable_meta_status()->set_refusal(refusal);
+}
+
+void MetaServer::Order(const Address& from, const wire::NodeOrder& request) {
+  if (request.kind() != wire::NodeOrder::RETIRE || !shards_->fleet().Reaches(request.node()))
+    return replicator_.Order(from, request);
+  outbox().To(from).mutable_order_answer()->set_refusal(request.node() + " is not dead: its heartbeats still arrive");
 }
 
 void MetaServer::Greeted(const Address& peer, NamespaceId id, const std::string& name) {
@@ -151,7 +152,9 @@ void MetaServer::HasUnread(Duration period) {
 
 Instant MetaServer::Poll(Instant now) {
   if (outcome()) return kNever;
-  if (shards_) replicator_.set_nodes_heard(shards_->nodes_heard());
+  if (shards_) replicator_.set_nodes_heard(shards_->fleet().heard());
+  if (shards_) shards_->fleet().Follow(record().orders, record().version);
+  if (shards_) replicator_.set_lapsed_orders(shards_->fleet().lapsed_orders());
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);

@@ -34,7 +34,8 @@ class MetaServer : public Actor {
 
  private:
   void AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request);
-  void Retire(Instant now, const Address& from, const wire::Retire& request);
+  void Retire(const Address& from, const wire::Retire& request);
+  void Order(const Address& from, const wire::NodeOrder& request);
   void NoteNodeAhead(Instant now);
   bool EtcdIsBehindNodes(Instant now) const;
   void Redirect();

@@ -32,21 +32,16 @@ void NodeRegister::Take(const std::vector<std::string>& values) {
   for (const std::string& value : values) {
     stored::Node node;
     if (!node.ParseFromString(value)) continue;
-    const Entry& entry = entries[node.name()] = {node.rack(), node.draining()};
-    if (!archived_ || !archived_->contains(node.name())) news_[node.name()] = entry;
+    entries[node.name()] = node.rack();
+    if (!archived_ || !archived_->contains(node.name())) news_[node.name()] = node.rack();
   }
   archived_ = std::move(entries);
 }
 
 // The nodes themselves and the other servers know more, such as that one is restarting, so they go first.
-// Only a drain cannot wait.
 void NodeRegister::Recall() {
-  absl::erase_if(news_, [&](const auto& news) {
-    const auto& [name, entry] = news;
-    if (!entry.draining && !fleet_.KnowsWhoIsAbsent()) return false;
-    fleet_.Recall(name, entry.rack, entry.draining);
-    return true;
-  });
+  if (!fleet_.KnowsWhoIsAbsent()) return;
+  for (const auto& [name, rack] : std::exchange(news_, {})) fleet_.Recall(name, rack);
 }
 
 void NodeRegister::WriteChanges() {
@@ -54,36 +49,33 @@ void NodeRegister::WriteChanges() {
     const Node& node = fleet_[NodeId{i}];
     if (!node.present() || node.retired) continue;
     const auto archived = archived_->find(node.name);
-    if (archived == archived_->end() || archived->second.rack != node.rack ||
-        archived->second.draining != node.draining)
-      Write(node.name, Entry{node.rack, node.draining});
+    if (archived == archived_->end() || archived->second != node.rack) Write(node.name, node.rack);
   }
-  for (const auto& [name, entry] : *archived_) {
+  for (const auto& [name, rack] : *archived_) {
     const std::optional<NodeId> id = fleet_.Find(name);
     const bool left = id ? fleet_[*id].retired : !news_.contains(name);
     if (left && calls_ < kMostCalls) Write(name, std::nullopt);
   }
 }
 
-// With no entry, it erases.
-void NodeRegister::Write(const std::string& name, std::optional<Entry> entry) {
+// With no rack, it erases.
+void NodeRegister::Write(const std::string& name, std::optional<std::string> rack) {
   Archive::Edit edit;
-  if (entry) {
+  if (rack) {
     stored::Node node;
     node.set_name(name);
-    node.set_rack(entry->rack);
-    node.set_draining(entry->draining);
+    node.set_rack(*rack);
     edit = {.key = prefix_ + name, .value = node.SerializeAsString()};
   } else {
     edit = {.erase_from = prefix_ + name, .erase_to = prefix_ + name + '\0'};
   }
   ++calls_;
-  archive_.Write(std::move(edit), [this, name, entry = std::move(entry)](bool written) {
+  archive_.Write(std::move(edit), [this, name, rack = std::move(rack)](bool written) {
     --calls_;
     if (!written) {
       next_read_ = Instant::min();  // It may have taken effect all the same.
-    } else if (entry) {
-      (*archived_)[name] = *entry;
+    } else if (rack) {
+      (*archived_)[name] = *rack;
     } else {
       archived_->erase(name);
     }

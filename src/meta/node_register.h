@@ -1,5 +1,5 @@
-// The pool's nodes, and which of them are being drained, kept in the archive. Without it, metadata servers
-// that have all restarted would know only the nodes that still speak, and only what those still remember.
+// The pool's nodes and their racks, kept in the archive. Without it, metadata servers that have all restarted
+// would know only the nodes that still speak.
 //
 // Every server writes what it has heard at first hand, and erases the nodes that it has seen retired or has
 // forgotten. They can disagree, so each reads the list again now and then, and puts back the nodes that it
@@ -23,17 +23,13 @@ class NodeRegister {
   void Tick(Instant now);
 
  private:
-  struct Entry {
-    std::string rack;
-    bool draining = false;
-  };
-  using Entries = absl::btree_map<std::string, Entry>;  // By name.
+  using Entries = absl::btree_map<std::string, std::string>;  // Each node's rack, by its name.
 
   void Read(Instant now);
   void Take(const std::vector<std::string>& values);
   void Recall();
   void WriteChanges();
-  void Write(const std::string& name, std::optional<Entry> entry);
+  void Write(const std::string& name, std::optional<std::string> rack);
 
   Archive& archive_;
   const std::string prefix_;

@@ -47,6 +47,7 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
       membership_(config_, peers_, random),
       clears_(record_store_.record(), peers_, random, outbox, config_.recovery_clock),
       quota_changes_(record_store_.record(), peers_, outbox),
+      order_changes_(record_store_.record(), peers_, outbox),
       retirements_(record_store_.record(), peers_) {}
 
 void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
@@ -109,6 +110,7 @@ void Replicator::Advance(Instant now) {
   if (copies_ && !record_store_.can_swap() && !record_store_.undecided()) copies_->CallOffHandovers(now);
   clears_.Answer();
   quota_changes_.Answer();
+  order_changes_.Answer();
   for (Address& asker : retirements_.Answer()) retire_askers_.push_back(std::move(asker));
 }
 
@@ -159,6 +161,7 @@ bool Replicator::TalkToEtcd(Instant now) {
     PoolRecord next = record();
     if (copies_) Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
     PlanGenerations(now, next);
+    order_changes_.Plan(next);
     retirements_.Plan(next);
     membership_.Plan(next);
     PlanUpgrade(next);

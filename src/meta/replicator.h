@@ -5,6 +5,7 @@
 
 #include "meta/control/clears.h"
 #include "meta/control/membership.h"
+#include "meta/control/order_changes.h"
 #include "meta/control/quota_changes.h"
 #include "meta/control/record_store.h"
 #include "meta/control/retirements.h"
@@ -29,6 +30,11 @@ class Replicator {
     review_due_ = true;
     quota_changes_.Receive(from, request);
   }
+  void Order(const Address& from, const wire::NodeOrder& request) {
+    review_due_ = true;
+    order_changes_.Receive(from, request);
+  }
+  void set_lapsed_orders(const NodeOrders& lapsed) { order_changes_.set_lapsed(lapsed); }
   // Returns why not, or nothing if the request is taken.
   std::string Retire(const Address& from, const wire::Retire& request) {
     review_due_ = true;
@@ -81,6 +87,7 @@ class Replicator {
   Membership membership_;
   Clears clears_;
   QuotaChanges quota_changes_;
+  OrderChanges order_changes_;
   Retirements retirements_;
   std::optional<Copies> copies_;  // From enrolment on.
   std::vector<Address> retire_askers_;

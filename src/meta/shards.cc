@@ -247,10 +247,6 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
     node.upgraded = true;
   }
   shared_state_->fleet[heard->node].host = message.sender_host();
-  if (heartbeat.drain_unknown() && shared_state_->fleet[heard->node].draining) {
-    KVTARN_REACHED("drain_resumed");
-    shared_state_->outbox.To(from).set_resume_drain(true);
-  }
   shared_state_->placement.Hear(heard->node);
   for (const auto& [shard, replica] : shared_state_->fleet[heard->node].frees_due)
     PrefetchTombstone(Raw(shard), Raw(replica));
@@ -365,8 +361,6 @@ void Shards::SendWithdrawals() {
   }
 }
 
-uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
-
 bool Shards::SeesLostHistory(Instant now) const { return now < shared_state_->lost_history_until; }
 
 Generation Shards::newest_generation_held_up() const { return shared_state_->newest_generation_held_up; }
@@ -382,7 +376,7 @@ bool Shards::NodesHaveReported(Instant now) {
 
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
-bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }
+Fleet& Shards::fleet() { return shared_state_->fleet; }
 
 void Shards::ProbeDrives() { drive_probes_->Want(); }
 

@@ -17,6 +17,7 @@ namespace kvtarn::meta {
 
 class Archive;
 class DriveProbes;
+class Fleet;
 class Index;
 class Namespaces;
 class NodeRegister;
@@ -65,15 +66,13 @@ class Shards : public Replicated {
 
   // The clients that have been deferred for want of a leader here, since the last call.
   absl::btree_set<Address> TakeMisdirected();
-  uint32_t nodes_heard() const;
   // Whether some node is kept waiting, because its objects are from a history that etcd has lost.
   bool SeesLostHistory(Instant now) const;
   Generation newest_generation_held_up() const;  // As in SharedState.
   // Whether the nodes have had a rebuild's time to tell this server what they hold, and etcd accounts for it.
   bool NodesHaveReported(Instant now);
   Namespaces& namespaces();
-  // Stops reporting a node that has died. Returns false if it is still heard.
-  bool RetireNode(const std::string& name);
+  Fleet& fleet();
   // See leader/nodes/drive_probes.h.
   void ProbeDrives();
   // The restart gate is about to let these servers go, at any time up to `until`.

@@ -44,11 +44,12 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
     if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for sessions.
     leaders_.Learn(message.map());
     sessions_.Learn(leaders_.map());
+    if (message.map().version() == leaders_.map().version())
+      SetDraining(std::ranges::count(message.map().draining(), config_.name) > 0);
   }
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
   tickets_.NoteVersion(from, wire::VersionOf(message));
-  if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
@@ -377,7 +378,6 @@ bool StorageNode::MustStay() {
 }
 
 void StorageNode::SetDraining(bool draining) {
-  if (std::exchange(drain_unknown_, false)) next_heartbeat_ = {};
   if (draining == drainer_.draining()) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
   drainer_.SetDraining(draining);
@@ -396,7 +396,6 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_newest_generation(Raw(table_.newest_restored()));
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
-  heartbeat.set_drain_unknown(drain_unknown_);
   heartbeat.set_undated(withdrawals_.undated());
   heartbeat.set_back_within_us(ToMicros(back_within_));
   heartbeat.set_unhurried(Unhurried(now));

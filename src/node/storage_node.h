@@ -91,7 +91,6 @@ class StorageNode final : public Actor {
   void BeginStop(Duration back_within);
   bool MustStay();
 
-  void SetDraining(bool draining);
   // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
   // answer.
   void ProbeDrives() { ssd_.Probe(); }
@@ -124,6 +123,7 @@ class StorageNode final : public Actor {
     return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
   }
   bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
+  void SetDraining(bool draining);
   void SendHeartbeats(Instant now);
   wire::NodeStats Stats(Instant now) const;
 
@@ -155,7 +155,6 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
-  bool drain_unknown_ = true;  // Until it has had an order.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

@@ -139,6 +139,7 @@ SERVERS_ONLY = [
     "inventories {}",
     "replication {}",
     'retire { server: "meta-a" dead: true }',
+    'node_order { node: "store-a" kind: DRAIN }',
     "map { version: 1000000 }",
 ]
 
@@ -168,8 +169,6 @@ def test_a_request_beyond_the_scope_ends_the_connection(pool, scope, namespace, 
     assert "map" in ask(pool.address, "map_request {}", **who)
     for request in forbidden + SERVERS_ONLY:
         assert outcome(pool.address, "map_request {} " + request, **who) == b"", request
-    for node in pool.servers("node"):
-        assert outcome(node.listen, "drain {}", "NodeMessage", **who) == b""
 
 
 def test_a_reader_cannot_complain_a_replica_away(pool):

@@ -41,7 +41,6 @@ Actor& NodeHost::Boot() {
   for (SimDisk& disk : disks_) disks.push_back(&disk);
   node_.emplace(config, memory_, mover_, disks);
   node_->RestoreMemory(std::exchange(image_, {}));
-  if (cancel_owed_) node_->SetDraining(false);
   return *node_;
 }
 
@@ -172,9 +171,26 @@ void NodeHost::Scrub() {
 }
 
 void NodeHost::SetDraining(bool draining) {
+  if (std::exchange(drain_wanted_, draining) == draining) return;
   scheduler_.Trace(name(), draining ? " is drained" : " is no longer drained");
-  cancel_owed_ = !draining;
-  Post(life(), [this, draining](Instant) { node_->SetDraining(draining); });
+  RepeatDrainOrder(++drain_commands_, stage_.etcd.record().orders_changed_in);
+}
+
+void NodeHost::RepeatDrainOrder(uint64_t command, uint64_t orders_changed_in) {
+  const meta::PoolRecord& record = stage_.etcd.record();
+  const bool ordered = std::ranges::count(meta::MapOf(record).draining(), name()) > 0;
+  if (command != drain_commands_ || (ordered == drain_wanted_ && record.orders_changed_in != orders_changed_in)) return;
+  const std::vector<Address> servers = stage_.MetaAddresses();
+  Order(drain_wanted_ ? wire::NodeOrder::DRAIN : wire::NodeOrder::CANCEL, servers[scheduler_.random().Below(servers.size())]);
+  scheduler_.After(stage_.settings.timing.resend, [=, this] { RepeatDrainOrder(command, orders_changed_in); });
+}
+
+void NodeHost::Order(wire::NodeOrder::Kind kind, const Address& through) {
+  auto message = std::make_shared<wire::Message>();
+  message->mutable_node_order()->set_node(name());
+  message->mutable_node_order()->set_kind(kind);
+  message->mutable_node_order()->set_as_of(stage_.etcd.record().version);
+  stage_.network.Send(*stage_.network.Find("client0"), through, std::move(message));
 }
 
 void NodeHost::Damage(ReplicaFacts& facts) {

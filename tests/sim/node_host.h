@@ -30,8 +30,10 @@ class NodeHost final : public Process {
   // For a node that is down. Only this share of the memory that it kept comes back.
   void ShrinkKeptMemory(double share);
 
-  // A cancellation is repeated to each later process, since the servers may not have heard of it.
+  // What `kvtarn drain` does: it repeats the order, or its cancellation, until etcd has it.
   void SetDraining(bool draining);
+  // Sends one request from the first client's machine, which may be lost or refused.
+  void Order(wire::NodeOrder::Kind kind, const Address& through);
   // Flips a bit of a replica that it holds.
   void Damage(ReplicaFacts& replica);
 
@@ -42,6 +44,7 @@ class NodeHost final : public Process {
   Duration step_pause{};
 
  private:
+  void RepeatDrainOrder(uint64_t command, uint64_t orders_changed_in);
   Actor& Boot() override;
   void Destroy() override;
   void AfterTurn() override;
@@ -60,7 +63,8 @@ class NodeHost final : public Process {
   // again.
   std::vector<ReplicaFacts*> owed_;
   bool terminating_ = false;
-  bool cancel_owed_ = false;
+  bool drain_wanted_ = false;
+  uint64_t drain_commands_ = 0;  // Only the latest goes on asking.
   std::vector<ReplicaFacts*> held_;  // Sealed or published, as of the last turn.
 };
 

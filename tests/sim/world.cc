@@ -81,11 +81,7 @@ void World::Retire(MetaHost& server, MetaHost& through, bool dead) {
 
 void World::RetireDead(NodeHost& node) {
   scheduler.Trace(node.name(), " is declared dead");
-  for (MetaHost& server : metas) {
-    auto message = std::make_unique<wire::Message>();
-    message->mutable_retire()->set_dead_node(node.name());
-    network.Send(clients.front(), server.name(), std::move(message));
-  }
+  for (const MetaHost& server : metas) node.Order(wire::NodeOrder::RETIRE, server.name());
 }
 
 launch::Survey World::TakeSurvey() {

@@ -41,6 +41,13 @@ std::string Serialize(const PoolRecord& record) {
     out.set_challenged_in(server.challenged_in);
     out.set_sole(server.sole);
   }
+  for (const auto& [node, order] : record.orders) {
+    auto& out = *pool.add_orders();
+    out.set_node(node);
+    out.set_retired(order.kind == NodeOrder::Kind::kRetire);
+    out.set_given_in(order.given_in);
+  }
+  pool.set_orders_changed_in(record.orders_changed_in);
   for (const ShardRecord& shard : record.shards) {
     auto& out = *pool.add_shards();
     out.set_epoch(Raw(shard.epoch));
@@ -98,6 +105,9 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
     record.servers.push_back({server.name(), server.address(), Incarnation{server.id()}, server.retiring(),
                               server.challenged_in(), server.sole()});
   }
+  for (const auto& in : pool.orders())
+    record.orders[in.node()] = {in.retired() ? NodeOrder::Kind::kRetire : NodeOrder::Kind::kDrain, in.given_in()};
+  record.orders_changed_in = pool.orders_changed_in();
   for (const auto& in : pool.shards()) {
     ShardRecord shard{
         .epoch = Epoch{in.epoch()}, .leader = Incarnation{in.leader()}, .emptied_in = Epoch{in.emptied_in()}};
@@ -138,6 +148,9 @@ wire::ShardMap MapOf(const PoolRecord& record) {
     auto& out = *map.add_shards();
     out.set_epoch(Raw(shard.epoch));
     if (const ServerRecord* leader = record.Server(shard.leader)) out.set_leader(leader->address);
+  }
+  for (const auto& [node, order] : record.orders) {
+    if (order.kind == NodeOrder::Kind::kDrain) map.add_draining(node);
   }
   return map;
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "meta/control/node_order.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
 
@@ -81,6 +82,8 @@ struct PoolRecord {
   uint32_t default_replicas = 0;
   std::vector<ServerRecord> servers;
   std::vector<ShardRecord> shards;
+  NodeOrders orders;
+  uint64_t orders_changed_in = 0;  // The version in which an operator last gave or cancelled one.
   absl::btree_map<NamespaceId, NamespaceRecord> namespaces;  // Those that have been cleared.
   ClearedPrefixes prefixes;                                  // Also the patterns whose quotas have been set.
   // Drawn for each swap that begins generations, so that its proposer can tell that swap from any other.

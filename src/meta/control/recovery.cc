@@ -37,6 +37,8 @@ PoolRecord Recovered(PoolRecord record, uint64_t floor) {
   record.version = Beyond(std::max(record.version, record.version_seen_by_nodes), floor);
   record.leaps.clear();
   record.servers.clear();
+  // The lost history may have cancelled a drain.
+  absl::erase_if(record.orders, [](const auto& each) { return each.second.kind == NodeOrder::Kind::kDrain; });
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{Beyond(Raw(shard.epoch), floor)}};
   if (record.shards.empty()) return record;
   if (record.recoveries.size() >= kRecoveriesKept) record.recoveries.erase(record.recoveries.begin());

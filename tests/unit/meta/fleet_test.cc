@@ -36,28 +36,31 @@ void Tell(const Fleet& from, Fleet& to) {
   for (const wire::AwaitedNode& report : news.awaited_nodes()) to.HearOf(report);
 }
 
-// It has heard a node that was drained, and then stopped and retired.
-Fleet WitnessOfRetirement() {
+const NodeOrders kDrain = {{"node", {NodeOrder::Kind::kDrain, 5}}};
+const NodeOrders kRetirement = {{"node", {NodeOrder::Kind::kRetire, 5}}};
+
+// It has heard a node that was drained, and then stopped.
+Fleet WitnessOfDrain() {
   Fleet fleet{Timing()};
   wire::Heartbeat last = HeartbeatOf(7);
   last.set_draining(true);
   last.set_map_version(1);
   fleet.Hear("node", last);
   fleet.Disconnected("node");
-  EXPECT_TRUE(fleet.Retire("node"));
   return fleet;
 }
 
-TEST(Fleet, ARetirementOutlivesEveryServerThatWasToldOfIt) {
+TEST(Fleet, ARetirementOutlivesEveryServerThatHeardTheNode) {
   for (const bool session_comes_first : {false, true}) {
-    Fleet latest = WitnessOfRetirement();
+    Fleet latest = WitnessOfDrain();
     for (int restarts = 0; restarts < 3; ++restarts) {
       Fleet next{Timing()};
       if (session_comes_first) next.Expect("node");
+      next.Follow(kRetirement, 5);
       Tell(latest, next);
       const Node& node = next[next.Expect("node")];
       EXPECT_TRUE(node.retired);
-      EXPECT_TRUE(node.draining);
+      EXPECT_TRUE(node.emptied);
       latest = std::move(next);
     }
   }
@@ -65,11 +68,11 @@ TEST(Fleet, ARetirementOutlivesEveryServerThatWasToldOfIt) {
 
 TEST(Fleet, ADrainCountsAsFinishedOnlyOnTheWordOfTheNodeOrOfOneThatHeardIt) {
   Fleet fleet{Timing()};
-  fleet.Recall("node", "", /*draining=*/true);
+  fleet.Follow(kDrain, 5);
   const Node& node = fleet[fleet.Expect("node")];
   EXPECT_TRUE(node.draining);
   EXPECT_FALSE(node.emptied);
-  Tell(WitnessOfRetirement(), fleet);
+  Tell(WitnessOfDrain(), fleet);
   EXPECT_TRUE(node.emptied);
 
   wire::Heartbeat heartbeat = HeartbeatOf(8);
@@ -90,15 +93,19 @@ TEST(Fleet, ADrainCountsAsFinishedOnlyOnTheWordOfTheNodeOrOfOneThatHeardIt) {
   EXPECT_FALSE(node.keeps_nothing());
 }
 
-TEST(Fleet, NewsOfARetirementDoesNotBindANodeThatHasReturned) {
-  const Fleet deaf = WitnessOfRetirement();
-  Fleet fleet{Timing()};
-  Tell(deaf, fleet);
-  const NodeId id = fleet.Hear("node", HeartbeatOf(8))->node;
-  fleet.Disconnected("node");
-  Tell(deaf, fleet);
-  EXPECT_FALSE(fleet[id].retired);
-  EXPECT_FALSE(fleet[id].draining);
+TEST(Fleet, ARetirementEndsOnlyWithAHeartbeatThatWasSentAfterIt) {
+  for (const bool sent_after : {false, true}) {
+    Fleet fleet{Timing()};
+    fleet.Follow(kRetirement, 5);
+    wire::Heartbeat heartbeat = HeartbeatOf(8);
+    heartbeat.set_map_version(sent_after ? 5 : 4);
+    const NodeId id = fleet.Hear("node", heartbeat)->node;
+    EXPECT_FALSE(fleet[id].retired);
+    fleet.Disconnected("node");
+    fleet.Follow(kRetirement, 6);
+    EXPECT_EQ(fleet[id].retired, !sent_after);
+    EXPECT_EQ(fleet.lapsed_orders().contains("node"), sent_after);
+  }
 }
 
 }  // namespace

@@ -196,7 +196,9 @@ TEST_F(NodeTest, EveryFreeIsAnsweredWithTheNextHeartbeat) {
 
 TEST_F(NodeTest, ADrainingNodeTakesNothingAndOffersEverything) {
   FillNode();
-  node_.SetDraining(true);
+  wire::Message order = MapOf(1);
+  order.mutable_map()->add_draining(node_.name());
+  Deliver(0, order);
   EXPECT_EQ(Begin(5), nullptr);
   Poll();
   EXPECT_TRUE(sent_.heartbeat().draining());

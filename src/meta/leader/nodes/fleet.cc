@@ -33,7 +33,7 @@ class RackSet {
   bool several_ = false;
 };
 
-// A node that has not been read yet, or that runs release 0.2.0, knows only how fast it was written to.
+// A node that has not been read yet knows only how fast it was written to.
 uint64_t LinkRateOf(const wire::NodeStats& stats) {
   const wire::LinkReport& link = stats.link();
   const uint64_t measured = link.sent_bytes_per_s() > 0 ? link.sent_bytes_per_s() : link.bytes_per_s();
@@ -72,6 +72,7 @@ NodeId Fleet::Add(const std::string& name) {
   vacant_.pop_back();
   (*this)[id] = {.name = name, .silence = timing_.node_absent};
   by_name_[name] = id;
+  ApplyOrder((*this)[id]);
   return id;
 }
 
@@ -118,12 +119,16 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.back_within = BoundedRestart(heartbeat.back_within_us());
   node.said_it_restarts = node.restarting();
   node.replace_now = false;
-  // A drain outlives the node's process. It ends when it is cancelled, or the node is retired or forgotten.
-  node.drain_unknown = heartbeat.drain_unknown();
-  const bool resumed =
-      node.drain_unknown && node.draining && !node.retired && !KVTARN_MUTANT("drain_forgotten");
-  node.draining = heartbeat.draining() || resumed;
-  node.retired = node.gone_by_hearsay = false;
+  // A heartbeat may have waited in a queue since before the node died. Only its map shows that it is later.
+  if (const auto order = orders_.find(node.name);
+      order != orders_.end() && order->second.kind == NodeOrder::Kind::kRetire &&
+      (heartbeat.map_version() >= order->second.given_in || KVTARN_MUTANT("old_heartbeat_ends_retirement"))) {
+    KVTARN_REACHED("retired_node_returned");
+    LapseOrder(node.name);
+  }
+  ApplyOrder(node);
+  node.draining |= heartbeat.draining();
+  node.gone_by_hearsay = false;
   node.published_bytes = 0;
   // A repair that is under way may still be waiting for its space.
   node.repair_bytes = {0, node.repair_bytes[0] + (node.repairs > 0 ? node.repair_bytes[1] : 0)};
@@ -134,7 +139,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.stats = heartbeat.stats();
   // A node that has just started counts nothing. It has read its drives by the time that it is attached.
   const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
-  node.emptied = node.draining && (attached || node.emptied) && node.stats.replicas() == 0;
+  node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
   node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
   node.link_bytes_per_s = LinkRateOf(node.stats);
   return Heard{*id, arrived};
@@ -180,7 +185,7 @@ Duration Fleet::BoundedRestart(uint64_t micros) const {
 void Fleet::ListAwaited(wire::Message& message) const {
   for (const Node& node : nodes_) {
     const bool drained = !node.reachable() && node.emptied;
-    const bool remembered = drained || node.retired || node.presence == Node::Presence::kGone;
+    const bool remembered = drained || node.presence == Node::Presence::kGone;
     const Duration left = (remembered ? timing_.grace + kRemembered : node.back_within) - node.silence;
     if (node.name.empty() || left <= 0s) continue;
     wire::AwaitedNode& report = *message.add_awaited_nodes();
@@ -188,7 +193,6 @@ void Fleet::ListAwaited(wire::Message& message) const {
     report.set_rack(node.rack);
     report.set_drained(drained);
     report.set_has_failed_drive(node.has_failed_drive);
-    report.set_retired(node.retired);
     report.set_incarnation(Raw(node.incarnation));
     remembered ? report.set_remembered_for_us(ToMicros(left)) : report.set_back_within_us(ToMicros(left));
   }
@@ -205,8 +209,6 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
     node.rack = report.rack();
     node.presence = Node::Presence::kGone;
     node.gone_by_hearsay = true;
-    node.draining = node.emptied = report.drained();
-    node.retired = report.retired();
     node.silence =
         timing_.grace + kRemembered - std::min<Duration>(FromMicros(report.remembered_for_us()), kRemembered);
   }
@@ -214,11 +216,9 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   Node& node = (*this)[*id];
   // An empty session of the node's may have come before the report.
   if (node.incarnation == Incarnation{}) {
-    node.draining |= report.drained();
+    if (node.gone_by_hearsay && node.rack.empty()) node.rack = report.rack();
     node.emptied |= report.drained();
     node.has_failed_drive |= report.has_failed_drive();
-    // Whoever says that it is restarting has heard it since it was retired.
-    node.retired |= report.retired() && !node.restarting();
   }
   if (report.back_within_us() == 0 || node.retired || node.presence != Node::Presence::kAbsent) return;
   // A report of another incarnation is from a server that has missed the node's return.
@@ -230,26 +230,42 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   node.back_within = node.silence + BoundedRestart(report.back_within_us());
 }
 
-void Fleet::Recall(const std::string& name, const std::string& rack, bool draining) {
+void Fleet::Recall(const std::string& name, const std::string& rack) {
   wire::AwaitedNode report;
   report.set_name(name);
   report.set_rack(rack);
   report.set_remembered_for_us(ToMicros(kRemembered));
   HearOf(report);
-  const std::optional<NodeId> id = Find(name);
-  if (!id) return;
-  // The register says that a drain has begun, and not how far it got.
-  if (Node& node = (*this)[*id]; node.drain_unknown || node.incarnation == Incarnation{})
-    node.draining |= draining;
 }
 
-bool Fleet::Retire(const std::string& name) {
+bool Fleet::Reaches(const std::string& name) const {
   const std::optional<NodeId> id = Find(name);
-  if (!id) return true;
-  Node& node = (*this)[*id];
-  node.retired = !node.reachable();
+  return id && (*this)[*id].reachable();
+}
+
+void Fleet::Follow(const NodeOrders& orders, uint64_t record_version) {
+  if (std::exchange(orders_version_, record_version) == record_version) return;
+  const NodeOrders lapsed = std::exchange(lapsed_orders_, {});
+  const NodeOrders earlier = std::exchange(orders_, {});
+  for (const auto& [name, order] : orders) {
+    const auto ended = lapsed.find(name);
+    (ended != lapsed.end() && ended->second == order ? lapsed_orders_ : orders_)[name] = order;
+  }
+  for (Node& node : nodes_) {
+    if (earlier.contains(node.name) || orders_.contains(node.name)) ApplyOrder(node);
+  }
+}
+
+void Fleet::ApplyOrder(Node& node) {
+  const auto order = orders_.find(node.name);
+  const auto is = [&](NodeOrder::Kind kind) { return order != orders_.end() && order->second.kind == kind; };
+  node.draining = is(NodeOrder::Kind::kDrain);
+  node.retired = is(NodeOrder::Kind::kRetire) && !node.reachable();
   if (node.retired) node.back_within = {};
-  return node.retired;
+}
+
+void Fleet::LapseOrder(const std::string& name) {
+  if (const auto order = orders_.extract(name)) lapsed_orders_[name] = order.mapped();
 }
 
 void Fleet::Connect(NodeId id, const Address& connection) {
@@ -271,7 +287,9 @@ void Fleet::SetAddress(NodeId id, const std::string& address) {
 void Fleet::Disconnected(const Address& connection) {
   const auto found = by_connection_.extract(connection);
   if (!found) return;
-  (*this)[found.mapped()].connected = false;
+  Node& node = (*this)[found.mapped()];
+  node.connected = false;
+  if (orders_.contains(node.name)) ApplyOrder(node);
   reconnection_due_ = listened_ + 3 * timing_.node_heartbeat;
 }
 
@@ -334,6 +352,11 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
       Forget(NodeId{i});
     }
   }
+  for (const auto& [name, order] : orders_) {
+    // A node must be known before it can be forgotten, which is what ends its order.
+    if (!Find(name) && KnowsWhoIsAbsent()) Recall(name, "");
+    if (const std::optional<NodeId> id = Find(name)) ApplyOrder((*this)[*id]);
+  }
   WeighRestarts(gone);
   return gone;
 }
@@ -374,6 +397,7 @@ void Fleet::Forget(NodeId id) {
   Node& node = (*this)[id];
   if (node.connected) by_connection_.erase(node.connection);
   by_name_.erase(node.name);
+  LapseOrder(node.name);
   SetAddress(id, "");
   node = {.presence = Node::Presence::kGone};
   vacant_.push_back(id);
@@ -388,6 +412,7 @@ void Fleet::Report(wire::MetaStatus& status) const {
     out.set_rack(node.rack);
     out.set_up(node.reachable());
     out.set_draining(node.draining);
+    out.set_emptied(node.emptied);
     out.set_slow(node.slow);
     out.set_incarnation(Raw(node.incarnation));
     out.set_heartbeat_stamp(node.heartbeats);

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/timing.h"
+#include "meta/control/node_order.h"
 #include "wire/actor.h"
 
 namespace kvtarn::meta {
@@ -54,7 +55,7 @@ struct alignas(64) Node {
 
   Presence presence = Presence::kAbsent;
   bool connected = false;
-  bool draining = false;
+  bool draining = false;  // That is its order, or it has yet to learn that the order is cancelled.
   bool emptied = false;  // Its drain is known to have left no replica on it, so it is meant to leave.
   bool has_failed_drive = false;
   bool retired = false;          // An operator has called it dead, and it has not spoken since.
@@ -73,7 +74,7 @@ struct alignas(64) Node {
   // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.
   uint64_t link_bytes_per_s = 0;
   uint64_t stamp = 0;       // For its tickets.
-  uint64_t heartbeats = 0;  // For the restart gate. A node of release 0.2.0 sends no stamp.
+  uint64_t heartbeats = 0;  // For the restart gate.
   // Of this server's tickets: those that are live, and those published since the last
   // heartbeat. These belong to Claims.
   uint64_t claimed_bytes = 0;
@@ -105,7 +106,6 @@ struct alignas(64) Node {
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;
-  bool drain_unknown = false;     // To the node itself, as of its last heartbeat.
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
 };
@@ -135,18 +135,21 @@ class Fleet {
   // Returns nothing for a heartbeat that is invalid or out of date.
   std::optional<Heard> Hear(const Address& from, const wire::Heartbeat& heartbeat);
   void Disconnected(const Address& connection);
-  // An operator calls the node dead, so it is no longer reported or waited for. Returns false if it is still
-  // heard.
-  bool Retire(const std::string& name);
+  bool Reaches(const std::string& name) const;
 
-  // A server that starts while nodes are restarting, lost, drained or retired has missed their last
+  // Takes the operator's orders from the pool's record, which has this version.
+  void Follow(const NodeOrders& orders, uint64_t record_version);
+  // Those of them that have ended: the node has been forgotten, or has lived on after its retirement.
+  const NodeOrders& lapsed_orders() const { return lapsed_orders_; }
+
+  // A server that starts while nodes are restarting, lost or emptied has missed their last
   // heartbeats, and so may one that was cut off. So the others tell it. It believes only the first report of
   // each node, so they cannot keep renewing each other's memories.
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
   // What the archive says of a node (meta/node_register.h). One that this server does not know is listed as
   // gone.
-  void Recall(const std::string& name, const std::string& rack, bool draining);
+  void Recall(const std::string& name, const std::string& rack);
 
   // Lets time pass for the silent. Returns the nodes that have just gone. The last `unread` of a silence does
   // not count, since a heartbeat from then may be waiting in this server's own queue.
@@ -208,6 +211,8 @@ class Fleet {
 
  private:
   NodeId Add(const std::string& name);
+  void ApplyOrder(Node& node);
+  void LapseOrder(const std::string& name);
   void Connect(NodeId id, const Address& connection);
   void SetAddress(NodeId id, const std::string& address);
   void SetRack(Node& node, const std::string& rack);
@@ -224,6 +229,9 @@ class Fleet {
   absl::flat_hash_map<std::string, NodeId> by_address_;
   absl::flat_hash_map<Address, NodeId> by_connection_;
   absl::flat_hash_map<uint64_t, std::optional<NodeId>> by_host_;
+  NodeOrders orders_;  // Those in force.
+  NodeOrders lapsed_orders_;
+  uint64_t orders_version_ = 0;
   Instant last_tick_{};
   Duration listened_{};
   Duration reconnection_due_{};

@@ -1,0 +1,45 @@
+// Draining and retiring nodes at an operator's request, by changing the pool's record.
+#pragma once
+
+#include <vector>
+
+#include "meta/control/record.h"
+#include "meta/replication/peers.h"
+
+namespace kvtarn::meta {
+
+// A node has one order at most, and the latest wins. A request names the version of the record that its sender
+// last saw, and acts only if no order has been given or cancelled since. So one that is repeated, or was held
+// up in a paused server, cannot undo a later one.
+//
+// A request is held for a few seconds at most. Whoever still wants it by then has asked again.
+class OrderChanges {
+ public:
+  OrderChanges(const PoolRecord& record, const Peers& peers, Outbox& outbox)
+      : record_(record), peers_(peers), outbox_(outbox) {}
+
+  void Receive(const Address& from, const wire::NodeOrder& request);
+  // These have ended without a request (Fleet::lapsed_orders), and are erased if they are still the latest.
+  void set_lapsed(const NodeOrders& lapsed) { lapsed_ = lapsed; }
+  // Edits the record that is about to be proposed.
+  void Plan(PoolRecord& next);
+  void Answer();
+
+ private:
+  struct Request {
+    Address from;
+    wire::NodeOrder order;
+    Duration expiry;
+  };
+
+  // Returns whether the request is finished with.
+  bool Answer(const Request& request);
+
+  const PoolRecord& record_;
+  const Peers& peers_;
+  Outbox& outbox_;
+  std::vector<Request> waiting_;
+  NodeOrders lapsed_;
+};
+
+}  // namespace kvtarn::meta
