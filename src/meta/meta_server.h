@@ -35,7 +35,8 @@ class MetaServer : public Actor {
 
  private:
   void AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request);
-  void Retire(Instant now, const Address& from, const wire::Retire& request);
+  void Retire(const Address& from, const wire::Retire& request);
+  void Order(const Address& from, const wire::NodeOrder& request);
   void AnswerMapRequest(const Address& from, const wire::MapRequest& request);
   void PassToShards(Instant now, const Address& from, const wire::Message& message);
   void FollowWrites(Instant now);

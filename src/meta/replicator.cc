@@ -44,6 +44,7 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
       membership_(config_, peers_, random),
       clears_(record_store_.record(), peers_, random, outbox),
       quota_changes_(record_store_.record(), peers_, outbox),
+      order_changes_(record_store_.record(), peers_, outbox),
       retirements_(record_store_.record(), peers_),
       releases_(record_store_.record(), peers_, outbox),
       witnesses_(record_store_.record(), config_.timing, outbox) {}
@@ -116,6 +117,7 @@ void Replicator::Advance(Instant now) {
   clears_.Answer();
   quota_changes_.Answer();
   releases_.Answer();
+  order_changes_.Answer();
   for (Address& asker : retirements_.Answer()) retire_askers_.push_back(std::move(asker));
 }
 
@@ -158,6 +160,7 @@ bool Replicator::TalkToEtcd(Instant now) {
     if (copies_) Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
     clears_.Plan(next);
     quota_changes_.Plan(next);
+    order_changes_.Plan(next);
     releases_.Plan(next);
     retirements_.Plan(next);
     membership_.Plan(next);

@@ -17,6 +17,7 @@ namespace kvtarn::meta {
 
 class Archive;
 class DriveProbes;
+class Fleet;
 class Index;
 class Namespaces;
 class NodeRegister;
@@ -62,10 +63,8 @@ class Shards : public Replicated {
 
   // The clients that have been deferred for want of a leader here, since the last call.
   absl::btree_set<Address> TakeMisdirected();
-  uint32_t nodes_heard() const;
   Namespaces& namespaces();
-  // Stops reporting a node that has died. Returns false if it is still heard.
-  bool RetireNode(const std::string& name);
+  Fleet& fleet();
   // See leader/nodes/drive_probes.h.
   void ProbeDrives();
   // The restart gate is about to let these servers go, at any time up to `until`.

@@ -54,6 +54,13 @@ void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
   }
 }
 
+void GiveBackRetirements(const PoolRecord& lost, PoolRecord& next) {
+  for (const auto& [node, order] : lost.orders) {
+    if (order.kind == NodeOrder::Kind::kRetire && !next.Contains(order.given_in))
+      next.orders.try_emplace(node, NodeOrder{order.kind, next.version + 1});
+  }
+}
+
 }  // namespace
 
 bool HasFactsOf(const PoolRecord& record, uint64_t version) {
@@ -65,14 +72,20 @@ bool AccountsFor(const PoolRecord& record, uint64_t version) {
          (version <= record.newest_lost && record.eras.FirstAfter(version) <= record.held_before);
 }
 
+void HoldBefore(uint64_t era_base, PoolRecord& next) {
+  next.held_before = era_base;
+  next.holding = !KVTARN_MUTANT("loss_holds_nothing");
+  absl::erase_if(next.orders, [&](const auto& each) {
+    return each.second.kind == NodeOrder::Kind::kDrain && each.second.given_in < era_base;
+  });
+}
+
 void NoteLoss(uint64_t version, PoolRecord& next) {
   KVTARN_CHECK(version < next.version);
   if (next.Contains(version)) return;
   next.newest_lost = std::max(next.newest_lost, version);
   const uint64_t restored_before = next.eras.FirstAfter(version);
-  if (restored_before <= next.held_before) return;
-  next.held_before = restored_before;
-  next.holding = !KVTARN_MUTANT("loss_holds_nothing");
+  if (restored_before > next.held_before) HoldBefore(restored_before, next);
 }
 
 void GiveBack(const PoolRecord& lost, PoolRecord& next) {
@@ -82,6 +95,7 @@ void GiveBack(const PoolRecord& lost, PoolRecord& next) {
   if (KVTARN_MUTANT("nothing_given_back")) return;
   GiveBackClears(lost, next);
   GiveBackQuotas(lost, next);
+  GiveBackRetirements(lost, next);
   KVTARN_INVARIANT(AccountsFor(next, lost.version));
 }
 

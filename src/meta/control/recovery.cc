@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "base/probe.h"
 #include "base/random.h"
+#include "meta/control/give_back.h"
 #include "net/clock.h"
 
 namespace kvtarn::meta {
@@ -26,8 +26,7 @@ PoolRecord Challenged(const PoolRecord& restored) {
 PoolRecord Recovered(const PoolRecord& restored, uint64_t random) {
   PoolRecord record = restored;
   record.BeginEra(random);
-  record.held_before = record.version;
-  record.holding = !KVTARN_MUTANT("recovery_holds_nothing");
+  HoldBefore(record.version, record);
   record.servers.clear();
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{record.version + 1}};
   record.Succeed(restored);
