@@ -54,7 +54,7 @@ void AddRecoverCommand(Command& kvtarn) {
   auto& flags = recover.Keep<RecoverFlags>();
   AddEtcdFlags(recover, flags.etcd);
   recover.Add("--from-ssd", flags.ssd_dir,
-              "If etcd is empty: a stopped node's --ssd-dir, to take the pool from");
+              "If etcd is empty: a stopped node's --dir, to take the pool from");
   recover.Run([&flags] { return Recover(flags); });
 }
 

@@ -1,12 +1,14 @@
 """Three metadata servers, three nodes, and one etcd whose disk can be put back as it was at the start."""
 
+import base64
 import json
 import shutil
 import subprocess
 import tempfile
+from types import SimpleNamespace
 
 import kvtarn
-from harness import run, start, wait_until
+from harness import etcd, run, start, wait_until
 
 ETCD = "--etcd=http://127.0.0.1:2379"
 METAS = {f"m{i}": f"127.0.0.1:{7001 + i}" for i in range(3)}
@@ -40,9 +42,13 @@ def kill(*processes):
 
 
 class BackedUpPool:
-    def __init__(self, **meta_options):
+    def __init__(self, record: bytes = b"", **meta_options):
+        """`record` is what etcd holds at first, if anything."""
         self.folder, self.metas = tempfile.mkdtemp(), {}
         self._start_etcd()
+        if record:
+            key, value = (base64.b64encode(each).decode() for each in (b"kvtarn/pool", record))
+            etcd.call(SimpleNamespace(name="etcd", listen="127.0.0.1:2379"), "kv/put", key=key, value=value)
         self.start_metas(*METAS, **meta_options)
         flags = f"--address={ADDRESS}", "--memory=128MiB"
         self.nodes = [
@@ -82,6 +88,11 @@ class BackedUpPool:
         kill(*self.metas.values())
         run("recover", ETCD)
         self.start_metas(*METAS)
+
+    def release(self) -> None:
+        """Ends the hold, once the pool has no other problem."""
+        wait_until(lambda: ["kvtarn release" in each for each in self.problems()] == [True], "only a hold", timeout=120)
+        run("release", f"--address={ADDRESS}")
 
     def signal_nodes(self, number):
         for node in self.nodes:

@@ -1,8 +1,8 @@
 """A Clear that is confirmed after etcd's recovery is undone, if the metadata servers' clocks had been fast.
 
-An earlier Clear took the record's version to that clock, and etcd has lost it. The recovery goes by the right
-time, and so lands below it. Every node is paused, so none can say so. When they return, the pool asks for a
-second recovery. Passes if that mends it, nothing that was cleared can be read, and another tenant has lost nothing.
+Earlier Clears were made under those clocks, and etcd has lost them. Every node is paused, so none can say so.
+Passes if, after they have returned, a second recovery and a release, nothing that was cleared can be read, and
+another tenant has lost nothing.
 With `control` the clocks are right. With `prefix` the whole tenant is cleared.
 With `unrecovered` the servers start on the old disk with no recovery, and the Clear comes before the only one.
 """
@@ -47,10 +47,10 @@ else:
 time.sleep(22)
 wait_until(clear, "a Clear with the nodes away", timeout=120)
 pool.signal_nodes(SIGCONT)
-if "control" not in sys.argv:
-    wait_until(lambda: "etcd has lost writes" in str(pool.problems()), "the pool to ask for a recovery")
+wait_until(lambda: "kvtarn release" in str(pool.problems()), "the pool to hold its objects")
 time.sleep(10)
 pool.recover()
+pool.release()
 if not within_a_minute(lambda: not pool.problems()):
     verdict(True, f"a second recovery did not mend the pool: {pool.problems()}")
 back, lost = len(objects) - len(missing(client, objects)), len(missing(other, kept))

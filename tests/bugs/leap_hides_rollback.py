@@ -1,6 +1,6 @@
 """A metadata server that was paused while etcd was rolled back goes on, if a Clear has been made meanwhile.
 
-That Clear makes the record's version leap past the one that the server knows. Passes if the server stops.
+The record's version is by then greater than the one that the server knows. Passes if the server stops.
 """
 
 import subprocess

@@ -1,10 +1,8 @@
 """A Put that is confirmed after etcd has come back with an older disk loses to an earlier object of its key.
 
-Objects are ordered by their leaders' epochs, and those have gone back. Running nodes ignore an old epoch, but one that has
-restarted does not, and the leader overlooks that its objects are of later epochs. So Puts are taken, and `status` says nothing.
-Two other nodes are away with earlier objects of those keys. After the recovery those count as the younger.
-Passes if every Put that was confirmed can be read. With the argument `control`, etcd keeps its disk.
-With `same`, the lost history has one new leader, whose epoch is then used again. With `recovery`, it has a `kvtarn recover`.
+Objects are ordered by their leaders' epochs, of which etcd has lost the latest. Two nodes are away with earlier objects of the keys.
+Passes if all 40 Puts are confirmed, and can be read after a recovery and a release. With the argument `control`, etcd keeps its disk.
+With `same`, the lost history has one new leader, as the restored one will. With `recovery`, it has a `kvtarn recover`.
 With `away`, the nodes that take the Puts are new, so that every node which knows of the lost history is away.
 """
 
@@ -51,10 +49,6 @@ def serves(nodes):
     return now.get("ready") and sum(n["up"] and not n["unattached_shards"] for n in now["nodes"]) == nodes
 
 
-def is_behind():
-    return any("etcd has lost writes" in problem for problem in status().get("problems", []))
-
-
 etcd, meta = start_etcd(), start_meta()
 wait_until(lambda: serves(0), "the pool")
 stop(etcd)
@@ -81,14 +75,15 @@ if "control" not in sys.argv:
     shutil.copytree(f"{folder}/backup", f"{folder}/etcd")
 etcd, meta = start_etcd(), start_meta()
 staying = start_nodes(4, 5) if "away" in sys.argv else start_nodes(2, 3)
-wait_until(lambda: serves(2) or is_behind(), "the pool to serve, or to object")
+wait_until(lambda: serves(2), "the pool to serve")
 with kvtarn.Client(META, timeout=20) as client:
-    stored = [] if is_behind() else [key for key in keys if client.put(key, b"later").value == "stored"]
+    stored = [key for key in keys if client.put(key, b"later").value == "stored"]
 
 stop(meta)
 run("recover", ETCD)
 meta, away = start_meta(), start_nodes(0, 1)
 wait_until(lambda: serves(4), "the whole pool")
+run("release", f"--address={META}")
 with kvtarn.Client(META, timeout=20) as client:
     lost = sum(client.get(key) != b"later" for key in stored)
-verdict(lost, f"{lost} of {len(stored)} confirmed Puts gave way to earlier objects")
+verdict(lost or len(stored) < len(keys), f"{lost} of {len(stored)} confirmed Puts gave way to earlier objects")

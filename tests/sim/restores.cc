@@ -1,6 +1,7 @@
 #include "sim/restores.h"
 
 #include "meta/control/recovery.h"
+#include "sim/world.h"
 #include "wire/convert.h"
 
 namespace kvtarn::sim {

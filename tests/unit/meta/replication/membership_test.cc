@@ -207,16 +207,6 @@ TEST(Clear, KeepsItsRoomHoweverManyQuotasComeAndGo) {
   EXPECT_EQ(pool.record().prefixes.at("*").cleared_before, Generation{});
 }
 
-TEST(Recovery, PassesALostLeapThatAFastClockMade) {
-  constexpr uint64_t kClock = uint64_t{1} << 37, kLost = 2 * kClock;
-  TestPool pool(1);
-  ASSERT_TRUE(pool.Settle());
-  pool[0].replicator->clears().NoteVersion(kLost);
-  pool.Run(1s);
-  EXPECT_LT(pool.record().version, kLost);
-  EXPECT_GT(Recovered(pool.record(), kClock).version, kLost);
-}
-
 TEST(Recovery, AServerThatFindsEtcdBehindStops) {
   for (const bool wiped : {false, true}) {
     TestPool pool(3);
