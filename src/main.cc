@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   AddNamespaceCommands(kvtarn);
   AddQuotaCommand(kvtarn);
   AddAdminCommands(kvtarn);
+  AddReleaseHeldCommand(kvtarn);
   AddRollCommand(kvtarn);
   AddMetaCommand(kvtarn);
   AddNodeCommand(kvtarn);

@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: No metadata server reaches etcd. No shard can fail over, so the loss of one metadata server stops the pool.
 
+      - alert: KvtarnObjectsHeld
+        expr: max by (pool) (kvtarn_meta_hold) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: etcd may have lost writes, so every older object misses. Repeat recent Removes and Clears, then run `kvtarn release`.
+
       - alert: KvtarnManyNodesAbsent
         # A metadata server knows nothing of the nodes that left before it started, or over an hour ago. So its count
         # is also compared with the nodes that Prometheus is told to scrape, and with zero.

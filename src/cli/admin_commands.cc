@@ -128,7 +128,7 @@ absl::Status Explain(AdminFlags& flags) {
   }
   absl::PrintF("%s\n%s", found.summary(), FormatTable(rows));
   if (found.replicas().empty()) absl::PrintF("%s", Hint(flags, identity));
-  return pieces_up.size() >= object.data_pieces ? absl::OkStatus() : absl::NotFoundError("");
+  return pieces_up.size() >= object.data_pieces && !found.held() ? absl::OkStatus() : absl::NotFoundError("");
 }
 
 // Whether the metadata servers agree with a node that says that it is empty. Its heartbeats must have told
@@ -151,13 +151,7 @@ bool IsEmptyInTheIndex(const AdminFlags& flags) {
 }
 
 absl::Status Order(const AdminFlags& flags, const Survey& survey, wire::NodeOrder::Kind kind) {
-  return launch::GiveOrder(survey.map, flags.pool.identity(), [&](uint64_t as_of) {
-    wire::Message request;
-    request.mutable_node_order()->set_node(flags.name);
-    request.mutable_node_order()->set_kind(kind);
-    request.mutable_node_order()->set_as_of(as_of);
-    return request;
-  });
+  return launch::GiveOrder(survey.map, flags.pool.identity(), flags.name, kind);
 }
 
 // Fails if another node has taken its address.

@@ -14,6 +14,7 @@ void AddObjectCommands(Command& kvtarn);
 void AddNamespaceCommands(Command& kvtarn);
 void AddQuotaCommand(Command& kvtarn);
 void AddAdminCommands(Command& kvtarn);
+void AddReleaseHeldCommand(Command& kvtarn);
 void AddRollCommand(Command& kvtarn);
 
 // The servers.

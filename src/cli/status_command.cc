@@ -69,6 +69,8 @@ Json NodeJson(const wire::NodeStatus& node) {
 std::string ToJson(const Survey& survey) {
   Json json = {{"ready", survey.ready()},
                {"objects", survey.objects},
+               {"hold", survey.hold != 0},
+               {"held_objects", survey.held_objects},
                {"under_replicated", survey.under_replicated},
                {"rack_exposed", survey.rack_exposed ? Json(*survey.rack_exposed) : Json()},
                {"unchecked_replicas", survey.unchecked_replicas()},

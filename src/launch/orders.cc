@@ -32,13 +32,17 @@ void AwaitVersion(const wire::ShardMap& map, const net::Identity& identity, uint
 
 }  // namespace
 
-absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, MakeOrder make_order) {
+absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node, wire::NodeOrder::Kind kind) {
+  wire::Message request;
+  request.mutable_node_order()->set_node(node);
+  request.mutable_node_order()->set_kind(kind);
   const Instant deadline = Now() + kPoolPatience;
   for (int turn = 0; Now() < deadline && map.servers_size() > 0; std::this_thread::sleep_for(kPollInterval)) {
     const Address& server = map.servers(turn % map.servers_size()).address();
     const absl::StatusOr<uint64_t> version = VersionAt(server, identity);
+    request.mutable_node_order()->set_as_of(version.value_or(0));
     const absl::StatusOr<wire::Message> reply =
-        version.ok() ? net::AskMeta(server, identity, make_order(*version), kServerPatience) : version.status();
+        version.ok() ? net::AskMeta(server, identity, request, kServerPatience) : version.status();
     if (absl::IsPermissionDenied(reply.status())) return reply.status();
     if (!reply.ok() || !reply->has_order_answer()) {
       ++turn;

@@ -37,6 +37,7 @@ void CountShards(const ShardReports& reports, Survey& survey) {
     survey.attaching_shards += !shard.rebuilding() && !shard.settled();
     survey.short_shards += copies < shard.wanted_copies();
     survey.objects += shard.objects();
+    survey.held_objects += shard.held_objects();
     survey.under_replicated += shard.under_replicated();
     survey.awaiting_repair += shard.awaiting_repair();
     survey.unreachable_holders.insert(shard.unreachable_holders().begin(), shard.unreachable_holders().end());
@@ -137,6 +138,7 @@ void TallyMap(Survey& survey) {
   survey.map = NewestMap(survey);
   survey.shards = survey.map.shards_size();
   NameServers(survey.map, survey);
+  for (const Survey::Meta& server : survey.meta) survey.hold = std::max(survey.hold, server.status.hold());
 }
 
 // A deposed leader may not know it yet, so each shard is believed only at its highest epoch.

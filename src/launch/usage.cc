@@ -157,12 +157,13 @@ void operator+=(wire::Usage& total, const wire::Usage& more) {
   total.set_misses_writing(total.misses_writing() + more.misses_writing());
   total.set_misses_absent(total.misses_absent() + more.misses_absent());
   total.set_misses_rebuilding(total.misses_rebuilding() + more.misses_rebuilding());
+  total.set_misses_held(total.misses_held() + more.misses_held());
   total.set_evictions(total.evictions() + more.evictions());
   total.set_eviction_age_s(total.eviction_age_s() + more.eviction_age_s());
 }
 
 uint64_t MissesOf(const wire::Usage& usage) {
-  return usage.misses_unknown() + usage.misses_writing() + usage.misses_absent() + usage.misses_rebuilding();
+  return usage.misses_unknown() + usage.misses_writing() + usage.misses_absent() + usage.misses_rebuilding() + usage.misses_held();
 }
 
 }  // namespace kvtarn::launch

@@ -34,12 +34,13 @@ class Counters {
 };
 
 void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
-  double stalled = 0, rebuilding = 0, short_of_copies = 0, objects = 0, under_replicated = 0;
+  double stalled = 0, rebuilding = 0, short_of_copies = 0, objects = 0, held = 0, under_replicated = 0;
   for (const wire::MetaStatus::Shard& shard : status.leads()) {
     stalled += shard.stalled();
     rebuilding += shard.rebuilding();
     short_of_copies += static_cast<uint32_t>(shard.in_sync_size()) < shard.wanted_copies();
     objects += shard.objects();
+    held += shard.held_objects();
     under_replicated += shard.under_replicated();
   }
   out.Gauge("pool_shards", "Shards in the pool.", status.map().shards_size());
@@ -50,6 +51,8 @@ void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& o
   out.Gauge("short_shards", "Led shards that are short of an in-sync copy.", short_of_copies);
   out.Gauge("objects", "Objects in the shards that it leads.", objects);
   out.Gauge("under_replicated_objects", "Those of them that are short of a replica.", under_replicated);
+  out.Gauge("held_objects", "Those of them that miss until `kvtarn release`.", held);
+  out.Gauge("hold", "1 from a loss of etcd's history until `kvtarn release`.", status.hold() != 0);
   out.Gauge("records", "Index records in all its copies, led or not.", counters.Take("records_held"));
   out.Counter("failovers", "Shards taken over from a leader that failed.", counters.Take("failovers"));
   out.Gauge("etcd_reachable", "1 if etcd answers.", status.etcd_reachable());
@@ -157,7 +160,7 @@ void AddTenants(const wire::MetaStatus& status, Exposition& out) {
   for (const auto& [reason, count] : {std::pair("unknown", &Usage::misses_unknown),
                                       {"writing", &Usage::misses_writing},
                                       {"absent", &Usage::misses_absent},
-                                      {"rebuilding", &Usage::misses_rebuilding}}) {
+                                      {"rebuilding", &Usage::misses_rebuilding}, {"held", &Usage::misses_held}}) {
     for (const Exposition::Case& tenant : each(count))
       misses.push_back({tenant.label_value, tenant.value, reason});
   }

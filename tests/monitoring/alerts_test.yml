@@ -49,6 +49,17 @@ tests:
           - {labels: '{alertname="KvtarnNoMetadataServer", pool="east"}', value: 1}
           - {labels: '{alertname="KvtarnMetadataServerDown", pool="east"}', value: 1}
 
+  - name: etcd has been restored, and nobody has released the objects
+    interval: 1m
+    input_series:
+      - {series: 'kvtarn_meta_hold{instance="a", pool="east"}', values: 1x10}
+      - {series: 'kvtarn_meta_hold{instance="b", pool="west"}', values: 1x5 0x5}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KvtarnObjectsHeld", pool="east"}', value: 1}
+
   - name: etcd is lost, and then a metadata server
     interval: 1m
     input_series:

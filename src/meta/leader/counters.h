@@ -15,6 +15,7 @@ namespace kvtarn::meta {
   X(lookup_misses_writing)    /* Claimed, but not yet published. */                               \
   X(lookup_misses_absent)     /* Every replica is on an absent node. */                           \
   X(lookup_misses_rebuilding) /* Not yet adopted. */                                              \
+  X(lookup_misses_held)       /* Until `kvtarn release`. */                                       \
   X(claims_granted)                                                                               \
   X(claims_exists)                                                                                \
   X(claims_waited)                                                                                \

@@ -10,6 +10,10 @@ namespace {
 
 std::string SummariseRecord(const Leader& leader, const Record& record) {
   const Object& object = record.object;
+  if (leader.leadership.IsHeld(object) && !IsFragment(record)) {
+    return "It is held, since etcd may have lost a Remove or a Clear that took it. It misses until it is put again, or "
+           "an operator runs `kvtarn release`.";
+  }
   const uint32_t holders =
       CountPieces(record, [&](const Replica& replica) { return leader.sessions.IsVisible(replica.slot); });
   if (object.has_parity()) {
@@ -40,6 +44,15 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
   return "It was never published, or it went longer ago than its leader remembers.";
 }
 
+uint64_t HeldRecords(const Leadership& leadership) {
+  uint64_t records = 0;
+  leadership.index().records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
+    if (leadership.shared_state().log.IsHeld(name.epoch) && !leadership.IsCleared(name.name_space, name.generation, name.epoch))
+      records += holdings.objects;
+  });
+  return records;
+}
+
 }  // namespace
 
 void Explain(Leader& leader, const Address& from, const wire::Explain& request) {
@@ -51,6 +64,7 @@ void Explain(Leader& leader, const Address& from, const wire::Explain& request) 
   const Instant now = leader.leadership.now();
   explanation.set_summary(SummariseRecord(leader, *record));
   ToWire(record->object, explanation.mutable_object());
+  explanation.set_held(leader.leadership.IsHeld(record->object));
   explanation.set_leased_for_us(ToMicros(record->leased_until - now));
   if (record->used_at > kLongAgo)
     explanation.set_idle_us(ToMicros(std::max<Duration>(now - record->used_at, 1us)));
@@ -69,16 +83,16 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
   const Index& index = leader.leadership.index();
   uint64_t short_records = index.short_records(), awaiting_repair = short_records;
   for (uint32_t i = 0; i < index.slot_count(); ++i) {
-    const uint64_t held = index.RecordsAt(Slot{i});
-    if (held == 0) continue;
+    const uint64_t listed = index.RecordsAt(Slot{i});
+    if (listed == 0) continue;
     if (leader.sessions.IsEnded(Slot{i})) {
-      short_records += held;
-      awaiting_repair += held;
+      short_records += listed;
+      awaiting_repair += listed;
       continue;
     }
     const Node& node = leader.sessions.NodeOf(Slot{i});
     const bool away = !leader.sessions.IsReachable(Slot{i}) || node.restarting();
-    if (away) short_records += held;
+    if (away) short_records += listed;
     if (away || !leader.leadership.fleet().IsFresh(node)) status.add_unreachable_holders(node.name);
     if (node.draining) status.add_draining_holders(node.name);
   }
@@ -89,6 +103,7 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
   status.set_rack_exposed(std::max<uint64_t>(racks.exposed(), !status.racks_counted()));
   if (leader.sessions.AwaitsLostNodes()) status.set_fragments_lack(index.LeastThatAFragmentLacks());
   status.set_objects(objects);
+  status.set_held_objects(std::min(HeldRecords(leader.leadership), objects));
   status.set_under_replicated(std::min(short_records, objects));
   status.set_awaiting_repair(std::min(awaiting_repair, objects));
   status.set_rebuilding(leader.leadership.rebuilding());

@@ -56,6 +56,11 @@ class Leadership {
   bool IsCleared(NamespaceId name_space, Generation generation, Epoch epoch) const {
     return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
+  // A held object may have been taken by a call that etcd has lost (R12). It stays in the index, where it is
+  // repaired and evicted as usual.
+  bool IsHeld(const Object& object) const { return shared_state_.log.IsHeld(object.epoch); }
+  // Whether its key is a miss all the same, and so may be put again.
+  bool Hides(const Record& record) const { return IsFragment(record) || IsHeld(record.object); }
 
   // From when a quota may evict it, if it is not used again. This is also its rank among the tenant's
   // objects.

@@ -27,6 +27,7 @@ void AddActivity(const Activity& activity, wire::Usage& usage) {
   usage.set_misses_writing(usage.misses_writing() + activity.misses_writing);
   usage.set_misses_absent(usage.misses_absent() + activity.misses_absent);
   usage.set_misses_rebuilding(usage.misses_rebuilding() + activity.misses_rebuilding);
+  usage.set_misses_held(usage.misses_held() + activity.misses_held);
   usage.set_evictions(usage.evictions() + activity.evictions);
   usage.set_eviction_age_s(usage.eviction_age_s() + activity.eviction_age_s);
 }

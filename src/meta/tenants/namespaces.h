@@ -34,6 +34,7 @@ struct Activity {
   uint64_t misses_writing = 0;
   uint64_t misses_absent = 0;
   uint64_t misses_rebuilding = 0;
+  uint64_t misses_held = 0;
   uint64_t evictions = 0;
   double eviction_age_s = 0;  // Summed over those.
 

@@ -77,7 +77,8 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   Counters& counters = leadership.counters();
   const Key key = FromWire(request.key());
   std::optional<Record> record = leader.removals.Find(key);
-  if (record && IsFragment(*record)) record.reset();
+  const bool held = record && leadership.IsHeld(record->object) && !KVTARN_MUTANT("held_object_served");
+  if (held || (record && IsFragment(*record))) record.reset();
   const Fleet& fleet = leadership.fleet();
   const std::optional<NodeId> readers_node =
       request.local_node().empty() ? fleet.FindOn(sender_host) : fleet.Find(request.local_node());
@@ -89,6 +90,12 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   answer.set_tag(request.tag());
   Activity& activity = leadership.namespaces().ActivityOf(key.name_space);
 
+  if (held && !leadership.rebuilding()) {
+    KVTARN_REACHED("lookup_of_held_object");
+    ++counters.lookup_misses_held;
+    ++activity.misses_held;
+    return answer.set_outcome(wire::LookupAnswer::MISS);
+  }
   if (!record && !leadership.rebuilding()) {
     const bool writing = leader.claims.Live(key) != nullptr;
     ++(writing ? counters.lookup_misses_writing : counters.lookup_misses_unknown);

@@ -70,7 +70,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return refuse(counters.claims_refused_invalid);
   }
   std::optional<Record> record = removals_.Find(key);
-  if (record && !IsFragment(*record) && !KVTARN_MUTANT("two_winners"))
+  const bool exists = record && !(KVTARN_MUTANT("held_object_exists") ? IsFragment(*record) : leadership_.Hides(*record));
+  if (exists && !KVTARN_MUTANT("two_winners"))
     return AnswerFromRecord(*record, writer.caller);
   if (closed_) {
     KVTARN_REACHED("claim_left_to_the_heir");

@@ -68,17 +68,20 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   Object object = ticket->object;
   object.checksum = claimed.checksum;
   const std::optional<Replicas> replicas = SealedReplicas(leader, *ticket, request);
-  if (!replicas || object != claimed || leader.leadership.IsCleared(object)) {
+  // A claim is granted only on a key that misses, and an adoption ends it. But a release does not:
+  //   1. A writer is granted a key whose object is held.
+  //   2. The hold ends. That object is read, and other writers are told that it exists.
+  //   3. The writer's publish arrives, and would replace it.
+  std::optional<Record> earlier = leader.removals.Find(key);
+  const bool taken = earlier && !leader.leadership.Hides(*earlier) && !KVTARN_MUTANT("put_displaces_released_object");
+  if (!replicas || object != claimed || taken || leader.leadership.IsCleared(object) || leader.leadership.IsHeld(object)) {
     leader.claims.EndUnpublished(key);
     return Reject(leader, caller, /*never_published=*/true);
   }
-  // A claim is granted only on a key that is vacant or holds a fragment, and an adoption ends it, so this
-  // replaces nothing that can be read. A fragment has stayed until now, in case the Put failed and its own
-  // nodes returned.
-  if (std::optional<Record> fragment = leader.removals.Find(key)) {
-    KVTARN_REACHED("put_displaces_fragment");
-    KVTARN_INVARIANT(IsFragment(*fragment));
-    leader.removals.DropAll(*fragment, Cause::kSuperseded);
+  // A fragment or a held object has stayed until now, in case the Put failed.
+  if (earlier) {
+    if (IsFragment(*earlier)) KVTARN_REACHED("put_displaces_fragment");
+    leader.removals.DropAll(*earlier, Cause::kSuperseded);
   }
   ++leader.leadership.counters().publishes;
   leader.leadership.Commit(

@@ -1,0 +1,74 @@
+// release: serving the objects that the pool holds back, because a lost call may have taken them.
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <thread>
+
+#include "base/status.h"
+#include "cli/commands.h"
+#include "cli/patterns.h"
+#include "launch/problems.h"
+#include "launch/survey.h"
+#include "net/ask.h"
+#include "net/clock.h"
+
+namespace kvtarn::cli {
+namespace {
+
+using launch::Survey;
+
+constexpr Duration kServerPatience = 3s;
+constexpr Duration kPollInterval = 100ms;
+
+struct ReleaseFlags {
+  PoolFlags pool;
+  std::string node;
+  Duration timeout = 15s;
+};
+
+// It names the hold that the survey showed, so a request that comes late cannot end another.
+absl::Status ReleasePool(const ReleaseFlags& flags, const Survey& survey) {
+  if (survey.hold == 0) {
+    absl::PrintF("The pool is under no hold.\n");
+    return absl::OkStatus();
+  }
+  wire::Message request;
+  request.mutable_release_hold()->set_hold(survey.hold);
+  const Instant deadline = Now() + flags.timeout;
+  for (size_t turn = 0; Now() < deadline; ++turn, std::this_thread::sleep_for(kPollInterval)) {
+    const Survey::Meta& server = survey.meta[turn % survey.meta.size()];
+    if (!server.up) continue;
+    const auto answer = net::AskMeta(server.address, flags.pool.identity(), request, kServerPatience);
+    if (!answer.ok() || !answer->has_release_answer()) continue;
+    if (const std::string& why = answer->release_answer().refusal(); !why.empty())
+      return absl::FailedPreconditionError(why);
+    absl::PrintF("The hold has ended, which releases %s.\n", launch::Count(survey.held_objects, "object"));
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");
+}
+
+absl::Status Release(ReleaseFlags& flags) {
+  KVTARN_TRY(Resolve(flags.pool));
+  if (ScopeOf(flags.pool).level != Scope::Level::kPool)
+    return absl::PermissionDeniedError("only the pool's own token may release objects");
+  const absl::StatusOr<Survey> survey = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
+  KVTARN_TRY(survey.status());
+  if (survey->shards == 0) return absl::UnavailableError("the pool is down; see `kvtarn status`");
+  return ReleasePool(flags, *survey);
+}
+
+}  // namespace
+
+void AddReleaseHeldCommand(Command& kvtarn) {
+  Command& release = kvtarn.Subcommand("release", "Serve the objects that are held since etcd lost writes");
+  release.Footer(
+      "An object whose Remove or Clear was lost can then be read again. So first repeat those calls, or\n"
+      "clear the namespaces that are in doubt. `kvtarn status` says what is held.");
+  auto& flags = release.Keep<ReleaseFlags>();
+  AddPoolFlags(release, flags.pool);
+  release.Add("--timeout", flags.timeout, "Give up after this long");
+  release.Run([&flags] { return Release(flags); });
+}
+
+}  // namespace kvtarn::cli
