@@ -15,6 +15,7 @@ void AddNamespaceCommands(Command& kvtarn);
 void AddQuotaCommand(Command& kvtarn);
 void AddRecoverCommand(Command& kvtarn);
 void AddAdminCommands(Command& kvtarn);
+void AddReleaseHeldCommand(Command& kvtarn);
 void AddRollCommand(Command& kvtarn);
 
 // The servers.
