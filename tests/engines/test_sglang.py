@@ -324,6 +324,7 @@ def overriding(**config) -> dict:
         ({"enable_memory_saver": True}, "may discard its weights"),
         ({"enable_return_routed_experts": True}, "returns what each token chose"),
         ({"enable_return_indexer_topk": True}, "returns what each token chose"),
+        ({"trust_mm_content_hashes": True}, "takes a client's word"),
         ({"hicache_storage_backend": None}, "was started without this backend"),
     ],
     ids=str,

@@ -13,7 +13,7 @@ import torch
 import transformers
 import vllm
 from kvtarn.engines.vllm import KvtarnConnector
-from kvtarn.engines.vllm._reuse import check_layers
+from kvtarn.engines.vllm._reuse import check_layers, check_recurrent_blocks
 from kvtarn.engines.vllm._settings import VllmSettings, namespace
 from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
 from kvtarn.engines.vllm._worker import watched_steps
@@ -107,6 +107,14 @@ def test_a_setting_that_this_model_could_not_have_on_a_cpu_is_refused(
     setattr(getattr(config, section) if section else config, name, value)
     with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
         start(running_engine, config)
+
+
+def test_a_gpu_is_refused_recurrent_blocks_that_span_several_hashes(monkeypatch):
+    check_recurrent_blocks([512], hash_tokens=16)
+    monkeypatch.setattr(vllm.platforms.current_platform, "is_cpu", lambda: False)
+    check_recurrent_blocks([512], hash_tokens=512)
+    with pytest.raises(ValueError, match="kvtarn.*--prefix-match-unit"):
+        check_recurrent_blocks([512], hash_tokens=16)
 
 
 def test_a_server_that_prunes_videos_is_refused(running_engine, llama):

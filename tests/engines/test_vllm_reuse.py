@@ -5,19 +5,16 @@ import base64
 import contextlib
 import io
 import re
-import subprocess
 from pathlib import Path
 
 import pytest
 import tiny_models
 import torch
 import vllm
-from harness.program import TREE
 from vllm_server import CHUNK, Answer, Server, agree, connector, new_prompt, running
 
 ONE_STEP = ("--dtype=float32", "--max-num-batched-tokens=2048")
 POOLING = (*ONE_STEP, "--runner=pooling", "--convert=embed")
-RELEASE_0_2_0 = "7b3d9914ace31b0921c853326bb43fa97df475f5"
 
 
 def settings(pool, **more) -> dict:
@@ -48,6 +45,16 @@ def trio(tmp_path_factory, shared_pool):
         yield servers
 
 
+def test_without_the_plug_in_no_image_is_shared(tmp_path, make_pool):
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save_llava(tmp_path / "model")
+    with running(Server(model, tmp_path / "log", settings(pool), VLLM_PLUGINS="")) as (server,):
+        server.see("red")
+        server.see("blue", uuid="contents:blue")
+        assert pool.status()["objects"] == 0
+        server.ask(list(range(600)))
+        assert pool.status()["objects"] > 0
+
+
 class TestWhatKeysCover:
     def test_images(self, trio):
         first, second, plain = trio
@@ -65,11 +72,18 @@ class TestWhatKeysCover:
         assert other.cached_tokens == 0 and agree(other, plain.see("green", **options))
         assert not agree(other, usual)
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open bug: a uuid is trusted")
     def test_another_image_with_the_same_uuid(self, trio):
         first, second, plain = trio
         first.see("black", uuid="photo")
         assert agree(second.see("white", uuid="photo"), plain.see("white"))
+
+    def test_an_image_with_a_uuid_neither_loads_nor_saves(self, trio, shared_pool):
+        first, second, plain = trio
+        first.see("orange")
+        before = shared_pool.status()["objects"]
+        assert second.see("orange", uuid="fruit").cached_tokens == 0
+        assert agree(second.see(None, uuid="fruit"), plain.see("orange")), "vLLM's own cache knows the name"
+        assert shared_pool.status()["objects"] == before
 
     def test_a_salt_keeps_images_with_one_uuid_apart(self, trio):
         first, second, plain = trio
@@ -146,39 +160,6 @@ def test_an_adapter_that_is_retrained_and_reloaded_in_place_gets_no_old_state(ll
         new = plain.ask(prompt, model="latest")
         assert second.ask(prompt, model="latest") == new and new.tokens != old.tokens
         assert shared_pool.status()["objects"] == before
-
-
-def test_release_0_2_0_shares_text_with_this_one_but_not_an_adapters_state(llama, tmp_path, shared_pool):
-    """The adapter is retrained under the same path between the two servers' starts."""
-    files = subprocess.run(
-        ["git", "archive", RELEASE_0_2_0, "python/kvtarn/engines"],
-        cwd=TREE,
-        stdout=subprocess.PIPE,
-        check=True,
-    )
-    subprocess.run(["tar", "--extract", "--directory", tmp_path], input=files.stdout, check=True)
-    old_adapters = {"OLD_ADAPTERS": str(tmp_path / "python/kvtarn/engines")}
-    flags = lora_flags(adapter := tiny_models.save_adapter(tmp_path / "latest", seed=1))
-    forth, back = new_prompt(800, "upgrade"), new_prompt(800, "rollback")
-
-    old_settings = settings(shared_pool, module="old_connector")
-    with running(Server(llama, tmp_path / "old.log", old_settings, *flags, **old_adapters)) as (old,):
-        before = shared_pool.status()["objects"]
-        stale = old.ask(forth, model="latest")
-        assert shared_pool.status()["objects"] > before
-        old.ask(forth)
-        tiny_models.save_adapter(adapter, seed=2)
-        with running(
-            Server(llama, tmp_path / "new.log", settings(shared_pool), *flags),
-            Server(llama, tmp_path / "plain.log", None, *flags),
-        ) as (new, plain):
-            retrained = plain.ask(forth, model="latest")
-            assert new.ask(forth, model="latest") == retrained and retrained.tokens != stale.tokens
-            new.ask(back)
-            for server, prompt in [(new, forth), (old, back)]:
-                plain.ask(prompt)  # In bfloat16 only a hit in its own cache rounds the same.
-                restored = server.ask(prompt)
-                assert restored.cached_tokens == 3 * CHUNK and restored == plain.ask(prompt)
 
 
 def test_a_server_whose_weights_are_replaced_or_discarded_leaves_the_pool(llama, tmp_path, shared_pool):

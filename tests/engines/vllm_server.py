@@ -102,13 +102,14 @@ class Server(contextlib.AbstractContextManager):
         choice, details = reply.json()["choices"][0], reply.json()["usage"]["prompt_tokens_details"]
         return Answer(choice["token_ids"], choice["logprobs"]["token_logprobs"], details["cached_tokens"])
 
-    def see(self, colour: str, uuid: str | None = None, **options) -> Answer:
+    def see(self, colour: str | None, uuid: str | None = None, **options) -> Answer:
         """Asks about an image. The prompt has three whole chunks, and the image begins in the first."""
-        PIL.Image.new("RGB", (336, 336), colour).save(png := io.BytesIO(), "PNG")
+        PIL.Image.new("RGB", (336, 336), colour or 0).save(png := io.BytesIO(), "PNG")
         url = "data:image/png;base64," + base64.b64encode(png.getvalue()).decode()
         content = [
             {"type": "text", "text": "w5 w6 w7"},
-            {"type": "image_url", "image_url": {"url": url}} | ({"uuid": uuid} if uuid else {}),
+            {"type": "image_url", "image_url": {"url": url} if colour else None}
+            | ({"uuid": uuid} if uuid else {}),
             {"type": "text", "text": " ".join(f"w{n}" for n in range(11, 205))},
         ]
         request = {"messages": [{"role": "user", "content": content}], "max_tokens": 6, "temperature": 0}

@@ -24,6 +24,7 @@ from vllm.config import KVTransferConfig, get_current_vllm_config
 from vllm.distributed import get_tp_group
 from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.core.kv_cache_utils import resolve_kv_cache_block_sizes
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.kv_cache_interface import MambaSpec
 from vllm.v1.request import Request
@@ -35,6 +36,7 @@ from kvtarn.engines.vllm import _combined
 from kvtarn.engines.vllm._reuse import (
     check_layers,
     check_model,
+    check_recurrent_blocks,
     evict_false_states,
     keep_apart,
     may_share,
@@ -85,6 +87,10 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             self._is_alone = _count_connectors(get_current_vllm_config().kv_transfer_config) == 1
         else:
             engine = held_by_callers(EngineCore)[0]
+            check_recurrent_blocks(
+                (self._group_tokens_per_block[group] for group in self._recurrent_groups),
+                resolve_kv_cache_block_sizes(kv_cache_config, engine.vllm_config)[1],
+            )
             # Not in `vllm_config`, which under MultiConnector is a copy that the scheduler does not read.
             engine.vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
             # A lookup that dies with LMCache's server is never answered, even if the next heartbeat is.

@@ -43,6 +43,8 @@ def check_server() -> None:
             "has --lora-paths, whose adapters SGLang names by their paths and not by their contents. Load "
             "them with /load_lora_adapter, which gives each a name of its own"
         )
+    if server["trust_mm_content_hashes"]:
+        _refuse("takes a client's word for what an image holds. Leave out --trust-mm-content-hashes")
     if server["disable_radix_cache"]:
         _refuse("has no radix cache, and so takes requests whose tokens do not decide their state")
     if server["disaggregation_decode_enable_radix_cache"]:

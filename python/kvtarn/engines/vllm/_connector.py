@@ -29,7 +29,7 @@ from kvtarn.engines.vllm._plan import Plan, Report, Share
 from kvtarn.engines.vllm._planner import Planner
 from kvtarn.engines.vllm._remote import RemoteWorkers
 from kvtarn.engines.vllm._resets import watch_resets
-from kvtarn.engines.vllm._reuse import check_model
+from kvtarn.engines.vllm._reuse import check_model, check_recurrent_blocks
 from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
 from kvtarn.engines.vllm._worker import Worker
 
@@ -84,6 +84,8 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             self._settings.chunk_tokens,
             manager.block_pool.hash_block_size,
         )
+        recurrent = (group.block_tokens for group in self._groups if group.keeps is Keeps.STATE)
+        check_recurrent_blocks(recurrent, layout.hash_tokens)
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
         roles = {"loads": config.is_kv_consumer, "saves": config.is_kv_producer}
         self._planner = Planner(

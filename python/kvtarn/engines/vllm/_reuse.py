@@ -16,10 +16,12 @@ from vllm.model_executor.layers.attention import Attention, MLAAttention
 from vllm.model_executor.layers.mamba.abstract import MambaBase
 from vllm.model_executor.models.config import MODELS_CONFIG_MAP
 from vllm.model_executor.models.registry import _VLLM_MODELS
+from vllm.platforms import current_platform
 from vllm.utils.import_utils import resolve_obj_by_qualname
 from vllm.v1.request import Request
 
 from kvtarn.engines import _weights
+from kvtarn.engines._vllm_media import is_named_by_contents
 
 # By exact name. The other subclasses of Attention change what a token attends to.
 _CAUSAL_ATTENTION = ("Attention", "ChunkedLocalAttention")
@@ -103,6 +105,19 @@ def check_layers(layers: Iterable[Any]) -> None:
             _refuse(f"has attention that is not causal, or not known to be: a {kind}")
 
 
+def check_recurrent_blocks(block_tokens: Iterable[int], hash_tokens: int) -> None:
+    """Refuses a GPU whose recurrent blocks are larger than a hash's.
+
+    Its kernels may cache a true state under the hash of a false one, and `evict_false_states` could then take
+    the wrong one of the two.
+    """
+    if not current_platform.is_cpu() and any(tokens > hash_tokens for tokens in block_tokens):
+        _refuse(
+            f"hashes every {hash_tokens} tokens, and so caches recurrent states from inside its blocks. "
+            "Leave out --prefix-match-unit"
+        )
+
+
 def watch_weights(config: VllmConfig) -> None:
     """In a worker. These are the calls that need no weight transfer."""
     worker = resolve_obj_by_qualname(config.parallel_config.worker_cls)
@@ -119,6 +134,8 @@ def may_share(request: Request, harmless: Sequence[str]) -> bool:
         request.lora_request is None
         # They have the embeddings' bytes, but not their type, nor which positions hold tokens instead.
         and request.prompt_embeds is None
+        # They have a medium's name, which two clients may give to different contents.
+        and (all(map(is_named_by_contents, request.mm_features)) or _is_among("media.uuid", harmless))
         # A prompt that arrives in parts is rewritten as it goes.
         and not request.resumable
         # They have none of these, which carry token types, and the masks of some models.
