@@ -56,6 +56,21 @@ def test_a_server_serves_and_stops(make_pool: Callable[..., Pool], full_pipe: tu
         assert node.wait(60) == 0
 
 
+def test_a_metadata_server_leads(make_pool: Callable[..., Pool], full_pipe: tuple[int, int]) -> None:
+    pool = make_pool(meta=1, nodes=2)
+    saved = save(client := pool.client(), "key", 200, KIB)
+    etcd = ",".join(f"http://{member.listen}" for member in pool.servers("etcd"))
+    with start(
+        "meta", "--name=unread", "--listen", free_address(), "--etcd", etcd, stderr=full_pipe[1]
+    ) as server:
+        try:
+            wait_until(lambda: sum(one["leads"] > 0 for one in pool.status()["meta"]) == 2, "it to lead")
+            pool.wait_healthy()
+            assert not missing(client, saved)
+        finally:
+            server.kill()
+
+
 def test_a_reader_that_resumes_gets_the_lines(
     make_pool: Callable[..., Pool], full_pipe: tuple[int, int]
 ) -> None:

@@ -112,9 +112,10 @@ class TestWhatKeysCover:
     def test_a_request_with_an_argument_that_is_not_known_neither_loads_nor_saves(self, trio, shared_pool):
         first, second, plain = trio
         prompt, before = list(range(2000, 2600)), shared_pool.status()["objects"]
+        bypassed = first.metric("kvtarn_lookups_total", "bypassed")
         first.ask(prompt, vllm_xargs={"novel": 1})
         assert shared_pool.status()["objects"] == before
-        assert first.metric("kvtarn_lookups_total", "bypassed") == 1
+        assert first.metric("kvtarn_lookups_total", "bypassed") == bypassed + 1
         # Or its state would reach the pool through the server's own cache.
         assert first.ask(prompt).cached_tokens == 0
         answer = second.ask(prompt, vllm_xargs={"novel": 1})
