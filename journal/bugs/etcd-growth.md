@@ -1,6 +1,6 @@
 # Each Clear stays in etcd's memory
 
-**Still open.** `tests/bugs/etcd_growth.py` shows it: 1,000 Clears of different namespaces add 275 MiB to each member.
+**How it showed.** In `tests/bugs/etcd_growth.py`, 1,000 Clears of different namespaces added 275 MiB to each member.
 
 **Found by** the outside review of 3cd7f4d.
 

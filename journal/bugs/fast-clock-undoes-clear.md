@@ -1,4 +1,4 @@
-# A fast clock spoils etcd's recovery, and can undo a Clear (open only before the recovery)
+# A fast clock spoils etcd's recovery, and can undo a Clear
 
 **How it showed.** The metadata servers' clocks were fast, a Clear was made, and etcd was restored from before it. After the documented recovery the pool asked for a second.
 
@@ -28,7 +28,7 @@
 **Cost.** The record grows by up to 300 bytes. A fast clock still costs a second recovery. The second fix needs `kvtarn recover` and the leaders to be of this release,
 and the node to return within 16 recoveries.
 
-## Still open: a Clear before any recovery
+## What that left open: a Clear before any recovery
 
 If the servers are started on the old disk with no recovery, the epochs say nothing either. This is the script's `unrecovered`, which is expected to fail. Take two histories:
 
@@ -46,3 +46,8 @@ The leap stays, since without it the same Clear is undone with no wrong clock at
 A tester showed that no clock need be wrong if the version is ahead for another reason, as it is for 36 hours after release 0.2.0 has recovered a pool twice: `tests/bugs/version_ahead_undoes_clear.py`, which is
 expected to fail. The faster clock that this release first had passed that lead. It was given up, because [a recovery after a rollback then freed saved objects](rollback-then-recover.md), which takes
 only the documented steps. To add the lead to the clock would keep the version ahead of 0.2.0's for good, and so bring that bug back.
+
+## The fix that closed it
+
+The argument above assumed that two histories can give an object the same numbers. With [eras](../eras-and-notebooks.md) they cannot, and no clock is read.
+The leaps and the three fixes above are gone. `unrecovered` and `version_ahead_undoes_clear.py` now pass, and the `Restore` scenarios have replaced `LostLeap`.

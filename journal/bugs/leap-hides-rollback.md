@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/leap_hides_rollback.py`.
 
 **Cost.** None.
+
+**Since then.** [Eras](../eras-and-notebooks.md) have replaced the leaps. A record follows only the versions that its list of eras contains.

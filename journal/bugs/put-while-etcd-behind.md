@@ -17,9 +17,12 @@ A tester of that fix found two more ways to the same wrong answer, and both are 
 
 Neither can be seen unless some object was born after all that its shard's leader has issued, which takes epochs that have gone back.
 
-**What no fix can cover.** If every node that knows of the lost history is away, nothing in the pool shows that etcd is behind: the servers that run hold exactly what they would hold had that
-history never been, and there they must take Puts. That stays open, and `put_while_etcd_behind.py away` shows it, with 40 of 40.
+**What that could not cover.** If every node that knows of the lost history is away, nothing in the pool shows that etcd is behind: the servers that run hold exactly what they would hold had that
+history never been, and there they must take Puts. `put_while_etcd_behind.py away` showed it, with 40 of 40.
 
 **The tests.** `tests/bugs/put_while_etcd_behind.py`, also with `same` and `recovery`; `AnObjectOfAnEpochThatEtcdHasLostIsKeptAndNoPutIsTaken`, and the two tests after it.
 
 **The cost.** Such a pool serves little until `kvtarn recover` has been run, as was already so when its nodes had not restarted.
+
+**The fix that replaced it.** With [eras](../eras-and-notebooks.md), an epoch from after a restore outranks every lost one, whether or not anybody has noticed the loss.
+So no Put is refused any more, and in every variant of the script all 40 must be stored and read back.

@@ -56,6 +56,7 @@ const std::string& EtcdCluster::Show(const Process& server, bool glance) {
 
 // The recovered cluster is a new one, with no past.
 void EtcdCluster::Overwrite(const meta::PoolRecord& record) {
+  ++restarts_;
   values_.clear();
   shown_.clear();
   Write(meta::Serialize(record));
