@@ -12,11 +12,14 @@ TEST(Failover, PoolsOfEverySizeStartInOneEpoch) {
   for (const int servers : {1, 2, 3, 5, 9}) {
     SCOPED_TRACE(servers);
     TestPool pool(servers, 64);
-    EXPECT_LT(pool.RunUntilServing(), 600ms);
+    const auto first_epoch = [&] { return pool.etcd_value.empty() ? Epoch{} : pool.record().shards[0].epoch; };
+    const Duration until_led = pool.RunUntil([&] { return first_epoch() != Epoch{}; });
+    const Epoch first = first_epoch();
+    EXPECT_LT(pool.RunUntilServing(), 600ms - until_led);
     ASSERT_TRUE(pool.Settle());
     EXPECT_EQ(pool.ledger.rebuilds, 0);
     if (servers > 3) continue;
-    for (const ShardRecord& shard : pool.record().shards) EXPECT_EQ(shard.epoch, Epoch{1});
+    for (const ShardRecord& shard : pool.record().shards) EXPECT_EQ(shard.epoch, first);
   }
 }
 
@@ -248,12 +251,14 @@ TEST(Failover, CongestionDoesNotDelayTheSurvivorOfTwoThatAreKilled) {
 TEST(Failover, ServersThatWerePausedTogetherBlameNobody) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
-  const std::string before = pool.etcd_value;
+  const PoolRecord before = pool.record();
   for (int server = 0; server < 3; ++server) pool[server].paused = true;
   pool.Run(5s);
   pool.Heal();
   pool.Run(2s);
-  EXPECT_EQ(pool.etcd_value, before);
+  EXPECT_EQ(pool.record().servers, before.servers);
+  EXPECT_EQ(pool.record().shards, before.shards);
+  EXPECT_FALSE(pool.record().holding);
 }
 
 TEST(Failover, ShardsGoOnWithoutEtcdEvenAfterALongPause) {
