@@ -65,7 +65,7 @@ Json TenantJson(const wire::Usage& tenant) {
           {"hits", tenant.hits()},
           {"misses",
            {tenant.misses_unknown(), tenant.misses_writing(), tenant.misses_absent(),
-            tenant.misses_rebuilding() + tenant.misses_held()}},
+            tenant.misses_rebuilding(), tenant.misses_held()}},
           {"evictions", tenant.evictions()},
           {"eviction_age_s", tenant.eviction_age_s()}};
 }

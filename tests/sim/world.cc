@@ -81,7 +81,14 @@ void World::Retire(MetaHost& server, MetaHost& through, bool dead) {
 
 void World::RetireDead(NodeHost& node) {
   scheduler.Trace(node.name(), " is declared dead");
-  for (const MetaHost& server : metas) node.Order(wire::NodeOrder::RETIRE, server.name());
+  // Another order may overtake it, and a server may be down, so the command asks again.
+  for (size_t turn = 0; turn < 2 * metas.size(); ++turn) {
+    scheduler.After(turn * settings.timing.resend, [this, &node, turn, as_of = etcd.record().version] {
+      const auto order = etcd.record().orders.find(node.name());
+      if (order == etcd.record().orders.end() || order->second.given_in <= as_of)
+        node.Order(wire::NodeOrder::RETIRE, metas[turn % metas.size()].name());
+    });
+  }
 }
 
 launch::Survey World::TakeSurvey() {
