@@ -47,7 +47,7 @@ void OrderChanges::Plan(PoolRecord& next) {
   }
   for (const auto& [from, order, expiry] : waiting_) {
     const bool overtaken = record_.orders_changed_in > order.as_of() && !KVTARN_MUTANT("late_order_wins");
-    if (overtaken || order.as_of() > record_.version || !Objection(order, next).empty()) continue;
+    if (overtaken || !record_.Contains(order.as_of()) || !Objection(order, next).empty()) continue;
     next.orders_changed_in = next.version + 1;
     if (const std::optional<Kind> kind = WantedBy(order)) {
       next.orders[order.node()] = {*kind, next.orders_changed_in};
