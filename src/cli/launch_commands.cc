@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/notebook_flag.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
 #include "kvtarn/client.h"
@@ -18,6 +19,7 @@ struct UpFlags {
   std::string dir;
   launch::PoolSpec spec;
   bool detach = false;
+  std::string from_ssd;
   std::vector<const Option*> shape;  // The options that only a new pool takes.
 };
 
@@ -80,6 +82,9 @@ absl::Status Up(UpFlags& flags) {
   }
   launch::LaunchOptions options = Interruptible();
   options.bound = !flags.detach;
+  const auto notebook = RecordOnSsd(flags.from_ssd);
+  KVTARN_TRY(notebook.status());
+  options.notebook = *notebook;
   const absl::StatusOr<launch::PoolFile> pool = launch::Up(flags.dir, flags.spec, options);
   KVTARN_TRY(pool.status());
   Describe(*pool, flags.dir);
@@ -118,6 +123,7 @@ void AddUp(Command& kvtarn) {
   // Sets --tls-dir on every server. AddTlsFlag in pool_flags.cc has the gain and the cost. Off, since a local
   // pool's traffic stays on loopback. Turn it on to try out or measure TLS. See journal/credentials.md.
   up.Add("--tls", spec.tls, "Encrypt every connection, with certificates that it makes in DIR/tls");
+  AddFromSsdFlag(up, flags.from_ssd);
   up.Add("--detach", flags.detach, "Return once the pool is ready, and leave it running");
   up.Run([&flags] { return Up(flags); });
 }

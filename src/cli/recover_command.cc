@@ -3,10 +3,9 @@
 
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/notebook_flag.h"
 #include "cli/pool_flags.h"
 #include "meta/control/recovery.h"
-#include "node/sessions/notebooks.h"
-#include "node/shell/disk/file_disk.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -15,16 +14,6 @@ struct RecoverFlags {
   meta::EtcdAccess etcd;
   std::string ssd_dir;
 };
-
-absl::StatusOr<std::optional<meta::PoolRecord>> RecordOnSsd(const std::string& dir) {
-  if (dir.empty()) return std::nullopt;
-  const absl::StatusOr<std::string> stored = node::ReadNotebook(dir);
-  KVTARN_TRY(stored.status());
-  const std::optional<wire::Notebook> notebook = node::DecodeNotebook(*stored);
-  std::optional<meta::PoolRecord> record = notebook ? meta::RecordIn(*notebook) : std::nullopt;
-  if (!record) return absl::NotFoundError(dir + " holds no notebook that can be read; try another SSD");
-  return record;
-}
 
 absl::Status Recover(const RecoverFlags& flags) {
   KVTARN_TRY(CheckEtcd(flags.etcd));
@@ -53,8 +42,7 @@ void AddRecoverCommand(Command& kvtarn) {
       "nodes, and all that they had stored misses until `kvtarn release`.");
   auto& flags = recover.Keep<RecoverFlags>();
   AddEtcdFlags(recover, flags.etcd);
-  recover.Add("--from-ssd", flags.ssd_dir,
-              "If etcd is empty: a stopped node's --dir, to take the pool from");
+  AddFromSsdFlag(recover, flags.ssd_dir);
   recover.Run([&flags] { return Recover(flags); });
 }
 

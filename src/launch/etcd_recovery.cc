@@ -23,6 +23,7 @@ constexpr int kKeysPerPage = 500;
 // etcd takes 128 operations and 1.5 MB in a transaction.
 constexpr size_t kPutsPerCall = 128;
 constexpr size_t kBytesPerCall = 256 << 10;
+constexpr char kNoKeys[] = "[]";
 
 // The term and index at which a log ends. Of two logs, Raft calls the greater of these the newer.
 using LogEnd = std::pair<uint64_t, uint64_t>;
@@ -126,7 +127,7 @@ absl::Status Salvage(Launcher& launcher, Process& member) {
 absl::Status Bootstrap(Launcher& launcher) {
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
   const absl::StatusOr<std::string> text =
-      fs::exists(SalvageFile(launcher)) ? ReadFile(SalvageFile(launcher), SIZE_MAX) : std::string("[]");
+      fs::exists(SalvageFile(launcher)) ? ReadFile(SalvageFile(launcher), SIZE_MAX) : kNoKeys;
   KVTARN_TRY(text.status());
   const Json salvaged = Json::parse(*text, nullptr, false);
   if (!salvaged.is_array()) return absl::DataLossError(SalvageFile(launcher) + " is damaged");
@@ -150,8 +151,9 @@ absl::Status Bootstrap(Launcher& launcher) {
     }));
   }
   if (!fs::exists(SalvageFile(launcher))) return absl::OkStatus();
-  KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped).status());
+  KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped, launcher.options().notebook).status());
   fs::remove(SalvageFile(launcher));
+  launcher.Say("Every object is now held. Repeat any recent Remove or Clear, and then run `kvtarn release`.");
   return absl::OkStatus();
 }
 
@@ -174,6 +176,10 @@ bool MayHoldObjects(const Process* node) {
 }
 
 absl::Status StartWithoutDisks(Launcher& launcher) {
+  if (launcher.options().notebook) {
+    KVTARN_TRY(ReplaceFile(SalvageFile(launcher), kNoKeys));
+    return Bootstrap(launcher);
+  }
   if (std::ranges::none_of(launcher.All(Role::kNode), MayHoldObjects)) {
     launcher.Say("Every etcd disk and every node is empty, so this is a new pool.");
     return Bootstrap(launcher);
@@ -181,12 +187,14 @@ absl::Status StartWithoutDisks(Launcher& launcher) {
   const std::string& dir = launcher.pool().dir;
   return absl::FailedPreconditionError(absl::StrCat(
       "every etcd disk is empty, but the nodes may hold objects. Nothing was erased. Put ", dir,
-      "/etcd-*/data back; or, to start afresh, run `kvtarn down` and delete ", dir));
+      "/etcd-*/data back; or stop a node that has an SSD, and name its folder with --from-ssd; or, to start afresh, run `kvtarn down` and delete ", dir));
 }
 
 // Leaves a quorum running. The metadata servers stay if they can, since they write back what etcd has lost.
 absl::Status RestoreQuorum(Launcher& launcher) {
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kEtcd), 0s));
+  // A recovery from a notebook was cut short.
+  if (ReadFile(SalvageFile(launcher), sizeof(kNoKeys)).value_or("") == kNoKeys) return StartWithoutDisks(launcher);
   if (!launcher.pool().was_ever_ready || fs::exists(SalvageFile(launcher))) return Bootstrap(launcher);
   const absl::StatusOr<std::vector<Process*>> ranked = RankDisks(launcher);
   KVTARN_TRY(ranked.status());

@@ -23,6 +23,7 @@ class Launcher {
   static absl::StatusOr<Launcher> Open(const std::string& dir, const LaunchOptions& options);
 
   PoolFile& pool() { return pool_; }
+  const LaunchOptions& options() const { return options_; }
   std::vector<Process*> All(Role role);
   void Say(const std::string& news) const;
 

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "launch/pool_file.h"
+#include "meta/control/record.h"
 
 namespace kvtarn::launch {
 
@@ -20,6 +21,8 @@ struct LaunchOptions {
   std::function<bool()> interrupted;
   // Hears of steps that take a while, or that the operator should know about.
   std::function<void(const std::string&)> say;
+  // From a node's drive. The pool is recovered from it if every etcd disk is empty.
+  std::optional<meta::PoolRecord> notebook;
 };
 
 // Starts a new pool, or whatever is not running of the one that the folder already holds, and returns once it

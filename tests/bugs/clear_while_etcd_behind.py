@@ -20,6 +20,7 @@ import time
 
 import kvtarn
 from harness import KIB, missing, run, save, start, wait_until
+from harness.holds import release_hold
 from verdict import verdict
 
 ETCD, META = "--etcd=http://127.0.0.1:2379", "127.0.0.1:7001"
@@ -91,10 +92,11 @@ if "control" not in sys.argv and not client.clear():
 for node in nodes:
     node.send_signal(signal.SIGCONT)
 if "bystander" in sys.argv:
-    wait_until(lambda: "etcd has lost writes" in str(problems()), "the pool to notice the loss")
+    wait_until(lambda: "etcd may have lost writes" in str(problems()), "the pool to notice the loss")
 stop(meta)
 run("recover", ETCD)
 meta = start_meta()
+release_hold(META)
 wait_until(lambda: not problems(), "a healthy pool")
 assert "control" not in sys.argv or client.clear()
 back = len(objects) - len(missing(client, objects))

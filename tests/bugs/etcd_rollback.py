@@ -21,6 +21,7 @@ import time
 
 import kvtarn
 from harness import KIB, missing, payload, run, save, start, wait_until
+from harness.holds import release_hold
 from verdict import verdict
 
 ETCD, META = "--etcd=http://127.0.0.1:2379", "127.0.0.1:7001"
@@ -84,6 +85,7 @@ if "twice" in sys.argv:
     run("recover", ETCD)
     meta = start_meta()
     time.sleep(40)
+    run("release", f"--address={META}")
     result, lost = client.put("new", payload("new", KIB)).value, len(missing(client, objects))
     verdict(
         result != "stored" or lost,
@@ -102,6 +104,7 @@ time.sleep(20)  # The operator has been paged.
 stop(meta)
 run("recover", ETCD)
 meta = start_meta()
+release_hold(META)
 wait_until(lambda: not problems(), "a healthy pool")
 lost = len(missing(client, objects))
 verdict(lost, f"after the documented recovery, {lost} of {len(objects)} saved objects are gone")

@@ -104,6 +104,7 @@ begin("etcd")
 run("recover", "--etcd=http://127.0.0.1:2379")
 begin(*METAS, *NODES)
 wait_until(lambda: status()["ready"] and sum(node["up"] for node in status()["nodes"]) == 3, "the pool", 120)
+run("release", f"--address={ADDRESS}")
 time.sleep(3)
 back = [key for key in removed if client.get(key) == objects[key]]
 verdict(

@@ -14,6 +14,7 @@ import time
 
 import kvtarn
 from harness import KIB, run, start, wait_until
+from harness.holds import release_hold
 from verdict import verdict
 
 ETCD = "--etcd=http://127.0.0.1:2379"
@@ -72,6 +73,7 @@ done.set()
 writer.join()
 run("recover", ETCD)
 metas = start_metas()
+release_hold(ADDRESS)
 wait_until(lambda: not problems(), "a healthy pool")
 time.sleep(5)
 with kvtarn.Client(ADDRESS, "chat/model", timeout=5) as client:

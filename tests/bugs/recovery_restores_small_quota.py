@@ -14,6 +14,7 @@ import time
 
 import kvtarn
 from harness import KIB, missing, run, save, start, wait_until
+from harness.holds import release_hold
 from verdict import verdict
 
 ETCD = "--etcd=http://127.0.0.1:2379"
@@ -66,6 +67,7 @@ shutil.copytree(f"{folder}/backup", f"{folder}/etcd")
 etcd = start_etcd()
 run("recover", ETCD)
 metas = start_metas()
+release_hold(ADDRESS)
 wait_until(lambda: not problems(), "a healthy pool")
 time.sleep(2)
 run("quota", "chat/*", "200MiB", f"--address={ADDRESS}")

@@ -4,7 +4,6 @@ The node has restarted since the cancel, so it does not know, and the metadata s
 Passes if the node is not draining after the recovery. With `control` the node does not restart.
 """
 
-import base64
 import sys
 import time
 
@@ -21,17 +20,9 @@ def contents():
     return call(etcd, "kv/range", key="AA==", range_end="AA==")["kvs"]
 
 
-def entry():
-    keys = (kv for kv in contents() if base64.b64decode(kv["key"]).endswith(f"/nodes/{node}".encode()))
-    return next((kv["value"] for kv in keys), None)
-
-
-at_work = wait_until(entry, "the node to be noted in etcd")
 pool.run("drain", node)
-wait_until(lambda: entry() != at_work, "the drain to be noted")
 backup = contents()
 pool.run("drain", node, "--cancel")
-wait_until(lambda: entry() == at_work, "the cancel to be noted")
 if "control" not in sys.argv:
     pool.restart(node)
 pool.wait_healthy()
@@ -43,6 +34,7 @@ for kv in backup:
 run("recover", f"--etcd=http://{etcd.listen}")
 pool.restart(meta)
 wait_until(lambda: pool.status()["ready"] and pool.node_status(node)["up"], "the pool", timeout=60)
+pool.release()
 end = time.monotonic() + 15
 while not (draining := pool.node_status(node)["draining"]) and time.monotonic() < end:
     time.sleep(0.5)

@@ -95,6 +95,7 @@ begin("etcd")
 run("recover", "--etcd=http://127.0.0.1:2379")
 begin(*METAS, *NODES)
 wait_until(whole, "the pool", 120)
+run("release", f"--address={ADDRESS}")
 time.sleep(3)
 back = [key for key in removed if client.get(key) == payload(key, 4 * KIB)]
 verdict(

@@ -33,6 +33,7 @@ for _ in range(2):
     up = pool.run("up", "--detach", code=None, timeout=400)
     print(f"up ended with {up.returncode} after {time.monotonic() - began:.0f} s: {up.stderr.strip()}")
     if up.returncode == 0:
+        pool.release()
         lost = missing(pool.client(), objects)
         verdict(bool(lost), f"{len(lost)} of {len(objects)} objects are missing")
 verdict(True, "the pool cannot be brought up")

@@ -29,5 +29,6 @@ for name in ("etcd-b", "etcd-c"):
 up = pool.run("up", "--detach", code=None, timeout=400)
 if up.returncode != 0:
     verdict(True, f"the pool cannot be brought up: {up.stderr.strip()[-300:]}")
+pool.release()
 lost = missing(pool.client(), objects)
 verdict(bool(lost), f"{len(lost)} of {len(objects)} objects are missing")

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import KIB, free_address, missing, run, save, scrape, start, wait_until, wire
 from harness.etcd import call
+from harness.holds import release_hold
 
 KEY = base64.b64encode(b"a write that was acknowledged").decode()
 POOL_KEY = base64.b64encode(b"kvtarn/pool").decode()
@@ -179,7 +180,7 @@ def test_recovery_by_hand_raises_every_epoch_and_keeps_the_objects(make_pool):
     assert "start the metadata servers" in run("recover", "--etcd", f"http://{etcd.listen}").stdout
     for name in pool.names("meta"):
         pool.restart(name)
-    pool.wait_healthy()
+    release_hold(pool.address)
     assert min(epochs()) > max(before) + 1_000_000
     assert not missing(client, objects | save(client, "after", 100, KIB))
 
@@ -233,6 +234,8 @@ def test_recovery_from_the_one_disk_that_is_left(make_pool):
             call(member, "kv/range", key="AA==", range_end="AA==")["kvs"] for member in pool.servers("etcd")
         ]
     assert contents == [contents[0]] * 3
+    assert missing(client, objects) == list(objects)
+    pool.release()
     assert not missing(client, objects)
 
 

@@ -59,6 +59,11 @@ class Pool:
             flags += [flag if one is True else f"{flag}={one}" for one in values]
         self.run("up", "--detach", *flags)
 
+    def release(self) -> None:
+        """Ends the hold that a recovery of etcd must have begun."""
+        assert self.status()["hold"]
+        self.run("release")
+
     def down(self) -> None:
         self._killed.update(server.pid for server in self.servers())
         self.run("down")
