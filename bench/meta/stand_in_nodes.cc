@@ -54,12 +54,6 @@ class StandInNodes : public Actor {
     for (const auto& attached : message.attacheds()) Attach(node, attached.scope());
     for (const auto& order : message.copy_orders()) BeginCopy(now, node, order);
     for (const auto& verdict : message.verdicts()) Obey(now, node, verdict);
-    for (const auto& withdrawal : message.withdrawals()) {
-      if (!Accepts(node, withdrawal.scope())) continue;
-      wire::Withdrawal& answer = *FrameTo(node, from).add_withdrawn();
-      *answer.mutable_scope() = withdrawal.scope();
-      answer.set_id(withdrawal.id());
-    }
     // A node waits for its heartbeat only until a quarter of its headroom has gone
     // (node/eviction/headroom.cc).
     const auto slack_bytes =

@@ -161,7 +161,10 @@ std::vector<std::string> Problems(const Survey& survey) {
            [](const auto& n) { return n.up() && (n.stats().ssd_drives_ailing() || n.stats().ssd_failed()); }),
        "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_full() > 0; }),
-       "its SSD's file system is full, so objects are evicted and Removes may fail. Free some space there.");
+       "its SSD's file system is full, so objects are evicted. Free some space there.");
+  name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().withheld_replicas() > 0; }),
+       "it holds objects from before the upgrade that may have been removed while it was away. They miss until "
+       "you run `kvtarn release NODE`.");
   const auto attaching = [&](const auto& n) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };

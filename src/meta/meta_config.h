@@ -18,7 +18,7 @@ struct MetaConfig {
   uint32_t replicas = 0;  // Whole copies of each object; zero for pieces with parity.
   Timing timing;
   std::optional<uint32_t> least_piece_bytes = {};  // For the simulator, whose objects are tiny.
-  std::optional<uint32_t> bars_kept = {};          // Likewise, since its Removes are few.
+  std::optional<uint32_t> bars_per_pack = {};      // Likewise, since its Removes are few.
   bool no_fan_out = false;
   bool keep_leaders = false;                      // Never hand a shard over merely to even the load.
   uint64_t recovery_floor = 0;                    // RecoveryFloor() when the server started.

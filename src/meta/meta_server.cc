@@ -28,7 +28,7 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Arc
             shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
                             outbox());
             shards_->UseArchive(archive, record.id);
-            if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
+            if (config.bars_per_pack) shards_->SetBarsPerPack(*config.bars_per_pack);
             shards_->SetRecoveryFloor(config.recovery_floor);
             shards_->ApplyBackupsWith(backups);
             if (config.no_fan_out) shards_->DisableFanOut();
@@ -157,7 +157,6 @@ Instant MetaServer::Poll(Instant now) {
     *outbox().To(asker).mutable_meta_status() = Status(now);
   if (shards_) Redirect();
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
-  if (shards_) shards_->FollowUpgrade(record(), replicator_.UpgradedLately());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   if (const bool behind = EtcdIsBehindNodes(now); std::exchange(said_behind_, behind) != behind && behind) {
     KVTARN_LOG(kError,

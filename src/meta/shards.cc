@@ -14,9 +14,6 @@ namespace {
 
 using Priority = Leadership::Priority;
 
-// What one step of sending withdrawals may do. Passing over a node costs one, and each key sent costs three.
-constexpr size_t kWithdrawalWorkPerStep = 1024;
-
 void Count(const wire::Message& message, Counters& counters) {
   ++counters.received_frames;
   counters.received_heartbeats += message.has_heartbeat();
@@ -26,7 +23,6 @@ void Count(const wire::Message& message, Counters& counters) {
   counters.received_reports += message.replica_reports_size() + message.verdict_requests_size();
   counters.received_evictions += message.evictions_size();
   counters.received_copy_items += message.copy_requests_size() + message.copy_progress_size();
-  counters.received_withdrawals += message.withdrawn_size();
 }
 
 }  // namespace
@@ -51,7 +47,9 @@ void Shards::UseArchive(Archive& archive, PoolId pool) {
       std::make_unique<NodeRegister>(archive, shared_state_->archive_root + "nodes/", shared_state_->fleet);
 }
 
-void Shards::SetBarsKept(uint32_t count) { shared_state_->bars_kept = count; }
+void Shards::SetBarsPerPack(uint32_t count) { shared_state_->bars_per_pack = count; }
+
+void Shards::SetMostBars(uint64_t count) { shared_state_->most_bars = count; }
 
 void Shards::SetRecoveryFloor(uint64_t floor) { shared_state_->recovery_floor = floor; }
 
@@ -201,9 +199,6 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
   each(message.evictions(), Evict);
   each(message.unlisted_replicas(), ChargeUnlisted);
   if (message.has_heartbeat()) SendDueFrees(*node, message);
-  each_in_scope(message.withdrawn(), [](Leader& leader, Slot slot, const wire::Withdrawal& item) {
-    leader.withdrawals.Withdrawn(slot, item);
-  });
 }
 
 // The holders of an object often propose it at about the same time, and one that has just done so has its
@@ -222,30 +217,11 @@ void Shards::SendDueFrees(NodeId node, const wire::Message& message) {
   due.clear();
 }
 
-// It waits for the backups to apply their logs, so it is done once in a heartbeat, and not for each node.
-void Shards::NoteHorizons() {
-  if (shared_state_->now < next_note_of_horizons_) return;
-  next_note_of_horizons_ = shared_state_->now + shared_state_->timing.node_heartbeat;
-  shared_state_->unapplied.Flush();
-  shared_state_->horizons_at_last_release.clear();
-  for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
-    if (const std::optional<Birth> horizon = Bars::HorizonIn(*indexes_[shard]))
-      shared_state_->horizons_at_last_release[ShardId{shard}] = *horizon;
-  }
-}
-
 void Shards::Hear(const Address& from, const wire::Message& message) {
   const wire::Heartbeat& heartbeat = message.heartbeat();
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
   if (!heard) return;
   shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
-  if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
-    node.ran_last_release_at = shared_state_->heard_last_release_at = shared_state_->now;
-    node.upgraded = false;
-    NoteHorizons();
-  } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty() && !heartbeat.undated()) {
-    node.upgraded = true;
-  }
   shared_state_->fleet[heard->node].host = message.sender_host();
   if (heartbeat.drain_unknown() && shared_state_->fleet[heard->node].draining) {
     KVTARN_REACHED("drain_resumed");
@@ -267,12 +243,6 @@ void Shards::Disconnected(Instant, const Address& peer) {
   shared_state_->reachability.Disconnected(peer);
   shared_state_->misdirected.erase(peer);
   shared_state_->namespaces.Disconnected(peer);
-}
-
-void Shards::FollowUpgrade(const PoolRecord& record, bool lately) {
-  shared_state_->upgraded_lately = lately;
-  shared_state_->record_version = record.version;
-  shared_state_->upgraded_in = record.upgraded_in;
 }
 
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
@@ -341,28 +311,8 @@ Instant Shards::DoChores(Instant now) {
   } while (chores_due_[last_chores_] > now);
 
   Leader& leader = *Wake(ShardId{last_chores_});
-  if (!leader.leadership.Admits(Priority::kRepair)) return now;
-  // Each kind of chore gets every other step, if the leader has both.
-  leader.sends_withdrawals_next ^= true;
-  const bool sends = leader.withdrawals.due() <= now && leader.leadership.Admits(Priority::kBackground) &&
-                     (leader.sends_withdrawals_next || leader.WalkDue() > now);
-  sends ? SendWithdrawals() : leader.Walk();
+  if (leader.leadership.Admits(Priority::kRepair)) leader.Walk();
   return now;
-}
-
-// A frame costs more than the items in it, so all the leaders here go round the nodes together.
-void Shards::SendWithdrawals() {
-  const Instant now = shared_state_->now;
-  std::vector<Leader*> askers;
-  for (const auto& leader : leaders_) {
-    if (leader && leader->withdrawals.due() <= now && leader->leadership.Admits(Priority::kBackground))
-      askers.push_back(Wake(leader->leadership.shard()));
-  }
-  for (size_t work = 0; work < kWithdrawalWorkPerStep && !askers.empty();) {
-    last_asked_ = (last_asked_ + 1) % std::max(shared_state_->fleet.size(), 1U);
-    for (Leader* leader : askers) work += 1 + 3 * leader->withdrawals.Ask(NodeId{last_asked_});
-    std::erase_if(askers, [&](const Leader* leader) { return leader->withdrawals.due() > now; });
-  }
 }
 
 uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
@@ -433,6 +383,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
     const Leader* leader = leaders_[shard].get();
     gauges["records_held"] += indexes_[shard]->records().size();
+    gauges["bars"] += leader ? indexes_[shard]->bars().size() : 0;
     gauges["live_leases"] += leader ? indexes_[shard]->LiveLeases(now) : 0;
     gauges["live_claims"] += leader ? leader->claims.size() : 0;
     gauges["live_copies"] += leader ? leader->copies.size() : 0;
@@ -474,10 +425,7 @@ void Shards::StopLeading(Instant, ShardId shard) {
 }
 
 void Shards::RoundDone(Instant now, ShardId shard, Round round) {
-  Leader* leader = leaders_[Raw(shard)].get();
-  if (leader == nullptr) return;
-  leader->leadership.RoundDone(now, round);
-  if (leader->bars.RoundDone(round)) Wake(shard);
+  if (Leader* leader = leaders_[Raw(shard)].get()) leader->leadership.RoundDone(now, round);
 }
 
 }  // namespace kvtarn::meta

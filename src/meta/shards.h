@@ -41,7 +41,8 @@ class Shards : public Replicated {
   // For tests, whose objects are tiny.
   void SetLeastPieceBytes(uint32_t bytes);
   // For tests, whose Removes are few.
-  void SetBarsKept(uint32_t count);
+  void SetBarsPerPack(uint32_t count);
+  void SetMostBars(uint64_t count);
   // What RecoveryFloor() gave when the server started.
   void SetRecoveryFloor(uint64_t floor);
 
@@ -51,7 +52,6 @@ class Shards : public Replicated {
   void Disconnected(Instant now, const Address& peer);
   // Call it before every Poll.
   void FollowQuotas(const PoolRecord& record, Incarnation self);
-  void FollowUpgrade(const PoolRecord& record, bool lately);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
   // Between servers: see Fleet::ListAwaited. Call the first in every turn.
   void TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnation self);
@@ -93,14 +93,12 @@ class Shards : public Replicated {
   void ReceiveFromClient(const Address& from, const wire::Message& message);
   void ReceiveFromNode(const wire::Message& message);
   void SendDueFrees(NodeId node, const wire::Message& message);
-  void NoteHorizons();
   void Hear(const Address& from, const wire::Message& message);
   void Prefetch(const wire::Message& message) const;
   void PrefetchTombstone(uint32_t shard, uint64_t replica) const;
   // The leader of the shard, about to be used; or null.
   Leader* Wake(ShardId shard);
   Instant DoChores(Instant now);
-  void SendWithdrawals();
 
   std::unique_ptr<SharedState> shared_state_;
   std::unique_ptr<NodeRegister> node_register_;  // If there is an archive.
@@ -113,9 +111,7 @@ class Shards : public Replicated {
   uint64_t unfiled_version_ = 0;
   uint64_t record_version_ = 0;  // That quotas last followed.
   uint32_t last_chores_ = 0;     // The shard whose turn it last was.
-  uint32_t last_asked_ = 0;      // The node that was last sent withdrawals.
   Instant next_news_of_nodes_ = Instant::min();
-  Instant next_note_of_horizons_ = Instant::min();
   Instant first_asked_at_ = kNever;  // For NodesHaveReported.
   bool has_led_outside_rebuild_ = false;
   TimeBudget chore_budget_;

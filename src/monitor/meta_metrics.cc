@@ -70,6 +70,8 @@ void AddLookups(const wire::MetaStatus& status, Counters& counters, Exposition& 
   out.Histogram("lookup_seconds",
                 "From deciding a lookup until the backups have confirmed it, and it is answered.",
                 status.lookup_latency(), 25us, 10s);
+  out.Gauge("bars", "Removed keys that are remembered.", counters.Take("bars"));
+  out.Counter("refused_removes", "Removes that found no room for a bar.", counters.Take("removes_refused"));
   out.Gauge("leases", "Objects under a read lease.", counters.Take("live_leases"));
   out.Counter("complaints", "Readers' reports of a missing or damaged replica.", counters.Take("complaints"));
   out.Counter("complaints_under_lease", "Those about a replica that was listed and leased: a guard fired.",

@@ -34,8 +34,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       drainer_(table_, sessions_, config_.timing),
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
-      copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing),
-      withdrawals_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_) {}
+      copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing) {}
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
   const Address from = routes_.Receive(connection, message);
@@ -50,10 +49,9 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   tickets_.NoteVersion(from, wire::VersionOf(message));
   if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
-  for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
+  for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
   for (const auto& attached : message.attacheds()) {
-    if (const std::optional<Birth> horizon = sessions_.OnAttached(from, attached))
-      withdrawals_.Attached(attached, *horizon, wire::VersionOf(message));
+    if (sessions_.OnAttached(from, attached)) vetting_.Attached(attached, leaders_.shard_count());
   }
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
@@ -68,14 +66,13 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   for (const auto& verdict : message.verdicts()) {
     if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
   }
-  for (const auto& request : message.withdrawals()) withdrawals_.Begin(now, from, request);
 }
 
 void StorageNode::Join(Instant now, PoolId pool) {
   pool_ = pool;
   if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
-  if (kept_.pool == pool) withdrawals_.RestoreMemoryHorizons(kept_.horizons);
+  if (!kept_.replicas.empty()) vetting_.RestoreMemoryHorizons(kept_.horizons);
   TakeUpKept(now);
 }
 
@@ -88,7 +85,7 @@ void StorageNode::TakeUpKept(Instant now) {
 KeptMemory StorageNode::KeepMemory(Instant now) const {
   if (pool_ == PoolId{}) return kept_;
   KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
-                  withdrawals_.memory_horizons()};
+                  vetting_.memory_horizons()};
   std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
   return kept;
 }
@@ -108,14 +105,12 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
   return false;
 }
 
-void StorageNode::OnInventoryRequest(Instant now, const Address& from,
+void StorageNode::OnInventoryRequest(const Address& from,
                                      const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
   const ShardId shard{request.scope().shard()};
-  const auto review = [&](Replica& replica) {
-    return withdrawals_.Review(now, shard, FromWire(request.horizon()), replica);
-  };
-  if (!sessions_.OnInventoryRequest(from, request, review)) return;
+  const auto in_doubt = [&](const Replica& replica) { return vetting_.InDoubt(request, replica); };
+  if (!sessions_.OnInventoryRequest(from, request, in_doubt)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
   const auto end_writes = [&](ReservationQueue& queue) {
@@ -154,7 +149,6 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
-    if (replica != nullptr) withdrawals_.Listed(ShardId{verdict.scope().shard()}, *replica);
     const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
     if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {
@@ -201,7 +195,7 @@ void StorageNode::Free(Replica& replica) {
   table_.Drop(replica);
 }
 
-// A new incarnation makes every leader take a new inventory, and so forget what is no longer in it.
+// The leaders forget what is not in the new inventories.
 void StorageNode::DriveFailed(DriveId drive) {
   if (KVTARN_MUTANT("one_drive_takes_all")) {
     for (Replica* replica = table_.FirstAfter({}); replica != nullptr;) {
@@ -210,6 +204,16 @@ void StorageNode::DriveFailed(DriveId drive) {
       replica = table_.FirstAfter(id);
     }
   }
+  OfferNewInventories();
+}
+
+void StorageNode::ReleaseWithheld() {
+  KVTARN_LOG(kInfo, "an operator has released this node", {"withheld_replicas", vetting_.withheld()});
+  if (vetting_.Release()) OfferNewInventories();
+}
+
+// A new incarnation makes every leader ask for one.
+void StorageNode::OfferNewInventories() {
   incarnation_ = random_.NewId<Incarnation>();
   next_heartbeat_ = {};
 }
@@ -227,7 +231,7 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
 
 void StorageNode::ReportOn(const Key& key, ReplicaId id, bool just_verified) {
   if (!sessions_.IsOpen(key)) return;
-  // On MISSING a leader forgets that it removed the replica, and would adopt it again. It will ask anew.
+  // On MISSING a leader forgets that it condemned the replica, and would adopt it again. It will ask anew.
   if (table_.Lingers(id)) return;
   const Replica* replica = table_.Find(key, id);
   if (replica == nullptr || replica->state < ReplicaState::kSealed) {
@@ -257,7 +261,6 @@ Instant StorageNode::Poll(Instant now) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
     verdict_poller_.Tick(now);
-    withdrawals_.Tick();
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, ssd_.prompt());
     relays_.Tick(now, counters_.link().sent_bytes_per_s());
@@ -268,12 +271,11 @@ Instant StorageNode::Poll(Instant now) {
       ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.NewReplicasWait());
   copier_.Poll(now, routine_waits);
   relays_.Poll(now, drainer_.draining());
-  const bool drives_have_work = withdrawals_.Poll();
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
   Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
-  if (rechecker_.Step(now) || taking_up() || drives_have_work) next = now;
+  if (rechecker_.Step(now) || taking_up()) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
   next = std::min(next, routes_.Poll(now, leaders_.known(), outbox()));
@@ -397,7 +399,6 @@ void StorageNode::SendHeartbeats(Instant now) {
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
   heartbeat.set_drain_unknown(drain_unknown_);
-  heartbeat.set_undated(withdrawals_.undated());
   heartbeat.set_back_within_us(ToMicros(back_within_));
   heartbeat.set_unhurried(Unhurried(now));
   heartbeat.set_stamp(tickets_.Stamp(now));
@@ -417,6 +418,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received() +
                                    relays_.bytes_received());
   stats.set_replicas(table_.size());
+  stats.set_withheld_replicas(vetting_.withheld());
   stats.set_unconfirmed_repairs(copier_.unconfirmed_repairs());
   stats.set_eviction_age_us(evictor_.ReportedAge(now, stats.memory_used_bytes(), stats.memory_bytes()));
   stats.set_ssd_failed(config_.drives_failed_at_start);

@@ -17,7 +17,7 @@
 #include "node/replicas/warm_restart.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
-#include "node/sessions/withdrawals.h"
+#include "node/sessions/vetting.h"
 #include "peer/leaders.h"
 #include "peer/routes.h"
 #include "wire/histogram.h"
@@ -92,6 +92,8 @@ class StorageNode final : public Actor {
   bool MustStay();
 
   void SetDraining(bool draining);
+  // An operator accepts that the withheld replicas may have been removed (sessions/vetting.h).
+  void ReleaseWithheld();
   // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
   // answer.
   void ProbeDrives() { ssd_.Probe(); }
@@ -109,7 +111,7 @@ class StorageNode final : public Actor {
   void Join(Instant now, PoolId pool);
   bool taking_up() const { return pool_ != PoolId{} && !kept_.replicas.empty(); }
   void TakeUpKept(Instant now);
-  void OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request);
+  void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
   void Free(Replica& replica);
@@ -117,6 +119,7 @@ class StorageNode final : public Actor {
   void ReportOn(const Key& key, ReplicaId id, bool just_verified = false);
   void ReportFreed();
   void DriveFailed(DriveId drive);
+  void OfferNewInventories();
   ReservationQueue& ReservationQueueOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.reservation_queue(replica.drive) : reservation_queue_;
   }
@@ -149,7 +152,7 @@ class StorageNode final : public Actor {
   Headroom headroom_;
   Rechecker rechecker_;
   Copier copier_;
-  Withdrawals withdrawals_;
+  Vetting vetting_{ssd_};
   Tickets tickets_{sessions_, config_.timing, incarnation_};
 
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.

@@ -1,7 +1,6 @@
 """While one drive of the pool is dead, a healthy node that is away for 300 Removes loses all that it holds.
 
-A shard keeps 16,384 Removes for the dead drive, for as long as its node runs, and then forgets some at every
-256th. So nothing is left to spare for a node that is given up, which otherwise has over 12,000.
+However many Removes the dead drive has missed, the shard must remember those that the node misses too.
 Passes if nothing is lost. With `control`, that drive is well.
 """
 

@@ -1,7 +1,7 @@
 """With one node dead and the pool repaired, Removes stop being confirmed, for an hour.
 
-A shard keeps every bar that a known node has missed, and at 16,384 it defers every Remove (Bars::Add). A dead
-node is known for an hour. With `tenant`, the Removes are another tenant's, which holds nothing.
+The room for bars must not depend on which nodes have missed them.
+With `tenant`, the Removes are another tenant's, which holds nothing.
 Passes if Removes are still confirmed. With `control`, no node dies.
 """
 

@@ -1,7 +1,6 @@
 """One node whose file system is full stops every Remove of a shard, once the shard has had 4,352.
 
-From then on each batch carries a horizon, and the node answers only when its catalogue has taken it
-(Withdrawals::Poll). The keys that are removed here never existed.
+No Remove may wait for a drive to take a write. The keys that are removed here never existed.
 Passes if Removes are still confirmed. With `control` the file system has room. With `restart` the node is restarted when it is full.
 """
 

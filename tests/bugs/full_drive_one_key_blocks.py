@@ -1,8 +1,8 @@
 """One failed Remove of a key on a full drive later stops every Remove of the shard.
 
-Its bar is kept. 4,352 Removes later it is among the oldest, which every batch carries, and the node never answers for it.
+The drive cannot erase the key, and no Remove may wait for that.
 Passes if Removes of keys that never existed are confirmed. With `control` no key on that drive is removed.
-With `many` neither, but there are 25,000 Removes, and then the drive gets room and Removes must work again.
+With `many` neither, but there are 25,000 Removes.
 """
 
 import contextlib
@@ -45,6 +45,6 @@ time.sleep(8)
 later = failures("later", 30)
 lost = len(missing(client, objects))
 verdict(
-    later or lost or (failed and "many" not in sys.argv),
+    later or lost or failed,
     f"{failed} of 30 Removes failed, and {later} once there was room; {lost} objects lost",
 )

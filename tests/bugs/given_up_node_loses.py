@@ -1,8 +1,9 @@
 """A node that was given up comes back intact after many Removes of other keys, and its objects are freed.
 
-A shard remembers 16,384 Removes while a node is gone. Of an object from before one that is forgotten, it
-cannot tell whether it was removed, and so frees it. The objects here have one copy each, and so no repair.
-Passes if every object can be read once the node is back. With `control`, there are only 1,000 Removes.
+A shard that forgets Removes cannot tell whether an older object was removed, and must free it or risk bringing it
+back. The objects here have one copy each, and so no repair. Half are removed while the node is away, before the
+other keys, and then the shard is rebuilt.
+Passes if just the others can be read once the node is back. With `control`, there are only 1,000 Removes.
 """
 
 import sys
@@ -17,19 +18,25 @@ REMOVES = 1000 if "control" in sys.argv else 20_000
 pool = new_pool(nodes=3, replicas=1, meta_flag=["--shards=1"])
 client = pool.client(timeout=30)
 objects = save(client, "k", 60, 16 * KIB)
+removed = save(client, "removed", 60, 16 * KIB)
 away = pool.names("node")[0]
 pool.pause(away)
 time.sleep(16)
+assert all(client.remove(key) for key in removed)
 with ThreadPoolExecutor(32) as threads:
     confirmed = sum(map(bool, threads.map(client.remove, (f"none{i}" for i in range(REMOVES)))))
-assert confirmed > 0.9 * REMOVES, confirmed
+assert confirmed == REMOVES, confirmed
+pool.kill(*pool.names("meta"))
+for name in pool.names("meta"):
+    pool.restart(name)
 pool.resume(away)
 
 
-def is_back():
+def is_back() -> bool:
     return sum(node["up"] and not node["unattached_shards"] for node in pool.status()["nodes"]) == 3
 
 
 wait_until(is_back, "the node to return")
 lost = len(missing(client, objects))
-verdict(lost, f"{lost} of {len(objects)} objects were lost to {confirmed} Removes of other keys")
+back = len(removed) - len(missing(client, removed))
+verdict(lost or back, f"{lost} of {len(objects)} objects were lost to {confirmed} Removes of other keys, and {back} came back")

@@ -1,9 +1,7 @@
 """Removed objects come back from an SSD that had failed, with no rebuild, no rollback and no node away.
 
-A bar counts as paid once every node has answered a withdrawal (Withdrawals::NobodyMissedIt). A node whose SSD
-has failed answers too, for its memory alone. So 4,096 Removes of other keys later the bar is dropped, and
-when the node is restarted "to try the disk again", the shard adopts what was removed. Here the catalogue
-cannot be opened at one start.
+The bars must still be there when the node is restarted to try the disk again, thousands of Removes later. Here the
+catalogue cannot be opened at one start.
 Passes if no removed object can be read. With `control`, there are a few too few later Removes.
 """
 
@@ -43,7 +41,7 @@ time.sleep(5)
 assert all(client.remove(key) for key in objects)
 assert len(missing(client, objects)) == len(objects)
 with ThreadPoolExecutor(16) as threads:
-    count = SHARDS * (3800 if "control" in sys.argv else 9000)  # Beside a failed drive a shard keeps 8,192.
+    count = SHARDS * (3800 if "control" in sys.argv else 9000)
     assert all(threads.map(client.remove, (f"none{i}" for i in range(count))))
 stop("n0")
 catalogue.rmdir()

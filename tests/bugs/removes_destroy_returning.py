@@ -1,7 +1,6 @@
 """Removes of other keys make the pool free saved objects whose nodes come back intact.
 
-A shard keeps 4,096 bars apart, and widens the oldest to its namespace, and then to the whole shard (Bars::Raise). From
-then on, and for good, it has a node free every older object that it had given up, as after 13.5 s of silence. All the
+However many bars there are, each must cover its own key and no other. All the
 Removes here are of keys that never existed, and are made while every node is present.
 Passes if every object is back with its nodes. With `tenant`, the Removes are another tenant's, in its own namespaces.
 With `control`, there are a few too few of them.

@@ -1,6 +1,6 @@
 """On a node with two drives, one failed Remove of a key on the full one still stops every Remove of the shard.
 
-The old key stays in `erasing_`, so the healthy drive is never given the horizon, and Poll waits for that drive for ever.
+The full drive cannot erase the key, and no Remove may wait for that.
 Passes if Removes of keys that never existed are confirmed. With `control` no key on that drive is removed.
 """
 

@@ -117,29 +117,9 @@ class KeyCheck:
         if confirmed_since(published, self._key.clears):
             return "cleared"
         # A Remove ends the key's claim too, so a Put that had said "unknown" cannot land after it.
-        removes = confirmed_since(min(published, put.end), self._key.removes)
-        if any(not self._may_survive(put, remove, call.end) for remove in removes):
+        if confirmed_since(min(published, put.end), self._key.removes):
             return "removed"
         return None
-
-    def _may_survive(self, put: Call, remove: Call, time: float) -> bool:
-        """Whether the Put's object may be back by that time, in spite of the confirmed Remove."""
-        during = remove.begin - self._skew, remove.end + self._skew
-        # The shard bars what was removed, unless a server of release 0.2.0 leads it, or etcd could not be
-        # told and the shard has been rebuilt.
-        forgotten = self._outages.etcd_may_refuse(*during) and self._outages.rebuilding(during[0], time)
-        if not self._outages.mixes_releases and not forgotten:
-            return False
-        if self._outages.nodes_hit({"rewind"}, remove.begin - self._skew, time):
-            return True
-        if self._outages.rebuilding(put.begin, time):
-            return self._outages.may_be_absent(None, *during)
-        # Even on an absent node, the index bars the replicas that it knew of. That leaves those that it had
-        # dropped, and those that a restarted node finds on its SSD.
-        drops = [d for d in self._key.drops if d.node and put.begin - self._skew <= d.time <= time]
-        holders = {drop.node for drop in drops if drop.reason != "removed"}
-        holders |= self._outages.nodes_hit(LOSES_MEMORY, put.begin, time)
-        return any(self._outages.may_be_absent(node, *during) for node in holders)
 
     def _winners(self) -> Iterator[Violation]:
         for (one, first), (other, second) in pairwise(self._sightings):

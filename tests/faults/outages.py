@@ -85,7 +85,6 @@ class Outages:
             for name, faults in self._faults.items()
         }
         self.are_all_allowed = history.is_all_allowed
-        self.mixes_releases = any(fault.kind in ("upgrade", "rollback") for fault in history.faults)
         self._ssds_behind = [(time, time + BEHIND_S) for time in history.ssds_behind_at]
         self._labellings = history.labellings
         self._whole_at = sorted(history.whole_at)
@@ -169,11 +168,6 @@ class Outages:
     def rebuilding(self, begin: float, end: float) -> bool:
         """Whether a shard may have had no copy, and so have known only what the nodes had told it since."""
         return overlaps(self._rebuilds, begin, end)
-
-    def etcd_may_refuse(self, begin: float, end: float) -> bool:
-        """Whether some metadata server's write to etcd may have failed."""
-        members = [span for name, spans in self._out.items() if name.startswith("etcd") for span in spans]
-        return overlaps(members + self._deaf + self._frozen, begin, end)
 
     def first_rebuild(self, begin: float, end: float) -> float | None:
         return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)

@@ -239,31 +239,12 @@ ALLOWED = {
     "an eviction after the lease": Story().call("lookup", 1, True).evict(3.1).miss(3.2),
     "a remove under a lease": Story().call("lookup", 1, True).call("remove", 1.5, True).miss(2),
     "a late remove": Story().call("remove", 1, False).hit(9).drop(10, "removed", None).miss(11),
-    "back from an absent node, by a rebuild, with etcd down": missed()
-    .fault("kill", 14, 16, "etcd-a", "etcd-b")
-    .fault("kill", 20, 21, *METAS)
-    .hit(30),
-    "back from a node that had been given up, beside the last release": missed()
-    .drop(14.5, "lost", "store-a")
-    .fault("upgrade", 40, 41, "meta-a")
-    .hit(30),
     "a late piece of a younger object displaces an older": given_up_twice()
     .drop(60, "superseded", None, write=1)
     .miss(61),
     "a younger object returns long after the older": given_up_twice()
     .drop(60, "superseded", None, write=1)
     .hit(61, 2),
-    "back from a node that the leader could not hear": Story()
-    .fault("cut", 1, 3, "meta-a")
-    .call("remove", 3, True)
-    .fault("kill", 20, 21, *METAS)
-    .hit(30),
-    "back from an old disk, by a rebuild": Story()
-    .call("remove", 1, True)
-    .fault("kill", 0.9, 1.5, "etcd-a", "etcd-b")
-    .fault("rewind", 2, 3, "store-a")
-    .fault("kill", 4, 5, *METAS)
-    .hit(9),
     "an unknown put that overlaps a remove": Story()
     .evict(1)
     .put(2, 2, "unknown")
@@ -538,6 +519,9 @@ FORBIDDEN = {
         "removed",
         Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").fault("kill", 4, 5, *METAS).hit(9),
     ),
+    "back from an absent node, by a rebuild, with etcd down": ("removed", missed().fault("kill", 14, 16, "etcd-a", "etcd-b").fault("kill", 20, 21, *METAS).hit(30)),
+    "back from a node that the leader could not hear": ("removed", Story().fault("cut", 1, 3, "meta-a").call("remove", 3, True).fault("kill", 20, 21, *METAS).hit(30)),
+    "back from an old disk, by a rebuild, with etcd down": ("removed", Story().call("remove", 1, True).fault("kill", 0.9, 1.5, "etcd-a", "etcd-b").fault("rewind", 2, 3, "store-a").fault("kill", 4, 5, *METAS).hit(9)),
     "back from an old disk": (
         "removed",
         Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").hit(9),

@@ -67,8 +67,7 @@ Pieces SimDisk::At(const node::Extents& extents, uint64_t size_bytes) {
 void SimDisk::Open(PoolId, Opened opened) {
   Step([this, opened](Instant now, bool fails) {
     if (fails) return opened(now, DiskError());
-    opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false),
-                                   !HasHorizons()});
+    opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false)});
   });
 }
 
@@ -121,16 +120,11 @@ void SimDisk::LoseAll() {
   for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).lost = true;
 }
 
-void SimDisk::MarkStale() {
-  for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).on_stale_disk = true;
-}
-
 void SimDisk::RollBack(bool bytes_too) {
   stage_.scheduler.Trace(owner_.name(), bytes_too ? " gets an old disk" : " gets an old catalogue");
   LoseAll();
   clean_ = false;
   now_.catalogue = old_.catalogue;
-  MarkStale();
   if (bytes_too) return void(now_.bytes = old_.bytes);
   LoseAll();
   for (const auto& entry : now_.catalogue) stage_.ledger.object(Raw(entry.object.id)).garbled = true;
@@ -162,12 +156,10 @@ void SimDisk::Wipe() {
   now_.catalogue.clear();
 }
 
-void SimDisk::EraseHorizons() {
+void SimDisk::SetHorizons(const std::optional<node::Horizons>& horizons) {
   std::erase_if(now_.catalogue, [](const auto& entry) { return node::HoldsHorizons(entry.replica); });
-}
-
-bool SimDisk::HasHorizons() const {
-  return std::ranges::any_of(now_.catalogue, node::HoldsHorizons, &node::CatalogueEntry::replica);
+  if (horizons)
+    now_.catalogue.push_back({.replica = node::kHorizonsEntry, .payload_sum = PayloadSum({}), .horizons = *horizons});
 }
 
 void SimDisk::Damage(ReplicaId replica) {

@@ -30,15 +30,12 @@ class SimDisk final : public node::Disk {
   // A copy taken while the node ran: the catalogue and each sector are as they are now, or as in the image.
   void Tear();
   void Wipe();
-  // As release 0.2.0 leaves it.
-  void EraseHorizons();
-  bool HasHorizons() const;
+  // As an earlier version would have left them.
+  void SetHorizons(const std::optional<node::Horizons>& horizons);
   // The node has stopped in good order with nothing unchecked. Any of the harms above undoes this.
   void MarkClean() { clean_ = true; }
   // Whether the catalogue lists the replica, and its bytes are wrong.
   bool Corrupts(ReplicaId replica);
-  // The catalogue may list what the node had erased, or has been told to.
-  void MarkStale();
 
   void Damage(ReplicaId replica);
   // From now until the node restarts, this share of operations fail, or never end.

@@ -83,8 +83,7 @@ void EtcdClient::Write(Edit edit, Written done) {
       archive.erase(archive.lower_bound(edit.erase_from), archive.lower_bound(edit.erase_to));
     if (!edit.key.empty()) archive[edit.key] = edit.value;
   };
-  const auto answer = [this, done](Instant, const auto& value) {
-    if (!value) cluster_.failed_to_archive_.emplace(server_.index(), server_.life());
+  const auto answer = [done](Instant, const auto& value) {
     done(value.has_value());
   };
   cluster_.Call(server_, landing, false, answer, false);

@@ -23,12 +23,7 @@ class EtcdCluster {
   // What an operator's recovery does.
   void Overwrite(const meta::PoolRecord& record);
 
-  const absl::btree_map<std::string, std::string>& archive() const { return archive_; }
-
-  // Whether a write to the archive has failed for this process, since it started.
-  bool HasFailedToArchive(const Process& server) const {
-    return failed_to_archive_.contains({server.index(), server.life()});
-  }
+  absl::btree_map<std::string, std::string>& archive() { return archive_; }
 
   // Cuts are counted, like the network's.
   void Cut(const Process& server) { ++cuts_[server.index()]; }
@@ -59,7 +54,6 @@ class EtcdCluster {
   absl::btree_map<size_t, size_t> shown_;  // To each server: the last of those.
   meta::PoolRecord record_;
   absl::btree_map<std::string, std::string> archive_;
-  absl::btree_set<std::pair<size_t, Process::Life>> failed_to_archive_;
   absl::btree_map<size_t, uint32_t> cuts_;
 };
 

@@ -23,7 +23,7 @@ History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledg
       absences_(absences),
       leases_(leases),
       rounds_(rounds),
-      removes_(scheduler, network, ledger, absences, etcd),
+      removes_(scheduler),
       quotas_(network, etcd) {
   network.on_received.push_back([this](const Packet& packet) { Received(packet); });
   network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });
@@ -87,7 +87,7 @@ void History::Sent(const Packet& packet) {
   for (const auto& done : message.dones()) {
     const auto request = requests_.find(done.tag());
     if (request == requests_.end() || !request->second.removes) continue;
-    removes_.Confirmed(request->second.key, request->second.arrived_at, packet.from);
+    removes_.Confirmed(request->second.key, request->second.arrived_at);
     SawRemoved(request->second);
   }
 }

@@ -47,7 +47,6 @@ struct ReplicaFacts {
   Time leased_until = kNotYet;
   Time listed_at = kNotYet;    // The last time that a metadata server received it in an inventory.
   Time verified_at = kNotYet;  // And a report that its node had just read it back.
-  bool on_stale_disk = false;  // In the catalogue of a disk that was rolled back, or that its node gave up.
   bool lost = false;           // To a crash or to damage.
   bool torn = false;           // Its bytes were wrong when its node last started on a torn disk.
   bool moving = false;         // Its node wants to be rid of it, but not of the object.

@@ -23,7 +23,6 @@ constexpr auto kBaits = std::to_array<bool (*)(const Message&)>({
     [](const Message& message) { return !message.publishes().empty(); },
     [](const Message& message) { return !message.publish_answers().empty(); },
     [](const Message& message) { return !message.removes().empty() || !message.clears().empty(); },
-    [](const Message& message) { return !message.withdrawals().empty() || !message.withdrawn().empty(); },
     [](const Message& message) { return !message.dones().empty(); },
     [](const Message& message) { return HasVerdict(message, wire::Verdict::PUBLISHED); },
     [](const Message& message) { return HasVerdict(message, wire::Verdict::FREE); },

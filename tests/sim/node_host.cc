@@ -9,7 +9,7 @@ namespace {
 void NoteState(const node::Replica& replica, ReplicaFacts& facts, Time now) {
   const bool published = replica.state == node::ReplicaState::kPublished;
   if (published && facts.confirmed_at == kNotYet) facts.confirmed_at = now;
-  facts.offerable = published && !replica.withdrawn;
+  facts.offerable = published;
 }
 
 }  // namespace
@@ -83,10 +83,7 @@ void NodeHost::ShrinkKeptMemory(double share) {
 void NodeHost::Destroy() {
   while (!serving.empty()) serving.back()->HangUp();
   mover_.Abandon();
-  for (size_t drive = 0; drive < disks_.size(); ++drive) {
-    if (HasGivenUp(drive)) disks_[drive].MarkStale();
-    disks_[drive].Cure();
-  }
+  for (SimDisk& disk : disks_) disk.Cure();
   node_.reset();
   for (ReplicaFacts* replica : std::exchange(held_, {})) {
     replica->held = false;

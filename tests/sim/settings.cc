@@ -61,7 +61,7 @@ Settings Settings::Draw(uint64_t seed) {
   if (dice.Chance(0.3)) settings.scrub_period = dice.Between(500ms, 2s);
   if (dice.Chance(0.5)) settings.unscheduled_bytes = 0;  // Or objects this small would never wait for a turn.
   if (dice.Chance(0.4)) settings.drives = dice.Between(2, 3);
-  if (dice.Chance(0.3)) settings.bars_kept = dice.Between(1, 3);
+  if (dice.Chance(0.3)) settings.bars_per_pack = dice.Between(1, 3);
   return settings;
 }
 

@@ -31,7 +31,7 @@ struct Settings {
   size_t lone_puts = 4;
   uint64_t link_bytes_per_s = 0;
   uint64_t unscheduled_bytes = kUnscheduledBytes;
-  uint32_t bars_kept = 4'096;
+  uint32_t bars_per_pack = 512;
   Timing timing;
 };
 

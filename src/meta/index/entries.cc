@@ -23,6 +23,7 @@ class Writer {
     ((std::memcpy(next, &values, sizeof values), next += sizeof values), ...);
     bytes_.append(fields, sizeof fields);
   }
+  void Flag(bool flag) { Fields(uint8_t{flag}); }
   void Deadline(Instant deadline) { Fields(Count<microseconds>(deadline - now_)); }
   void Past(Instant past) { Fields(Count<milliseconds>(now_ - past)); }
   template <typename Sequence>
@@ -54,6 +55,11 @@ class Reader {
   void Fields(Values&... values) {
     const char* next = Take((sizeof values + ...));
     if (next != nullptr) ((std::memcpy(&values, next, sizeof values), next += sizeof values), ...);
+  }
+  void Flag(bool& flag) {
+    const auto byte = Next<uint8_t>();
+    ok_ &= byte <= 1;
+    flag = byte == 1;
   }
   void Deadline(Instant& deadline) {
     const auto micros = Next<uint32_t>();
@@ -108,10 +114,10 @@ void Layout(Io& io, Kind& entry) {
     io.Deadline(entry.record.leased_until);
     io.Length(entry.record.replicas);
     for (auto& replica : entry.record.replicas) io.Fields(replica.id, replica.slot, replica.tier);
-  } else if constexpr (std::is_same_v<Bare, EraseRecord>) {
+  } else if constexpr (std::is_same_v<Bare, EraseRecord> || std::is_same_v<Bare, EraseBar>) {
     io.Fields(entry.key);
   } else if constexpr (std::is_same_v<Bare, SetSession>) {
-    io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation);
+    io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation, entry.session.withheld);
     io.Text(entry.session.node);
   } else if constexpr (std::is_same_v<Bare, SetTombstone>) {
     io.Fields(entry.replica, entry.tombstone.key);
@@ -122,6 +128,15 @@ void Layout(Io& io, Kind& entry) {
     io.Fields(entry.replica);
   } else if constexpr (std::is_same_v<Bare, SetCutoff>) {
     io.Fields(entry.birth);
+  } else if constexpr (std::is_same_v<Bare, SetName>) {
+    io.Fields(entry.id);
+    io.Text(entry.name);
+  } else if constexpr (std::is_same_v<Bare, SetBar>) {
+    io.Fields(entry.bar.key, entry.bar.cutoff, entry.bar.generation);
+    io.Text(entry.name);
+  } else if constexpr (std::is_same_v<Bare, SetBarState>) {
+    io.Fields(entry.horizon, entry.stored);
+    io.Flag(entry.format_unsaved);
   } else {
     static_assert(std::is_same_v<Bare, SetGrace>);
     io.Deadline(entry.until);
@@ -141,6 +156,8 @@ bool IsValid(const SetSession& entry) {
 }
 
 bool IsValid(const SetTombstone& entry) { return entry.tombstone.stays <= Tombstone::Until::kFreed; }
+
+bool IsValid(const SetBar& entry) { return entry.bar.cutoff != Birth{}; }
 
 bool IsValid(const auto&) { return true; }
 

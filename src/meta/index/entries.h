@@ -12,6 +12,7 @@
 #include <string_view>
 #include <variant>
 
+#include "meta/index/bar_table.h"
 #include "meta/index/record.h"
 
 namespace kvtarn::meta {
@@ -58,20 +59,30 @@ struct SetCutoff {
 
 // The name of a namespace, for as long as the shard has records in it. It is ignored if there are none. A
 // leader needs it to tell whose they are, and under which quota.
-//
-// It is logged as a tombstone that has already faded, and has no replica, so that release 0.2.0 reads it and
-// does nothing.
-inline SetTombstone SetName(NamespaceId id, const std::string& name) {
-  return {ReplicaId{}, {.key = {.name_space = id}, .node = name}};
-}
-inline bool IsName(const SetTombstone& entry) {
-  return entry.replica == ReplicaId{} && !entry.tombstone.condemned() &&
-         entry.tombstone.leased_until == kLongAgo &&
-         HashNamespace(entry.tombstone.node) == entry.tombstone.key.name_space;
-}
+struct SetName {
+  NamespaceId id;
+  std::string name;
+};
+
+// Creates or replaces the key's bar.
+struct SetBar {
+  Bar bar;
+  std::string name;  // As in BarTable::Set.
+};
+
+struct EraseBar {
+  Key key;
+};
+
+// What the archive holds of the shard's bars. It is logged only once the index has them all.
+struct SetBarState {
+  Birth horizon;                // An earlier version forgot the Removes up to here.
+  uint64_t stored = 0;          // The size of the packs, in bars, including those that have been covered since.
+  bool format_unsaved = false;  // A rebuild has found no pack of this version's, and none has been written since.
+};
 
 using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,
-                           SetCutoff>;
+                           SetCutoff, SetName, SetBar, EraseBar, SetBarState>;
 
 // Appends the entry to `bytes`.
 void Encode(Instant now, const Entry& entry, std::string& bytes);

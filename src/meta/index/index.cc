@@ -3,9 +3,10 @@
 namespace kvtarn::meta {
 namespace {
 
-// A snapshot's cursor is a phase in its top two bits, and a position within that phase.
-enum Phase : uint64_t { kSessions, kTombstones, kRecords, kNames };
-constexpr int kPhaseShift = 62;
+// A snapshot's cursor is a phase in its top three bits, and a position within that phase.
+enum Phase : uint64_t { kSessions, kTombstones, kRecords, kBars, kNames };
+constexpr int kPhaseShift = 61;
+constexpr int kPhaseBits = 64 - kPhaseShift;
 constexpr uint32_t kItemsPerPart = 512;
 
 uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift | position; }
@@ -19,6 +20,7 @@ void Index::Apply(Instant now, const Entry& entry) {
 bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const {
   if (cursor == 0 && grace_until_) Encode(now, SetGrace{now + grace_left_}, entries);
   if (cursor == 0) Encode(now, SetCutoff{cutoff_}, entries);
+  if (cursor == 0 && bar_state_) Encode(now, *bar_state_, entries);
   uint64_t position = cursor & ((uint64_t{1} << kPhaseShift) - 1);
   uint32_t room = kItemsPerPart;
 
@@ -32,18 +34,18 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
   }
 
   if (cursor >> kPhaseShift <= kTombstones) {
-    // The position is an id without its two lowest bits, so a few tombstones may be sent twice.
+    // The position is an id without its lowest bits, so a few tombstones may be sent twice.
     // They are those of the last second or so of evictions, and few enough to go through for each part.
     std::vector<ReplicaId> unsent;
     for (const auto& [replica, tombstone] : tombstones_) {
-      if (replica >= ReplicaId{position << 2}) unsent.push_back(replica);
+      if (replica >= ReplicaId{position << kPhaseBits}) unsent.push_back(replica);
     }
     std::ranges::partial_sort(unsent, unsent.begin() + std::min<size_t>(room + 1, unsent.size()));
     auto next = unsent.begin();
     for (; next != unsent.end() && room > 0; ++next, --room)
       Encode(now, SetTombstone{*next, tombstones_.at(*next)}, entries);
     if (next != unsent.end()) {
-      cursor = CursorAt(kTombstones, Raw(*next) >> 2);
+      cursor = CursorAt(kTombstones, Raw(*next) >> kPhaseBits);
       return true;
     }
     position = 0;
@@ -59,12 +61,25 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
     position = 0;
   }
 
+  if (cursor >> kPhaseShift <= kBars) {
+    absl::btree_set<NamespaceId> named;
+    for (; position < bars_.rows() && room > 0; ++position, --room) {
+      const Bar* bar = bars_.InRow(position);
+      if (bar == nullptr) continue;
+      const NamespaceId id = bar->key.name_space;
+      Encode(now, SetBar{*bar, std::string(named.insert(id).second ? bars_.NameOf(id) : "")}, entries);
+    }
+    cursor = CursorAt(kBars, position);
+    if (position < bars_.rows()) return true;
+    position = 0;
+  }
+
   // Last, since a copy keeps no name for which it has no record yet. The position is as for tombstones.
-  auto name = names_.lower_bound(NamespaceId{position << 2});
+  auto name = names_.lower_bound(NamespaceId{position << kPhaseBits});
   for (; name != names_.end() && room > 0; ++name, --room)
-    Encode(now, SetName(name->first, name->second), entries);
+    Encode(now, SetName{name->first, name->second}, entries);
   if (name == names_.end()) return false;
-  cursor = CursorAt(kNames, Raw(name->first) >> 2);
+  cursor = CursorAt(kNames, Raw(name->first) >> kPhaseBits);
   return true;
 }
 
@@ -106,11 +121,6 @@ void Index::Do(Instant, const SetSession& entry) {
 }
 
 void Index::Do(Instant now, const SetTombstone& entry) {
-  if (IsName(entry)) {
-    const NamespaceId id = entry.tombstone.key.name_space;
-    if (records_.spaces().Has(id)) names_[id] = entry.tombstone.node;
-    return;
-  }
   ExpireTombstones(now);
   Tombstone& tombstone = tombstones_[entry.replica];
   fading_.erase({tombstone.leased_until, entry.replica});
@@ -132,6 +142,16 @@ void Index::Do(Instant now, const SetGrace& entry) {
 }
 
 void Index::Do(Instant, const SetCutoff& entry) { cutoff_ = entry.birth; }
+
+void Index::Do(Instant, const SetName& entry) {
+  if (records_.spaces().Has(entry.id) && HashNamespace(entry.name) == entry.id) names_[entry.id] = entry.name;
+}
+
+void Index::Do(Instant, const SetBar& entry) { bars_.Set(entry.bar, entry.name); }
+
+void Index::Do(Instant, const EraseBar& entry) { bars_.Erase(entry.key); }
+
+void Index::Do(Instant, const SetBarState& entry) { bar_state_ = entry; }
 
 void Index::Count(const Record& record, int change) {
   const Replicas& replicas = record.replicas;

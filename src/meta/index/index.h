@@ -59,6 +59,10 @@ class Index {
   Duration grace_left() const { return grace_left_; }
   Birth cutoff() const { return cutoff_; }
 
+  const BarTable& bars() const { return bars_; }
+  // Nothing while the bars may be incomplete.
+  const std::optional<SetBarState>& bar_state() const { return bar_state_; }
+
  private:
   void Do(Instant now, const Lease& entry);
   void Do(Instant now, const SetRecord& entry);
@@ -68,6 +72,10 @@ class Index {
   void Do(Instant now, const EraseTombstone& entry);
   void Do(Instant now, const SetGrace& entry);
   void Do(Instant now, const SetCutoff& entry);
+  void Do(Instant now, const SetName& entry);
+  void Do(Instant now, const SetBar& entry);
+  void Do(Instant now, const EraseBar& entry);
+  void Do(Instant now, const SetBarState& entry);
 
   void Count(const Record& record, int change);
   Instant Uncount(RecordTable::Position position);
@@ -87,6 +95,8 @@ class Index {
   std::optional<Instant> grace_until_;
   Duration grace_left_{};
   Birth cutoff_;
+  BarTable bars_;
+  std::optional<SetBarState> bar_state_;
 };
 
 }  // namespace kvtarn::meta

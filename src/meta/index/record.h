@@ -97,6 +97,7 @@ struct Session {
   SessionId id{};
   Incarnation incarnation{};
   std::string node;
+  uint32_t withheld = 0;  // Replicas that its inventory offered, and that await a release.
 
   bool operator==(const Session&) const = default;
 };
@@ -107,7 +108,7 @@ struct Tombstone {
   enum class Until : uint8_t {
     kLeaseEnds,
     kFreedOrNodeGone,
-    kFreed,  // It was removed or found damaged, which a node that returns must not undo.
+    kFreed,  // It was found damaged, which a node that returns must not undo.
   };
 
   bool condemned() const { return stays != Until::kLeaseEnds; }

@@ -31,6 +31,7 @@ namespace kvtarn::meta {
   X(publishes)                                                                                    \
   X(publishes_rejected)                                                                           \
   X(publishes_unconfirmed)                                                                        \
+  X(removes_refused) /* For lack of room for their bars. */ \
   X(evictions) /* Objects. */                                                                     \
   X(evictions_declined_leased)                                                                    \
   X(evictions_declined_used)                                                                      \
@@ -63,8 +64,7 @@ namespace kvtarn::meta {
   X(received_publishes)                                                                           \
   X(received_reports)                                                                             \
   X(received_evictions)                                                                           \
-  X(received_copy_items)                                                                          \
-  X(received_withdrawals)
+  X(received_copy_items)
 
 struct Counters {
 #define KVTARN_DECLARE(name) uint64_t name = 0;

@@ -18,9 +18,6 @@ void Add(wire::Message& to, wire::PublishAnswer* item) {
 void Add(wire::Message& to, wire::Cutoff* item) { to.mutable_cutoffs()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Done* item) { to.mutable_dones()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Verdict* item) { to.mutable_verdicts()->UnsafeArenaAddAllocated(item); }
-void Add(wire::Message& to, wire::Withdrawal* item) {
-  to.mutable_withdrawals()->UnsafeArenaAddAllocated(item);
-}
 void Add(wire::Message& to, wire::InventoryRequest* item) {
   to.mutable_inventory_requests()->UnsafeArenaAddAllocated(item);
 }

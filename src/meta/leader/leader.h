@@ -7,7 +7,6 @@
 #include "meta/leader/nodes/inventories.h"
 #include "meta/leader/reads/fan_out.h"
 #include "meta/leader/removal/sweeper.h"
-#include "meta/leader/removal/withdrawals.h"
 #include "meta/leader/writes/claims.h"
 #include "meta/leader/writes/confirmations.h"
 #include "meta/leader/writes/groups.h"
@@ -16,34 +15,34 @@ namespace kvtarn::meta {
 
 struct Leader {
   Leader(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch, Succession succession)
-      : leadership(shared_state, index, shard, epoch, succession), bars(leadership, succession) {}
+      : leadership(shared_state, index, shard, epoch, succession), bars(leadership, removals, succession) {}
   Leader(const Leader&) = delete;
 
   // Acts on the timers that are due, and returns when the next one is.
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     inventories.Poll(), removals.Poll(), withdrawals.Poll(), fan_out.Poll()});
+                     inventories.Poll(), removals.Poll(), fan_out.Poll()});
   }
 
-  // Chores are the work that grows with the index or the fleet: sending withdrawals, and walking the index to
-  // sweep, count and repair it. They are done in small steps, which the server paces (time_budget.h).
-  Instant ChoresDue() { return std::min(withdrawals.due(), WalkDue()); }
-  Instant WalkDue() {
-    return sweeper.HasWork() || leadership.racks().walking() ? leadership.now() : repairs.due();
+  // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
+  // small steps, which the server paces (time_budget.h).
+  Instant ChoresDue() {
+    return sweeper.HasWork() || bars.sweeping() || leadership.racks().walking() ? leadership.now() : repairs.due();
   }
   // What is saved comes before what is new, so the work that repair needs goes on while Puts are being shed.
   void Walk() {
     if (sweeper.HasWork() && (sweeper.has_losses() || leadership.Admits(Leadership::Priority::kBackground)))
       sweeper.Step();
+    if (bars.sweeping() && leadership.Admits(Leadership::Priority::kBackground)) bars.SweepStep();
     if (leadership.racks().walking()) leadership.racks().Step();
     repairs.Step();
   }
 
   Leadership leadership;
   Sessions sessions{leadership};
+  Removals removals{leadership, sessions};
   Bars bars;
-  Removals removals{leadership, sessions, bars};
   Claims claims{leadership, sessions, removals};
   Groups groups{leadership, claims};
   Confirmations confirmations{leadership, sessions};
@@ -52,13 +51,11 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
-  Withdrawals withdrawals{leadership, sessions, bars};
   Rebuild rebuild{leadership, sessions, bars};
   Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};
   absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.
-  bool sends_withdrawals_next = false;
 };
 
 // lookups.cc

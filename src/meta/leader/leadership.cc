@@ -76,7 +76,7 @@ void Leadership::Commit(const Entry& entry) {
 void Leadership::LogName(NamespaceId id) {
   if (index_.names().contains(id)) return;
   const std::string_view name = namespaces().NameOf(id);
-  if (!name.empty() && index_.records().spaces().Has(id)) Commit(SetName(id, std::string(name)));
+  if (!name.empty() && index_.records().spaces().Has(id)) Commit(SetName{id, std::string(name)});
 }
 
 // A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not

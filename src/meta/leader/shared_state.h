@@ -69,15 +69,10 @@ struct SharedState {
   Archive* archive = nullptr;
   std::string archive_root{};               // Of this pool's keys.
   std::vector<ShardId> archive_answered{};  // Since the last poll.
-  uint32_t bars_kept = 4'096;
+  uint64_t most_bars = 8'000'000;  // Of all the shards together.
+  uint32_t bars_per_pack = 512;
+  Instant next_rewrite_of_bars = Instant::min();
   uint64_t recovery_floor = 0;  // Any recovery from now on passes the epochs below this.
-  // For Bars: two versions of the pool's record, and when a node of release 0.2.0 was last heard.
-  uint64_t record_version = 0;
-  uint64_t upgraded_in = 0;
-  std::optional<Instant> heard_last_release_at{};
-  absl::btree_map<ShardId, Birth> horizons_at_last_release{};  // Those that this server's copies had then.
-  // Release 0.2.0 tells nobody of the nodes that it has given up, so the fleet may lack some.
-  bool upgraded_lately = false;
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};

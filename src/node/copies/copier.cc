@@ -63,7 +63,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
 Replica* Copier::LocalSource(const wire::CopyOrder& order) const {
   Replica* source = table_.Find(FromWire(order.object().key()), ReplicaId{order.source().replica()});
   const bool fit = source != nullptr && source->state == ReplicaState::kPublished && !source->damaged &&
-                   !source->withdrawn && (source->tier == wire::MEMORY) == (order.tier() == wire::SSD);
+                   (source->tier == wire::MEMORY) == (order.tier() == wire::SSD);
   return fit && !(source->tier == wire::SSD && ssd_.store(source->drive).failed()) ? source : nullptr;
 }
 

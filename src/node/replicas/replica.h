@@ -38,7 +38,6 @@ struct Replica {
   bool unreadable = false;  // It counts as damaged because its drive gave an error.
   // There is a reason to doubt its bytes, and they have not been found sound since. Set through the table.
   bool unchecked = false;
-  bool withdrawn = false;   // Its key has been removed, and it is kept only for the leases on it.
   bool catalogued = false;  // The SSD's catalogue may list it.
   bool was_read = false;
   bool cold = false;                // A repair of what was on SSD: it is only passing through memory.

@@ -11,7 +11,7 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
   for (const Replica* replica = table.FirstAfter({}); replica; replica = table.FirstAfter(replica->id)) {
     if (replica->tier != wire::MEMORY || replica->state != ReplicaState::kPublished || replica->damaged)
       continue;
-    if (!replica->withdrawn || KVTARN_MUTANT("withdrawn_memory_kept")) keep.push_back(replica);
+    keep.push_back(replica);
   }
   std::ranges::stable_sort(keep, std::greater(), &Replica::rank);
 

@@ -2,15 +2,9 @@
 // carried across by memory_image.h.
 //
 // The list is made once, after the logic has stopped for good, and is used once, before the next logic
-// starts. So it is never behind what the node has told a leader: a replica that was freed or withdrawn is not
-// in it. That is all that Remove's promise needs, and why memory needs no catalogue while the node runs. From
+// starts. So it names no space that has been reused, and memory needs no catalogue while the node runs. From
 // there on the replicas are like those on an SSD: offered in inventories, and not served until those are
 // checked (R11).
-//
-// A list that was saved while the node still ran would not do:
-//   1. The list is saved, with a replica of some key in it.
-//   2. The key is removed. The node withdraws the replica and says so, and the Remove is confirmed.
-//   3. The node restarts from the list. Its inventory offers the replica, and the key is back.
 #pragma once
 
 #include "node/eviction/evictor.h"
@@ -35,7 +29,7 @@ struct KeptMemory {
   // The catalogue knows only when a replica came. Without these, the whole SSD would seem just used, and
   // placement would take the node for a crowded one.
   Standings on_ssd;
-  std::optional<Horizons> horizons = Horizons();  // Nothing if it comes from release 0.2.0.
+  std::optional<Horizons> horizons = Horizons::Final();  // Nothing if its version noted none.
 };
 
 // Every replica in memory that an inventory would list, unless it is known to be damaged.

@@ -36,7 +36,7 @@ Sessions::Shard* Sessions::HearFrom(const Address& leader, const wire::Scope& sc
   return &shard;
 }
 
-bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, Review review) {
+bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, InDoubt in_doubt) {
   Shard* shard = HearFrom(from, request.scope());
   const SessionId session{request.scope().session()};
   if (shard == nullptr || session < shard->session || session == SessionId{}) return false;
@@ -45,18 +45,17 @@ bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequ
   const bool begins = session > shard->session;
   if (begins) {
     shard->session = session;
-    shard->horizon = FromWire(request.horizon());
     shard->open = false;
     shard->pages = {ReplicaTable::Position{}};
   }
-  if (!shard->open) SendPage(id, request.page(), review);
+  if (!shard->open) SendPage(id, request.page(), in_doubt);
   return begins;
 }
 
 // No replica of the shard is published until it is attached, so the table itself is the fixed list. A page
 // keeps the bounds that it first had, whatever is dropped meanwhile, since the leader may take any of its
 // repeats.
-void Sessions::SendPage(ShardId id, uint32_t page, Review review) {
+void Sessions::SendPage(ShardId id, uint32_t page, InDoubt in_doubt) {
   Shard& shard = shards_[Raw(id)];
   if (page >= shard.pages.size()) return;
   const std::optional<ReplicaTable::Position> begin = shard.pages[page];
@@ -69,27 +68,26 @@ void Sessions::SendPage(ShardId id, uint32_t page, Review review) {
   inventory.set_last(!end);
   absl::btree_set<NamespaceId> named;
   for (Replica* replica : table_.InShard(id, *begin, end)) {
-    const wire::Inventory::Dating dating = review(*replica);
-    if (replica->state != ReplicaState::kPublished || replica->withdrawn) continue;
+    if (replica->state != ReplicaState::kPublished) continue;
     const std::string& name = table_.OwnerOf(*replica).name;
     if (!name.empty() && named.insert(replica->object.key.name_space).second) inventory.add_names(name);
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);
-    listed.set_dating(dating);
+    listed.set_in_doubt(in_doubt(*replica));
     ToWire(replica->object, listed.mutable_object());
   }
 }
 
-std::optional<Birth> Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
+bool Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
   Shard* shard = HearFrom(from, attached.scope());
   const SessionId session{attached.scope().session()};
   if (shard == nullptr || session != shard->session || session == SessionId{} || shard->open)
-    return std::nullopt;
+    return false;
   shard->open = shard->ever_open = true;
   shard->pages.clear();
   shard->pages.shrink_to_fit();
-  return shard->horizon;
+  return true;
 }
 
 bool Sessions::Accept(const Address& from, const wire::Scope& scope, const Key& key) {

@@ -17,12 +17,11 @@ class Sessions {
   // The first map fixes the number of shards. Until then every message is stale.
   void Learn(const wire::ShardMap& map);
 
-  // Answers with a page, whose replicas `review` may first withdraw. Returns whether the request ended a
-  // session and began another.
-  using Review = absl::FunctionRef<wire::Inventory::Dating(Replica& replica)>;
-  bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, Review review);
-  // Returns the horizon of the session's inventory, if that opened it.
-  std::optional<Birth> OnAttached(const Address& from, const wire::Attached& attached);
+  // Answers with a page. Returns whether the request ended a session and began another.
+  using InDoubt = absl::FunctionRef<bool(const Replica& replica)>;
+  bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, InDoubt in_doubt);
+  // Returns whether that opened the session.
+  bool OnAttached(const Address& from, const wire::Attached& attached);
 
   // Whether an item about `key` belongs to the open session and the newest epoch. Any other is dropped.
   bool Accept(const Address& from, const wire::Scope& scope, const Key& key);
@@ -33,7 +32,6 @@ class Sessions {
   // Whether the shard has checked an inventory since this process started.
   bool ServesReads(const Key& key) const;
   std::vector<ShardId> Unattached() const;
-  bool AllOpen() const { return shard_count() > 0 && Unattached().empty(); }
   bool IsIn(ShardId shard, const Key& key) const { return ShardOf(key, shard_count()) == shard; }
 
   // These are for a key whose shard is attached.
@@ -42,15 +40,9 @@ class Sessions {
   //   Tell(key, &wire::Message::add_evictions).set_replica(id);
   template <typename Item>
   Item& Tell(const Key& key, Item* (wire::Message::*add)()) {
-    Item& item = TellLeaderOf(key, add);
-    ToWire(key, item.mutable_key());
-    return item;
-  }
-  // The same for an item that has only a scope.
-  template <typename Item>
-  Item& TellLeaderOf(const Key& key, Item* (wire::Message::*add)()) {
     Item& item = *(outbox_.To(LeaderOf(key)).*add)();
     FillScope(ShardOf(key, shard_count()), item.mutable_scope());
+    ToWire(key, item.mutable_key());
     return item;
   }
   wire::ReplicaReport& Report(const Key& key, ReplicaId replica, wire::ReplicaReport::State state);
@@ -60,7 +52,6 @@ class Sessions {
     Epoch epoch{};
     Address leader;
     SessionId session{};
-    Birth horizon;
     bool open = false;
     bool ever_open = false;
     // While the session is being opened: where each page of the inventory begins, as far as that has been
@@ -72,7 +63,7 @@ class Sessions {
   const Shard& ShardFor(const Key& key) const { return shards_[Raw(ShardOf(key, shard_count()))]; }
   Shard* HearFrom(const Address& leader, const wire::Scope& scope);
   void FillScope(ShardId id, wire::Scope* scope) const;
-  void SendPage(ShardId id, uint32_t page, Review review);
+  void SendPage(ShardId id, uint32_t page, InDoubt in_doubt);
 
   ReplicaTable& table_;
   Outbox& outbox_;

@@ -9,7 +9,7 @@ void VerdictPoller::Tick(Instant now) {
     const Replica* replica = table_.Find(due_.front().second);
     due_.pop_front();
     if (replica == nullptr) continue;
-    const bool listed = replica->state == ReplicaState::kPublished && !replica->withdrawn;
+    const bool listed = replica->state == ReplicaState::kPublished;
     if (listed && !replica->damaged) continue;
     Add(now, replica->id);
 

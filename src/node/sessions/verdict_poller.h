@@ -1,5 +1,4 @@
-// Keeps asking the leaders about replicas whose fate is open: those with no verdict (R2), and withdrawn or
-// damaged ones.
+// Keeps asking the leaders about replicas whose fate is open: those with no verdict (R2), and damaged ones.
 #pragma once
 
 #include <deque>

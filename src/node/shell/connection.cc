@@ -124,13 +124,14 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
       node_.With([&](StorageNode&, Instant) { std::unique_ptr<Loans>(loans_.release())->readings.clear(); });
     co_return true;
   }
-  if (!request.has_status_request() && !request.has_drain()) co_return false;
+  if (!request.has_status_request() && !request.has_drain() && !request.has_release_node()) co_return false;
 
   wire::NodeMessage answer;
   *answer.mutable_node_status() = node_.With([&](StorageNode& node, Instant now) {
     const std::string& meant = request.drain().node();
     if (request.has_drain() && (meant.empty() || meant == node.name()))
       node.SetDraining(!request.drain().cancel());
+    if (request.has_release_node() && request.release_node() == node.name()) node.ReleaseWithheld();
     if (request.status_request().probe()) node.ProbeDrives();
     return node.Status(now);
   });

@@ -18,23 +18,26 @@ namespace kvtarn::node {
 // Direct I/O needs the offsets and lengths of extents to be multiples of this.
 inline constexpr uint64_t kSectorBytes = 4096;
 
-// For each shard, the latest horizon that a drive or a memory has reached: it holds nothing that a Remove up
-// to there took (meta/leader/removal/bars.h).
+// For each shard, the horizon that a drive or a memory has reached: it holds nothing that was taken by a Remove
+// which an earlier version forgot, up to there (sessions/vetting.h).
 class Horizons {
  public:
   Horizons() = default;
   explicit Horizons(std::vector<Birth> by_shard) : by_shard_(std::move(by_shard)) {}
+  // Beyond any horizon, of every shard. This version writes no others.
+  static Horizons Final() { return Horizons(std::vector{kLast}); }
 
   const std::vector<Birth>& by_shard() const { return by_shard_; }
-  Birth Of(ShardId shard) const { return Raw(shard) < by_shard_.size() ? by_shard_[Raw(shard)] : Birth{}; }
-  void Raise(ShardId shard, Birth horizon) {
-    if (horizon <= Of(shard)) return;
-    by_shard_.resize(std::max<size_t>(by_shard_.size(), Raw(shard) + 1));
-    by_shard_[Raw(shard)] = horizon;
+  Birth Of(ShardId shard) const {
+    if (is_final()) return kLast;
+    return Raw(shard) < by_shard_.size() ? by_shard_[Raw(shard)] : Birth{};
   }
+  bool is_final() const { return by_shard_.size() == 1 && by_shard_[0] == kLast; }
   bool operator==(const Horizons&) const = default;
 
  private:
+  static constexpr Birth kLast{Epoch{UINT64_MAX}, ObjectId{UINT64_MAX}};
+
   std::vector<Birth> by_shard_;
 };
 
@@ -58,8 +61,6 @@ struct DiskContents {
   std::vector<CatalogueEntry> entries;  // In the order in which they were stored.
   // Its last user stopped in good order with nothing unchecked, and nobody has touched it since.
   bool closed_cleanly = false;
-  // It is new, or was last used by release 0.2.0, which erases them.
-  bool lacks_horizons = false;
 };
 
 // A range of a replica as it streams off the disk. It may be dropped at any time.

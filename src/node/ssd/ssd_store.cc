@@ -139,8 +139,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
                       std::shared_ptr<const Standings> standings) {
   if (!contents.ok()) return Fail(contents.status());
   state_ = State::kRestoring;
-  lacks_horizons_ = contents->lacks_horizons;
-  if (contents->entries.empty()) NoteHorizons();
+  if (contents->entries.empty()) MakeHorizonsFinal();
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
@@ -150,9 +149,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
 
 void SsdStore::Restore(const CatalogueEntry& entry) {
   if (HoldsHorizons(entry.replica)) {
-    for (uint32_t i = 0; i < entry.horizons.by_shard().size(); ++i)
-      horizons_.Raise(ShardId{i}, entry.horizons.Of(ShardId{i}));
-    wanted_horizons_ = horizons_;
+    if (!horizons_) horizons_ = entry.horizons;  // The newer entry comes first.
     return;
   }
   Replica* replica =
@@ -310,30 +307,18 @@ void SsdStore::Erase(ReplicaId id) {
   });
 }
 
-void SsdStore::Withdraw(ReplicaId id) {
-  if (!withdrawing_.insert(id).second) return;
-  disk_.Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
-    health_.End(operation, DiskHealth::Kind::kErase, status);
-    withdrawing_.erase(id);
-    // One that has been dropped meanwhile has an erasure of its own to wait for.
-    Replica* replica = table_.Find(id);
-    if (status.ok() && replica != nullptr && replica->withdrawn) replica->catalogued = false;
-  });
+void SsdStore::MakeHorizonsFinal() {
+  if (std::exchange(horizons_, Horizons::Final()) != Horizons::Final()) storing_horizons_ = Storing::kWanted;
 }
 
-void SsdStore::StoreHorizons(ReplicaId entry, const Horizons& horizons) {
-  storing_horizons_ = Storing::kYes;
-  const auto stored = [this, entry, horizons, operation = health_.Begin()](Instant,
-                                                                           const absl::Status& status) {
+void SsdStore::StoreHorizons(ReplicaId entry) {
+  storing_horizons_ = Storing::kNotWanted;
+  const auto stored = [this, entry, operation = health_.Begin()](Instant, const absl::Status& status) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
-    if (status.ok() && entry == kSpareHorizonsEntry) return StoreHorizons(kHorizonsEntry, horizons);
-    storing_horizons_ = status.ok() ? Storing::kNo : Storing::kAgainAtTick;
-    horizons_refused_ = !status.ok();
-    if (!status.ok()) return;
-    horizons_ = horizons;
-    horizons_unstored_ = false;
+    if (!status.ok()) storing_horizons_ = Storing::kWantedAtTick;
+    if (status.ok() && entry == kSpareHorizonsEntry) StoreHorizons(kHorizonsEntry);
   };
-  disk_.Store({.replica = entry, .horizons = horizons}, {}, stored);
+  disk_.Store({.replica = entry, .horizons = Horizons::Final()}, {}, stored);
 }
 
 Instant SsdStore::Poll(Instant now) {
@@ -351,9 +336,7 @@ Instant SsdStore::Poll(Instant now) {
   }
 
   if (!usable()) return walked_ ? now : kNever;
-  if (storing_horizons_ == Storing::kNo && !lacks_horizons_ &&
-      (horizons_unstored_ || wanted_horizons_ != horizons_))
-    StoreHorizons(kSpareHorizonsEntry, wanted_horizons_);
+  if (storing_horizons_ == Storing::kWanted) StoreHorizons(kSpareHorizonsEntry);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   return scrubber_.doubting() ? now : scrubber_.due();
 }
@@ -370,7 +353,7 @@ void SsdStore::Tick(Instant now) {
   }
   if (takes_writes()) {
     for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
-    if (storing_horizons_ == Storing::kAgainAtTick) storing_horizons_ = Storing::kNo;
+    if (storing_horizons_ == Storing::kWantedAtTick) storing_horizons_ = Storing::kWanted;
   }
   for (const auto& [name, wake] : readers_) wake();
 }

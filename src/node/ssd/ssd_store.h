@@ -74,18 +74,10 @@ class SsdStore {
   void Probe(Replica* replica);
   // Whether the last probe is under way, or could not write.
   bool probing() const { return usable() && (probes_ > 0 || probe_failed_); }
-  // Erases the entry of a withdrawn replica, which stays readable. If that fails, it stays `catalogued`.
-  void Withdraw(ReplicaId id);
-  // Those that the catalogue holds.
-  const Horizons& horizons() const { return horizons_; }
-  // The catalogue must list nothing that a Remove up to there took. It is tried until it succeeds.
-  void RaiseHorizon(ShardId shard, Birth horizon) { wanted_horizons_.Raise(shard, horizon); }
-  // Its replicas come from release 0.2.0, so nothing says what they have missed. No horizon is stored until
-  // NoteHorizons, since one shard's would make all the others seem behind.
-  bool lacks_horizons() const { return lacks_horizons_; }
-  void NoteHorizons() { horizons_unstored_ |= std::exchange(lacks_horizons_, false); }
-  bool horizons_unstored() const { return horizons_unstored_; }
-  bool can_store_horizons() const { return takes_writes() && !lacks_horizons_ && !horizons_refused_; }
+  // Nothing if its replicas come from a version that noted none.
+  const std::optional<Horizons>& horizons() const { return horizons_; }
+  // Takes effect at once. The catalogue gets them as soon as it takes the write.
+  void MakeHorizonsFinal();
 
   // Returns when to call again.
   Instant Poll(Instant now);
@@ -122,7 +114,7 @@ class SsdStore {
   void ProbeWrite(Replica* replica);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
-  void StoreHorizons(ReplicaId entry, const Horizons& horizons);
+  void StoreHorizons(ReplicaId entry);
   void Fail(const absl::Status& why);
 
   ReplicaTable& table_;
@@ -141,13 +133,8 @@ class SsdStore {
   Scrubber scrubber_;
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
-  absl::btree_set<ReplicaId> withdrawing_;
-  Horizons horizons_;
-  Horizons wanted_horizons_;
-  bool lacks_horizons_ = false;
-  bool horizons_unstored_ = false;  // The catalogue needs their entries, even if they are all zero.
-  bool horizons_refused_ = false;   // At the last attempt.
-  enum class Storing { kNo, kYes, kAgainAtTick } storing_horizons_ = Storing::kNo;
+  std::optional<Horizons> horizons_;
+  enum class Storing { kNotWanted, kWanted, kWantedAtTick } storing_horizons_ = Storing::kNotWanted;
   absl::btree_set<ReplicaId> to_check_;
   int checks_ = 0;
   int probes_ = 0;  // Operations under way.

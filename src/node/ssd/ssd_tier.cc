@@ -159,7 +159,6 @@ bool SsdTier::AdmitsAll(Instant now) const {
 }
 
 wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now) const {
-  if (replica.withdrawn) return wire::Eviction::NONE;
   if (Ailing() || replica.damaged) return wire::Eviction::UNABLE;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
   if (replica.found_no_ssd_space) return wire::Eviction::NONE;

@@ -1,4 +1,5 @@
 // A Remove is final, whatever copies the index has lost track of, and it acts once.
+#include "meta/leader/removal/bar_pack.pb.h"
 #include "node/ssd/disk.h"
 #include "sim/scenarios/scenario.h"
 
@@ -8,9 +9,8 @@ namespace {
 constexpr Settings kOneNodeWithSsd{
     .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 4 * node::kSectorBytes};
 
-// Its shard forgets a Remove after two more, or after eight while a node is gone.
-constexpr Settings kForgetful{
-    .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 16 * node::kSectorBytes, .bars_kept = 2};
+constexpr Settings kSmallPacks{
+    .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 16 * node::kSectorBytes, .bars_per_pack = 4};
 
 class Remove : public Scenario {
  protected:
@@ -59,30 +59,8 @@ class Remove : public Scenario {
     Restart(Metas());
     RunFor(kTiming.grace + 2s);
   }
-  // The pool's record is as release 0.2.0 would have written it.
-  void RebuildAfterTheLastRelease() {
-    for (Process* server : Metas()) server->Kill();
-    RunFor(1s);
-    meta::PoolRecord record = world().etcd.record();
-    ++record.version;
-    record.upgraded_in = 0;
-    world().etcd.Overwrite(record);
-    Rebuild();
-  }
   void CutOffEtcd() {
     for (const Process* server : Metas()) world().etcd.Cut(*server);
-  }
-  // The node's drive comes back as it was before the Remove, and as release 0.2.0 would have left it. The
-  // caller starts the node.
-  Item RemovedLongAgoAndOnAnUndatedDrive(bool keeps_memory) {
-    const Item removed = SavedOnSsd();
-    node().disks()[0].TakeImage();
-    EXPECT_TRUE(Removed(removed));
-    RemoveOthers(10);
-    keeps_memory ? node().Terminate() : node().Kill();
-    node().disks()[0].RollBack(/*bytes_too=*/true);
-    node().disks()[0].EraseHorizons();
-    return removed;
   }
   void StartNode() {
     node().Start();
@@ -142,27 +120,6 @@ TEST_F(Remove, EverythingCrashesAsItIsConfirmed) {
   }
 }
 
-TEST_F(Remove, NodeThatWasGivenUpOffersTheKeyWhileAnotherIsAwaited) {
-  Boot({.nodes = 2, .replicas = 1});
-  const Item item = Saved();
-  Process* holder = HoldersOf(item).front();
-  Separate({holder}, Metas());
-  RunFor(2 * kTiming.grace);
-  Hold([](const Packet& packet) { return !packet.message->withdrawn().empty(); });
-  BeginRemove(item);
-  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
-
-  // The client's repeats would drop an adopted object again.
-  client(1).Pause();
-  world().network.MendAll();
-  ASSERT_TRUE(RunUntil([&] { return &held_.back().from == holder; }));
-  Release();
-  RunFor(10ms);
-  EXPECT_EQ(Lookup(item), StopReason::kMiss);
-  client(1).Resume();
-  EXPECT_TRUE(AwaitConfirmation());
-}
-
 TEST_F(Remove, BindsAnAbsentNodeThroughARebuildAndTakesNothingElse) {
   Boot({.nodes = 1, .replicas = 1});
   const Item removed = Saved(), other = Saved();
@@ -176,7 +133,7 @@ TEST_F(Remove, BindsAnAbsentNodeThroughARebuildAndTakesNothingElse) {
 }
 
 TEST_F(Remove, BindsAnSsdThatIsRolledBackInAPowerCut) {
-  Boot(kForgetful);
+  Boot(kSmallPacks);
   const Item removed = SavedOnSsd();
   node().disks()[0].TakeImage();
   ASSERT_TRUE(Removed(removed));
@@ -188,216 +145,78 @@ TEST_F(Remove, BindsAnSsdThatIsRolledBackInAPowerCut) {
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
 
-TEST_F(Remove, BindsAnSsdThatIsRolledBackAfterItsBarIsForgotten) {
-  Boot(kForgetful);
-  const Item removed = SavedOnSsd();
+TEST_F(Remove, BindsAnSsdThatIsRolledBackAfterItsPackWasMergedAndRewritten) {
+  Boot(kSmallPacks);
+  const Item removed = SavedOnSsd(), busy = NewItem();
   node().disks()[0].TakeImage();
   ASSERT_TRUE(Removed(removed));
   RemoveOthers(10);
-  Rebuild();
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(Removed(busy));
+  EXPECT_TRUE(Reached("packs_merged") && Reached("bars_rewritten"));
+  EXPECT_LT(world().etcd.archive().size(), 15);
   node().Kill();
   node().disks()[0].RollBack(/*bytes_too=*/true);
-  node().Start();
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
-  EXPECT_TRUE(Reached("replica_behind_horizon"));
-}
-
-TEST_F(Remove, BindsAnUndatedDriveAndLeavesItWhatTheIndexLists) {
-  Boot(kForgetful);
-  const Item other = SavedOnSsd();
-  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
-  StartNode();
-  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
-  EXPECT_EQ(Get(other), StopReason::kNone);
-  EXPECT_TRUE(node().disks()[0].HasHorizons());
-}
-
-TEST_F(Remove, BindsAnUndatedDriveOfANodeThatWasGivenUpWhoeverLeads) {
-  Boot(kForgetful);
-  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
-  for (Process* server : Metas()) {
-    Restart({server});
-    RunFor(2 * kTiming.grace);
-  }
-  StartNode();
-  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
-}
-
-TEST_F(Remove, BindsAnUndatedDriveThatIsPutBackInAPowerCut) {
-  Boot(kForgetful);
-  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
-  Restart(Metas());
-  StartNode();
-  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
-}
-
-TEST_F(Remove, BindsAnUndatedDriveBesideADatedMemoryWhateverHasRunMeanwhile) {
-  Boot(kForgetful);
-  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/true);
-  RebuildAfterTheLastRelease();
-  StartNode();
-  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
-}
-
-TEST_F(Remove, UndatedDriveIsDatedOnlyOnceWhatWasRefusedHasGone) {
-  Boot(kForgetful);
-  const Item removed = RemovedLongAgoAndOnAnUndatedDrive(/*keeps_memory=*/false);
-  Hold([](const Packet& packet) { return !packet.message->verdicts().empty(); });
-  StartNode();
-  node().Terminate();
-  Restart(Metas());
-  StopHolding();
-  StartNode();
-  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
-}
-
-TEST_F(Remove, UndatedDriveIsNotDatedPastOneThatItHasYetToObey) {
-  Boot(kForgetful);
-  const Item removed = SavedOnSsd();
-  node().Kill();
-  node().disks()[0].EraseHorizons();
-  ASSERT_TRUE(Removed(removed));
   Rebuild();
-  Hold([](const Packet& packet) { return !packet.message->verdicts().empty(); });
-  StartNode();
-  ASSERT_TRUE(node().disks()[0].HasHorizons());
-  node().Kill();
-  StopHolding();
-  Rebuild();
-  RemoveOthers(8);  // The first Remove is forgotten, and no other.
   StartNode();
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
 
-// Each in turn is as if it had been full while the other was dated.
-TEST_F(Remove, UndatedDriveBesideADatedOneLosesNothingInAnUpgrade) {
-  Settings settings = kForgetful;
-  settings.drives = 2;
-  Boot(settings);
-  const Item item = SavedOnSsd();
-  RemoveOthers(10);
-  for (const size_t drive : {0U, 1U}) {
-    node().Kill();
-    node().disks()[drive].EraseHorizons();
-    RebuildAfterTheLastRelease();
-    StartNode();
-    EXPECT_EQ(Get(item), StopReason::kNone);
-  }
-}
-
-TEST_F(Remove, ThoseThatAreForgottenCostAnUpgradeOfTheWholePoolNothing) {
-  Boot(kForgetful);
-  const Item item = SavedOnSsd();
-  RemoveOthers(10);
-  node().Kill();
-  node().disks()[0].EraseHorizons();
-  RebuildAfterTheLastRelease();
-  RunFor(2 * kTiming.grace);  // The node is late.
-  StartNode();
-  EXPECT_EQ(Get(item), StopReason::kNone);
-  EXPECT_TRUE(node().disks()[0].HasHorizons());
-}
-
-TEST_F(Remove, NodeThatWasGivenUpBlocksNoneAndStaysBoundByAll) {
-  Boot(kForgetful);
-  const Item on_ssd = SavedOnSsd(), in_memory = Saved();
+TEST_F(Remove, NodeThatWasGivenUpBlocksNoneStaysBoundByAllAndLosesNothingElse) {
+  Boot(kSmallPacks);
+  const Item other = SavedOnSsd(), on_ssd = SavedOnSsd(), in_memory = Saved();
   node().Pause();
   RunFor(20 * kTiming.grace);
   ASSERT_TRUE(Removed(on_ssd) && Removed(in_memory));
   RemoveOthers(50);
-  EXPECT_LT(world().etcd.archive().size(), 15);
   Rebuild();
   node().Resume();
   ASSERT_TRUE(AwaitReady());
   EXPECT_EQ(Lookup(on_ssd), StopReason::kMiss);
   EXPECT_EQ(Lookup(in_memory), StopReason::kMiss);
-}
-
-TEST_F(Remove, ThoseThatAreForgottenCostAPresentNodeNothingWhenAllRestart) {
-  Boot(kForgetful);
-  const Item on_ssd = SavedOnSsd(), in_memory = Saved();
-  RemoveOthers(20);
-  node().Terminate();
-  RunFor(1s);
-  Rebuild();
-  node().Start();
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_EQ(Get(in_memory), StopReason::kNone);
-  node().Kill();
-  node().Start();
-  RunFor(1s);
-  ASSERT_TRUE(AwaitReady());
-  EXPECT_EQ(Get(on_ssd), StopReason::kNone);
-  EXPECT_FALSE(Reached("replica_behind_horizon"));
-}
-
-TEST_F(Remove, NodeThatIsRestartingIsNeverLeftBehind) {
-  Boot(kForgetful);
-  const Item removed = Saved(), other = Saved();
-  node().Terminate(/*back_within=*/2min);
-  ASSERT_TRUE(Removed(removed));
-  RemoveOthers(11);
-  EXPECT_FALSE(Removed(world().NewItem()));
-  node().Start();
-  ASSERT_TRUE(AwaitReady());
-  RemoveOthers(20);
-  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
   EXPECT_EQ(Get(other), StopReason::kNone);
 }
 
-TEST_F(Remove, WithoutEtcdOnlyOneThatEveryNodeAnswersIsConfirmed) {
+TEST_F(Remove, NoneIsConfirmedWithoutEtcd) {
   Boot({});
-  const Item first = Saved(), second = Saved();
+  const Item item = Saved();
   CutOffEtcd();
-  EXPECT_TRUE(Removed(first));
-  node().Pause();
-  EXPECT_FALSE(Removed(second));
+  EXPECT_FALSE(Removed(item));
   world().etcd.MendAll();
-  EXPECT_TRUE(Removed(second));
+  EXPECT_TRUE(Removed(item));
 }
 
-TEST_F(Remove, OneThatEtcdMissedIsArchivedByTheNextLeader) {
-  Boot(kForgetful);
+TEST_F(Remove, OneThatItsLeaderCouldNotSaveIsSavedByTheNext) {
+  Boot(kSmallPacks);
   const Item removed = SavedOnSsd();
-  node().disks()[0].TakeImage();
-  world().etcd.Cut(leader());
-  ASSERT_TRUE(Removed(removed));
-  leader().Kill();
-  RunFor(2s);
-  world().etcd.MendAll();
   node().Kill();
-  node().disks()[0].RollBack(/*bytes_too=*/true);
+  world().etcd.Cut(leader());
+  BeginRemove(removed);
+  RunFor(1s);
+  leader().Kill();
+  ASSERT_TRUE(AwaitConfirmation());
+  world().etcd.MendAll();
   Restart(Metas());
-  node().Start();
-  ASSERT_TRUE(AwaitReady());
+  StartNode();
   EXPECT_EQ(Lookup(removed), StopReason::kMiss);
 }
 
-TEST_F(Remove, WaitsForASilentNodeOnlyUntilItIsAbsent) {
+TEST_F(Remove, WaitsForNoSilentNode) {
   Boot({});
   const Item item = Saved();
   HoldersOf(item).front()->Pause();
-  BeginRemove(item);
-  RunFor(kTiming.node_absent / 2);
-  EXPECT_FALSE(confirmed_.has_value());
+  EXPECT_TRUE(Removed(item, 200ms));
   EXPECT_EQ(Lookup(item), StopReason::kMiss);
-  RunFor(kTiming.node_absent);
-  EXPECT_EQ(confirmed_, true);
 }
 
-TEST_F(Remove, OneThatADriveHangsOnIsNotConfirmedAndHoldsUpNoOther) {
-  Boot(kForgetful);
+TEST_F(Remove, WaitsForNoDriveThatHangsAndBindsIt) {
+  Boot(kSmallPacks);
   const Item stuck = SavedOnSsd();
   RunFor(1s);
   node().disks()[0].Sicken(1, /*hangs=*/true);
-  const auto confirmed = std::make_shared<bool>(false);
-  client(0).Remove(stuck.key.key, 20s, [confirmed](bool done) { *confirmed = done; });
-  RunFor(10ms);
-  EXPECT_TRUE(Removed(world().NewItem(), 5s));
-  EXPECT_TRUE(Removed(world().NewItem(), 200ms));
-  RunFor(20s);
-  EXPECT_FALSE(*confirmed);
+  EXPECT_TRUE(Removed(stuck, 200ms));
+  Restart(world().network.processes());
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Lookup(stuck), StopReason::kMiss);
 }
 
 TEST_F(Remove, RepeatAtTheNextLeaderSparesALaterPut) {
@@ -422,7 +241,7 @@ TEST_F(Remove, EchoesOfAllItsMessagesSpareALaterPut) {
   Boot({});
   const Item item = Saved();
   Hold([&](const Packet& packet) {
-    if (!packet.message->removes().empty() || !packet.message->withdrawals().empty()) held_.push_back(packet);
+    if (!packet.message->removes().empty()) held_.push_back(packet);
     return false;
   });
   BeginRemove(item);
@@ -434,6 +253,58 @@ TEST_F(Remove, EchoesOfAllItsMessagesSpareALaterPut) {
   Restart(Metas());
   ASSERT_TRUE(AwaitReady());
   EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+// The pool has stopped, and all that it stored is as a version that forgot Removes would have left it.
+class ForgottenRemove : public Remove {
+ protected:
+  // The drive holds both items, and etcd has a horizon in place of the first one's bar.
+  void StopWith(const std::optional<node::Horizons>& drives) {
+    Boot(kSmallPacks);
+    removed_ = SavedOnSsd();
+    other_ = SavedOnSsd();
+    node().Kill();
+    ASSERT_TRUE(Removed(removed_));
+    node().disks()[0].SetHorizons(drives);
+    stored::BarPack pack;
+    pack.mutable_horizon()->set_epoch(Raw(shard().epoch));
+    pack.mutable_horizon()->set_id(UINT64_MAX);
+    for (Process* server : Metas()) server->Kill();
+    for (auto& [key, value] : world().etcd.archive()) {
+      if (key.find("/bars/") != std::string::npos) value = pack.SerializeAsString();
+    }
+  }
+  void ExpectWithheldUntilRelease() {
+    for (int starts = 0; starts < 2; ++starts) {
+      node().Kill();
+      Restart(Metas());
+      StartNode();
+      EXPECT_EQ(Lookup(removed_), StopReason::kMiss);
+      EXPECT_EQ(Lookup(other_), StopReason::kMiss);
+    }
+    ASSERT_TRUE(Removed(removed_));
+    node().node().ReleaseWithheld();
+    RunFor(1s);
+    EXPECT_EQ(Get(other_), StopReason::kNone);
+    node().Kill();
+    Restart(Metas());
+    StartNode();
+    EXPECT_EQ(Lookup(removed_), StopReason::kMiss);
+    EXPECT_EQ(Get(other_), StopReason::kNone);
+  }
+
+  Item removed_;
+  Item other_;
+};
+
+TEST_F(ForgottenRemove, DriveShortOfTheHorizonIsWithheld) {
+  StopWith(node::Horizons());
+  ExpectWithheldUntilRelease();
+}
+
+TEST_F(ForgottenRemove, DriveWithoutHorizonsIsWithheld) {
+  StopWith(std::nullopt);
+  ExpectWithheldUntilRelease();
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
-// When a new leader reads its shard's Removes from the archive, and what it does until it has.
+// How a shard's bars are saved, read back, limited and cleared.
 #include "meta/control/archive.h"
-#include "meta/leader/removal/bars.h"
+#include "meta/tenants/namespaces.h"
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -11,25 +11,31 @@ class PlayedArchive final : public Archive {
  public:
   void Write(Edit edit, Written done) override {
     if (!down) {
-      values_.erase(values_.lower_bound(edit.erase_from), values_.lower_bound(edit.erase_to));
-      if (!edit.key.empty()) values_[edit.key] = edit.value;
+      values.erase(values.lower_bound(edit.erase_from), values.lower_bound(edit.erase_to));
+      if (!edit.key.empty()) values[edit.key] = edit.value;
+      bytes_written += edit.key.size() + edit.value.size();
     }
     done(!down);
   }
   void List(std::string prefix, Listed done) override {
     readings_of_bars += prefix.find("/bars/") != std::string::npos;
     std::vector<std::string> listed;
-    for (const auto& [key, value] : values_) {
+    for (const auto& [key, value] : values) {
       if (key.starts_with(prefix)) listed.push_back(value);
     }
     done(down ? std::nullopt : std::optional(listed));
   }
 
+  size_t bytes_held() const {
+    size_t bytes = 0;
+    for (const auto& [key, value] : values) bytes += key.size() + value.size();
+    return bytes;
+  }
+
   bool down = false;
   int readings_of_bars = 0;
-
- private:
-  std::map<std::string, std::string> values_;
+  size_t bytes_written = 0;
+  std::map<std::string, std::string> values;
 };
 
 struct WithArchive {
@@ -43,10 +49,32 @@ class BarsTest : protected WithArchive, public LeaderTest {
     Pass(timing_.node_absent);
   }
 
-  bool Confirmed(uint64_t key) {
-    const bool at_once = Remove(key);
-    Pass(3 * timing_.resend);
-    return std::exchange(heard_["remover"], {}).dones_size() > 0 || at_once;
+  // Nothing if there is no answer. Otherwise the refusal, if any.
+  std::optional<std::string> AnswerTo(const wire::Message& remove) {
+    wire::Message heard = Send("remover", remove);
+    Pass(5ms);
+    heard.MergeFrom(Send("remover", {}));
+    return heard.dones().empty() ? std::nullopt : std::optional(heard.dones(0).refusal());
+  }
+  bool Confirmed(uint64_t key) { return AnswerTo(BeginRemove(key)) == ""; }
+  bool Refused(uint64_t key) {
+    wire::Message first;
+    *first.add_removes()->mutable_key() = KeyOf(key);
+    return !AnswerTo(first).value_or("").empty();
+  }
+  void Use(const std::string& name) {
+    name_space_ = HashNamespace(name);
+    leader_->namespaces().Connected(name, name_space_, name);
+  }
+  uint64_t RemoveUntilRefused() {
+    uint64_t count = 0;
+    while (!Refused(100 + count) && Confirmed(100 + count)) ++count;
+    return count;
+  }
+  uint64_t bars() { return Status().counters().at("bars"); }
+  void RebuildWholly() {
+    Rebuild();
+    Pass(timing_.grace + 1s);
   }
   // Keys 1 and 2 are on a node that is given up, and then the first is removed.
   void RemoveFromAbsentNode() {
@@ -63,75 +91,105 @@ class BarsTest : protected WithArchive, public LeaderTest {
     EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
     EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
   }
-  // Release 0.2.0 knows of no archive.
-  void RebuildAsTheLastRelease() {
-    archive_ = nullptr;
-    Rebuild();
-    Pass(2 * timing_.grace);
-    archive_ = &etcd_;
-  }
-  // And it erases the bars that it inherits, beyond a certain number.
-  void EraseBarsFromBackup() {
-    uint64_t cursor = 0;
-    std::string entries;
-    for (bool more = true; more;) more = leader_->Snapshot(now_, ShardId{}, cursor, entries);
-    for (std::string_view rest = entries; !rest.empty();) {
-      const Entry entry = Decode(now_, rest).value();
-      const auto* set = std::get_if<SetTombstone>(&entry);
-      if (set != nullptr && Bars::IsBar(set->tombstone) && set->replica != ReplicaId{1})
-        TellBackup(EraseTombstone{set->replica});
-    }
-  }
 };
 
 TEST_F(BarsTest, AreReadAgainAfterAFailoverInTheMiddleOfTheReading) {
   RemoveFromAbsentNode();
-  RebuildAsTheLastRelease();
-  Put(3);
   congested_ = true;  // So none of those that have been read is logged.
-  FailOver();
+  Rebuild();
   Pass(1s);
   ASSERT_EQ(etcd_.readings_of_bars, 1);
   congested_ = false;
   FailOver();
+  Pass(3 * timing_.grace);
   ExpectItStaysRemoved();
 }
 
-TEST_F(BarsTest, AreReadForAShardThatTheLastReleaseRebuiltEmpty) {
+TEST_F(BarsTest, ReachEveryNewCopySoThatAFailoverNeedsNoEtcd) {
+  for (uint64_t key = 100; key < 1'500; ++key) ASSERT_TRUE(Confirmed(key));
   RemoveFromAbsentNode();
-  RebuildAsTheLastRelease();
-  FailOver();
-  ExpectItStaysRemoved();
-}
-
-TEST_F(BarsTest, AreReadIfTheLastReleaseHasErasedSomeFromTheLog) {
-  RemoveFromAbsentNode();
-  EraseBarsFromBackup();
-  FailOver();
-  ExpectItStaysRemoved();
-}
-
-TEST_F(BarsTest, NoneIsForgottenBeforeAllHaveBeenRead) {
-  RemoveFromAbsentNode();
-  RebuildAsTheLastRelease();
-  etcd_.down = true;
-  Put(3);
-  bars_kept_ = 2;
-  FailOver();
-  for (uint64_t key = 100; key < 111; ++key) Confirmed(key);
-  etcd_.down = false;
-  ExpectItStaysRemoved();
-}
-
-TEST_F(BarsTest, AShardThatHasHadNoRemoveNeedsNoEtcdAfterAFailover) {
-  Put(1);
   etcd_.down = true;
   FailOver();
-  Restart("a", /*keeps_replicas=*/true);
-  Pass(timing_.node_absent);
-  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::HIT);
-  EXPECT_TRUE(Confirmed(1));
+  FailOver();
+  EXPECT_EQ(bars(), 1'401);
+  ExpectItStaysRemoved();
   EXPECT_EQ(etcd_.readings_of_bars, 0);
+}
+
+TEST_F(BarsTest, APackThatCannotBeReadKeepsTheShardClosed) {
+  RemoveFromAbsentNode();
+  const auto intact = etcd_.values;
+  for (auto& [key, value] : etcd_.values) {
+    if (key.find("/bars/") != std::string::npos) value.pop_back();
+  }
+  Rebuild();
+  Restart("a", /*keeps_replicas=*/true);
+  Pass(3 * timing_.grace);
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::UNAVAILABLE);
+  etcd_.values = intact;
+  Pass(2 * timing_.grace);
+  ExpectItStaysRemoved();
+}
+
+TEST_F(BarsTest, RemovesThatComeOneByOneCostEtcdLittle) {
+  constexpr uint64_t kRemoves = 4 * 512;
+  for (uint64_t key = 0; key < kRemoves; ++key) ASSERT_TRUE(Confirmed(key));
+  EXPECT_LT(etcd_.bytes_written, 150 * kRemoves);
+  EXPECT_LT(etcd_.bytes_held(), 25 * kRemoves);
+  RebuildWholly();
+  EXPECT_EQ(bars(), kRemoves);
+}
+
+TEST_F(BarsTest, PastItsShareATenantIsRefusedAndLosesNothing) {
+  most_bars_ = 100;
+  FailOver();
+  Use("greedy/model");
+  Put(1);
+  EXPECT_EQ(RemoveUntilRefused(), 49);
+  EXPECT_TRUE(Refused(1));
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::HIT);
+  EXPECT_TRUE(Confirmed(100));  // It has a bar already.
+  RebuildWholly();
+  Use("greedy/other");
+  EXPECT_TRUE(Refused(1));
+  Use("modest/model");
+  EXPECT_EQ(RemoveUntilRefused(), 24);
+}
+
+TEST_F(BarsTest, AClearOfAPrefixGivesTheRoomBackThoughNoClientNamesTheNamespace) {
+  Use("kept/model");
+  RemoveFromAbsentNode();
+  Use("cleared/model");
+  for (uint64_t key = 0; key < 2'000; ++key) ASSERT_TRUE(Confirmed(key));
+  RebuildWholly();
+  ClearPrefix("cleared/*");
+  Pass(2s);
+  EXPECT_EQ(bars(), 1);
+  EXPECT_LT(etcd_.bytes_held(), 500);
+  RebuildWholly();
+  Use("kept/model");
+  ExpectItStaysRemoved();
+}
+
+TEST_F(BarsTest, AClearLiftsNoLaterBar) {
+  ASSERT_TRUE(Confirmed(3));
+  ClearNamespace();
+  RemoveFromAbsentNode();
+  RebuildWholly();
+  EXPECT_EQ(bars(), 1);
+  ExpectItStaysRemoved();
+}
+
+TEST_F(BarsTest, OnlyARebuildThatHasEndedUsesUpTheFirst) {
+  for (const bool first : {true, false}) {
+    Rebuild();
+    Pass(1s);
+    RebuildWholly();
+    EXPECT_EQ(nodes_["a"].asked_in_first_rebuild, first);
+    Restart("a", /*keeps_replicas=*/true);
+    Pass(1s);
+    EXPECT_FALSE(nodes_["a"].asked_in_first_rebuild);
+  }
 }
 
 TEST_F(BarsTest, AreReadOnceWhetherOrNotThereAreAny) {
@@ -146,15 +204,6 @@ TEST_F(BarsTest, AreReadOnceWhetherOrNotThereAreAny) {
     EXPECT_EQ(etcd_.readings_of_bars, readings);
     ASSERT_TRUE(Confirmed(100));
   }
-}
-
-TEST_F(BarsTest, ARemoveThatEveryNodeAnswersIsConfirmedWhileTheyCannotBeRead) {
-  Put(1);
-  RebuildAsTheLastRelease();
-  etcd_.down = true;
-  FailOver();
-  Pass(timing_.node_absent);
-  EXPECT_TRUE(Confirmed(1));
 }
 
 }  // namespace

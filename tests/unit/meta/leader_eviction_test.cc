@@ -142,7 +142,6 @@ TEST_F(LeaderTest, ARemovedKeyMissesAtOnceButIsFreedOnlyAfterItsLease) {
   Pass(timing_.node_absent);
   Lookup(1, 2s);
   EXPECT_TRUE(Remove(1));
-  EXPECT_EQ(nodes_["b"].withdrawals, 1);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
   FailOver();
   Restart("a", /*keeps_replicas=*/true);

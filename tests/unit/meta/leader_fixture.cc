@@ -32,7 +32,7 @@ void LeaderTest::Lead(Succession succession) {
     Append(kShard, part);
   }
   if (archive_ != nullptr) leader_->UseArchive(*archive_, PoolId{1});
-  leader_->SetBarsKept(bars_kept_);
+  leader_->SetMostBars(most_bars_);
   leader_->StartLeading(now_, kShard, Epoch{++epoch_}, succession);
   Beat();
 }
@@ -54,6 +54,11 @@ void LeaderTest::TellBackup(const Entry& entry) {
 }
 
 void LeaderTest::ClearNamespace() { ++generation_; }
+
+void LeaderTest::ClearPrefix(const std::string& pattern) {
+  const Generation next{generation_ + prefixes_.size() + 1};
+  ASSERT_TRUE(prefixes_.emplace(pattern, Generations{next, next}).second);
+}
 
 void LeaderTest::AddNodes(std::initializer_list<std::string> names) {
   for (const std::string& name : names) nodes_[name];
@@ -124,6 +129,7 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
   wire::Message reply;
   reply.set_node(name);
   for (const wire::InventoryRequest& request : message.inventory_requests()) {
+    node.asked_in_first_rebuild = request.first_rebuild();
     if (request.scope().session() > node.session) {
       node.session = request.scope().session();
       node.attached = false;
@@ -159,8 +165,6 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
     if (recheck) report.mutable_verified_sum()->set_low(verdict.checksum().low() + node.sum_error);
   }
 
-  *reply.mutable_withdrawn() = message.withdrawals();
-  node.withdrawals += message.withdrawals_size();
 
   for (const wire::CopyOrder& order : message.copy_orders()) {
     node.orders.push_back(order);

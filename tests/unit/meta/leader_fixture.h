@@ -33,12 +33,12 @@ class LeaderTest : public testing::Test, private ShardLog {
 
     uint64_t session = 0;
     bool attached = false;
+    bool asked_in_first_rebuild = false;  // For its latest inventory.
     std::map<uint64_t, wire::Inventory::Replica> sealed;
     std::map<uint64_t, wire::Inventory::Replica> published;
     std::vector<wire::Inventory::Replica> listed;
     std::vector<wire::CopyOrder> orders;
     std::vector<wire::Verdict> verdicts;
-    int withdrawals = 0;  // It answers them, and does nothing.
   };
 
   explicit LeaderTest(uint32_t default_replicas = 2, Archive* archive = nullptr);
@@ -54,6 +54,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   // Changes the backup's copy alone.
   void TellBackup(const Entry& entry);
   void ClearNamespace();
+  void ClearPrefix(const std::string& pattern);
   // The record forgets the last Clear.
   void RollBackEtcd() { --generation_; }
 
@@ -101,7 +102,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool congested_ = false;
   bool stuck_ = false;
   Archive* archive_;            // Of the next leader.
-  uint32_t bars_kept_ = 4'096;  // Likewise.
+  uint64_t most_bars_ = 1'000'000;  // Likewise.
   std::unique_ptr<Shards> leader_;
 
  private:
@@ -113,7 +114,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool IsCleared(NamespaceId, Generation generation) const override { return Raw(generation) < generation_; }
   bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > generation_; }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
-  uint64_t generations_version() const override { return generation_; }
+  uint64_t generations_version() const override { return generation_ + prefixes_.size(); }
 
   std::unique_ptr<Shards> NewServer();
   void Lead(Succession succession);

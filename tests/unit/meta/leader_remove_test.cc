@@ -1,4 +1,4 @@
-// Remove's cutoff, and its wait for the nodes. tests/sim/scenarios/remove_test.cc has the races.
+// Remove's cutoff, and its hold on absent nodes. tests/sim/scenarios/remove_test.cc has the races.
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -12,65 +12,15 @@ class RemoveTest : public LeaderTest {
   }
 };
 
-TEST_F(RemoveTest, AsksEveryNodeEvenOfAKeyThatTheIndexLacks) {
+TEST_F(RemoveTest, TellsOnlyTheHoldersAndWaitsForNone) {
+  const auto replicas = Put(1);
+  for (auto& [name, node] : nodes_) node.verdicts.clear();
+  nodes_[replicas[0].node()].silent = true;
   EXPECT_TRUE(Remove(1));
-  for (const auto& [name, node] : nodes_) EXPECT_EQ(node.withdrawals, 1) << name;
-}
-
-TEST_F(RemoveTest, ABurstSharesItsMessagesAndIsSentToAFewNodesAtATime) {
-  constexpr int kRemoves = 200;
-  for (int i = 0; i < 300; ++i) nodes_["node-" + std::to_string(i)];
+  for (const auto& [name, node] : nodes_) EXPECT_EQ(node.verdicts.size(), name == replicas[1].node()) << name;
+  nodes_[replicas[0].node()].silent = false;
   Pass(1s);
-  wire::Message burst;
-  for (int key = 0; key < kRemoves; ++key) burst.MergeFrom(BeginRemove(key));
-
-  EXPECT_TRUE(Send("remover", burst).dones().empty());
-  const auto asked = [](const auto& node) { return node.second.withdrawals > 0; };
-  EXPECT_LT(std::ranges::count_if(nodes_, asked), 10);
-  Pass(timing_.resend);
-  EXPECT_EQ(heard_["remover"].dones_size(), kRemoves);
-  for (const auto& [name, node] : nodes_) ASSERT_EQ(node.withdrawals, 1) << name;
-}
-
-TEST_F(RemoveTest, OneThatComesWhileABatchIsOutIsNotConfirmedWithIt) {
-  nodes_["a"].silent = true;
-  EXPECT_FALSE(Remove(1));
-  EXPECT_FALSE(Remove(2));
-  nodes_["a"].silent = false;
-  nodes_["b"].silent = true;  // It has answered for the first key only.
-  Pass(3 * timing_.resend);
-  EXPECT_EQ(heard_["remover"].dones_size(), 1);
-  nodes_["b"].silent = false;
-  Pass(2 * timing_.resend);
-  EXPECT_EQ(heard_["remover"].dones_size(), 2);
-}
-
-TEST_F(RemoveTest, WaitsForTheInventoryOfANodeThatHasRestarted) {
-  nodes_["a"].pages = 0;
-  Restart("a", /*keeps_replicas=*/true);
-  EXPECT_FALSE(Remove(1));
-  nodes_["a"].pages = 1;
-  Pass(5 * timing_.resend);
-  EXPECT_EQ(heard_["remover"].dones_size(), 1);
-  EXPECT_EQ(nodes_["a"].withdrawals, 1);
-}
-
-TEST_F(RemoveTest, AYoungServerCannotYetTellWhoIsAbsent) {
-  FailOver();
-  const wire::Message remove = BeginRemove(1);
-  EXPECT_TRUE(Send("remover", remove).dones().empty());
-  Pass(timing_.node_absent);
-  EXPECT_FALSE(Send("remover", remove).dones().empty());
-}
-
-TEST_F(RemoveTest, StopsAskingOnceItsClientHas) {
-  nodes_["a"].pages = 0;
-  Restart("a", /*keeps_replicas=*/true);
-  EXPECT_FALSE(Remove(1));
-  Pass(2s);
-  nodes_["a"].pages = 1;
-  Pass(2s);
-  EXPECT_EQ(nodes_["a"].withdrawals, 0);
+  EXPECT_FALSE(Holds(replicas[0]) || Holds(replicas[1]));
 }
 
 TEST_F(RemoveTest, EndsAClaimFromBeforeItsCutoffAndNoLaterOne) {
@@ -90,7 +40,6 @@ TEST_F(RemoveTest, ACutoffFromTheFutureDoesNothing) {
   remove.mutable_removes(0)->mutable_cutoff()->set_epoch(2);
   EXPECT_TRUE(Send("remover", remove).dones().empty());
   EXPECT_EQ(Readable(1).size(), 2);
-  EXPECT_EQ(nodes_["a"].withdrawals, 0);
 }
 
 // Keys 1 and 2 are on one node alone, which has been given up.
@@ -124,7 +73,6 @@ TEST_F(AbsentHolderTest, IsBoundByARemoveWhoeverLeadsAndHoweverLateItReturns) {
   EXPECT_EQ(Lookup(2).outcome(), wire::LookupAnswer::HIT);
 }
 
-// tests/sim/scenarios/remove_test.cc has what becomes of a node that misses more.
 TEST_F(AbsentHolderTest, StaysBoundAndLosesNothingElseThoughItMissesThousandsOfRemoves) {
   const auto confirmed = [&](uint64_t key) {
     const bool at_once = Remove(key);

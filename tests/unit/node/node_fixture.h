@@ -146,17 +146,6 @@ class NodeTest : public testing::Test {
 
   void Rule(uint64_t n, wire::Verdict::Outcome outcome) { Deliver(n, VerdictOn(n, outcome)); }
 
-  // Its key has been removed.
-  void Withdraw(uint64_t n) {
-    wire::Message message;
-    auto& withdrawal = *message.add_withdrawals();
-    *withdrawal.mutable_scope() = ScopeOf(n);
-    auto& removed = *withdrawal.add_removed();
-    removed.mutable_key()->set_high(n);
-    removed.mutable_cutoff()->set_id(n + 1);
-    Deliver(n, message);
-  }
-
   std::unique_ptr<Reservation> Begin(uint64_t n, uint32_t size_bytes = kQuarter, uint32_t depth = 0) {
     wire::Write write;
     *write.mutable_object() = ObjectOf(n, size_bytes);

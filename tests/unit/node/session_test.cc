@@ -27,20 +27,6 @@ TEST_F(NodeTest, ANewSessionVoidsEarlierVerdicts) {
   EXPECT_TRUE(Holds(1));
 }
 
-TEST_F(NodeTest, AWithdrawnReplicaIsServedAndAskedAboutButNeverOffered) {
-  Put(1);
-  Withdraw(1);
-  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
-  Pass(1s);
-  TakeSent();
-  AskInventory(1, 2);
-  EXPECT_EQ(TakeSent().inventories(0).replicas_size(), 0);
-  Attach(1);
-  Pass(1s);
-  EXPECT_GT(TakeSent().verdict_requests_size(), 0);
-  EXPECT_TRUE(Holds(1));
-}
-
 TEST_F(NodeTest, NoPutOvertakesAnInventory) {
   Put(1, 10);
   Put(2, 10);

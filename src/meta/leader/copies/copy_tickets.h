@@ -31,8 +31,7 @@ class CopyTickets {
   bool ChangeTier(const Object& object, const Replica& source);
   // A node asks to promote a replica.
   void Request(Slot from, const wire::CopyRequest& request);
-  // For a key that is being removed. An SSD copy is durable before it is published, so a crash could
-  // otherwise bring the key back.
+  // For a key that is being removed. Its copies to SSD are then freed without their nodes having to ask.
   void CondemnDemotions(const Key& key);
 
   // Returns false if the replica is left with neither a ticket nor a verdict.

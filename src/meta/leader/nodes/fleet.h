@@ -99,9 +99,6 @@ struct alignas(64) Node {
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;
   uint32_t protocol_version = 0;
-  // For Bars: when it was last heard to run release 0.2.0, and whether it has been wholly dated since.
-  std::optional<Instant> ran_last_release_at;
-  bool upgraded = false;
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;

@@ -56,7 +56,11 @@ void Inventories::Review(NodeId node) {
 void Inventories::Unattached(NodeId node) {
   if (!IsAttached(node)) return Review(node);
   if (leadership_.Admits(Leadership::Priority::kWorkUnderWay))
-    sessions_.Tell<wire::Attached>(*sessions_.OpenOf(node));
+    TellAttached(*sessions_.OpenOf(node));
+}
+
+void Inventories::TellAttached(Slot slot) {
+  sessions_.Tell<wire::Attached>(slot).set_withheld(sessions_.WithheldAt(slot));
 }
 
 void Inventories::Receive(Slot from, const wire::Inventory& page) {
@@ -87,10 +91,12 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     prefetcher.Finish();
     for (int i = begin; i < end; ++i) {
       const wire::Inventory::Replica& offered = page.replicas(i);
-      Adopt(from, offered);
-      if (offered.dating() != wire::Inventory::DATED &&
-          leadership_.index().tombstones().contains(ReplicaId{offered.id()}))
-        taking->refused_undated = true;
+      if (Withholds(offered)) {
+        KVTARN_REACHED("replica_withheld");
+        ++taking->withheld;
+      } else {
+        Adopt(from, offered);
+      }
     }
   }
   for (const std::string& name : page.names()) {
@@ -107,12 +113,21 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     return Ask(from, *taking);
   }
   const NodeId node = taking->node;
-  const bool refused_undated = taking->refused_undated;
+  const uint32_t withheld = taking->withheld;
   enlisted_.erase(node);
   taking_.erase(taking);
-  sessions_.Open(from);
-  sessions_.Tell<wire::Attached>(from).set_took_all_undated(!refused_undated);
+  sessions_.Open(from, withheld);
+  TellAttached(from);
   Review(node);  // It may have restarted again.
+}
+
+// One that a bar or a Clear covers is refused for good, and so need not wait.
+bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
+  if (!offered.in_doubt()) return false;
+  const Object object = FromWire(offered.object());
+  const std::optional<Record> record = removals_.Find(object.key);
+  return (!record || record->object.birth() != object.birth()) && !bars_.Covers(object) &&
+         !leadership_.IsCleared(object);
 }
 
 // What a node offers may be old news, since it may have been away for any length of time. The first of these
@@ -121,8 +136,7 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
 //      one. But if a drive has changed nodes, this inventory may have offered another piece of the object
 //      too. Then it is dropped, and repaired elsewhere.
 //   2. It is condemned, or its object has been removed or cleared. It is refused: a FREE may be on its way,
-//      or a client may have been told that the key is gone. So is one that a forgotten Remove may have taken
-//      (removal/bars.h).
+//      or a client may have been told that the key is gone.
 //   3. The key holds another object. The younger stays, since its writer is the last that can have been told
 //      "stored".
 //   4. The record has no room for it, or its node holds another piece of the object. It is refused.
@@ -151,17 +165,11 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   };
   const auto& tombstones = leadership_.index().tombstones();
   const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
-  if (tombstone.stays == Tombstone::Until::kFreed || bars_.Covers(object)) {
+  if (bars_.Covers(object)) {
     KVTARN_REACHED("offered_replica_was_removed");
     return refuse(Cause::kRemoved);
   }
-  const bool trusted =
-      offered.dating() == wire::Inventory::DATED || KVTARN_MUTANT("undated_drive_trusted") ||
-      (offered.dating() == wire::Inventory::UPGRADED && bars_.TrustsUpgrade(sessions_.NodeOf(slot)));
-  if (!trusted && (!record || record->object.birth() != object.birth()) && !bars_.WasListed(object)) {
-    KVTARN_REACHED("undated_replica_refused");
-    return refuse(Cause::kRemoved);
-  }
+  if (tombstone.stays == Tombstone::Until::kFreed) return refuse(Cause::kDamaged);
   if (tombstone.condemned() || !object.IsValid() || leadership_.IsCleared(object))
     return refuse(Cause::kSuperseded);
 
@@ -171,7 +179,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   //   3. The node returns and is the first to report, so the old object is adopted.
   //   4. The others offer the younger object, which is the one that a writer was last told is stored.
   const bool younger = record && record->object.id != object.id &&
-                       (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
+                       leadership_.shared_state().log.eras().Before(record->object.birth(), object.birth()) != KVTARN_MUTANT("older_object_wins");
   // An epoch beyond this one shows that epochs have gone back, and then says nothing of which was put last.
   const bool may_displace = object.epoch <= leadership_.epoch() && !KVTARN_MUTANT("late_younger_freed");
   if (younger && (may_displace || leadership_.rebuilding() || IsFragment(*record))) {
@@ -248,6 +256,7 @@ void Inventories::Ask(Slot slot, Taking& taking) {
   request.set_incarnation(Raw(leadership_.index().session(slot).incarnation));
   request.set_page(taking.page);
   if (bars_.horizon() != Birth{}) ToWire(bars_.horizon(), request.mutable_horizon());
+  request.set_first_rebuild(bars_.in_first_rebuild());
   taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
   ++taking.asks;
 }

@@ -1,4 +1,12 @@
 // Opening sessions (R11): asking nodes what they hold, a few at a time, and adopting what the index lacks.
+//
+// Earlier versions forgot Removes, so a replica that one of them stored is *in doubt* if it may have missed one:
+//   - Some noted how far they had forgotten, which is the shard's *horizon*, and noted on each drive and kept
+//     memory the horizon that it had obeyed. On one that is short of the shard's, all that is older is in doubt.
+//   - The others noted nothing, and told only the nodes that were present. All that they stored is in doubt,
+//     unless the shard has no horizon and the node reports in the first rebuild under this version.
+// Such a replica is adopted if the index lists its object, since no Remove has taken that. Otherwise it is
+// *withheld*: its node keeps it unlisted, until an operator releases the node (node/sessions/vetting.h).
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -36,12 +44,14 @@ class Inventories {
     uint32_t page = 0;
     int asks = 0;  // For this page.
     Instant ask_at;
-    bool refused_undated = false;
+    uint32_t withheld = 0;
   };
 
   bool IsAttached(NodeId node) const;
   std::optional<Slot> SlotOf(const Taking& taking) const;
   void Ask(Slot slot, Taking& taking);
+  void TellAttached(Slot slot);
+  bool Withholds(const wire::Inventory::Replica& offered);
   void Adopt(Slot slot, const wire::Inventory::Replica& offered);
 
   Leadership& leadership_;

@@ -60,7 +60,7 @@ Instant Rebuild::Poll() {
     }
     KVTARN_REACHED("rebuild_prolonged");
   }
-  // A backup of release 0.2.0 would end it by the clock.
+  // A successor goes on with the time that was last logged.
   if (now - logged_at_ >= timing.node_heartbeat) {
     logged_at_ = now;
     leadership_.Commit(SetGrace{now + std::max(left_, 2 * timing.node_heartbeat)});

@@ -62,9 +62,12 @@ Slot Sessions::Begin(NodeId node) {
   return slot;
 }
 
-void Sessions::Open(Slot slot) {
+void Sessions::Open(Slot slot, uint32_t withheld) {
   ++leadership_.counters().sessions_opened;
-  SetState(slot, State::kOpen);
+  Session session = leadership_.index().session(slot);
+  session.state = State::kOpen;
+  session.withheld = withheld;
+  Set(slot, NodeIdOf(slot), session);
   EndSuperseded(NodeIdOf(slot));
 }
 

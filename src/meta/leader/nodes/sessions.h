@@ -35,7 +35,8 @@ class Sessions {
   // Supersedes the node's current session, if it has one, with a new one that is opening.
   Slot Begin(NodeId node);
   // The inventory is complete: whatever it did not take over from earlier sessions is lost.
-  void Open(Slot slot);
+  void Open(Slot slot, uint32_t withheld);
+  uint32_t WithheldAt(Slot slot) const { return leadership_.index().session(slot).withheld; }
   // The node is gone.
   void Drop(NodeId node);
 

@@ -188,6 +188,8 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
   if (listed == nullptr || leader.leadership.rebuilding()) {
     const Instant free_at = leader.removals.FreeAt(proposal.replica);
     if (free_at > leader.leadership.now()) return proposal.Keep(kLongAgo, free_at);
+    // It may be withheld, and a drain can move such a replica only after its release.
+    if (request.leaving() && leader.sessions.WithheldAt(from) > 0) return proposal.KeepBriefly();
     return GiveVerdict(leader, from, proposal.key, proposal.replica);
   }
   if (listed->slot != from) return;

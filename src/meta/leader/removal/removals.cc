@@ -44,10 +44,10 @@ std::string_view NameOf(Cause cause) {
   return kNames[Raw(cause)];
 }
 
-Removals::Removals(Leadership& leadership, Sessions& sessions, Bars& bars)
-    : leadership_(leadership), sessions_(sessions), bars_(bars) {
+Removals::Removals(Leadership& leadership, Sessions& sessions)
+    : leadership_(leadership), sessions_(sessions) {
   for (const auto& [replica, tombstone] : leadership.index().tombstones()) {
-    if (tombstone.condemned() && !Bars::IsBar(tombstone)) reminders_.emplace(FreeAt(replica), replica);
+    if (tombstone.condemned()) reminders_.emplace(FreeAt(replica), replica);
   }
 }
 
@@ -112,7 +112,6 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
 
   const bool leased = record.leased_until > leadership_.now() && !KVTARN_MUTANT("early_free");
   if (cause == Cause::kLost) {
-    if (replica.tier == Tier::kSsd) bars_.NoteLost(record.object, node);
     // Its node may yet come back with it, and find the lease still running.
     if (leased && !KVTARN_MUTANT("deadline_forgotten_with_record")) {
       KVTARN_REACHED("replica_lost_under_lease");
@@ -151,8 +150,7 @@ void Removals::SendDueFree(NodeId node, ReplicaId replica) {
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
                        Instant leased_until) {
   EraseFreed();
-  const bool barred = cause == Cause::kRemoved || cause == Cause::kDamaged;
-  const auto stays = barred ? Tombstone::Until::kFreed : Tombstone::Until::kFreedOrNodeGone;
+  const auto stays = cause == Cause::kDamaged ? Tombstone::Until::kFreed : Tombstone::Until::kFreedOrNodeGone;
   leadership_.Commit(
       SetTombstone{replica, {.key = key, .leased_until = leased_until, .stays = stays, .node = node}});
   if (const std::optional<Slot> slot = SlotOf(node); slot && sessions_.IsOpen(*slot)) return Remind(replica);
@@ -220,8 +218,7 @@ void Removals::Remind(ReplicaId replica) {
   if (!slot) {
     KVTARN_REACHED("condemned_replica_outlives_its_node");
     // If the node returns, its inventory will offer the replica, which must not be adopted.
-    const bool stays = tombstone.stays == Tombstone::Until::kFreed && stranded_.size() < kMaxStranded &&
-                       !KVTARN_MUTANT("removal_forgotten_with_node");
+    const bool stays = tombstone.stays == Tombstone::Until::kFreed && stranded_.size() < kMaxStranded;
     if (stays) return stranded_.Set(leadership_.now() + leadership_.timing().grace, replica);
     return leadership_.Commit(EraseTombstone{replica});
   }

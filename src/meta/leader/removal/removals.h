@@ -22,7 +22,6 @@
 #include <deque>
 
 #include "meta/leader/nodes/sessions.h"
-#include "meta/leader/removal/bars.h"
 #include "meta/leader/timers.h"
 
 namespace kvtarn::meta {
@@ -33,7 +32,7 @@ std::string_view NameOf(Cause cause);
 
 class Removals {
  public:
-  Removals(Leadership& leadership, Sessions& sessions, Bars& bars);
+  Removals(Leadership& leadership, Sessions& sessions);
 
   // The key's record, once what is dead in it has been dropped: replicas of ended sessions, or all of an
   // object whose namespace has been cleared. Every decision starts here.
@@ -82,7 +81,6 @@ class Removals {
 
   Leadership& leadership_;
   Sessions& sessions_;
-  Bars& bars_;
   absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
   // These become reminders at the first Poll after their time, which the fleet's ticks bring soon enough.
   Timers<ReplicaId> repeats_;

@@ -19,42 +19,43 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   Leadership& leadership = leader.leadership;
   const Caller caller{from, request.tag()};
   if (leadership.rebuilding() || leadership.now() < leadership.shared_state().lost_history_until) {
-    // The nodes that are still to report would all count as absent, and bring the key back. And while etcd is
+    // A shard writes no bar until its rebuild has ended. And while etcd is
     // behind, a cutoff would be too early for objects of the epochs that it has lost.
     KVTARN_REACHED("remove_deferred_while_rebuilding");
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   }
+  const Key key = FromWire(request.key());
+  if (!leader.bars.HasRoomFor(key)) {
+    ++leadership.counters().removes_refused;
+    return leadership.Answer<wire::Done>(caller).set_refusal(
+        "the pool has no room to remember more of this tenant's Removes; clear the namespaces from which keys "
+        "were removed");
+  }
   const Birth cutoff = FromWire(request.cutoff());
-  // One from the future would have the nodes withdraw Puts that are yet to come.
-  if (const Birth now = leader.claims.NextBirth(); !request.has_cutoff() || cutoff > now) {
-    leader.claims.LogCutoff(FromWire(request.key()), now);
+  const Eras& eras = leadership.shared_state().log.eras();
+  // One from the future would bar Puts that are yet to come, and one from a lost history may miss some.
+  if (const Birth now = leader.claims.NextBirth(); cutoff == Birth{} || !eras.IsOwn(Raw(cutoff.epoch)) || eras.Before(now, cutoff)) {
+    leader.claims.LogCutoff(key, now);
     return ToWire(now, leadership.Answer<wire::Cutoff>(caller).mutable_birth());
   }
 
-  const Key key = FromWire(request.key());
-  if (!leader.withdrawals.HasRoomFor(key, cutoff))
+  if (!leader.bars.known() || !leader.bars.HasPlaceFor(key, cutoff))
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
   if (std::optional<Record> record = leader.removals.Find(key)) {
     // An epoch beyond this one is from before a recovery that set the epochs back.
     const Object& object = record->object;
-    if (object.birth() < cutoff || object.epoch > leadership.epoch() || KVTARN_MUTANT("remove_acts_twice")) {
+    if (eras.Before(object.birth(), cutoff) || object.epoch > leadership.epoch() || KVTARN_MUTANT("remove_acts_twice")) {
       leader.copies.CondemnDemotions(key);
       leader.removals.DropAll(*record, Cause::kRemoved);
     } else {
       KVTARN_REACHED("remove_spared_a_later_put");
     }
   }
-  if (const Ticket* ticket = leader.claims.Live(key); ticket != nullptr && ticket->object.birth() < cutoff) {
+  if (const Ticket* ticket = leader.claims.Live(key); ticket != nullptr && eras.Before(ticket->object.birth(), cutoff)) {
     KVTARN_REACHED("remove_ends_claim");
     leader.claims.EndUnpublished(key);
   }
-  if (!leader.bars.Add(key, cutoff)) {
-    // Only a withdrawal that every awaited node answers can make room. This one takes nothing, and is for
-    // nobody.
-    if (leader.withdrawals.HasRoomFor(key, Birth{})) leader.withdrawals.Await(key, Birth{}, Caller{});
-    return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
-  }
-  leader.withdrawals.Await(key, cutoff, caller);
+  leader.bars.Add(key, cutoff, caller);
 }
 
 }  // namespace kvtarn::meta

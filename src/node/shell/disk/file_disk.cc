@@ -81,7 +81,6 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   DiskContents contents{.closed_cleanly = *clean};
   absl::StatusOr<Catalogue> catalogue = Catalogue::Open(folder_.path(), contents.entries, &progress_);
   if (!catalogue.ok()) return catalogue.status();
-  contents.lacks_horizons = std::ranges::none_of(contents.entries, HoldsHorizons, &CatalogueEntry::replica);
   std::unique_ptr<IoQueue> ring = MakeRingQueue();
   const bool has_ring = ring != nullptr;
   auto segments =

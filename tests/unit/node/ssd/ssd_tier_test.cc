@@ -260,30 +260,6 @@ TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
   EXPECT_TRUE(ReportedSealed());
 }
 
-TEST_F(SsdTest, AWithdrawnReplicaLeavesTheCatalogueAtOnceAndIsStillServed) {
-  PutOnSsd(1);
-  Withdraw(1);
-  EXPECT_THAT(TakeSent().withdrawn(), IsEmpty());
-  Crank();
-  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
-  EXPECT_THAT(disk_.catalogue, IsEmpty());
-  EXPECT_TRUE(AllAre(OpenReplica(101)->Next(now_).bytes, 1));
-}
-
-TEST_F(SsdTest, AWithdrawalWaitsUntilADemotionUnderWayHasBeenUndone) {
-  Put(1);
-  OrderCopyOf(1, wire::SSD);
-  Withdraw(1);
-  Crank();
-  EXPECT_THAT(TakeSent().withdrawn(), IsEmpty());
-  Crank();
-  EXPECT_THAT(disk_.catalogue, IsEmpty());
-  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
-
-  OrderCopyOf(1, wire::SSD);
-  EXPECT_EQ(disk_.pending.size(), 0);
-}
-
 TEST_F(SsdTest, ACopyThatIsCancelledOnTheDiskKeepsBothEndsPinnedAndLeavesNoEntry) {
   Put(1);
   OrderCopyOf(1, wire::SSD);
@@ -535,8 +511,8 @@ TEST_F(StallTest, TheHeadroomIsRestoredOnlyOnceTheDiskHasRecovered) {
               testing::AllOf(testing::Not(IsEmpty()), testing::Each(wire::Eviction::WANTED)));
 }
 
-// A Remove waits for every node's answer, and `kvtarn drain` for a count of zero.
-TEST_F(SsdTest, ErasuresThatADiskDiedOfHoldUpNoRemoveAndNoDrain) {
+// `kvtarn drain` waits for a count of zero.
+TEST_F(SsdTest, ErasuresThatADiskDiedOfHoldUpNoDrain) {
   PutOnSsd(1);
   disk_.error = absl::UnavailableError("broken");
   RuleOn(101, wire::Verdict::FREE);
@@ -545,20 +521,16 @@ TEST_F(SsdTest, ErasuresThatADiskDiedOfHoldUpNoRemoveAndNoDrain) {
     Pass(timing_.claim_term + timing_.resend);
   }
   ASSERT_TRUE(Stats().ssd_failed());
-  Withdraw(1);
-  EXPECT_EQ(TakeSent().withdrawn_size(), 1);
   EXPECT_EQ(Stats().replicas(), 0);
 }
 
-TEST_F(SsdTest, WorkThatADiskHungOnHoldsUpNoRemoveAndNoDrain) {
+TEST_F(SsdTest, WorkThatADiskHungOnHoldsUpNoDrain) {
   PutOnSsd(1);
   RuleOn(101, wire::Verdict::FREE);
   Put(2);
   OrderCopyOf(2, wire::SSD);
   Pass(31s);
   ASSERT_TRUE(Stats().ssd_failed());
-  for (const uint64_t n : {1, 2}) Withdraw(n);
-  EXPECT_EQ(TakeSent().withdrawn_size(), 2);
   EXPECT_EQ(Stats().replicas(), 1);
   Rule(2, wire::Verdict::FREE);
   EXPECT_EQ(Stats().replicas(), 0);

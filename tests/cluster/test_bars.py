@@ -1,15 +1,16 @@
-"""A shard forgets its oldest Removes. That must cost a node nothing, unless it has missed them."""
+"""A shard keeps a bar for every Remove, in etcd too, and no node is waited for."""
 
 import base64
 import json
 import shutil
 import urllib.request
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import KIB, free_address, missing, save
+from harness import KIB, Pool, free_address, missing, save
 
 
-def test_only_a_drive_that_is_behind_loses_what_it_held(make_pool):
+def test_a_drive_that_is_rolled_back_past_thousands_of_removes_loses_only_what_was_removed(make_pool):
     pool = make_pool(nodes=0, meta=1, replicas=1, memory="16MiB", meta_flag=["--shards=1"])
     listen = free_address()
 
@@ -54,6 +55,20 @@ def test_only_a_drive_that_is_behind_loses_what_it_held(make_pool):
     node = start()
     pool.wait_healthy()
     assert [client.lookup([key]) for key in removed] == [0] * len(removed)
+    assert not missing(client, kept)
+
+
+def test_a_remove_needs_etcd_and_no_node(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=3, nodes=2)
+    client = pool.client(timeout=60)
+    objects = save(client, "key", 3, KIB)
+    with pool.paused(*pool.names("etcd")):
+        assert not client.remove("key-0", timeout=4)
+    assert client.remove("key-0")
+    with pool.paused(*pool.names("node")):
+        assert client.remove("key-1")
+    pool.wait_healthy()
+    assert missing(client, objects) == ["key-0", "key-1"]
 
 
 def test_a_rebuild_reads_more_from_etcd_than_one_answer_holds(make_pool):

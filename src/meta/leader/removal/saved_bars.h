@@ -1,0 +1,81 @@
+// Writes a shard's bars to the archive, and confirms each Remove once its bar is there.
+//
+// Every write puts a pack under a new key, which sorts after all the shard's earlier keys. The Removes that
+// wait at one time share a write. Two kinds of write also erase, so that the archive stays in proportion to
+// the bars:
+//   - A *merge*. Once the small packs at the end add up to a full one, the write repeats their bars and erases
+//     them. So a bar is written twice, however few Removes come at a time.
+//   - The end of a *rewrite*. Once a third of what is stored has been replaced or cleared, all the bars are
+//     written again, a pack at a time. Then all that was stored before is erased.
+//
+// A write erases only keys whose confirmed bars are under later keys by then. So it may land late, or come
+// from a leader that has been replaced. And a reader that goes through the keys in order misses no bar.
+#pragma once
+
+#include <memory>
+
+#include "meta/leader/leadership.h"
+
+namespace kvtarn::meta {
+
+class SavedBars {
+ public:
+  explicit SavedBars(Leadership& leadership) : leadership_(leadership) {}
+
+  // What all the shard's keys begin with.
+  std::string Prefix() const;
+
+  // Whether Save may be called. Too many Removes wait only while etcd is slow or out of reach.
+  bool HasPlaceFor(const Key& key, Birth cutoff) const;
+  // The index must have the bar. A successor knows nothing of this call, so the client repeats its request.
+  void Save(const Key& key, Birth cutoff, const Caller& remover);
+  // The archive may have packs that the index lacks. Gives up any merge or rewrite, and keeps the Removes.
+  void StartAfresh() {
+    progress_ = {};
+    write_.reset();
+  }
+
+  // Call it only once the index has all the shard's bars, and any rebuild has ended.
+  Instant Poll();
+
+ private:
+  using Name = std::pair<Key, Birth>;  // Of a Remove.
+
+  // The small packs at the end, which this leader has written.
+  struct Tail {
+    std::string first_key;  // In the archive. Empty if no write has been tried.
+    std::vector<Key> keys;
+    uint64_t size = 0;  // As in SetBarState::stored.
+  };
+  struct Rewrite {
+    std::string erase_to;
+    uint64_t erased_size = 0;
+    std::optional<Key> next = Key{};  // Nothing, once every bar has been written again.
+  };
+  // What changes when a write succeeds.
+  struct Progress {
+    Tail tail;
+    std::optional<Rewrite> rewrite;
+  };
+  // It may outlast this leader.
+  struct Write {
+    std::vector<Name> removes;
+    Progress progress;
+    uint64_t stored = 0;
+    std::optional<bool> written;
+  };
+
+  std::string NewKey() const;
+  void BeginRewriteIfDue();
+  void BeginWrite();
+  void EndWrite(Write& write);
+
+  Leadership& leadership_;
+  const size_t pack_size_ = leadership_.shared_state().bars_per_pack;
+  absl::btree_map<Name, Caller> waiting_;
+  Progress progress_;
+  std::shared_ptr<Write> write_;
+  Instant retry_at_ = kLongAgo;
+};
+
+}  // namespace kvtarn::meta
