@@ -67,7 +67,8 @@ Pieces SimDisk::At(const node::Extents& extents, uint64_t size_bytes) {
 void SimDisk::Open(PoolId, Opened opened) {
   Step([this, opened](Instant now, bool fails) {
     if (fails) return opened(now, DiskError());
-    opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false)});
+    opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false),
+                                   now_.notebook});
   });
 }
 
@@ -91,6 +92,13 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
       if (!fails || stage_.scheduler.Chance(0.5)) now_.catalogue.push_back(entry);
       done(then, fails ? DiskError() : absl::OkStatus());
     });
+  });
+}
+
+void SimDisk::StoreNotebook(std::string notebook, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    if (!fails || stage_.scheduler.Chance(0.5)) now_.notebook = notebook;
+    done(now, fails ? DiskError() : absl::OkStatus());
   });
 }
 
@@ -125,6 +133,7 @@ void SimDisk::RollBack(bool bytes_too) {
   LoseAll();
   clean_ = false;
   now_.catalogue = old_.catalogue;
+  now_.notebook = old_.notebook;
   if (bytes_too) return void(now_.bytes = old_.bytes);
   LoseAll();
   for (const auto& entry : now_.catalogue) stage_.ledger.object(Raw(entry.object.id)).garbled = true;
@@ -154,6 +163,7 @@ void SimDisk::Wipe() {
   stage_.scheduler.Trace(owner_.name(), " gets an empty disk");
   LoseAll();
   now_.catalogue.clear();
+  now_.notebook.clear();
 }
 
 void SimDisk::SetHorizons(const std::optional<node::Horizons>& horizons) {

@@ -54,6 +54,7 @@ struct CatalogueEntry {
   Extents extents;
   std::string name_space = {};  // The name of the object's, or empty (replicas/owners.h).
   Horizons horizons{};
+  std::string notebook = {};  // Only in entries that a Disk makes for itself, and does not list.
 };
 
 struct DiskContents {
@@ -61,6 +62,7 @@ struct DiskContents {
   std::vector<CatalogueEntry> entries;  // In the order in which they were stored.
   // Its last user stopped in good order with nothing unchecked, and nobody has touched it since.
   bool closed_cleanly = false;
+  std::string notebook = {};  // The last that was stored, or empty.
 };
 
 // A range of a replica as it streams off the disk. It may be dropped at any time.
@@ -95,6 +97,9 @@ class Disk {
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
+  // Durably replaces the node's notebook. It is kept in the catalogue, so it goes back in time only if the
+  // entries do. After a failure the disk has the old notebook or the new. One call at a time.
+  virtual void StoreNotebook(std::string notebook, Done done) = 0;
   // Reads and verifies a payload. With no pieces, only verifies.
   virtual void Load(CatalogueEntry entry, Pieces into, Done done) = 0;
   // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.
