@@ -163,7 +163,8 @@ std::vector<std::string> Problems(const Survey& survey) {
   name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_full() > 0; }),
        "its SSD's file system is full, so objects are evicted. Free some space there.");
   name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().withheld_replicas() > 0; }),
-       "it holds objects from before the upgrade that may have been removed while it was away. They miss until "
+       "it holds objects from before the upgrade that may have been removed while it was away. They miss "
+       "until "
        "you run `kvtarn release NODE`.");
   const auto attaching = [&](const auto& n) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());

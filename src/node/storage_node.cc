@@ -34,7 +34,8 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       drainer_(table_, sessions_, config_.timing),
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
-      copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing) {}
+      copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing) {
+}
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
   const Address from = routes_.Receive(connection, message);
@@ -105,8 +106,7 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
   return false;
 }
 
-void StorageNode::OnInventoryRequest(const Address& from,
-                                     const wire::InventoryRequest& request) {
+void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
   const ShardId shard{request.scope().shard()};
   const auto in_doubt = [&](const Replica& replica) { return vetting_.InDoubt(request, replica); };

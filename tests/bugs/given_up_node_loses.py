@@ -39,4 +39,7 @@ def is_back() -> bool:
 wait_until(is_back, "the node to return")
 lost = len(missing(client, objects))
 back = len(removed) - len(missing(client, removed))
-verdict(lost or back, f"{lost} of {len(objects)} objects were lost to {confirmed} Removes of other keys, and {back} came back")
+verdict(
+    lost or back,
+    f"{lost} of {len(objects)} objects were lost to {confirmed} Removes of other keys, and {back} came back",
+)

@@ -519,9 +519,23 @@ FORBIDDEN = {
         "removed",
         Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").fault("kill", 4, 5, *METAS).hit(9),
     ),
-    "back from an absent node, by a rebuild, with etcd down": ("removed", missed().fault("kill", 14, 16, "etcd-a", "etcd-b").fault("kill", 20, 21, *METAS).hit(30)),
-    "back from a node that the leader could not hear": ("removed", Story().fault("cut", 1, 3, "meta-a").call("remove", 3, True).fault("kill", 20, 21, *METAS).hit(30)),
-    "back from an old disk, by a rebuild, with etcd down": ("removed", Story().call("remove", 1, True).fault("kill", 0.9, 1.5, "etcd-a", "etcd-b").fault("rewind", 2, 3, "store-a").fault("kill", 4, 5, *METAS).hit(9)),
+    "back from an absent node, by a rebuild, with etcd down": (
+        "removed",
+        missed().fault("kill", 14, 16, "etcd-a", "etcd-b").fault("kill", 20, 21, *METAS).hit(30),
+    ),
+    "back from a node that the leader could not hear": (
+        "removed",
+        Story().fault("cut", 1, 3, "meta-a").call("remove", 3, True).fault("kill", 20, 21, *METAS).hit(30),
+    ),
+    "back from an old disk, by a rebuild, with etcd down": (
+        "removed",
+        Story()
+        .call("remove", 1, True)
+        .fault("kill", 0.9, 1.5, "etcd-a", "etcd-b")
+        .fault("rewind", 2, 3, "store-a")
+        .fault("kill", 4, 5, *METAS)
+        .hit(9),
+    ),
     "back from an old disk": (
         "removed",
         Story().call("remove", 1, True).fault("rewind", 2, 3, "store-a").hit(9),

@@ -167,9 +167,11 @@ void SimDisk::Wipe() {
 }
 
 void SimDisk::SetHorizons(const std::optional<node::Horizons>& horizons) {
+  LoseAll();  // They may be withheld.
   std::erase_if(now_.catalogue, [](const auto& entry) { return node::HoldsHorizons(entry.replica); });
   if (horizons)
-    now_.catalogue.push_back({.replica = node::kHorizonsEntry, .payload_sum = PayloadSum({}), .horizons = *horizons});
+    now_.catalogue.push_back(
+        {.replica = node::kHorizonsEntry, .payload_sum = PayloadSum({}), .horizons = *horizons});
 }
 
 void SimDisk::Damage(ReplicaId replica) {

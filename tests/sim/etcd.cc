@@ -83,9 +83,7 @@ void EtcdClient::Write(Edit edit, Written done) {
       archive.erase(archive.lower_bound(edit.erase_from), archive.lower_bound(edit.erase_to));
     if (!edit.key.empty()) archive[edit.key] = edit.value;
   };
-  const auto answer = [done](Instant, const auto& value) {
-    done(value.has_value());
-  };
+  const auto answer = [done](Instant, const auto& value) { done(value.has_value()); };
   cluster_.Call(server_, landing, false, answer, false);
 }
 

@@ -117,7 +117,8 @@ void Layout(Io& io, Kind& entry) {
   } else if constexpr (std::is_same_v<Bare, EraseRecord> || std::is_same_v<Bare, EraseBar>) {
     io.Fields(entry.key);
   } else if constexpr (std::is_same_v<Bare, SetSession>) {
-    io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation, entry.session.withheld);
+    io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation,
+              entry.session.withheld);
     io.Text(entry.session.node);
   } else if constexpr (std::is_same_v<Bare, SetTombstone>) {
     io.Fields(entry.replica, entry.tombstone.key);

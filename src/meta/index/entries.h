@@ -76,9 +76,10 @@ struct EraseBar {
 
 // What the archive holds of the shard's bars. It is logged only once the index has them all.
 struct SetBarState {
-  Birth horizon;                // An earlier version forgot the Removes up to here.
-  uint64_t stored = 0;          // The size of the packs, in bars, including those that have been covered since.
-  bool format_unsaved = false;  // A rebuild has found no pack of this version's, and none has been written since.
+  Birth horizon;        // An earlier version forgot the Removes up to here.
+  uint64_t stored = 0;  // The size of the packs, in bars, including those that have been covered since.
+  bool format_unsaved =
+      false;  // A rebuild has found no pack of this version's, and none has been written since.
 };
 
 using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,

@@ -31,8 +31,8 @@ namespace kvtarn::meta {
   X(publishes)                                                                                    \
   X(publishes_rejected)                                                                           \
   X(publishes_unconfirmed)                                                                        \
-  X(removes_refused) /* For lack of room for their bars. */ \
-  X(evictions) /* Objects. */                                                                     \
+  X(removes_refused) /* For lack of room for their bars. */                                       \
+  X(evictions)       /* Objects. */                                                               \
   X(evictions_declined_leased)                                                                    \
   X(evictions_declined_used)                                                                      \
   X(evictions_declined_busy)                                                                      \

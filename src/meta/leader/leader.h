@@ -28,7 +28,8 @@ struct Leader {
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
   // small steps, which the server paces (time_budget.h).
   Instant ChoresDue() {
-    return sweeper.HasWork() || bars.sweeping() || leadership.racks().walking() ? leadership.now() : repairs.due();
+    return sweeper.HasWork() || bars.sweeping() || leadership.racks().walking() ? leadership.now()
+                                                                                : repairs.due();
   }
   // What is saved comes before what is new, so the work that repair needs goes on while Puts are being shed.
   void Walk() {

@@ -69,7 +69,7 @@ struct SharedState {
   Archive* archive = nullptr;
   std::string archive_root{};               // Of this pool's keys.
   std::vector<ShardId> archive_answered{};  // Since the last poll.
-  uint64_t most_bars = 8'000'000;  // Of all the shards together.
+  uint64_t most_bars = 8'000'000;           // Of all the shards together.
   uint32_t bars_per_pack = 512;
   Instant next_rewrite_of_bars = Instant::min();
   uint64_t recovery_floor = 0;  // Any recovery from now on passes the epochs below this.

@@ -30,7 +30,7 @@ struct KeptMemory {
   // placement would take the node for a crowded one.
   Standings on_ssd;
   std::optional<Horizons> horizons = Horizons::Final();  // Nothing if its version noted none.
-  std::string notebook = {};                      // As for Disk::StoreNotebook.
+  std::string notebook = {};                             // As for Disk::StoreNotebook.
 };
 
 // Every replica in memory that an inventory would list, unless it is known to be damaged.

@@ -36,7 +36,8 @@ Sessions::Shard* Sessions::HearFrom(const Address& leader, const wire::Scope& sc
   return &shard;
 }
 
-bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, InDoubt in_doubt) {
+bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request,
+                                  InDoubt in_doubt) {
   Shard* shard = HearFrom(from, request.scope());
   const SessionId session{request.scope().session()};
   if (shard == nullptr || session < shard->session || session == SessionId{}) return false;
@@ -82,8 +83,7 @@ void Sessions::SendPage(ShardId id, uint32_t page, InDoubt in_doubt) {
 bool Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
   Shard* shard = HearFrom(from, attached.scope());
   const SessionId session{attached.scope().session()};
-  if (shard == nullptr || session != shard->session || session == SessionId{} || shard->open)
-    return false;
+  if (shard == nullptr || session != shard->session || session == SessionId{} || shard->open) return false;
   shard->open = shard->ever_open = true;
   shard->pages.clear();
   shard->pages.shrink_to_fit();

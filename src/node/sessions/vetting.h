@@ -32,8 +32,8 @@ class Vetting {
  private:
   struct Shard {
     uint32_t withheld = 0;
-    // Only the first inventory can pass. A later one lacks the withheld replicas that have been evicted since,
-    // which a catalogue may still list.
+    // Only the first inventory can pass. A later one lacks the withheld replicas that have been evicted
+    // since, which a catalogue may still list.
     bool passed = false;
   };
 

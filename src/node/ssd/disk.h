@@ -18,8 +18,8 @@ namespace kvtarn::node {
 // Direct I/O needs the offsets and lengths of extents to be multiples of this.
 inline constexpr uint64_t kSectorBytes = 4096;
 
-// For each shard, the horizon that a drive or a memory has reached: it holds nothing that was taken by a Remove
-// which an earlier version forgot, up to there (sessions/vetting.h).
+// For each shard, the horizon that a drive or a memory has reached: it holds nothing that was taken by a
+// Remove which an earlier version forgot, up to there (sessions/vetting.h).
 class Horizons {
  public:
   Horizons() = default;

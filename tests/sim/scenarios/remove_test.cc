@@ -9,8 +9,11 @@ namespace {
 constexpr Settings kOneNodeWithSsd{
     .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 4 * node::kSectorBytes};
 
-constexpr Settings kSmallPacks{
-    .nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 16 * node::kSectorBytes, .bars_per_pack = 4};
+constexpr Settings kSmallPacks{.nodes = 1,
+                               .replicas = 1,
+                               .memory_bytes = 3000,
+                               .ssd_bytes = 16 * node::kSectorBytes,
+                               .bars_per_pack = 4};
 
 class Remove : public Scenario {
  protected:

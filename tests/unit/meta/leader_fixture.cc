@@ -165,7 +165,6 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
     if (recheck) report.mutable_verified_sum()->set_low(verdict.checksum().low() + node.sum_error);
   }
 
-
   for (const wire::CopyOrder& order : message.copy_orders()) {
     node.orders.push_back(order);
     if (order.purpose() == wire::CopyOrder::FAN_OUT) continue;

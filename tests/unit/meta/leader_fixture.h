@@ -101,7 +101,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool rounds_finish_ = true;
   bool congested_ = false;
   bool stuck_ = false;
-  Archive* archive_;            // Of the next leader.
+  Archive* archive_;                // Of the next leader.
   uint64_t most_bars_ = 1'000'000;  // Likewise.
   std::unique_ptr<Shards> leader_;
 

@@ -55,8 +55,7 @@ void Inventories::Review(NodeId node) {
 
 void Inventories::Unattached(NodeId node) {
   if (!IsAttached(node)) return Review(node);
-  if (leadership_.Admits(Leadership::Priority::kWorkUnderWay))
-    TellAttached(*sessions_.OpenOf(node));
+  if (leadership_.Admits(Leadership::Priority::kWorkUnderWay)) TellAttached(*sessions_.OpenOf(node));
 }
 
 void Inventories::TellAttached(Slot slot) {
@@ -179,7 +178,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   //   3. The node returns and is the first to report, so the old object is adopted.
   //   4. The others offer the younger object, which is the one that a writer was last told is stored.
   const bool younger = record && record->object.id != object.id &&
-                       leadership_.shared_state().log.eras().Before(record->object.birth(), object.birth()) != KVTARN_MUTANT("older_object_wins");
+                       leadership_.shared_state().log.eras().Before(record->object.birth(), object.birth()) !=
+                           KVTARN_MUTANT("older_object_wins");
   // An epoch beyond this one shows that epochs have gone back, and then says nothing of which was put last.
   const bool may_displace = object.epoch <= leadership_.epoch() && !KVTARN_MUTANT("late_younger_freed");
   if (younger && (may_displace || leadership_.rebuilding() || IsFragment(*record))) {

@@ -1,8 +1,10 @@
 // Opening sessions (R11): asking nodes what they hold, a few at a time, and adopting what the index lacks.
 //
-// Earlier versions forgot Removes, so a replica that one of them stored is *in doubt* if it may have missed one:
+// Earlier versions forgot Removes, so a replica that one of them stored is *in doubt* if it may have missed
+// one:
 //   - Some noted how far they had forgotten, which is the shard's *horizon*, and noted on each drive and kept
-//     memory the horizon that it had obeyed. On one that is short of the shard's, all that is older is in doubt.
+//     memory the horizon that it had obeyed. On one that is short of the shard's, all that is older is in
+//     doubt.
 //   - The others noted nothing, and told only the nodes that were present. All that they stored is in doubt,
 //     unless the shard has no horizon and the node reports in the first rebuild under this version.
 // Such a replica is adopted if the index lists its object, since no Remove has taken that. Otherwise it is

@@ -13,7 +13,8 @@ constexpr size_t kBarsPerSweepStep = 256;
 
 }  // namespace
 
-Bars::Bars(Leadership& leadership, Removals& removals, Succession succession) : leadership_(leadership), removals_(removals) {
+Bars::Bars(Leadership& leadership, Removals& removals, Succession succession)
+    : leadership_(leadership), removals_(removals) {
   const bool has_none = succession == Succession::kFirst || leadership.shared_state().archive == nullptr;
   if (!known() && (has_none || KVTARN_MUTANT("bars_lost_in_rebuild"))) leadership.Commit(SetBarState{});
   must_read_ = !known();
@@ -22,7 +23,8 @@ Bars::Bars(Leadership& leadership, Removals& removals, Succession succession) : 
 bool Bars::Covers(const Object& object) const {
   KVTARN_CHECK(known());
   const Bar* bar = leadership_.index().bars().Find(object.key);
-  return bar != nullptr && eras().Before(object.birth(), bar->cutoff) && !KVTARN_MUTANT("barred_replica_adopted");
+  return bar != nullptr && eras().Before(object.birth(), bar->cutoff) &&
+         !KVTARN_MUTANT("barred_replica_adopted");
 }
 
 bool Bars::HasRoomFor(const Key& key) const {
@@ -41,7 +43,9 @@ void Bars::Add(const Key& key, Birth cutoff, const Caller& remover) {
 
 void Bars::Raise(const Bar& bar, std::string_view name) {
   const BarTable& bars = leadership_.index().bars();
-  if (const Bar* earlier = bars.Find(bar.key); earlier != nullptr && !eras().Before(earlier->cutoff, bar.cutoff)) return;
+  if (const Bar* earlier = bars.Find(bar.key);
+      earlier != nullptr && !eras().Before(earlier->cutoff, bar.cutoff))
+    return;
   leadership_.Commit(SetBar{bar, std::string(bars.NameOf(bar.key.name_space).empty() ? name : "")});
 }
 
@@ -55,7 +59,8 @@ Generation Bars::LatestGeneration(NamespaceId id) const {
   return latest;
 }
 
-// The server forgets the name of a namespace that has no objects, so this goes by the name that the bars keep.
+// The server forgets the name of a namespace that has no objects, so this goes by the name that the bars
+// keep.
 bool Bars::IsCleared(NamespaceId id, Generation generation, Epoch epoch) const {
   if (leadership_.IsCleared(id, generation, epoch)) return true;
   const ShardLog& log = leadership_.shared_state().log;
@@ -97,12 +102,13 @@ void Bars::SweepStep() {
 void Bars::BeginReading() {
   SharedState& shared_state = leadership_.shared_state();
   reading_ = std::make_shared<Reading>();
-  shared_state.archive->List(saved_.Prefix(), [&shared_state, reading = reading_, shard = leadership_.shard()](
-                                                  std::optional<std::vector<std::string>> values) {
-    reading->ended = true;
-    reading->packs = std::move(values);
-    shared_state.archive_answered.push_back(shard);
-  });
+  shared_state.archive->List(saved_.Prefix(),
+                             [&shared_state, reading = reading_,
+                              shard = leadership_.shard()](std::optional<std::vector<std::string>> values) {
+                               reading->ended = true;
+                               reading->packs = std::move(values);
+                               shared_state.archive_answered.push_back(shard);
+                             });
 }
 
 bool Bars::TakeUp(const std::string& value) {
@@ -111,7 +117,8 @@ bool Bars::TakeUp(const std::string& value) {
   KVTARN_REACHED("bars_read_from_archive");
   SetBarState& state = reading_->state;
   state.horizon = std::max(state.horizon, pack->horizon);
-  state.format_unsaved = state.format_unsaved && (pack->is_format_0 || KVTARN_MUTANT("every_rebuild_is_the_first"));
+  state.format_unsaved =
+      state.format_unsaved && (pack->is_format_0 || KVTARN_MUTANT("every_rebuild_is_the_first"));
   state.stored += std::max<size_t>(pack->bars.size(), 1);
   for (Bar& bar : pack->bars) {
     if (pack->is_format_0) bar.generation = LatestGeneration(bar.key.name_space);
@@ -138,7 +145,8 @@ Instant Bars::Load() {
   const uint64_t enough = reading_->state.stored + leadership_.shared_state().bars_per_pack;
   for (; !packs.empty(); packs.pop_back()) {
     if (reading_->state.stored >= enough) return now;
-    if (!leadership_.Admits(Leadership::Priority::kBackground)) return now + leadership_.timing().copy_heartbeat;
+    if (!leadership_.Admits(Leadership::Priority::kBackground))
+      return now + leadership_.timing().copy_heartbeat;
     if (!TakeUp(packs.back())) {
       KVTARN_LOG(kError, "a shard stays closed, since its Removes in etcd are damaged or of a later format",
                  {"keys", saved_.Prefix()});
@@ -164,7 +172,10 @@ void Bars::FollowHold() {
 Instant Bars::Poll() {
   FollowHold();
   if (must_read_) return Load();
-  return leadership_.rebuilding() ? kNever : saved_.Poll();
+  if (leadership_.rebuilding()) return kNever;
+  // A rewrite could erase a pack that is being put back, and would copy the bars that a sweep is about to
+  // erase.
+  return saved_.Poll(/*may_begin_rewrite=*/!read_under_hold_ && !sweep_from_);
 }
 
 }  // namespace kvtarn::meta

@@ -1,14 +1,15 @@
-// What a shard remembers of its Removes, so that they bind every replica that its node has not freed: one on a
-// node that was absent, on an SSD that had failed, or on an SSD that has gone back to an earlier state.
+// What a shard remembers of its Removes, so that they bind every replica that its node has not freed: one on
+// a node that was absent, on an SSD that had failed, or on an SSD that has gone back to an earlier state.
 //
 // A *bar* is a key and a cutoff. Whenever a node offers an object of that key from before the cutoff, it is
 // refused. Bars are in the index, for failovers, and in the archive, for rebuilds (saved_bars.h).
 //
-// A drive may return at any time, so a bar goes only when a later Remove of its key or a Clear covers it. Room
-// for bars is bounded, and so a Remove that finds none is refused. A tenant may take no more of the room than
-// it leaves free for the others.
+// A drive may return at any time, so a bar goes only when a later Remove of its key or a Clear covers it.
+// Room for bars is bounded, and so a Remove that finds none is refused. A tenant may take no more of the room
+// than it leaves free for the others.
 //
-// Earlier versions did forget Removes. nodes/inventories.h says what becomes of the replicas that they stored.
+// Earlier versions did forget Removes. nodes/inventories.h says what becomes of the replicas that they
+// stored.
 #pragma once
 
 #include "meta/leader/removal/removals.h"
@@ -26,7 +27,9 @@ class Bars {
   // Up to where an earlier version forgot the shard's Removes, if it noted that.
   Birth horizon() const { return leadership_.index().bar_state()->horizon; }
   // Whether the shard is being rebuilt, and this version has saved nothing of it yet.
-  bool in_first_rebuild() const { return leadership_.rebuilding() && leadership_.index().bar_state()->format_unsaved; }
+  bool in_first_rebuild() const {
+    return leadership_.rebuilding() && leadership_.index().bar_state()->format_unsaved;
+  }
   bool Covers(const Object& object) const;
 
   bool HasRoomFor(const Key& key) const;

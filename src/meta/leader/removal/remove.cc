@@ -28,13 +28,15 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   if (!leader.bars.HasRoomFor(key)) {
     ++leadership.counters().removes_refused;
     return leadership.Answer<wire::Done>(caller).set_refusal(
-        "the pool has no room to remember more of this tenant's Removes; clear the namespaces from which keys "
+        "the pool has no room to remember more of this tenant's Removes; clear the namespaces from which "
+        "keys "
         "were removed");
   }
   const Birth cutoff = FromWire(request.cutoff());
   const Eras& eras = leadership.shared_state().log.eras();
   // One from the future would bar Puts that are yet to come, and one from a lost history may miss some.
-  if (const Birth now = leader.claims.NextBirth(); cutoff == Birth{} || !eras.IsOwn(Raw(cutoff.epoch)) || eras.Before(now, cutoff)) {
+  if (const Birth now = leader.claims.NextBirth();
+      cutoff == Birth{} || !eras.IsOwn(Raw(cutoff.epoch)) || eras.Before(now, cutoff)) {
     leader.claims.LogCutoff(key, now);
     return ToWire(now, leadership.Answer<wire::Cutoff>(caller).mutable_birth());
   }
@@ -44,14 +46,16 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
   if (std::optional<Record> record = leader.removals.Find(key)) {
     // An epoch beyond this one is from before a recovery that set the epochs back.
     const Object& object = record->object;
-    if (eras.Before(object.birth(), cutoff) || object.epoch > leadership.epoch() || KVTARN_MUTANT("remove_acts_twice")) {
+    if (eras.Before(object.birth(), cutoff) || object.epoch > leadership.epoch() ||
+        KVTARN_MUTANT("remove_acts_twice")) {
       leader.copies.CondemnDemotions(key);
       leader.removals.DropAll(*record, Cause::kRemoved);
     } else {
       KVTARN_REACHED("remove_spared_a_later_put");
     }
   }
-  if (const Ticket* ticket = leader.claims.Live(key); ticket != nullptr && eras.Before(ticket->object.birth(), cutoff)) {
+  if (const Ticket* ticket = leader.claims.Live(key);
+      ticket != nullptr && eras.Before(ticket->object.birth(), cutoff)) {
     KVTARN_REACHED("remove_ends_claim");
     leader.claims.EndUnpublished(key);
   }

@@ -41,8 +41,6 @@ void SavedBars::BeginRewriteIfDue() {
   const Index& index = leadership_.index();
   const uint64_t before_tail = index.bar_state()->stored - progress_.tail.size;
   if (progress_.rewrite || before_tail <= index.bars().size() * 3 / 2 + 2 * pack_size_) return;
-  // It could erase a pack that is being put back (Bars::FollowHold).
-  if (leadership_.shared_state().log.IsHeld(Epoch{})) return;
   if (progress_.tail.first_key.empty()) progress_.tail.first_key = NewKey();
   progress_.rewrite = {.erase_to = progress_.tail.first_key, .erased_size = before_tail};
   if (KVTARN_MUTANT("bars_erased_before_rewrite")) progress_.rewrite->next.reset();
@@ -117,14 +115,14 @@ void SavedBars::EndWrite(Write& write) {
   for (const Name& name : write.removes) leadership_.Answer<wire::Done>(waiting_.extract(name).mapped());
 }
 
-Instant SavedBars::Poll() {
+Instant SavedBars::Poll(bool may_begin_rewrite) {
   SharedState& shared_state = leadership_.shared_state();
   const Instant now = leadership_.now();
   if (shared_state.archive == nullptr || (write_ && !write_->written.has_value())) return kNever;
   if (write_) EndWrite(*std::exchange(write_, nullptr));
   if (now < retry_at_) return retry_at_;
 
-  BeginRewriteIfDue();
+  if (may_begin_rewrite) BeginRewriteIfDue();
   if (waiting_.empty() && !leadership_.index().bar_state()->format_unsaved) {
     if (!progress_.rewrite) return kNever;
     // A server's rewrites take turns, since its other shards' Removes wait in the same line for the archive.

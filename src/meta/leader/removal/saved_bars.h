@@ -3,7 +3,8 @@
 // Every write puts a pack under a new key, which sorts after all the shard's earlier keys. The Removes that
 // wait at one time share a write. Two kinds of write also erase, so that the archive stays in proportion to
 // the bars:
-//   - A *merge*. Once the small packs at the end add up to a full one, the write repeats their bars and erases
+//   - A *merge*. Once the small packs at the end add up to a full one, the write repeats their bars and
+//   erases
 //     them. So a bar is written twice, however few Removes come at a time.
 //   - The end of a *rewrite*. Once a third of what is stored has been replaced or cleared, all the bars are
 //     written again, a pack at a time. Then all that was stored before is erased.
@@ -36,7 +37,7 @@ class SavedBars {
   }
 
   // Call it only once the index has all the shard's bars, and any rebuild has ended.
-  Instant Poll();
+  Instant Poll(bool may_begin_rewrite);
 
  private:
   using Name = std::pair<Key, Birth>;  // Of a Remove.

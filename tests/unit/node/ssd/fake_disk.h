@@ -20,8 +20,11 @@ class FakeDisk final : public Disk {
 
   void Open(PoolId, Opened opened) override {
     pending.push_back([this, opened](Instant now) {
+      // With these it needs no write of its own, which a test would have to crank.
+      std::vector<CatalogueEntry> entries = catalogue;
+      entries.insert(entries.begin(), {.replica = kHorizonsEntry, .horizons = Horizons::Final()});
       opened(now, DiskContents{.capacity_bytes = bytes.size(),
-                               .entries = catalogue,
+                               .entries = std::move(entries),
                                .closed_cleanly = closed_cleanly,
                                .notebook = notebook});
     });
