@@ -61,8 +61,8 @@ struct ReadResult {
   std::vector<bool> found;
 };
 
-// The pool refused this client's credential or protocol version, or could not prove itself. Trying again will
-// not help until somebody has put that right.
+// The pool refused this client's credential, or could not prove itself. Trying again will not help until
+// somebody has put that right. A pool of another protocol is only unavailable, and the log says why.
 class Rejected : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

@@ -177,8 +177,7 @@ Object MakeModule() {
   AddClass<MakeCall>(module.get(), "kvtarn._native.Call", call);
   AddClass<Connect>(module.get(), "kvtarn._native.Connection", connection);
 
-  const char* meaning =
-      "The pool refused this client's token or protocol version, or could not prove itself.";
+  const char* meaning = "The pool refused this client's token, or could not prove itself.";
   rejected_error =
       Own(PyErr_NewExceptionWithDoc("kvtarn._native.Rejected", meaning, PyExc_PermissionError, nullptr))
           .release();

@@ -149,22 +149,18 @@ bool IsEmptyInTheIndex(const AdminFlags& flags) {
          });
 }
 
-// Another node may have taken its address. One of release 0.2.0 would obey an order that is not meant for it,
-// so the name is checked first.
+// Another node may have taken its address. That one only answers.
 absl::StatusOr<wire::NodeStatus> OrderDrain(const AdminFlags& flags, const Address& address) {
-  wire::NodeMessage question, order;
-  question.mutable_status_request();
+  wire::NodeMessage order;
   order.mutable_drain()->set_node(flags.name);
   order.mutable_drain()->set_cancel(flags.cancel);
-  absl::StatusOr<wire::NodeMessage> answer;
-  for (const wire::NodeMessage* message : {&question, &order}) {
-    answer = net::AskNode(address, flags.pool.identity(), *message, kAskPatience);
-    KVTARN_TRY(answer.status());
-    if (const std::string& name = answer->node_status().name(); name != flags.name) {
-      return absl::FailedPreconditionError(
-          absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
-                       "'. If it is gone for good, use `kvtarn retire --dead`"));
-    }
+  const absl::StatusOr<wire::NodeMessage> answer =
+      net::AskNode(address, flags.pool.identity(), order, kAskPatience);
+  KVTARN_TRY(answer.status());
+  if (const std::string& name = answer->node_status().name(); name != flags.name) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
+                     "'. If it is gone for good, use `kvtarn retire --dead`"));
   }
   return answer->node_status();
 }
@@ -181,8 +177,7 @@ absl::Status Drain(AdminFlags& flags, const Survey& survey) {
   }
   if (flags.cancel) return absl::OkStatus();
 
-  // The order is repeated, for a node of release 0.2.0 forgets it when it restarts. Any node may then have
-  // another address.
+  // The order is repeated, and its answer gives the count. A node that restarts may have another address.
   KVTARN_TRY(CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
     const absl::StatusOr<wire::NodeStatus> answer = OrderDrain(flags, address);
     if (!answer.ok()) {

@@ -10,6 +10,7 @@
 #include "base/release.h"
 #include "cli/settings.h"
 #include "kvtarn/client.h"
+#include "net/refusal.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -18,6 +19,7 @@ int ExitCodeOf(const absl::Status& status) {
   if (status.ok()) return 0;
   if (absl::IsNotFound(status)) return 1;
   if (absl::IsInvalidArgument(status)) return 2;
+  if (net::IsOtherProtocol(status)) return 5;
   return absl::IsPermissionDenied(status) ? 4 : 3;
 }
 

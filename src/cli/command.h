@@ -94,7 +94,8 @@ class Command {
   void ReadsSettings();
 
   // An error's message is printed, and its code becomes the exit code:
-  //   1 NotFound   2 InvalidArgument, std::invalid_argument   4 PermissionDenied, Rejected   3 any other
+  //   1 NotFound   2 InvalidArgument, std::invalid_argument   4 PermissionDenied, Rejected
+  //   5 another protocol (net/refusal.h)   3 any other
   void Run(std::function<absl::Status()> body) { body_ = std::move(body); }
 
   // Whether any source set this option. Valid inside Run.

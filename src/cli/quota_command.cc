@@ -35,12 +35,10 @@ absl::Status Change(const QuotaFlags& flags) {
   const net::Identity identity = flags.pool.identity();
   const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(flags.pool.address, identity, kServerPatience);
   KVTARN_TRY(map.status());
-  if (!flags.remove) KVTARN_TRY(launch::CheckQuotaSupport(*map, identity));
   const auto before = launch::ListNamespaces(flags.pool.address, identity, flags.pattern, kServerPatience);
   KVTARN_TRY(before.status());
   const std::string name = absl::StrCat("'", Printable(flags.pattern), "'");
   if (flags.remove && std::ranges::count(before->quotas, flags.pattern, &wire::QuotaUsage::pattern) == 0) {
-    KVTARN_TRY(launch::CheckQuotaSupport(*map, identity));
     if (before->omission.empty())
       return absl::NotFoundError(absl::StrCat(name, " has no quota; `kvtarn quota` lists those that do"));
   }
@@ -83,9 +81,6 @@ absl::Status Show(const QuotaFlags& flags) {
   } else {
     absl::PrintF("%s", FormatTable(rows));
   }
-  const absl::StatusOr<wire::ShardMap> map =
-      launch::AskForMap(flags.pool.address, *identity, kServerPatience);
-  if (map.ok()) KVTARN_TRY(launch::CheckQuotaSupport(*map, *identity));
   return listing->omission.empty() ? absl::OkStatus() : absl::UnavailableError(listing->omission);
 }
 

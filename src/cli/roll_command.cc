@@ -81,7 +81,7 @@ absl::StatusOr<Survey> Await(const RollFlags& flags, const std::function<std::st
 
 // Runs the command for all of them at once, and waits for every one to end.
 absl::Status RunCommand(const RollFlags& flags, const Group& batch) {
-  // A metadata server of release 0.2.0 lists any name that a node claims.
+  // The names come from the network, and the operator's command may hand them to a shell.
   if (const auto odd = std::ranges::find_if_not(batch.names, IsServerName); odd != batch.names.end())
     return absl::AbortedError("no command is run for '" + *odd +
                               "', which is not a name that a server may have");
@@ -102,8 +102,8 @@ absl::Status RunCommand(const RollFlags& flags, const Group& batch) {
 }
 
 // Once what an earlier roll left down has been repaired, the gate would allow the next rack, so a release
-// that cannot start would take one more with every try. Metadata servers that have restarted since, or are of
-// release 0.2.0, know of no earlier roll, so a rack that is wholly down counts too.
+// that cannot start would take one more with every try. Metadata servers that have restarted since know
+// of no earlier roll, so a rack that is wholly down counts too.
 std::string ObjectionToRoll(const Survey& survey) {
   Names left_by_rolls;
   for (const Survey::Meta& server : survey.meta)

@@ -152,7 +152,8 @@ class Client::Impl {
   }
 
   void ThrowIfRejected() const {
-    if (const auto rejection = thread.rejection()) throw Rejected(*rejection);
+    const absl::Status rejection = thread.rejection();
+    if (absl::IsPermissionDenied(rejection)) throw Rejected(std::string(rejection.message()));
   }
 
   const std::string name_space;

@@ -66,7 +66,7 @@ void ClientThread::Disconnected(Instant now, const Address& peer) {
   logic_.Disconnected(now, peer);
   // One server's refusal may be that server's fault, so every address gets its chance.
   failed_.insert(peer);
-  if (loop_.rejection() &&
+  if (!loop_.rejection().ok() &&
       std::ranges::all_of(seeds_, [&](const Address& seed) { return failed_.contains(seed); })) {
     failed_.clear();
     logic_.CancelAll(StopReason::kUnavailable);

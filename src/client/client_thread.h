@@ -25,7 +25,7 @@ class ClientThread : private Actor {
   void Cancel(CallId call);
 
   bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }
-  std::optional<std::string> rejection() const { return loop_.rejection(); }
+  absl::Status rejection() const { return loop_.rejection(); }
   const Counters& counters() const { return counters_; }
   // It takes no lock, so a forked child may ask too.
   Whereabouts whereabouts() const { return *latest_whereabouts_.load(); }

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "wire/version.h"
 
 namespace kvtarn::client {
 namespace {
@@ -101,14 +100,6 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
       pending_request.resend_at =
           now + random_.Jitter(timing_.resend * std::min(pending_request.sends, 10) / 10);
       CheckAt(it->first, pending_request, pending_request.resend_at);
-      // An older leader hands over without waiting for its claims, and this is all that it says of them. It
-      // shows that one send had no effect. A connection never repeats a frame by itself, so if every send has
-      // been turned away, the request has had none.
-      if (pending_request.meant_for != Epoch{} && wire::VersionOf(message) < wire::kWindDownVersion &&
-          --pending_request.sends_in_doubt == 0) {
-        KVTARN_REACHED("every_publish_was_turned_away");
-        Deliver(now, deferral.tag(), NoAnswer::kUnheard);
-      }
     }
   }
 }
@@ -237,14 +228,14 @@ void PendingRequests::Check(Instant now, Tag tag, PendingRequest& pending_reques
   if (leader.empty() || pending_request.sends > 0 || refusing_.contains(leader)) leaders_.Doubt(leader);
   if (!leader.empty() && !strangers_.contains(leader) && now >= pending_request.resend_at) {
     pending_request.writer(Raw(tag), outbox_.To(leader));
-    ++pending_request.sends_in_doubt;
+    pending_request.was_sent = true;
     pending_request.resend_at = now + timing_.ResendAfter(++pending_request.sends);
   }
 }
 
 // It has not been sent, and the one leader that could act on it has been replaced or has hung up.
 bool PendingRequests::IsTooLateToSend(const PendingRequest& pending_request) const {
-  return pending_request.meant_for != Epoch{} && pending_request.sends_in_doubt == 0 &&
+  return pending_request.meant_for != Epoch{} && !pending_request.was_sent &&
          (EpochOf(pending_request.key) > pending_request.meant_for ||
           refusing_.contains(leaders_.LeaderOf(pending_request.key)));
 }

@@ -81,7 +81,7 @@ class PendingRequests {
     int sends = 0;  // To that leader in that epoch, without an answer.
     bool asked_while_cut_off = false;
     Epoch meant_for{};
-    int sends_in_doubt = 0;  // To anybody, less those that are known to have had no effect.
+    bool was_sent = false;  // To anybody.
   };
 
   bool IsFromAnotherPool(Instant now, const Address& connection, const wire::Message& message);

@@ -173,8 +173,7 @@ std::vector<std::string> Problems(const Survey& survey) {
   if (!survey.rack_exposed && survey.leaderless_shards == 0) {
     problems.emplace_back(
         "It is unknown whether every object would outlive a rack. That is counted after a failover or a "
-        "change of labels, "
-        "and needs every metadata server to have release 0.3.0.");
+        "change of labels.");
   }
   const bool drains = std::ranges::any_of(
       survey.nodes, [](const auto& n) { return n.up() && n.draining() && n.stats().replicas() > 0; });

@@ -89,7 +89,7 @@ absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std:
   const net::Fd output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (output.get() < 0)
     return absl::UnavailableError(absl::StrCat("cannot write ", log, ": ", strerror(errno)));
-  // A log names keys and namespaces, and release 0.2.0 let anybody read it.
+  // A log names keys and namespaces, and one that is already there may be open to all.
   if (struct stat file; fstat(output.get(), &file) == 0 && S_ISREG(file.st_mode)) fchmod(output.get(), 0600);
   std::vector<char*> arguments;
   for (const std::string& argument : argv) arguments.push_back(const_cast<char*>(argument.c_str()));

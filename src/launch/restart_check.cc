@@ -28,7 +28,6 @@ std::string DoubtAbout(const Survey& survey, const Findings& findings, const wir
   if (survey.just_returned.contains(name) || (node.up() && node.unattached_shards() > 0))
     return "has yet to tell every shard what it holds";
   if (node.up() && node.stats().ssd_drives_in_doubt() > 0) return "has an SSD that lags or gives errors";
-  if (findings.unprobed.contains(name)) return "has an SSD that has not answered a read";
   if (survey.unchecked.contains(name)) return "has yet to check its SSD";
   return findings.on_leave.contains(name) ? "has just been allowed to restart" : "";
 }

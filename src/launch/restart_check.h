@@ -15,7 +15,6 @@ struct Findings {
   // question.
   std::map<std::string, std::set<std::string>> unheard;
   std::set<std::string> unproven;  // Metadata servers that have not gone through etcd's log since then.
-  std::set<std::string> unprobed;  // Nodes whose drives have yet to answer a metadata server's probes.
 };
 
 // Why not, as a sentence; or empty if they may. Each name is a node's, a metadata server's or a rack's, and

@@ -44,51 +44,26 @@ Names OnLeaveOnlyAt(const Survey::Meta& keeper, const Survey& survey) {
   return names;
 }
 
-// What has not moved on between two surveys. A metadata server of release 0.2.0 gives zeros, and is taken at
-// its word.
+// What has not moved on between two surveys.
 Findings FindStale(const Survey& before, const Survey& after, bool needs_etcd) {
   Findings findings;
   for (const Survey::Meta& server : after.meta) {
     const auto was = std::ranges::find(before.meta, server.name, &Survey::Meta::name);
     if (!server.up || was == before.meta.end()) continue;
-    const uint64_t proofs = server.status.etcd_proofs();
-    if (needs_etcd && proofs != 0 && proofs == was->status.etcd_proofs())
+    if (needs_etcd && server.status.etcd_proofs() == was->status.etcd_proofs())
       findings.unproven.insert(server.name);
 
     std::map<std::string, uint64_t> stamps;
     for (const wire::NodeStatus& node : was->status.nodes()) stamps[node.name()] = node.heartbeat_stamp();
     Names heard;
     for (const wire::NodeStatus& node : server.status.nodes()) {
-      if (node.up() && (node.heartbeat_stamp() == 0 || node.heartbeat_stamp() != stamps[node.name()]))
-        heard.insert(node.name());
+      if (node.up() && node.heartbeat_stamp() != stamps[node.name()]) heard.insert(node.name());
     }
     for (const wire::NodeStatus& node : after.nodes) {
       if (node.up() && !heard.contains(node.name())) findings.unheard[node.name()].insert(server.name);
     }
   }
   return findings;
-}
-
-// Nothing from a metadata server of release 0.2.0.
-std::optional<uint64_t> ProbeRounds(const wire::MetaStatus& status) {
-  const auto found = status.counters().find("drive_probe_rounds");
-  return found == status.counters().end() ? std::nullopt : std::optional(found->second);
-}
-
-// The nodes that have yet to answer a round of some server's probes which is later than `rounds_before`.
-// Until that round has begun, those are all the nodes that may be in it.
-Names FindUnprobed(const Survey& survey, const std::map<std::string, uint64_t>& rounds_before) {
-  Names names;
-  for (const Survey::Meta& server : survey.meta) {
-    const auto before = rounds_before.find(server.name);
-    const std::optional<uint64_t> rounds = ProbeRounds(server.status);
-    if (!rounds || before == rounds_before.end()) continue;
-    for (const wire::NodeStatus& node : server.status.nodes()) {
-      if (node.up() && node.stats().ssd_used_bytes() > 0 && *rounds <= before->second + node.drives_probing())
-        names.insert(node.name());
-    }
-  }
-  return names;
 }
 
 Address WayTo(const Survey::Meta& server, const Survey& survey) {
@@ -151,12 +126,10 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
     KVTARN_TRY(latest.status());
     survey = *std::move(latest);
     findings = FindStale(before, survey, question.of_meta);
-    if (question.of_nodes) findings.unprobed = FindUnprobed(survey, question.probe_rounds);
     const auto is_awaited = [&](const std::string& name) {
       return !question.names.contains(name) && !question.silent.contains(name);
     };
     const bool waits =
-        std::ranges::any_of(findings.unprobed, is_awaited) ||
         std::ranges::any_of(findings.unproven, is_awaited) ||
         std::ranges::any_of(findings.unheard, [&](const auto& n) { return is_awaited(n.first); });
     if (!waits || Now() >= give_up_at) break;
@@ -193,11 +166,8 @@ absl::StatusOr<std::string> RestartGate::Announce(Question& question, const Surv
       return absl::StrCat(server.name, " has stopped answering.");
 
     const wire::MetaStatus& status = answer->meta_status();
-    if (const std::optional<uint64_t> rounds = ProbeRounds(status))
-      question.probe_rounds[server.name] = *rounds;
     const auto own = std::ranges::find(status.leaves(), leave_.id(), &wire::Leave::id);
-    const bool keeps_leaves = status.incarnation() != 0;  // Release 0.2.0 does not.
-    if (reserves && keeps_leaves && own == status.leaves().end()) return "Too many are asking at once.";
+    if (reserves && own == status.leaves().end()) return "Too many are asking at once.";
     earlier.insert(earlier.end(), status.leaves().begin(), own);
 
     // The loser of a race must stop here. At the next server it might be ahead, and make the winner give way

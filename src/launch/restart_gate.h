@@ -10,9 +10,7 @@
 //   3. It waits until every metadata server has had a new heartbeat of every node. If one of them is to
 //   restart, the
 //      others must also have gone through etcd's log.
-//   4. If nodes are to restart, it asks every node, which first reads from each of its drives. One of
-//   release 0.2.0 does not, so the metadata servers have it read in step 3
-//   (meta/leader/nodes/drive_probes.h).
+//   4. If nodes are to restart, it asks every node, which first reads from each of its drives.
 //
 // After a no, the leave is taken back. After a yes, it lapses by itself, or ends for each server that has
 // restarted.
@@ -61,7 +59,6 @@ class RestartGate {
     bool of_meta = false;
     bool of_nodes = false;
     Names silent;  // Nodes that have kept it waiting once, and now count as not answering.
-    std::map<std::string, uint64_t> probe_rounds;  // That each metadata server had begun when it was told.
   };
 
   // Steps 2 to 4. `survey` is the latest, before and after.

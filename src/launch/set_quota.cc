@@ -5,7 +5,6 @@
 #include "base/status.h"
 #include "net/ask.h"
 #include "net/clock.h"
-#include "wire/version.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -16,20 +15,12 @@ absl::StatusOr<wire::ShardMap> MapAt(const Address& server, const net::Identity&
                                      Duration patience) {
   wire::Message question;
   question.mutable_map_request();
-  const auto answer = net::AskMeta(server, identity, question, patience, wire::kQuotasVersion);
+  const auto answer = net::AskMeta(server, identity, question, patience);
   KVTARN_TRY(answer.status());
   return answer->map();
 }
 
 }  // namespace
-
-absl::Status CheckQuotaSupport(const wire::ShardMap& map, const net::Identity& identity) {
-  for (const wire::ShardMap::Server& server : map.servers()) {
-    const absl::Status status = MapAt(server.address(), identity, kServerPatience / 2).status();
-    if (absl::IsFailedPrecondition(status)) return status;
-  }
-  return absl::OkStatus();
-}
 
 absl::Status SetQuota(const wire::ShardMap& map, const net::Identity& identity, const std::string& pattern,
                       uint64_t limit_bytes, Duration timeout) {
@@ -43,9 +34,8 @@ absl::Status SetQuota(const wire::ShardMap& map, const net::Identity& identity, 
     const absl::StatusOr<wire::ShardMap> latest = MapAt(server, identity, patience());
     if (latest.ok()) request.mutable_set_quota()->set_as_of(latest->version());
     const absl::StatusOr<wire::Message> answer =
-        latest.ok() ? net::AskMeta(server, identity, request, patience(), wire::kQuotasVersion)
-                    : latest.status();
-    if (absl::IsPermissionDenied(answer.status())) return answer.status();
+        latest.ok() ? net::AskMeta(server, identity, request, patience()) : latest.status();
+    if (net::IsRefusal(answer.status())) return answer.status();
     if (!answer.ok() || !answer->has_quota_answer()) {
       ++turn;
     } else if (!answer->quota_answer().again()) {

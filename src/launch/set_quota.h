@@ -10,10 +10,6 @@
 
 namespace kvtarn::launch {
 
-// Names a metadata server that is of a release without quotas, if one answers. Such a server neither counts
-// nor evicts, so with one in the pool a quota would only seem to hold.
-absl::Status CheckQuotaSupport(const wire::ShardMap& map, const net::Identity& identity);
-
 // Asks the servers in turn, until one has done it or refuses. A limit of zero removes the quota.
 absl::Status SetQuota(const wire::ShardMap& map, const net::Identity& identity, const std::string& pattern,
                       uint64_t limit_bytes, Duration timeout);

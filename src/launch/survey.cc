@@ -62,7 +62,7 @@ absl::Status AskServer(const Address& way, const net::Identity& identity, Durati
   return absl::OkStatus();
 }
 
-// Adds the servers at these addresses. Fails if every one that answered refused the credential.
+// Adds the servers at these addresses. Fails if every one that answered refused the handshake.
 absl::Status AskServers(const std::set<std::string>& addresses, const net::Identity& identity,
                         Duration patience, Survey& survey) {
   const size_t first = survey.meta.size();
@@ -72,7 +72,7 @@ absl::Status AskServers(const std::set<std::string>& addresses, const net::Ident
     Survey::Meta& server = survey.meta[first + i];
     errors[i] = AskServer(server.address, identity, patience, server);
   });
-  const auto refusal = std::ranges::find_if(errors, absl::IsPermissionDenied);
+  const auto refusal = std::ranges::find_if(errors, net::IsRefusal);
   const bool any_up = std::ranges::any_of(survey.meta, &Survey::Meta::up);
   return any_up || refusal == errors.end() ? absl::OkStatus() : *refusal;
 }

@@ -63,7 +63,7 @@ struct Survey {
 
 // Asks every server at once. One that takes longer than `patience` counts as down; but if the
 // metadata servers hear it, it is first asked again, and given three times as long. Fails only for a bad
-// address or a refused credential: a pool that is wholly out of reach is a survey with nothing up.
+// address or a refused handshake: a pool that is wholly out of reach is a survey with nothing up.
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
 // The same without asking the nodes, which are as the metadata servers last heard them.

@@ -45,8 +45,7 @@ void CountShards(const ShardReports& reports, Survey& survey) {
     if (const uint32_t lack = shard.fragments_lack(); lack > 0)
       survey.fragments_lack = std::min(lack, survey.fragments_lack.value_or(lack));
   }
-  // Without labels nothing can be exposed, whether or not the leaders have counted. Those of release 0.2.0
-  // never have.
+  // Without labels nothing can be exposed, whether or not the leaders have counted.
   if (!racks_counted && survey.has_labels()) survey.rack_exposed.reset();
   if (racks_counted && survey.rack_exposed) survey.rack_exposed = rack_exposed;
 }
@@ -61,7 +60,7 @@ void NoteUnchecked(const wire::NodeStatus& node, Survey& survey) {
 
 // Each life of a node gets new sessions, and may have another label. If two accounts are of different lives,
 // one of them counts on replicas that may be gone, or in another rack. An account gives no incarnation if it
-// is from release 0.2.0, or from a server that has never heard the node.
+// is from a server that has never heard the node.
 void CompareLives(const wire::NodeStatus& one, const wire::NodeStatus& other, Survey& survey) {
   const auto knows_label = [](const wire::NodeStatus& node) {
     return node.up() || node.incarnation() != 0 || !node.rack().empty();
@@ -86,7 +85,6 @@ void ListNodes(Survey& survey) {
       const uint32_t unreachable_by = std::max(best.unreachable_by(), node.unreachable_by());
       if (worth(node) > worth(best)) best = node;
       best.set_unreachable_by(unreachable_by);
-      best.clear_drives_probing();  // That server's own probes.
       NoteUnchecked(node, survey);
     }
   }

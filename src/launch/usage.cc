@@ -56,7 +56,7 @@ std::vector<wire::QuotaUsage> AddUpQuotas(const std::vector<absl::StatusOr<wire:
   return quotas;
 }
 
-// Whether every server that answered knows the same limits. An older release knows none.
+// Whether every server that answered knows the same limits. One that has yet to read etcd knows none.
 bool AgreeOnQuotas(const std::vector<absl::StatusOr<wire::Message>>& answers) {
   std::set<uint64_t> versions;
   for (const absl::StatusOr<wire::Message>& message : answers) {
@@ -110,7 +110,7 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
   for (const std::string& seed : *seeds) {
     const absl::StatusOr<wire::Message> answer = net::AskMeta(seed, identity, question, patience);
     if (answer.ok() && answer->map().shards_size() > 0) return answer->map();
-    if (absl::IsPermissionDenied(answer.status())) failure = answer.status();
+    if (net::IsRefusal(answer.status())) failure = answer.status();
   }
   return failure;
 }

@@ -89,7 +89,6 @@ void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::Stat
   if (request.has_leave()) leaves_.Receive(now, request.leave());
   if (request.has_leave() && shards_) shards_->NoteLeave(request.leave(), now + Leaves::kTerm);
   if (request.probe()) replicator_.ProbeEtcd();
-  if (request.probe() && shards_) shards_->ProbeDrives();
   *outbox().To(from).mutable_meta_status() = Status(now);
 }
 

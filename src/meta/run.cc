@@ -8,9 +8,11 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/status.h"
 #include "meta/control/gateway_archive.h"
 #include "meta/control/gateway_etcd.h"
 #include "meta/meta_server.h"
+#include "meta/other_protocol.h"
 #include "meta/tenants/saved_names.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
@@ -51,6 +53,9 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   net::Identity identity = options.identity;
   identity.metadata_server = true;
   net::ActorLoop loop(std::move(identity));
+  // Handshakes are answered from here on, so servers that start together do not wait for each other's check.
+  loop.Serve(std::move(listener), options.socket_threads);
+  KVTARN_TRY(CheckNoServerOfOtherProtocol(options.etcd, options.identity));
   GatewayEtcd etcd(options.etcd, loop);
   GatewayArchive archive(options.etcd, loop);
   Random random(FreshSeed());
@@ -62,7 +67,6 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   const auto exchange_names = [&](Instant now) {
     if (Namespaces* namespaces = server.namespaces()) saved_names.Serve(now, *namespaces);
   };
-  loop.Serve(std::move(listener), options.socket_threads);
   const auto open = window.Open(loop, {.unready = [&](Instant) { return server.Unready(); },
                                        .status = [&](Instant now) { return server.Status(now); }});
 

@@ -4,10 +4,8 @@
 
 #include "base/probe.h"
 #include "meta/leader/leader.h"
-#include "meta/leader/nodes/drive_probes.h"
 #include "meta/node_register.h"
 #include "wire/convert.h"
-#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -34,7 +32,6 @@ void Count(const wire::Message& message, Counters& counters) {
 Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random,
                ShardLog& log, Outbox& outbox)
     : shared_state_(new SharedState{shard_count, default_replicas, timing, random, log, outbox}),
-      drive_probes_(std::make_unique<DriveProbes>(*shared_state_)),
       indexes_(shard_count),
       leaders_(shard_count),
       polls_due_(shard_count, kNever),
@@ -188,10 +185,8 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
     leader.inventories.Receive(slot, item);
     if (!item.replicas().empty()) leader.repairs.HoldOff();
   });
-  each(message.replica_reports(), [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) {
-    drive_probes_->Hear(ReplicaId{item.replica()});
-    Report(leader, slot, item);
-  });
+  each(message.replica_reports(),
+       [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) { Report(leader, slot, item); });
   each(message.copy_progress(), [&](Leader& leader, Slot slot, const wire::CopyProgress& item) {
     if (!leader.copies.Progress(slot, item)) give_verdict(leader, slot, item);
   });
@@ -238,13 +233,8 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   const wire::Heartbeat& heartbeat = message.heartbeat();
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
   if (!heard) return;
-  shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
-  if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
-    node.ran_last_release_at = shared_state_->heard_last_release_at = shared_state_->now;
-    node.upgraded = false;
-    NoteHorizons();
-  } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty() && !heartbeat.undated()) {
-    node.upgraded = true;
+  if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty() && !heartbeat.undated()) {
+    shared_state_->fleet[heard->node].upgraded = true;
   }
   shared_state_->fleet[heard->node].host = message.sender_host();
   if (heartbeat.drain_unknown() && shared_state_->fleet[heard->node].draining) {
@@ -328,7 +318,7 @@ Instant Shards::Poll(Instant now) {
     }
     next = std::min(next, polls_due_[shard]);
   }
-  return std::min({next, drive_probes_->Poll(leaders_), DoChores(now)});
+  return std::min(next, DoChores(now));
 }
 
 // The leaders that have chores take turns, a step each.
@@ -384,8 +374,6 @@ Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
 bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }
 
-void Shards::ProbeDrives() { drive_probes_->Want(); }
-
 void Shards::NoteLeave(const wire::Leave& leave, Instant until) {
   Fleet& fleet = shared_state_->fleet;
   for (const auto& [name, incarnation] : leave.servers()) {
@@ -414,7 +402,6 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   shared_state_->unapplied.Flush();
   shared_state_->fleet.Report(status);
   shared_state_->reachability.Report(now, status);
-  drive_probes_->Report(status);
   shared_state_->counters.Report(status);
   shared_state_->namespaces.ReportTenants(status);
   shared_state_->quotas.List("*", *status.mutable_quotas());

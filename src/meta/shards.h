@@ -16,7 +16,6 @@
 namespace kvtarn::meta {
 
 class Archive;
-class DriveProbes;
 class Index;
 class Namespaces;
 class NodeRegister;
@@ -74,8 +73,6 @@ class Shards : public Replicated {
   Namespaces& namespaces();
   // Stops reporting a node that has died. Returns false if it is still heard.
   bool RetireNode(const std::string& name);
-  // See leader/nodes/drive_probes.h.
-  void ProbeDrives();
   // The restart gate is about to let these servers go, at any time up to `until`.
   void NoteLeave(const wire::Leave& leave, Instant until);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
@@ -104,7 +101,6 @@ class Shards : public Replicated {
 
   std::unique_ptr<SharedState> shared_state_;
   std::unique_ptr<NodeRegister> node_register_;  // If there is an archive.
-  std::unique_ptr<DriveProbes> drive_probes_;
   std::vector<std::unique_ptr<Index>> indexes_;
   std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
   std::vector<Instant> polls_due_;                // By shard.

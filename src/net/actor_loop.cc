@@ -104,7 +104,7 @@ class ActorLoop::Impl {
     asio::post(io_, [this] { stations_.front()->io_thread.Sweep(); });
   }
 
-  std::optional<std::string> rejection() const {
+  absl::Status rejection() const {
     const std::lock_guard lock(rejection_mutex_);
     return rejection_;
   }
@@ -234,7 +234,6 @@ class ActorLoop::Impl {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
       ++rejections.requests;
     } else {
-      batch.set_agreed_version(line.agreed_version);
       batch.set_sender_host(batch.detoured() ? 0 : line.host);
       return actor_->Receive(now, line.peer, batch);
     }
@@ -265,10 +264,8 @@ class ActorLoop::Impl {
     line->peer = peer;
     line->known = true;
     line->id = ++last_line_;
-    stations_.front()->io_thread.Dial(line, [this, line](const absl::Status& outcome) {
-      NoteHandshake(line->peer, outcome);
-      if (outcome.ok() && admission_) admission_->NoteVersion(line->peer, line->agreed_version);
-    });
+    stations_.front()->io_thread.Dial(
+        line, [this, line](const absl::Status& outcome) { NoteHandshake(line->peer, outcome); });
     return line;
   }
 
@@ -312,7 +309,7 @@ class ActorLoop::Impl {
       KVTARN_LOG(kError, "turned away", {"reason", reason});
     }
     const std::lock_guard lock(rejection_mutex_);
-    rejection_ = admitted_by_.empty() ? std::optional(reason) : std::nullopt;
+    rejection_ = admitted_by_.empty() ? outcome : absl::OkStatus();
   }
 
   const Identity identity_;
@@ -331,7 +328,7 @@ class ActorLoop::Impl {
   absl::flat_hash_set<Address> admitted_by_;
   absl::flat_hash_map<Address, std::string> last_reasons_;
   mutable std::mutex rejection_mutex_;
-  std::optional<std::string> rejection_;
+  absl::Status rejection_;
   std::optional<Admission> admission_;
 };
 
@@ -343,6 +340,6 @@ void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }
 void ActorLoop::Stop() { impl_->Stop(); }
 void ActorLoop::Post(std::function<void(Instant)> event) { impl_->Post(std::move(event)); }
 void ActorLoop::CheckTokens() { impl_->CheckTokens(); }
-std::optional<std::string> ActorLoop::rejection() const { return impl_->rejection(); }
+absl::Status ActorLoop::rejection() const { return impl_->rejection(); }
 
 }  // namespace kvtarn::net

@@ -1,6 +1,8 @@
 // Runs an Actor on real sockets: one thread owns the actor, and gives it the waiting frames in short turns.
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -38,8 +40,8 @@ class ActorLoop {
   // Hangs up at once, and not within half a second, on servers that were dialled with a token now withdrawn.
   void CheckTokens();
   // Why the server that last answered a handshake turned this process away, if it did and no other had it
-  // connected.
-  std::optional<std::string> rejection() const;
+  // connected. Otherwise OK.
+  absl::Status rejection() const;
 
  private:
   class Impl;

@@ -12,7 +12,6 @@
 #include "net/accept.h"
 #include "net/clock.h"
 #include "net/seats.h"
-#include "wire/version.h"
 
 namespace kvtarn::net {
 namespace {
@@ -50,11 +49,6 @@ class Admission::Impl {
     }
   }
   ~Impl() { io_.stop(); }
-
-  void NoteVersion(const std::string& server, uint32_t version) {
-    const std::lock_guard lock(mutex_);
-    versions_[server] = version;
-  }
 
  private:
   struct Handshake {
@@ -102,16 +96,9 @@ class Admission::Impl {
     if (source->second.handshakes.empty()) sources_.erase(source);
   }
 
-  uint32_t VersionWith(const std::string& server) {
-    const std::lock_guard lock(mutex_);
-    const auto found = versions_.find(server);
-    return found == versions_.end() ? wire::kProtocolVersion : found->second;
-  }
-
   Task<void> Greet(std::string host, uint64_t id, std::shared_ptr<Stream> stream) {
     wire::Hello hello;
-    const net::VersionWith version_with = std::bind_front(&Impl::VersionWith, this);
-    const std::optional<Rights> rights = co_await Admit(*stream, identity_, hello, version_with);
+    const std::optional<Rights> rights = co_await Admit(*stream, identity_, hello);
     {
       const std::lock_guard lock(mutex_);
       Forget(host, id);
@@ -147,7 +134,6 @@ class Admission::Impl {
   asio::io_context io_;
   std::mutex mutex_;
   std::map<std::string, Source> sources_;
-  std::map<std::string, uint32_t> versions_;
   size_t in_progress_ = 0;
   uint64_t last_id_ = 0;
   std::array<std::jthread, 2> threads_;
@@ -158,9 +144,5 @@ Admission::Admission(Fd listener, Identity identity, asio::io_context& destinati
                                    std::move(admitted))) {}
 
 Admission::~Admission() = default;
-
-void Admission::NoteVersion(const std::string& server, uint32_t version) {
-  impl_->NoteVersion(server, version);
-}
 
 }  // namespace kvtarn::net

@@ -31,9 +31,6 @@ class Admission {
   Admission(Fd listener, Identity identity, asio::io_context& destination, Admitted admitted);
   ~Admission();
 
-  // Says which version this server has agreed with another, to which callers may ask to be passed on.
-  void NoteVersion(const std::string& server, uint32_t version);
-
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;

@@ -4,20 +4,17 @@
 #include <absl/status/statusor.h>
 
 #include "net/identity.h"
+#include "net/refusal.h"
 #include "wire/actor.h"
 
 namespace kvtarn::net {
 
-// The first frame that comes back. The error is PermissionDenied if the server rejected the handshake, and
-// otherwise Unavailable.
-//
-// A server ignores what it does not know. So for a question that came with a version of the protocol, give
-// that as `since_version`: an older server is then not asked, and the error is FailedPrecondition.
+// The first frame that comes back. The error is a refusal (refusal.h), or else Unavailable.
 absl::StatusOr<wire::Message> AskMeta(const Address& server, const Identity& identity,
-                                      const wire::Message& question, Duration timeout,
-                                      uint32_t since_version = 0);
+                                      const wire::Message& question, Duration timeout);
 absl::StatusOr<wire::NodeMessage> AskNode(const Address& node, const Identity& identity,
-                                          const wire::NodeMessage& question, Duration timeout,
-                                          uint32_t since_version = 0);
+                                          const wire::NodeMessage& question, Duration timeout);
+// Only the handshake.
+absl::Status Greet(const Address& server, const Identity& identity, Duration timeout);
 
 }  // namespace kvtarn::net

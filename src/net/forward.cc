@@ -33,8 +33,7 @@ Task<void> Forward(asio::io_context& io, Caller caller, Identity own) {
   const auto onward = std::make_shared<Stream>(io);
   auto dialling = std::make_shared<bool>();
   Spawn(io, AbortLater(onward, dialling));
-  const absl::Status dialled =
-      co_await Dial(*onward, caller.hello.forward_to(), own, caller.stream->agreed_version());
+  const absl::Status dialled = co_await Dial(*onward, caller.hello.forward_to(), own);
   dialling.reset();
   if (!dialled.ok()) co_return;
   Spawn(io, Pump(onward, caller.stream));

@@ -3,7 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/log.h"
-#include "base/release.h"
+#include "base/probe.h"
 #include "kvtarn/limits.h"
 #include "net/rejections.h"
 #include "wire/outbox.h"
@@ -13,7 +13,6 @@ namespace kvtarn::net {
 namespace {
 
 constexpr uint32_t kMaxHandshakeBytes = 16384;
-constexpr size_t kRandomNonceBytes = 32;
 
 constexpr char kTlsWanted[] = "this pool uses TLS; give --tls-dir or KVTARN_TLS_DIR (in code, tls_dir)";
 constexpr char kNoTls[] = "this server does not use TLS; give no TLS folder";
@@ -22,24 +21,24 @@ constexpr char kNoTls[] = "this server does not use TLS; give no TLS folder";
 std::string Prove(const Stream& stream, std::string side, const std::string& secret, const wire::Hello& hello,
                   const wire::Welcome& welcome) {
   if (stream.tls() != nullptr) side += stream.tls()->Binding();
-  return Mac(secret, {side, hello.name_space(), hello.scope(), hello.nonce(), welcome.nonce()});
+  const wire::Addressee& meant = hello.addressee();
+  return Mac(secret, {side, hello.name_space(), hello.scope(), hello.nonce(), welcome.nonce(),
+                      meant.address(), meant.server_end(), meant.caller_end()});
 }
 
-std::string NonceFor(const Stream& stream, const std::string& address) {
+wire::Addressee AddresseeOf(const Stream& stream, const std::string& address) {
   wire::Addressee addressee;
   addressee.set_address(address);
   addressee.set_server_end(PeerEnd(stream.socket()));
   addressee.set_caller_end(OwnEnd(stream.socket()));
-  return RandomSecret().substr(0, kRandomNonceBytes) + addressee.SerializeAsString();
+  return addressee;
 }
 
 // Whether the login was made for another connection. Whoever binds a server's port gets its callers' proofs,
 // and could otherwise pass them on: to another server, or to that one when it is back.
 bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hello& hello) {
-  // A proof is tied to its TLS session already. A caller of protocol 4 names nobody.
-  if (stream.tls() != nullptr || hello.nonce().size() <= kRandomNonceBytes) return false;
-  wire::Addressee meant;
-  if (!meant.ParseFromString(hello.nonce().substr(kRandomNonceBytes))) return true;
+  if (stream.tls() != nullptr) return false;  // A proof is tied to its TLS session already.
+  const wire::Addressee& meant = hello.addressee();
   const Fd& socket = stream.socket();
   // The first holds under any name for this machine, and the second behind any translation of addresses.
   if (meant.server_end() != OwnEnd(socket) && meant.address() != identity.advertised) return true;
@@ -77,13 +76,16 @@ Task<bool> Exchange(Stream& stream, const google::protobuf::MessageLite& ours,
   co_return co_await stream.ReadFrame(theirs, kMaxHandshakeBytes);
 }
 
+std::string ProtocolsDiffer(uint32_t of_server, uint32_t of_caller) {
+  return absl::StrCat("this server speaks protocol version ", of_server, " and the caller version ",
+                      of_caller,
+                      ", but a pool and its clients must all speak the same. A pool cannot roll to another "
+                      "protocol: it must stop and start, as docs/upgrades.md describes");
+}
+
 std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {
-  if (!wire::Agree(hello)) {
-    const bool caller_is_older = hello.version() < wire::kOldestProtocolVersion;
-    return absl::StrCat("this server is kvtarn " KVTARN_VERSION ", and does not speak protocol version ",
-                        hello.version(), "; upgrade the ", caller_is_older ? "caller" : "server",
-                        ", one release at a time");
-  }
+  if (hello.version() != wire::kProtocolVersion)
+    return ProtocolsDiffer(wire::kProtocolVersion, hello.version());
   if (hello.name_space().size() > kMaxKeyBytes)
     return absl::StrCat("a namespace is at most ", kMaxKeyBytes, " bytes");
   if (pool_has_token && hello.nonce().empty())
@@ -123,8 +125,7 @@ Task<bool> SendVerdict(Stream& stream, const google::protobuf::MessageLite& verd
 
 }  // namespace
 
-Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity,
-                        uint32_t only_version) {
+Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity) {
   const Way way = SplitVia(address);
   if (!way.relay.empty()) address = way.relay;
   const auto silence = [&] {
@@ -139,21 +140,23 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   const std::vector<std::string> tokens = identity.Tokens();
   const Credential credential = Credential::Parse(tokens.empty() ? "" : tokens.front());
   wire::Hello hello;
-  hello.set_version(only_version != 0 ? only_version : wire::kProtocolVersion);
-  hello.set_oldest_version(only_version != 0 ? only_version : wire::kOldestProtocolVersion);
+  hello.set_version(wire::kProtocolVersion);
   if (!way.relay.empty()) hello.set_forward_to(way.server);
   hello.set_name_space(identity.name_space);
   hello.set_scope(credential.scope);
   hello.set_metadata_server(identity.metadata_server);
-  if (!tokens.empty()) hello.set_nonce(NonceFor(stream, address));
+  if (!tokens.empty()) {
+    hello.set_nonce(RandomSecret());
+    *hello.mutable_addressee() = AddresseeOf(stream, address);
+  }
   wire::Welcome welcome;
   const bool welcomed = co_await Exchange(stream, hello, welcome);
   if (!welcomed) co_return silence();
+  if (welcome.version() != wire::kProtocolVersion) {
+    co_return absl::Status(kOtherProtocol,
+                           absl::StrCat(address, ": ", ProtocolsDiffer(welcome.version(), hello.version())));
+  }
   if (!welcome.rejection().empty()) co_return refusal(welcome.rejection());
-  if (welcome.version() < hello.oldest_version() || welcome.version() > hello.version())
-    co_return refusal(
-        absl::StrCat("it chose protocol version ", welcome.version(), ", which was not offered"));
-  stream.set_agreed_version(welcome.version());
   if (tokens.empty()) co_return absl::OkStatus();
 
   wire::Proof proof;
@@ -175,25 +178,19 @@ Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity) {
   co_return co_await stream.StartTls(*tls, no_host);
 }
 
-Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello,
-                                  VersionWith version_with) {
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello) {
   const absl::Status secured = co_await AcceptTls(stream, identity);
   if (absl::IsInvalidArgument(secured)) co_await Protest(stream, kTlsWanted);
   if (!secured.ok()) co_return std::nullopt;
   const bool heard = co_await stream.ReadFrame(hello, kMaxHandshakeBytes);
   if (!heard && stream.HasInput()) co_await Protest(stream, "that was not the greeting of kvtarn's protocol");
   if (!heard) co_return std::nullopt;
-  if (version_with && !hello.forward_to().empty()) {
-    if (hello.oldest_version() == 0) hello.set_oldest_version(hello.version());
-    hello.set_version(std::min(hello.version(), version_with(hello.forward_to())));
-  }
 
   const std::vector<std::string> tokens = identity.Tokens();
   wire::Welcome welcome;
-  welcome.set_version(wire::Agree(hello).value_or(wire::kProtocolVersion));
-  stream.set_agreed_version(welcome.version());
+  welcome.set_version(wire::kProtocolVersion);
   welcome.set_rejection(ObjectionTo(hello, !tokens.empty()));
-  if (!tokens.empty()) welcome.set_nonce(RandomSecret());
+  if (!tokens.empty() && !KVTARN_MUTANT("login_has_no_challenge")) welcome.set_nonce(RandomSecret());
   if (!tokens.empty() && hello.nonce().empty()) ++rejections.connections;
   const bool welcomed = co_await SendVerdict(stream, welcome, welcome.rejection());
   if (!welcomed) co_return std::nullopt;

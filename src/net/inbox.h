@@ -44,9 +44,8 @@ struct Line {
   size_t io_thread = 0;
   bool known = false;  // To the actor's thread, which alone uses these two.
   bool hung_up = false;
-  Rights rights;      // These five are fixed before its first frame.
-  uint64_t host = 0;  // For Message.sender_host.
-  uint32_t agreed_version = 0;
+  Rights rights;                       // These four are fixed before its first frame.
+  uint64_t host = 0;                   // For Message.sender_host.
   bool from_server = false;            // Another metadata server has opened it.
   std::shared_ptr<Buffered> buffered;  // Null unless the peer called with a narrow token.
 };

@@ -45,7 +45,6 @@ IoThread::LinkPtr IoThread::AddLink(Link link) {
 }
 
 Task<void> IoThread::RunInbound(LinkPtr link) {
-  link->line->agreed_version = link->stream->agreed_version();
   co_await ReceiveAll(link);
   Drop(*link);
 }
@@ -59,7 +58,6 @@ Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::St
     link->line->rights = Rights(Scope(), "", tokens.front());
   }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
-  link->line->agreed_version = link->stream->agreed_version();
   if (!absl::IsUnavailable(dialled)) answered(dialled);
   if (dialled.ok() && tune_ != nullptr) tune_(link->stream->socket());
   if (dialled.ok() && peer.find(kHeartbeatMark) != Address::npos) RetransmitPromptly(link->stream->socket());

@@ -40,9 +40,6 @@ class Stream {
   Task<absl::Status> StartTls(TlsContext context, std::string host);
   // Null on a plain connection.
   const TlsSession* tls() const { return tls_.get(); }
-  // Of the protocol (wire/version.h). Zero until the handshake has set it.
-  uint32_t agreed_version() const { return agreed_version_; }
-  void set_agreed_version(uint32_t version) { agreed_version_ = version; }
 
   // False if the connection ends, or the frame is malformed or longer than `max_bytes`.
   Task<bool> ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes);
@@ -100,7 +97,6 @@ class Stream {
   Fd socket_;
   std::unique_ptr<ConnectRace> race_;  // While it connects.
   std::unique_ptr<TlsSession> tls_;
-  uint32_t agreed_version_ = 0;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.
   std::atomic<bool> aborted_ = false;
   std::atomic<Instant> waiting_since_ = kNever;

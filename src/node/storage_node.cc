@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
-#include "wire/version.h"
 
 namespace kvtarn::node {
 namespace {
@@ -47,13 +46,12 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   }
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
-  tickets_.NoteVersion(from, wire::VersionOf(message));
   if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
     if (const std::optional<Birth> horizon = sessions_.OnAttached(from, attached))
-      withdrawals_.Attached(attached, *horizon, wire::VersionOf(message));
+      withdrawals_.Attached(attached, *horizon);
   }
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;

@@ -63,8 +63,7 @@ enum class Priority { kRestore, kBackground };
 struct LinkNotice {
   struct Traffic {
     uint32_t turns = 0;
-    // When the last of their bookings ends: the low bits of the clock, in microseconds. Release 0.2.0 leaves
-    // these bytes unset, and rubbish is hardly ever a time just ahead.
+    // When the last of their bookings ends: the low bits of the clock, in microseconds.
     uint32_t booked_until_us = 0;
     Instant first_due = kNever;  // Of those who wait for one.
 

@@ -140,7 +140,7 @@ class SocketMover::Impl {
     if (dial && connected.ok()) job.same_host = link_.NoteConnection(*job.stream);
     for (PartResult& result : job.results) result.same_host = job.same_host;
     bool reusable = false;
-    if (absl::IsPermissionDenied(connected)) {
+    if (net::IsRefusal(connected)) {
       KVTARN_LOG(kError, "turned away", {"reason", std::string(connected.message())});
       for (PartResult& result : job.results) result.status = wire::FORBIDDEN;
     } else if (connected.ok() && job.transfer.is_probe()) {

@@ -14,12 +14,10 @@ using Level = Scope::Level;
 
 std::string ProofOf(const std::string& pool_token, const wire::Object& object, const wire::Target& target) {
   const wire::Key& key = object.key();
-  std::string numbers =
-      absl::StrCat(key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ",
-                   object.epoch(), " ", object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(),
-                   " ", object.data_pieces(), " ", object.group(), " ", target.replica());
-  // A node of protocol 4 gives no stamp, and so gets the proof that it expects.
-  if (target.stamp() != 0) absl::StrAppend(&numbers, " ", target.stamp());
+  const std::string numbers = absl::StrCat(
+      key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ", object.epoch(), " ",
+      object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(), " ", object.data_pieces(), " ",
+      object.group(), " ", target.replica(), " ", target.stamp());
   return Mac(pool_token, {"ticket", numbers, target.node()});
 }
 

@@ -1,64 +1,17 @@
-"""The project's test harness, and a raw connection that speaks real protobufs."""
+"""The project's test harness, and what the scripts about tenants share."""
 
 import collections
 import statistics
-import subprocess
 import tempfile
 import time
 from pathlib import Path
 
 import numpy
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from harness import Pool
-from harness.wire import Line, _digest, frame, namespace_id
+from harness.wire import Key, Line, Message, NodeMessage, framed, key_of, message_type  # noqa: F401
 
 TOKEN = "the-pool-token-of-these-scripts"
-_PROTOS = ["wire/message.proto", "node/shell/memory/memory_image.proto"]
-_PROTOC = ["protoc", "--include_imports", "--descriptor_set_out=/dev/stdout", *_PROTOS]
-_types = descriptor_pool.DescriptorPool()
-for _file in descriptor_pb2.FileDescriptorSet.FromString(subprocess.check_output(_PROTOC, cwd="src")).file:
-    _types.Add(_file)
-
-
-def message_type(name):
-    return message_factory.GetMessageClass(_types.FindMessageTypeByName(f"kvtarn.{name}"))
-
-
-Message, NodeMessage, Key = (message_type(f"wire.{name}") for name in ("Message", "NodeMessage", "Key"))
-
-
-def key_of(name, namespace):
-    high, low = _digest(name, namespace)
-    return Key(name_space=namespace_id(namespace), high=high, low=low)
-
-
-def framed(*messages):
-    return b"".join(frame(message.SerializeToString()) for message in messages)
-
-
-class Raw(Line):
-    def __init__(self, address, token, namespace, kind=Message):
-        super().__init__(address, token=token, namespace=namespace)
-        assert self.admitted
-        self.kind, self.socket = kind, self._socket
-        self.socket.setsockopt(6, 1, 1)  # TCP_NODELAY
-
-    def put(self, *messages):
-        self.socket.sendall(framed(*messages))
-
-    def get(self):
-        return self.kind.FromString(self.receive_frame())
-
-    def until(self, field, count=1):
-        got = []
-        while len(got) < count:
-            got += getattr(self.get(), field)
-        return got
-
-    def locations(self, keys):
-        """Of each key's replicas, in no order."""
-        self.put(Message(lookups=[dict(tag=1, key=key, term_us=1) for key in keys]))
-        return [answer.locations for answer in self.until("lookup_answers", len(keys))]
+Raw = Line.logged_in
 
 
 def new_pool(**settings):

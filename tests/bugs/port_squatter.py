@@ -16,8 +16,8 @@ import threading
 import time
 
 from harness import MIB, missing
-from harness.wire import connect, frame
-from lib import TOKEN, Message, NodeMessage, Raw, key_of, message_type, new_pool, tenant
+from harness.wire import Line, connect, frame
+from lib import TOKEN, Message, NodeMessage, key_of, message_type, new_pool, tenant
 from verdict import verdict
 
 SECRET, KEY = b"BANK-SECRET-KV!!", key_of("k0", "bank/model")  # A prompt that it guesses, or sees in a Read.
@@ -26,10 +26,8 @@ node, meta_address = pool.servers("node")[0], pool.address
 
 
 def line_on(connection, kind):
-    line = Raw.__new__(Raw)
-    line.kind, line.socket, line._socket = kind, connection, connection
     connection.settimeout(10)
-    return line
+    return Line.over(connection, kind)
 
 
 def pass_login_on(listener, address, kind):

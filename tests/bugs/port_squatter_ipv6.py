@@ -14,8 +14,8 @@ import subprocess
 import tempfile
 
 from harness import MIB, missing, save
-from harness.wire import connect, frame
-from lib import TOKEN, Message, Raw, new_pool, tenant
+from harness.wire import Line, connect, frame
+from lib import TOKEN, Message, new_pool, tenant
 from verdict import verdict
 
 with tempfile.NamedTemporaryFile("w", delete=False) as hosts:
@@ -29,10 +29,8 @@ meta_address, (bound, say_bound) = pool.address, os.pipe()
 
 
 def line_on(connection):
-    line = Raw.__new__(Raw)
-    line.kind, line.socket, line._socket = Message, connection, connection
     connection.settimeout(10)
-    return line
+    return Line.over(connection)
 
 
 def squat():

@@ -20,8 +20,8 @@ import time
 
 import kvtarn
 from harness import KIB, missing, run, save, start, wait_until
-from harness.wire import frame
-from lib import TOKEN, Message, Raw
+from harness.wire import Line, frame
+from lib import TOKEN, Message
 from verdict import verdict
 
 RUNNING, ADDRESS = "running" in sys.argv, "meta-1.example.net:7001"
@@ -45,10 +45,8 @@ def start_meta():
 
 
 def line_on(connection):
-    line = Raw.__new__(Raw)
-    line.kind, line.socket, line._socket = Message, connection, connection
     connection.settimeout(30)
-    return line
+    return Line.over(connection)
 
 
 def squat():

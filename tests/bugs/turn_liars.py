@@ -58,7 +58,7 @@ def attack():
             if answer.status != 1:  # Not OK
                 ask(lines[fd])
                 continue
-            moved.value += len(lines[fd]._receive_exactly(answer.step_bytes or SIZE))
+            moved.value += len(lines[fd].receive_exactly(answer.step_bytes or SIZE))
             ask(lines[fd], NodeMessage(receipt={}))
 
 

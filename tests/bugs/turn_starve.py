@@ -61,7 +61,7 @@ def attack():
     def serve(line, queue):
         if line.get().read_answer.status != 1:  # Not OK
             return ask(line)
-        line._receive_exactly(SIZE)
+        line.receive_exactly(SIZE)
         queue.append(line)
         if len(queue) > 12:
             with contextlib.suppress(OSError):  # The next poll finds that connection closed.

@@ -52,7 +52,7 @@ def attack():
             if line.get().read_answer.status != 1:  # Not OK
                 ask(line)
                 continue
-            line._receive_exactly(SIZE)
+            line.receive_exactly(SIZE)
             (queue := owing[line.where.node, line.token]).append(line)
             if len(queue) > 12:
                 ask(queue.popleft(), NodeMessage(receipt={}))

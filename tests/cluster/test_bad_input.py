@@ -6,7 +6,7 @@ import socket
 
 import pytest
 from harness import KIB, MIB, missing, run, save, start, wait_until
-from harness.wire import VERSION, connect, frame, protocol_versions, varint
+from harness.wire import VERSION, connect, frame, varint
 
 NODE = ["node", "--address=127.0.0.1:1", "--memory=1MiB", "--listen=127.0.0.1:0"]
 META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
@@ -129,9 +129,8 @@ def test_misuse_of_the_client_raises_and_harms_nothing(pool):
     assert not missing(client, objects)
 
 
-def hello(version: int, oldest: int = 0) -> bytes:
-    """With a version alone, this is also a Welcome."""
-    return frame(bytes([0x08, version, 0x28, oldest] if oldest else [0x08, version]))
+def hello(version: int) -> bytes:
+    return frame(bytes([0x08, version]))
 
 
 def exchange(address: str, data: bytes, *, hang_up: bool = True) -> bytes:
@@ -164,15 +163,6 @@ def random_fields(draw: random.Random, depth: int = 0) -> bytes:
             )
         encoded += varint(number << 3 | kind) + value
     return encoded
-
-
-def test_peers_agree_on_the_newest_version_that_both_speak(make_pool):
-    ours = protocol_versions()
-    for server in make_pool(meta=1, nodes=1, replicas=1).own_servers():
-        assert exchange(server.listen, hello(ours[0])) == hello(ours[0])
-        assert exchange(server.listen, hello(ours[-1] + 1, oldest=ours[-1])) == hello(ours[-1])
-        assert b"upgrade the caller" in exchange(server.listen, hello(ours[0] - 1, oldest=1))
-        assert b"upgrade the server" in exchange(server.listen, hello(ours[-1] + 2, oldest=ours[-1] + 1))
 
 
 def test_bad_frames_harm_nothing(pool):

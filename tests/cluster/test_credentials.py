@@ -6,16 +6,29 @@ requests that succeed, so that silence means a refusal and not a mistake in the 
 
 import base64
 import contextlib
+import itertools
 import socket
 import threading
+from pathlib import Path
 
 import kvtarn
 import pytest
 from harness import KIB, Pool, Valve, free_address, missing, run, save, start, wait_until
-from harness.wire import VERSION, Line, ask, connect, field, frame, key_field, namespace_id, protocol_versions
+from harness.wire import (
+    VERSION,
+    Hello,
+    Line,
+    Proof,
+    ask,
+    connect,
+    field,
+    frame,
+    framed,
+    key_field,
+    namespace_id,
+)
 
 TOKEN = "the-pool-token-of-these-tests"
-OLD_VERSION = bytes([0x08, protocol_versions()[0]])
 VICTIM = key_field("victim-0", "theirs")
 
 
@@ -237,28 +250,48 @@ def test_a_write_needs_the_very_ticket(pool):
         assert "write_answer" in line.receive()
 
 
-def test_a_recorded_connection_cannot_be_replayed(pool):
-    node, replica = locate(pool)
-    requests = [
-        (pool.address, "Message", f"lookups {{ {VICTIM} }}"),
-        (node, "NodeMessage", f"read {{ {VICTIM} replica: {replica} length: {KIB} }}"),
-    ]
-    for address, kind, request in requests:
-        with contextlib.closing(Valve(address)) as tap:
-            tap.tapes = {}
-            assert ask(tap.address, request, kind=kind, token=TOKEN)
-        (recording,) = [tape for (_, way), tape in tap.tapes.items() if way == "sent"]
-        heard = b""
-        with connect(address) as link, contextlib.suppress(ConnectionError):
-            link.sendall(recording)
-            while more := link.recv(65536):
-                heard += more
-        assert heard.endswith(b"the token is wrong, or has been replaced")
+@pytest.mark.parametrize("role", ["meta", "node"])
+def test_a_recorded_connection_cannot_be_replayed(make_pool, role):
+    """The server advertises the tap, so the login names it rightly, and only its challenge is different."""
+    pool, listen = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN), free_address()
+    flags = [f"--address={pool.address}", "--memory=16MiB"]
+    if role == "meta":
+        words = Path(f"/proc/{pool['meta-a'].pid}/cmdline").read_text().split("\0")
+        flags = [
+            word
+            for pair in itertools.pairwise(words)
+            if pair[0].startswith("--etcd")
+            for word in (pair[:1] if "=" in pair[0] else pair)
+        ]
+    with contextlib.closing(Valve(listen)) as tap, contextlib.ExitStack() as stack:
+        tap.tapes = {}
+        flags += [f"--listen={listen}", f"--advertise={tap.address}", f"--token={TOKEN}"]
+        stack.callback(stack.enter_context(start(role, "--name=tapped", *flags)).kill)
+        servers = "meta" if role == "meta" else "nodes"
+        wait_until(lambda: any(s["name"] == "tapped" and s["up"] for s in pool.status()[servers]), "a login")
+
+        replayed = 0
+        for (caller, way), tape in list(tap.tapes.items()):
+            if way == "received" and b"tapped" in tape:  # It was admitted, and answered.
+                with Line.over(connect(listen)) as line:
+                    line.send_bytes(bytes(tap.tapes[caller, "sent"])[:4096])
+                    line.receive_frame()
+                    verdict = Proof.FromString(line.receive_frame())
+                    assert verdict == Proof(rejection="the token is wrong, or has been replaced")
+                    assert line.receive_rest() == b""
+                replayed += 1
+        assert replayed > 0
 
 
-@pytest.mark.parametrize("old_version", [False, True], ids=["as it is", "posing as an old server"])
+def test_a_login_that_names_no_server_is_refused(pool):
+    for server in pool.own_servers():
+        with Line(server.listen, token=TOKEN, addressee={}) as line:
+            assert "passed on" in line.rejection
+
+
+@pytest.mark.parametrize("readdressed", [False, True], ids=["as it is", "readdressed"])
 @pytest.mark.parametrize("same_port", [False, True], ids=["from another port", "from the server's port"])
-def test_a_login_that_is_passed_on_is_refused(make_pool, same_port, old_version):
+def test_a_login_that_is_passed_on_is_refused(make_pool, same_port, readdressed):
     """With `same_port` the caller has dialled just what the node advertises, as before the node was back."""
     pool, listen = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN), free_address()
     port = int((listen if same_port else free_address()).split(":")[1])
@@ -273,8 +306,11 @@ def test_a_login_that_is_passed_on_is_refused(make_pool, same_port, old_version)
             squatter.settimeout(30)
             login = client.start_get("key", timeout=60)
             with squatter.accept()[0] as caller, connect(listen) as server:
-                hello = caller.recv(65536)
-                server.sendall(hello.replace(VERSION, OLD_VERSION, 1) if old_version else hello)
+                hello = Hello.FromString(Line.over(caller).receive_frame())
+                if readdressed:
+                    hello.addressee.address = hello.addressee.server_end = listen
+                    hello.addressee.caller_end = "{}:{}".format(*server.getsockname())
+                server.sendall(framed(hello))
                 caller.sendall(server.recv(65536))
                 server.sendall(caller.recv(65536))
                 verdict = server.recv(65536)
@@ -282,7 +318,8 @@ def test_a_login_that_is_passed_on_is_refused(make_pool, same_port, old_version)
     finally:
         node.kill()
         node.communicate()
-    assert verdict[4] == 0x12 and b"passed on" in verdict  # A rejection, with no proof before it.
+    assert verdict[4] == 0x12  # A rejection, with no proof before it.
+    assert (b"the token is wrong" if readdressed else b"passed on") in verdict
 
 
 def test_a_server_on_every_address_holds_its_port_on_ipv6_too(make_pool):

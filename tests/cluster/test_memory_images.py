@@ -57,6 +57,18 @@ def test_with_no_token_only_the_files_permissions_stand_in_the_way(make_pool):
     assert client.get("never-put") == b"F" * 64 * KIB
 
 
+def test_memory_outlives_many_restarts_and_none_lets_a_forger_in(make_pool):
+    pool = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN)
+    client = pool.client()
+    objects = save(client, "genuine", 1, 64 * KIB)
+    for _ in range(4):
+        start(pool)
+        assert not missing(client, objects)
+    forge(stop(pool), "never-put", as_last_release=True)
+    start(pool)
+    assert client.get("never-put") is None
+
+
 def test_memory_is_kept_through_a_change_of_token(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN)
     objects = save(pool.client(), "key", 5, 64 * KIB)

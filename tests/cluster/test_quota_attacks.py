@@ -7,7 +7,7 @@ import time
 
 import pytest
 from harness import KIB, MIB, Pool, missing, payload, save, wait_until
-from harness.typed import Message, NodeMessage, TypedLine, key_of
+from harness.wire import Line, Message, NodeMessage, key_of
 
 TOKEN = "the-pool-token-of-these-tests"
 EVIL = "evil/model"
@@ -38,34 +38,34 @@ class Siege:
         self.lines = contextlib.ExitStack()
         self.meta = self.connect(self.pool["meta-a"].listen, Message)  # For a pool that has only that one.
 
-    def connect(self, address: str, kind) -> TypedLine:
-        return self.lines.enter_context(TypedLine(address, kind, self.token, EVIL))
+    def connect(self, address: str, kind) -> Line:
+        return self.lines.enter_context(Line.logged_in(address, self.token, EVIL, kind))
 
     def claim(self, keys: list[str], size: int, replicas: int = 6) -> list:
         """The tickets that are granted at once."""
         fields = {"attempt": 1, "size_bytes": size, "replicas": replicas}
-        with TypedLine(self.pool.address, Message, self.token, EVIL) as line:
-            line.put(claims=[{"tag": 1, "key": key_of(key, EVIL), **fields} for key in keys])
-            return [each for each in line.gather("claim_answers", len(keys)) if each.outcome == GRANTED]
+        with Line.logged_in(self.pool.address, self.token, EVIL) as line:
+            line.put(Message(claims=[{"tag": 1, "key": key_of(key, EVIL), **fields} for key in keys]))
+            return [each for each in line.until("claim_answers", len(keys)) if each.outcome == GRANTED]
 
     def abandon(self, tickets: list) -> None:
-        self.meta.put(abandons=[{"key": ticket.object.key, "attempt": 1} for ticket in tickets])
+        self.meta.put(Message(abandons=[{"key": ticket.object.key, "attempt": 1} for ticket in tickets]))
 
-    def send_headers(self, tickets: list) -> list[TypedLine]:
+    def send_headers(self, tickets: list) -> list[Line]:
         """Begins each write, and sends none of its bytes."""
         lines = []
         for ticket in tickets:
             for target in ticket.targets:
                 write = {"object": ticket.object, "target": target, "in_steps": True, "patience_us": 10**6}
                 lines.append(self.connect(target.node, NodeMessage))
-                lines[-1].put(write=write)
+                lines[-1].put(NodeMessage(write=write))
         return lines
 
     def lost(self) -> int:
         return len(missing(self.victim, self.objects))
 
 
-def first_answer(line: TypedLine) -> int:
+def first_answer(line: Line) -> int:
     """To a write in steps: SEND if the node has made room for it."""
     while (status := line.get().write_answer.status) not in (SEND, BUSY):
         pass
@@ -118,8 +118,8 @@ def test_a_writer_that_rules_out_every_node_but_one(siege):
     siege = siege()
     others = [node.listen for node in siege.pool.servers("node")[1:]]
     fields = {"attempt": 1, "size_bytes": MIB, "replicas": 1, "avoid_nodes": others}
-    siege.meta.put(claims=[{"tag": 1, "key": key_of(f"k{i}", EVIL), **fields} for i in range(30)])
-    tickets = [each for each in siege.meta.gather("claim_answers", 30) if each.outcome == GRANTED]
+    siege.meta.put(Message(claims=[{"tag": 1, "key": key_of(f"k{i}", EVIL), **fields} for i in range(30)]))
+    tickets = [each for each in siege.meta.until("claim_answers", 30) if each.outcome == GRANTED]
     assert tickets
     for line in siege.send_headers(tickets):
         first_answer(line)
@@ -204,8 +204,8 @@ def test_objects_that_are_removed_under_a_long_lease(siege):
     for number in range(40):
         if evil.put(key := f"k{number}", data).value != "stored":
             break
-        under.meta.put(lookups=[{"tag": 1, "key": key_of(key, EVIL), "term_us": 10**7}])
-        under.meta.gather("lookup_answers", 1)
+        under.meta.put(Message(lookups=[{"tag": 1, "key": key_of(key, EVIL), "term_us": 10**7}]))
+        under.meta.until("lookup_answers", 1)
         evil.remove(key)
     assert number >= 6 and under.lost() == 0
 
@@ -216,12 +216,14 @@ def test_objects_that_are_evicted_while_a_reader_pins_them(siege):
     for number in range(20):
         if evil.put(key := f"k{number}", data).value != "stored":
             break
-        under.meta.put(lookups=[{"tag": 1, "key": key_of(key, EVIL), "term_us": 1}])
-        where = under.meta.gather("lookup_answers", 1)[0].locations[0]
+        under.meta.put(Message(lookups=[{"tag": 1, "key": key_of(key, EVIL), "term_us": 1}]))
+        where = under.meta.until("lookup_answers", 1)[0].locations[0]
         reader = under.connect(where.node, NodeMessage)
         reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 * KIB)
         reader.put(
-            read={"key": key_of(key, EVIL), "replica": where.replica, "length": len(data), "relay": True}
+            NodeMessage(
+                read={"key": key_of(key, EVIL), "replica": where.replica, "length": len(data), "relay": True}
+            )
         )
         assert reader.get().read_answer.status == OK
     assert number >= 4 and under.lost() == 0
@@ -237,10 +239,10 @@ def test_a_reader_cannot_make_a_quota_evict_the_owners_objects(make_pool):
         for key in hot
         for node in pool.names("node") * 8
     ]
-    with TypedLine(pool.address, Message, pool.token("--read=chat/*"), "chat/model") as reader:
+    with Line.logged_in(pool.address, pool.token("--read=chat/*"), "chat/model") as reader:
         for _ in range(10):
-            reader.put(lookups=lookups)
-            reader.gather("lookup_answers", len(lookups))
+            reader.put(Message(lookups=lookups))
+            reader.until("lookup_answers", len(lookups))
             time.sleep(0.05)
     assert counter(pool, "fan_out_copies") > 0, "the attack never began"
     assert not missing(owner, objects)

@@ -1,12 +1,22 @@
 """The chart's pods, run as processes. `./dev test install` runs them from the image."""
 
+import contextlib
+import json
 import os
 
+import kvtarn
 import pytest
-from harness import wait_until
+from harness import MIB, Valve, missing, save, wait_until
 from harness.chart import render
-from harness.chart_pool import NODE, RACKS, install_upgrade_and_roll_back, new_cluster
-from harness.kubernetes import Processes
+from harness.chart_pool import (
+    NODE,
+    RACKS,
+    address_of,
+    healthy_status,
+    install_upgrade_and_roll_back,
+    new_cluster,
+)
+from harness.kubernetes import HookFailed, Processes
 
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0, reason="a node's pod begins by changing its folders' owner"
@@ -36,3 +46,43 @@ def test_a_call_that_kubernetes_drops_is_not_taken_for_an_answer(tmp_path):
         cluster.apply(render({"node": NODE | {"settings": {"threads": 2}}}, cluster.namespace, revision=2))
         assert cluster.pods["pool-roll-2"].process.wait(300) == 0, cluster.log("pool-roll-2")
         assert sorted(cluster.deletions) == sorted(RACKS)
+
+
+def test_an_upgrade_to_another_protocol_fails_before_it_changes_anything(tmp_path):
+    with new_cluster(tmp_path, Processes()) as cluster:
+        cluster.apply(first := render({"node": NODE}, cluster.namespace))
+        wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
+        with contextlib.ExitStack() as valves:
+            for host in [host for host in cluster.hosts if "-meta-" in host]:
+                real, cluster.hosts[host] = cluster.hosts[host], cluster.new_address()
+                valve = Valve(f"{real}:7001", listen=(cluster.hosts[host], 7001))
+                valves.enter_context(contextlib.closing(valve)).protocols_behind = 1
+            with pytest.raises(HookFailed, match=r"(?s)protocol version.*meta\.stopped=true"):
+                cluster.apply(render({"node": NODE | {"settings": {"threads": 2}}}, cluster.namespace, 2))
+        assert cluster.objects == first
+
+
+def test_a_pool_that_is_stopped_and_started_keeps_what_is_only_in_memory(tmp_path):
+    def upgrade(revision: int, values: dict) -> None:
+        objects = json.dumps(render(values, cluster.namespace, revision))
+        cluster.apply(json.loads(objects.replace("--wait 60s", "--wait 1s")))
+        job = f"pool-roll-{revision}"
+        assert cluster.pods[job].process.wait(300) == 0, cluster.log(job)
+
+    old = NODE | {"ssdFolders": []}
+    new = old | {"settings": {"threads": 2}}
+    with new_cluster(tmp_path, Processes()) as cluster:
+        upgrade(1, {"node": old})
+        wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
+        with kvtarn.Client(address_of(cluster), token=cluster.secret["token"]) as client:
+            objects = save(client, "key", 30, MIB)
+            upgrade(2, {"node": new, "meta": {"stopped": True}})
+            assert sorted(cluster.deletions) == sorted(RACKS)
+            assert client.get("key-0") is None
+
+            upgrade(3, {"node": new})
+            assert wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)["objects"] == len(
+                objects
+            )
+            assert not missing(client, objects)
+            assert sorted(cluster.deletions) == sorted(RACKS)

@@ -32,19 +32,22 @@ def new_cluster(folder: Path, runtime):
         yield cluster
 
 
+def address_of(cluster: Cluster) -> str:
+    return ",".join(f"{ip}:7001" for host, ip in cluster.hosts.items() if "-meta-" in host)
+
+
+def healthy_status(cluster: Cluster) -> dict | None:
+    token = {"KVTARN_TOKEN": cluster.secret["token"]}
+    status = json.loads(run("status", "--json", "--address", address_of(cluster), env=token).stdout)
+    return status if len(status["nodes"]) == len(RACKS) and not status["problems"] else None
+
+
 def install_upgrade_and_roll_back(cluster: Cluster, values: dict) -> None:
     """No restore may fail meanwhile. A rollback applies an earlier revision's objects again."""
     first = render(values | {"node": NODE}, cluster.namespace)
     second = render(values | {"node": NODE | {"settings": {"threads": 2}}}, cluster.namespace, revision=2)
     cluster.apply(first)
-    address = ",".join(f"{ip}:7001" for host, ip in cluster.hosts.items() if "-meta-" in host)
-
-    def healthy_status() -> dict | None:
-        asked = run("status", "--json", "--address", address, env={"KVTARN_TOKEN": cluster.secret["token"]})
-        status = json.loads(asked.stdout)
-        return status if len(status["nodes"]) == len(RACKS) and not status["problems"] else None
-
-    status = wait_until(healthy_status, "a healthy pool", 120)
+    status = wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
     assert {node["name"]: node["rack"] for node in status["nodes"]} == RACKS
     assert all(node["ssd_bytes"] > 0 for node in status["nodes"])
     for pod in cluster.pods.values():
@@ -56,7 +59,7 @@ def install_upgrade_and_roll_back(cluster: Cluster, values: dict) -> None:
     assert cluster.pods.pop("pool-roll-1").process.wait(60) == 0, cluster.log("pool-roll-1")
     assert cluster.deletions == []
 
-    client = kvtarn.Client(address, "default/model", token=cluster.secret["engine-token"].strip())
+    client = kvtarn.Client(address_of(cluster), "default/model", token=cluster.secret["engine-token"].strip())
     objects = save(client, "key", 60, MIB)
 
     def restore() -> None:
@@ -71,6 +74,6 @@ def install_upgrade_and_roll_back(cluster: Cluster, values: dict) -> None:
         assert sorted(cluster.deletions) == sorted(RACKS)
         assert len(list(itertools.groupby(cluster.deletions, RACKS.get))) == 3, "a rack after a rack"
         assert cluster.log(job).count(", gpu-") == 3, "each rack's nodes together"
-        assert wait_until(healthy_status, "a healthy pool")["objects"] == len(objects)
+        assert wait_until(lambda: healthy_status(cluster), "a healthy pool")["objects"] == len(objects)
         assert not missing(client, objects)
     client.close()

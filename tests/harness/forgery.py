@@ -3,30 +3,16 @@
 import ctypes
 import hashlib
 import struct
-import subprocess
 from pathlib import Path
 
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
-
 from harness.payload import MIB
-from harness.program import TREE
+from harness.wire import message_type
 
 _HASH_BYTES = 8
 
 
 class _Sum(ctypes.Structure):
     _fields_ = (("low", ctypes.c_uint64), ("high", ctypes.c_uint64))
-
-
-def _parse_table(text: bytes):
-    command = ["protoc", "--include_imports", "--descriptor_set_out=/dev/stdout"]
-    schema = subprocess.check_output([*command, "node/shell/memory/memory_image.proto"], cwd=TREE / "src")
-    types = descriptor_pool.DescriptorPool()
-    for file in descriptor_pb2.FileDescriptorSet.FromString(schema).file:
-        types.Add(file)
-    return message_factory.GetMessageClass(types.FindMessageTypeByName("kvtarn.node.ImageTable")).FromString(
-        text
-    )
 
 
 def forge(image: Path, key: str, *, as_last_release: bool) -> None:
@@ -39,7 +25,7 @@ def forge(image: Path, key: str, *, as_last_release: bool) -> None:
     xxh.XXH3_64bits.restype, xxh.XXH3_128bits.restype = ctypes.c_uint64, _Sum
     xxh.XXH3_64bits.argtypes = xxh.XXH3_128bits.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
 
-    table = _parse_table((image / "table").read_bytes()[:-_HASH_BYTES])
+    table = message_type("node.ImageTable").FromString((image / "table").read_bytes()[:-_HASH_BYTES])
     (genuine,) = table.replicas
     replica = table.replicas.add()
     replica.CopyFrom(genuine)

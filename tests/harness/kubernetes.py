@@ -26,6 +26,10 @@ from harness.program import BINARY
 ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
 
 
+class HookFailed(Exception):
+    """Helm would stop here. It carries the hook's log."""
+
+
 @dataclass
 class Pod:
     name: str
@@ -87,12 +91,28 @@ class Cluster:
         self._machine_ips = {machine: next(self._addresses) for machine in racks}
         self._api = _serve_api(self)
 
+    def new_address(self) -> str:
+        return next(self._addresses)
+
     def apply(self, objects: list[dict]) -> None:
-        """Starts the pods that are missing. A DaemonSet that rolls has its pods replaced at once."""
-        self.objects = objects
+        """Starts the pods that are missing. A DaemonSet that rolls has its pods replaced at once.
+
+        Unless this is the installation, Helm's hooks run first.
+        """
+        hooks = [each for each in objects if "helm.sh/hook" in each["metadata"].get("annotations", {})]
+        for hook in hooks if self.objects else []:
+            (pod,) = self._pods_of(hook["kind"], hook["metadata"]["name"], hook["spec"])
+            self.start(pod)
+            if self.pods.pop(pod.name).process.wait() != 0:
+                raise HookFailed(self.log(pod.name))
+        self.objects = objects = [each for each in objects if each not in hooks]
         wanted = []
         for owner in objects:
             name, spec = owner["metadata"]["name"], owner.get("spec", {})
+            if spec.get("replicas") == 0:
+                for pod in [pod for pod in self.pods.values() if pod.name.startswith(f"{name}-")]:
+                    self._replacers.append(threading.Thread(target=self._delete, args=[pod]))
+                    self._replacers[-1].start()
             for pod in self._pods_of(owner["kind"], name, spec):
                 old = self.pods.get(pod.name)
                 if old and "rollingUpdate" in spec.get("updateStrategy", {}) and old.template != pod.template:
@@ -174,13 +194,20 @@ class Cluster:
         """Holds each machine's /dev/shm."""
         return Path("/dev/shm") / f"kvtarn-{self.namespace}"
 
+    def _stop(self, pod: Pod) -> None:
+        (main,) = pod.template["spec"]["containers"]
+        self._launch(self.runtime.run_hook, pod, main, main["lifecycle"]["preStop"]["exec"]["command"])
+        self.runtime.send_signal(pod, signal.SIGTERM)
+
+    def _delete(self, pod: Pod) -> None:
+        self._stop(pod)
+        del self.pods[pod.name]
+
     def replace(self, pod: Pod) -> None:
         """Deletes a DaemonSet's pod in the background, and starts its successor."""
 
         def work() -> None:
-            (main,) = pod.template["spec"]["containers"]
-            self._launch(self.runtime.run_hook, pod, main, main["lifecycle"]["preStop"]["exec"]["command"])
-            self.runtime.send_signal(pod, signal.SIGTERM)
+            self._stop(pod)
             owner = find(self.objects, "DaemonSet", pod.name.removesuffix(f"-{pod.machine}"))
             self.start(Pod(pod.name, pod.machine, pod.ip, owner["spec"]["template"]))
 

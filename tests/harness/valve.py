@@ -7,15 +7,17 @@ import threading
 
 
 class Valve:
-    def __init__(self, target: str) -> None:
+    def __init__(self, target: str, listen: tuple[str, int] = ("127.0.0.1", 0)) -> None:
         host, _, port = target.rpartition(":")
         self.target = (host, int(port))
-        self._listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self._listener = socket.create_server(listen)
+        self.address = f"{listen[0]}:{self._listener.getsockname()[1]}"
         self._changed = threading.Condition()
         self._held = threading.Event()
         self.tapes: dict[tuple[socket.socket, str], bytearray] | None = None
         """Set it to {}, and it keeps what each connection has "sent" and "received"."""
+        self.protocols_behind = 0
+        """Set it, and on new connections each side takes the target's protocol to be so much older."""
         self.release()
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -61,7 +63,11 @@ class Valve:
             back.join()
 
     def _pump(self, caller: socket.socket, way: str, source: socket.socket, sink: socket.socket) -> None:
+        shift = self.protocols_behind * (1 if way == "sent" else -1)
         with contextlib.suppress(OSError):
+            # A Hello or a Welcome begins with its length, a tag and its version.
+            if shift and (head := source.recv(6, socket.MSG_WAITALL)):
+                sink.sendall(head[:-1] + bytes([head[-1] + shift]))
             while data := memoryview(source.recv(1 << 20)):
                 if self.tapes is not None:
                     self.tapes.setdefault((caller, way), bytearray()).extend(data)

@@ -1,4 +1,4 @@
-"""Talking to one chosen server, with none of a client's retries. protoc does the encoding."""
+"""The raw protocol: talking to one chosen server, with none of a client's retries."""
 
 import base64
 import contextlib
@@ -11,30 +11,41 @@ import socket
 import ssl
 import struct
 import subprocess
-from pathlib import Path
-from typing import Self
+from collections.abc import Iterator
+from typing import Any, Self
+
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, text_format
 
 from harness.program import TREE
 
-
-def protocol_versions(tree: Path = TREE) -> range:
-    """Those that the code in `tree` speaks."""
-    header = (tree / "src/wire/version.h").read_text()
-    oldest, newest = (int(re.search(rf"k{end}ProtocolVersion = (\d+)", header)[1]) for end in ("Oldest", ""))
-    return range(oldest, newest + 1)
-
-
+PROTOCOL = int(re.findall(r"kProtocolVersion = (\d+)", (TREE / "src/wire/version.h").read_text())[0])
 # The first field of a Hello or a Welcome.
-VERSION = bytes([0x08, protocol_versions()[-1]])
+VERSION = bytes([0x08, PROTOCOL])
 
 
 @functools.cache
-def _protoc(action: str, kind: str, data: bytes) -> bytes:
-    command = ["protoc", f"--{action}=kvtarn.wire.{kind}", "wire/message.proto"]
-    return subprocess.run(command, cwd=TREE / "src", input=data, capture_output=True, check=True).stdout
+def _schema() -> descriptor_pool.DescriptorPool:
+    source, types = TREE / "src", descriptor_pool.DescriptorPool()
+    files = [str(file.relative_to(source)) for file in source.rglob("*.proto")]
+    command = ["protoc", "--include_imports", "--descriptor_set_out=/dev/stdout", *files]
+    for file in descriptor_pb2.FileDescriptorSet.FromString(
+        subprocess.check_output(command, cwd=source)
+    ).file:
+        types.Add(file)
+    return types
 
 
-def _parse(lines) -> dict:
+def message_type(name: str) -> Any:
+    """The class of any message in src/, such as "wire.Hello"."""
+    return message_factory.GetMessageClass(_schema().FindMessageTypeByName(f"kvtarn.{name}"))
+
+
+Hello, Welcome, Proof, Message, NodeMessage, Key = (
+    message_type(f"wire.{name}") for name in ("Hello", "Welcome", "Proof", "Message", "NodeMessage", "Key")
+)
+
+
+def _parse(lines: Iterator[str]) -> dict:
     """Text format, as a dict. Nested messages are in lists, and a field that is zero is absent."""
     fields = {}
     for line in lines:
@@ -59,6 +70,11 @@ def namespace_id(namespace: str) -> int:
     return _digest("", namespace)[0]
 
 
+def key_of(key: str, namespace: str) -> Any:
+    high, low = _digest(key, namespace)
+    return Key(name_space=namespace_id(namespace), high=high, low=low)
+
+
 def key_field(key: str, namespace: str = "default", *, labelled: str = "") -> str:
     """The `key` field of a request. With `labelled`, it lies about its namespace."""
     high, low = _digest(key, namespace)
@@ -78,6 +94,10 @@ def frame(body: bytes) -> bytes:
     return struct.pack("<I", len(body)) + body
 
 
+def framed(*messages: Any) -> bytes:
+    return b"".join(frame(message.SerializeToString()) for message in messages)
+
+
 def varint(number: int) -> bytes:
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
@@ -95,7 +115,7 @@ def split_token(token: str) -> tuple[bytes, bytes]:
 
 
 class Line:
-    """One connection. Messages are written in protobuf's text format; a node's `kind` is NodeMessage.
+    """One connection, whose frames are of one `kind`. A node's is NodeMessage.
 
     It carries on whatever the server made of its token, as an attacker would; `admitted` tells.
     """
@@ -107,57 +127,110 @@ class Line:
         token: str = "",
         namespace: str = "",
         tls: ssl.SSLContext | None = None,
+        **greeting: object,
     ) -> None:
-        self._kind = kind
-        self._socket = connect(address)
+        """`greeting` adds fields to its Hello, or replaces them."""
+        self.kind = message_type(f"wire.{kind}")
+        self.socket = connect(address)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls:  # Without a token only: Python cannot bind a proof to the session.
-            self._socket = tls.wrap_socket(self._socket, server_hostname=address.rpartition(":")[0])
+            self.socket = tls.wrap_socket(self.socket, server_hostname=address.rpartition(":")[0])
+        self.rejection = self._log_in(address, token, {"name_space": namespace.encode()} | greeting)
+        self.admitted = not self.rejection
+
+    @classmethod
+    def logged_in(cls, address: str, token: str, namespace: str, kind: Any = Message) -> Self:
+        line = cls(address, kind.DESCRIPTOR.name, token, namespace)
+        assert line.admitted, line.rejection
+        return line
+
+    @classmethod
+    def over(cls, connection: socket.socket, kind: Any = Message) -> Self:
+        """On a connection whose handshake is the caller's business."""
+        line = cls.__new__(cls)
+        line.kind, line.socket = kind, connection
+        return line
+
+    def _log_in(self, address: str, token: str, greeting: dict[str, object]) -> str:
+        """Returns the server's rejection, if any."""
         scope, secret = split_token(token)
-        nonce = os.urandom(32) if token else b""
-        self._send_frame(VERSION + field(2, namespace.encode()) + field(3, scope) + field(4, nonce))
-        verdict = self.receive_frame()
-        self.admitted = not verdict.startswith(VERSION + b"\x12")  # No rejection follows the version.
-        if token and self.admitted:
-            proved = [b"caller", namespace.encode(), scope, nonce, verdict[-32:]]
-            mac = hmac.digest(secret, b"".join(b"%d:%s" % (len(each), each) for each in proved), "sha256")
-            self._send_frame(field(1, mac))
-            self.admitted = self.receive_frame().startswith(b"\x0a")
+        fields: dict[str, object] = {"version": PROTOCOL, "scope": scope}
+        if token:
+            theirs, ours = (
+                f"{end[0]}:{end[1]}" for end in (self.socket.getpeername(), self.socket.getsockname())
+            )
+            fields["nonce"] = os.urandom(32)
+            fields["addressee"] = {"address": address, "server_end": theirs, "caller_end": ours}
+        self.put(hello := Hello(**fields | greeting))
+        welcome = Welcome.FromString(self.receive_frame())
+        if welcome.rejection or not token:
+            return welcome.rejection
+        meant = hello.addressee
+        proved = [b"caller", hello.name_space, scope, hello.nonce, welcome.nonce]
+        proved += [each.encode() for each in (meant.address, meant.server_end, meant.caller_end)]
+        self.put(
+            Proof(
+                mac=hmac.digest(secret, b"".join(b"%d:%s" % (len(each), each) for each in proved), "sha256")
+            )
+        )
+        return Proof.FromString(self.receive_frame()).rejection
+
+    # Messages as objects.
+
+    def put(self, *messages: Any) -> None:
+        self.socket.sendall(framed(*messages))
+
+    def get(self) -> Any:
+        return self.kind.FromString(self.receive_frame())
+
+    def until(self, name: str, count: int = 1) -> list:
+        """At least so many items of the field with this name."""
+        items: list = []
+        while len(items) < count:
+            items += getattr(self.get(), name)
+        return items
+
+    def locations(self, keys: list) -> list:
+        """Of each key's replicas, in no order."""
+        self.put(Message(lookups=[{"tag": 1, "key": key, "term_us": 1} for key in keys]))
+        return [answer.locations for answer in self.until("lookup_answers", len(keys))]
+
+    # The same, in protobuf's text format.
 
     def send(self, message: str) -> None:
-        self._send_frame(_protoc("encode", self._kind, message.encode()))
-
-    def send_bytes(self, data: bytes) -> None:
-        self._socket.sendall(data)
+        self.put(text_format.Parse(message, self.kind()))
 
     def receive(self, timeout: float = 60) -> dict:
         """The next message, which is empty if none comes in time."""
-        self._socket.settimeout(timeout)
+        self.socket.settimeout(timeout)
         try:
-            return _parse(iter(_protoc("decode", self._kind, self.receive_frame()).decode().splitlines()))
+            return _parse(iter(text_format.MessageToString(self.get()).splitlines()))
         except TimeoutError:
             return {}
 
+    # Bytes.
+
+    def send_bytes(self, data: bytes) -> None:
+        self.socket.sendall(data)
+
     def stop_sending(self) -> None:
-        self._socket.shutdown(socket.SHUT_WR)
+        self.socket.shutdown(socket.SHUT_WR)
 
     def receive_rest(self) -> bytes:
         """Raw bytes, until the connection ends in any way."""
         data = b""
         with contextlib.suppress(ConnectionError):
-            while more := self._socket.recv(1 << 20):
+            while more := self.socket.recv(1 << 20):
                 data += more
         return data
 
-    def _send_frame(self, body: bytes) -> None:
-        self._socket.sendall(frame(body))
-
     def receive_frame(self) -> bytes:
-        return self._receive_exactly(*struct.unpack("<I", self._receive_exactly(4)))
+        return self.receive_exactly(*struct.unpack("<I", self.receive_exactly(4)))
 
-    def _receive_exactly(self, size: int) -> bytes:
+    def receive_exactly(self, size: int) -> bytes:
         data = b""
         while len(data) < size:
-            if not (more := self._socket.recv(size - len(data))):
+            if not (more := self.socket.recv(size - len(data))):
                 raise ConnectionError("the server hung up")
             data += more
         return data
@@ -166,7 +239,7 @@ class Line:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._socket.close()
+        self.socket.close()
 
 
 def ask(address: str, message: str, timeout: float = 60, **who: str) -> dict:

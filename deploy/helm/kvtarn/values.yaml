@@ -26,6 +26,10 @@ etcd:
 meta:
   # Before you lower this, run `kvtarn retire` on the servers with the highest numbers.
   servers: 3
+  # For an upgrade to another protocol, which cannot roll. True stops the metadata servers, so that every read misses,
+  # and then restarts all the nodes at once, with their memory. Set it back once that revision's Job has ended.
+  # See docs/kubernetes.md, and journal/one-protocol.md for the reasons.
+  stopped: false
   # Any of docs/settings.md, such as {shards: 128}.
   settings: {}
   resources:

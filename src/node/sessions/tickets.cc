@@ -1,13 +1,8 @@
 #include "node/sessions/tickets.h"
 
 #include "base/probe.h"
-#include "wire/version.h"
 
 namespace kvtarn::node {
-
-void Tickets::NoteVersion(const Address& server, uint32_t version) {
-  version < wire::kStampedTicketsVersion ? void(unstamping_.insert(server)) : void(unstamping_.erase(server));
-}
 
 Tickets::Standing Tickets::Present(const Key& key, const wire::Target& target, Instant now) {
   const ReplicaId id{target.replica()};
@@ -16,8 +11,7 @@ Tickets::Standing Tickets::Present(const Key& key, const wire::Target& target, I
     return Standing::kSpent;
   }
   const bool fresh = target.stamp() != 0 && Stamp(now) - target.stamp() < ToMicros(term_);
-  if (fresh || unstamping_.contains(sessions_.LeaderOf(key)) || KVTARN_MUTANT("ticket_never_expires"))
-    return Standing::kFresh;
+  if (fresh || KVTARN_MUTANT("ticket_never_expires")) return Standing::kFresh;
   KVTARN_REACHED("old_ticket_waits_for_its_leader");
   in_doubt_.emplace_back(key, id);
   return Standing::kInDoubt;

@@ -10,7 +10,6 @@
 // So the node need remember that a ticket is spent only for a claim term.
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <vector>
@@ -27,8 +26,6 @@ class Tickets {
       : sessions_(sessions), term_(timing.claim_term), origin_(Raw(incarnation)) {}
 
   uint64_t Stamp(Instant now) const { return origin_ + ToMicros(now - Instant{}); }
-  // Call it for every message from a metadata server.
-  void NoteVersion(const Address& server, uint32_t version);
 
   enum class Standing { kFresh, kInDoubt, kSpent };
   // Spends the ticket of a key whose shard is attached. If it is in doubt, the next Poll asks the leader.
@@ -43,7 +40,6 @@ class Tickets {
   Sessions& sessions_;
   Duration term_;
   uint64_t origin_;
-  absl::btree_set<Address> unstamping_;  // Servers of a release that stamps no tickets, and has no quotas.
   std::vector<std::pair<Key, ReplicaId>> in_doubt_;
   absl::flat_hash_set<ReplicaId> spent_;  // In this term.
   absl::flat_hash_set<ReplicaId> spent_before_;

@@ -1,7 +1,6 @@
 #include "node/sessions/withdrawals.h"
 
 #include "base/probe.h"
-#include "wire/version.h"
 
 namespace kvtarn::node {
 namespace {
@@ -61,12 +60,8 @@ wire::Inventory::Dating Withdrawals::DatingOfUndated(ShardId shard) const {
   return dated ? wire::Inventory::STRAY : wire::Inventory::UPGRADED;
 }
 
-// A leader of release 0.2.0 does not know the horizon that etcd keeps. No Remove from before its epoch can
-// bind this node any further, so the node counts as having seen them all.
-void Withdrawals::Attached(const wire::Attached& attached, Birth horizon, uint32_t version) {
+void Withdrawals::Attached(const wire::Attached& attached, Birth horizon) {
   const ShardId shard{attached.scope().shard()};
-  if (version < wire::kHorizonsVersion)
-    horizon = std::max(horizon, Birth{.epoch = Epoch{attached.scope().epoch()}});
   if (const auto doubts = doubts_.find(shard); doubts != doubts_.end())
     doubts->second.all_taken |= attached.took_all_undated() || KVTARN_MUTANT("dated_before_refusals");
   Reach(shard, horizon);

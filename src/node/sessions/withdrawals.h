@@ -36,8 +36,8 @@ class Withdrawals {
   // For each replica of an inventory. Withdraws it if a Remove that the shard has forgotten may have taken
   // it, or else returns what to tell the leader of it.
   wire::Inventory::Dating Review(Instant now, ShardId shard, Birth horizon, Replica& replica);
-  // Every replica of the shard has been reviewed against this horizon, by a leader of that version.
-  void Attached(const wire::Attached& attached, Birth horizon, uint32_t version);
+  // Every replica of the shard has been reviewed against this horizon.
+  void Attached(const wire::Attached& attached, Birth horizon);
   // Its leader says that it is in the index.
   void Listed(ShardId shard, const Replica& replica);
   void RestoreMemoryHorizons(std::optional<Horizons> horizons) {

@@ -75,51 +75,6 @@ TEST_F(Graceful, TheWriterStandsStillUntilItsIssuerHasGone) {
   ExpectStored();
 }
 
-// Release 0.2.0 waits for no claim. Here the issuer is made to forget the one that it has.
-class IssuerOfTheLastRelease : public Graceful {
- protected:
-  void HandOverBeforeThePublishArrives(bool first_send_is_lost) {
-    uint64_t attempt = 0;
-    ClaimAndRemoveAnother();
-    Hold([&](const Packet& packet) {
-      for (const wire::Claim& claim : packet.message->claims()) attempt = claim.attempt();
-      return IsGrant(packet) || IsPublish(packet);
-    });
-    ASSERT_TRUE(RunUntil([&] { return attempt != 0; }));
-    Release();
-    Hold(IsPublish);
-    ASSERT_TRUE(RunUntil([&] { return held_.size() == (first_send_is_lost ? 2 : 1); }));
-    const Packet publish = std::exchange(held_, {}).back();
-    world().network.filter = [](Packet& packet) {
-      if (!packet.message->deferrals().empty()) packet.message->set_agreed_version(4);
-      return true;
-    };
-
-    Packet abandon = publish;
-    abandon.message = std::make_shared<wire::Message>();
-    *abandon.message->add_abandons()->mutable_key() = publish.message->publishes(0).object().key();
-    abandon.message->mutable_abandons(0)->set_attempt(attempt);
-    world().network.Deliver(abandon);
-    world().etcd.latency = 100ms;
-    issuer_->Terminate();
-    RunFor(5ms);
-    ASSERT_EQ(&leader(), issuer_);
-    world().network.Deliver(publish);
-    ASSERT_TRUE(RunUntil([&] { return result_->has_value(); }));
-    world().etcd.latency = 2ms;
-  }
-};
-
-TEST_F(IssuerOfTheLastRelease, TurnsAwayTheOnlyPublishThatWasSent) {
-  HandOverBeforeThePublishArrives(/*first_send_is_lost=*/false);
-  ExpectStored();
-}
-
-TEST_F(IssuerOfTheLastRelease, ProvesNothingAboutAPublishThatItDidNotAnswer) {
-  HandOverBeforeThePublishArrives(/*first_send_is_lost=*/true);
-  EXPECT_EQ(*result_, PutResult::kUnknown);
-}
-
 TEST_F(Graceful, TheLeaderStopsAtEachMomentOfTwoPutsOfOneKey) {
   Boot({});
   for (Duration delay{}; delay < 3ms; delay += 100us) {

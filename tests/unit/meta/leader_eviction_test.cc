@@ -259,14 +259,14 @@ TEST_F(LeaderTest, AReadersWordAloneDropsNothing) {
   const auto replicas = Put(1, 1);
   for (const bool node_answers : {true, false}) {
     nodes_["a"].rechecks = node_answers;
-    for (const bool from_last_release : {true, false}) {
+    for (const bool poses_as_node : {true, false}) {
       wire::Message message;
       wire::Complaint& complaint = *message.add_complaints();
       *complaint.mutable_key() = KeyOf(1);
       complaint.set_replica(replicas[0].replica());
-      complaint.set_wrong_object(from_last_release);
-      complaint.set_does_not_add_up(!from_last_release);
-      if (!from_last_release) complaint.mutable_binding();
+      complaint.set_wrong_object(poses_as_node);
+      complaint.set_does_not_add_up(!poses_as_node);
+      if (!poses_as_node) complaint.mutable_binding();
       nodes_["a"].verdicts.clear();
       Send("reader", message);
       EXPECT_EQ(nodes_["a"].verdicts.at(0).outcome(), Verdict::RECHECK);

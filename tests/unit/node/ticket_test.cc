@@ -67,14 +67,6 @@ TEST_F(TicketTest, NothingIsEvictedForAnOldOneUnlessItsClaimIsLive) {
   EXPECT_EQ(unstamped->state(), State::kEnded);
 }
 
-TEST_F(TicketTest, ALeaderOfTheLastReleaseIsNotAsked) {
-  wire::Message message;
-  message.set_agreed_version(4);
-  Deliver(1, message);
-  EXPECT_EQ(Present(1, 0)->state(), State::kOpen);
-  EXPECT_EQ(Present(2, 0)->state(), State::kWaiting);
-}
-
 // Its writer has published it with a seal that it made up, so its charge will end at once.
 TEST_F(TicketTest, OneThatIsPublishedBeforeItsBytesHaveComeIsSpent) {
   const uint64_t stamp = Stamp();

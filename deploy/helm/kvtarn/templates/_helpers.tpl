@@ -112,10 +112,9 @@ livenessProbe:
   timeoutSeconds: 5
   terminationGracePeriodSeconds: 180
 # Whoever deletes or evicts the pod, it first waits up to a minute until the pool can spare it. A metadata
-# server waits up to an hour while its stop would halt the pool for want of etcd. An image of release 0.2.0
-# exits with 2 for that flag, and is asked again without it.
+# server waits up to an hour while its stop would halt the pool for want of etcd.
 lifecycle:
   preStop:
     exec:
-      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s --wait-for-etcd 1h; test $? != 2 || kvtarn status --may-restart "$KVTARN_NAME" --wait 60s || true']
+      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s --wait-for-etcd 1h || true']
 {{- end }}

@@ -24,7 +24,7 @@ kind: StatefulSet
 metadata: {{- include "kvtarn.metadata" $meta | nindent 2 }}
 spec:
   serviceName: {{ include "kvtarn.name" $meta }}
-  replicas: {{ .Values.meta.servers }}
+  replicas: {{ if .Values.meta.stopped }}0{{ else }}{{ .Values.meta.servers }}{{ end }}
   podManagementPolicy: Parallel
   selector:
     matchLabels: {{- include "kvtarn.labels" $meta | nindent 6 }}

@@ -2,8 +2,9 @@
 {{- $name := include "kvtarn.name" $roll }}
 {{- $ours := printf "app.kubernetes.io/name=kvtarn,app.kubernetes.io/instance=%s,app.kubernetes.io/component" .Release.Name }}
 {{- $digest := include "kvtarn.nodeDigest" . }}
-# Replaces the nodes' pods that are out of date, a rack at a time. Each revision of the release has its own Job, so an
-# upgrade or a rollback ends the roll that is under way and begins another. It is no hook: Helm would not wait so long.
+# Replaces the nodes' pods that are out of date, a rack at a time, or all at once if the metadata servers are stopped.
+# Each revision of the release has its own Job, so an upgrade or a rollback ends the roll that is under way and begins another.
+# It is no hook: Helm would not wait so long.
 apiVersion: batch/v1
 kind: Job
 metadata:
@@ -35,7 +36,15 @@ spec:
               if no_pods "$STALE_NODES" ""; then exit; fi
               await_no_pods "$JANITORS,kvtarn/digest!={{ $digest }}" "" && await_no_pods "$JANITORS" status.phase=Pending ||
                 echo "Some machines do not have the image yet. Going on without waiting for them."
+              {{- if .Values.meta.stopped }}
+              await_no_pods "{{ $ours }}=meta" "" || { echo "Some metadata servers have not stopped."; exit 3; }
+              pods DELETE "$STALE_NODES" "" >/dev/null
+              await_no_pods "$STALE_NODES" "" && await_no_pods "{{ $ours }}=node" status.phase=Pending ||
+                { echo "Some nodes have not restarted."; exit 3; }
+              echo "Every node has restarted. Now upgrade with --set meta.stopped=false."
+              {{- else }}
               exec kvtarn roll --nodes-only --run '. /scripts/api.sh; replace_pod "$1" "$STALE_NODES"'
+              {{- end }}
           env:
             - {name: STALE_NODES, value: "{{ $ours }}=node,kvtarn/digest!={{ $digest }}"}
             - {name: JANITORS, value: "{{ $ours }}=janitor"}

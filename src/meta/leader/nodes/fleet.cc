@@ -33,7 +33,7 @@ class RackSet {
   bool several_ = false;
 };
 
-// A node that has not been read yet, or that runs release 0.2.0, knows only how fast it was written to.
+// A node that has not been read yet knows only how fast it was written to.
 uint64_t LinkRateOf(const wire::NodeStats& stats) {
   const wire::LinkReport& link = stats.link();
   const uint64_t measured = link.sent_bytes_per_s() > 0 ? link.sent_bytes_per_s() : link.bytes_per_s();

@@ -73,7 +73,7 @@ struct alignas(64) Node {
   // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.
   uint64_t link_bytes_per_s = 0;
   uint64_t stamp = 0;       // For its tickets.
-  uint64_t heartbeats = 0;  // For the restart gate. A node of release 0.2.0 sends no stamp.
+  uint64_t heartbeats = 0;  // For the restart gate.
   // Of this server's tickets: those that are live, and those published since the last
   // heartbeat. These belong to Claims.
   uint64_t claimed_bytes = 0;
@@ -98,7 +98,6 @@ struct alignas(64) Node {
   Duration silence{};
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;
-  uint32_t protocol_version = 0;
   // For Bars: when it was last heard to run release 0.2.0, and whether it has been wholly dated since.
   std::optional<Instant> ran_last_release_at;
   bool upgraded = false;

@@ -1,7 +1,6 @@
 #include "meta/leader/nodes/rechecks.h"
 
 #include "wire/convert.h"
-#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -29,20 +28,16 @@ bool Rechecks::Begin(const Object& object, const Replicas& replicas, Sound sound
   return true;
 }
 
-void Rechecks::Hear(Slot from, const Key& key, ReplicaId replica, const wire::ReplicaReport& report) {
+void Rechecks::Hear(const Key& key, ReplicaId replica, const wire::ReplicaReport& report) {
   const auto found = checks_.find(key);
   if (found == checks_.end()) return;
   Check& check = found->second;
   const auto asked = std::ranges::find(check.unanswered, replica);
   if (asked == check.unanswered.end()) return;
   if (report.state() != wire::ReplicaReport::HELD) return void(checks_.erase(found));
-  if (sessions_.NodeOf(from).protocol_version < wire::kVerifiedSumsVersion) {
-    check.sums.clear();
-  } else if (!report.has_verified_sum()) {
-    return;  // It answers something else.
-  }
+  if (!report.has_verified_sum()) return;  // It answers something else.
 
-  if (!check.sums.empty()) check.sums[asked - check.unanswered.begin()] = FromWire(report.verified_sum());
+  check.sums[asked - check.unanswered.begin()] = FromWire(report.verified_sum());
   *asked = ReplicaId{};
   if (std::ranges::count(check.unanswered, ReplicaId{}) < std::ssize(check.unanswered)) return;
   const Check done = std::move(checks_.extract(found).mapped());

@@ -13,8 +13,8 @@ namespace kvtarn::meta {
 
 class Rechecks {
  public:
-  // Gets the sum of each replica, in the order in which they were given; or none, if a node is too old to
-  // say. Anything may have happened to the record since.
+  // Gets the sum of each replica, in the order in which they were given. Anything
+  // may have happened to the record since.
   using Sound = std::function<void(const std::vector<Checksum>& sums)>;
 
   Rechecks(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
@@ -25,7 +25,7 @@ class Rechecks {
   bool Begin(const Object& object, const Replicas& replicas, Sound sound);
   bool IsChecking(const Key& key);
 
-  void Hear(Slot from, const Key& key, ReplicaId replica, const wire::ReplicaReport& report);
+  void Hear(const Key& key, ReplicaId replica, const wire::ReplicaReport& report);
 
  private:
   struct Check {

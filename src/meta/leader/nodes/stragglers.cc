@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "peer/lateness.h"
-#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -54,9 +53,7 @@ void Stragglers::Tick(Instant now) {
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
     const Node& node = fleet_[NodeId{i}];
     const uint64_t rate = node.link_bytes_per_s;
-    // Release 0.2.0 reports no rate until it is well measured.
-    const bool proven =
-        node.stats.link().sent_bytes_per_s() > 0 || node.protocol_version < wire::kSentRateVersion;
+    const bool proven = node.stats.link().sent_bytes_per_s() > 0;
     const bool lags = proven && rate > 0 && rate < fleet_.usual_link_bytes_per_s() / kSlowLinkDivisor;
     if (lags && records_[i].reports >= kEvidence) Mark(now, NodeId{i});
   }

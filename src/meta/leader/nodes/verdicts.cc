@@ -36,8 +36,7 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
 void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   const Key key = FromWire(report.key());
   const ReplicaId id{report.replica()};
-  for (Rechecks* rechecks : {&leader.rechecks, &leader.readers_rechecks})
-    rechecks->Hear(from, key, id, report);
+  for (Rechecks* rechecks : {&leader.rechecks, &leader.readers_rechecks}) rechecks->Hear(key, id, report);
   if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
   leader.confirmations.NotHeld(key, id);
 

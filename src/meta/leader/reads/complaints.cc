@@ -55,7 +55,6 @@ bool AddUp(Leader& leader, const Record& record, const Replica& accused, const w
   if (summands.empty() || !(object.has_parity() || complaint.has_binding())) return false;
   const auto compare = [&leader, object, first = summands.front().id,
                         binding = FromWire(complaint.binding())](const std::vector<Checksum>& sums) {
-    if (sums.empty()) return;
     if (object.has_parity() ? MatchesPieces(object.checksum, sums)
                             : ChecksumOf(sums, binding) == object.checksum)
       return;
@@ -84,9 +83,7 @@ void Complain(Leader& leader, const wire::Complaint& complaint, bool from_node) 
       !IsNews(leader, replica.id))
     return;
   KVTARN_REACHED("replica_rechecked");
-  // A client of release 0.2.0 says `wrong_object` for this.
-  const bool does_not_add_up = complaint.does_not_add_up() || complaint.wrong_object();
-  if (does_not_add_up && AddUp(leader, *record, replica, complaint)) return;
+  if (complaint.does_not_add_up() && AddUp(leader, *record, replica, complaint)) return;
   leader.sessions.TellVerdict(replica.slot, record->object, replica.id, wire::Verdict::RECHECK);
 }
 

@@ -3,7 +3,6 @@
 #include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
-#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -109,7 +108,7 @@ const Roster& FanOut::RosterOf(const Object& object) const {
   std::vector<NodeId> nodes = shared_state.placement.OthersFirst(object);
   std::erase_if(nodes, [&](NodeId id) {
     const Node& node = shared_state.fleet[id];
-    return !node.takes_replicas() || node.slow || node.protocol_version < wire::kPlannedTreesVersion;
+    return !node.takes_replicas() || node.slow;
   });
   return rosters.try_emplace(prompt, std::move(nodes), shared_state.now).first->second;
 }

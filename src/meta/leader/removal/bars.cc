@@ -7,7 +7,6 @@
 #include "base/probe.h"
 #include "meta/control/stored.pb.h"
 #include "wire/convert.h"
-#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -52,9 +51,7 @@ std::array<Birth, 2> BirthsIn(const Tombstone& tombstone) {
 bool HasNodeOfLastRelease(const Fleet& fleet) {
   for (uint32_t i = 0; i < fleet.size(); ++i) {
     const Node& node = fleet[NodeId{i}];
-    if (node.ran_last_release_at && node.protocol_version < wire::kHorizonsVersion &&
-        node.presence != Node::Presence::kGone)
-      return true;
+    if (node.ran_last_release_at && node.presence != Node::Presence::kGone) return true;
   }
   return false;
 }

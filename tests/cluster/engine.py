@@ -1,4 +1,4 @@
-"""A stand-in for an inference server, run with either release's client: engine.py ADDRESS FOLDER NAME
+"""A stand-in for an inference server: engine.py ADDRESS FOLDER NAME
 
 It publishes prompts, restores its own and the other engines', and removes objects, until its input closes.
 Any call that fails or returns a wrong byte ends it with an error. FOLDER/NAME.saved lists what it has

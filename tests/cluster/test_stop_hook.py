@@ -1,20 +1,18 @@
-"""The chart may be given the last release's image, as when a rollback changes only the tag."""
+"""The command that the chart has each server's pod run before it stops."""
 
 import os
 import re
 import subprocess
 
-import pytest
-from releases import NEW, OLD
+from harness.program import BINARY, TREE
 
 
-@pytest.mark.parametrize("release", [OLD, NEW], ids=["old", "new"])
-def test_the_charts_stop_hook_asks_the_gate_once(make_pool, release):
-    chart = (NEW.tree / "deploy/helm/kvtarn/templates/_helpers.tpl").read_text()
+def test_the_charts_stop_hook_asks_the_gate_once(make_pool):
+    chart = (TREE / "deploy/helm/kvtarn/templates/_helpers.tpl").read_text()
     hook = re.search(r"preStop:\s+exec:\s+command: \[sh, -c, '(.*)'\]", chart)[1]
     pool = make_pool(meta=3, nodes=2)
     pool.wait_healthy()
-    path = f"{release.program.parent}:{os.environ['PATH']}"
+    path = f"{BINARY.parent}:{os.environ['PATH']}"
     pod = {"PATH": path, "KVTARN_NAME": "meta-a", "KVTARN_ADDRESS": pool.address}
     ran = subprocess.run(["sh", "-c", hook], env=pod, capture_output=True, text=True, timeout=200)
     assert (ran.returncode, ran.stdout) == (0, "Yes, meta-a may restart now.\n"), ran.stderr
