@@ -27,7 +27,7 @@ def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
     seed = options.seed * len(SHAPES) + list(POOLS).index(name)
     names = [*shape.servers, *CLIENTS, AUDITOR]
     net = network.Loopback(names) if options.no_namespaces else network.Routed(names)
-    cluster = Cluster(folder, shape, net, seed, last_release=options.last_release)
+    cluster = Cluster(folder, shape, net, seed)
     try:
         cluster.start(*shape.servers)
         cluster.wait_ready()
@@ -56,7 +56,6 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
         f"--seed={options.seed}",
         *["--slow-links"] * options.slow_links,
         *[f"--quota={options.quota}"] * bool(options.quota),
-        *[f"--last-release={options.last_release}"] * bool(options.last_release),
     ]
     command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
     ran = subprocess.run([*command, f"--inside={folder}"]).returncode == 0
@@ -82,15 +81,14 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="fixes choices, not timing")
     parser.add_argument("--no-namespaces", action="store_true", help="use loopback, and cut nothing")
     parser.add_argument("--slow-links", action="store_true", help="also cap one node's link, or every link")
-    parser.add_argument("--last-release", type=Path, help="its built tree: also upgrade and roll back")
     parser.add_argument("--quota", metavar="SIZE", help="hold the pools that fill to this, so that it evicts")
     parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    for_nemesis = options.slow_links or options.last_release or options.quota
+    for_nemesis = options.slow_links or options.quota
     names = options.pool or list(SHAPES if for_nemesis else USUAL)
     if for_nemesis and OPERATED.keys() & names:
-        parser.error("--slow-links, --last-release and --quota are not for the pools that have an operator")
+        parser.error("--slow-links and --quota are not for the pools that have an operator")
     if options.inside:
         run_pool(options.inside, names[0], options)
         return

@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import secrets
 import shutil
 import signal
@@ -24,7 +23,6 @@ AUDITOR = "client-audit"
 SERVERS = ETCDS + METAS + NODES
 _HERE = Path(__file__).parent
 _ROOMY_S = 150
-_UPGRADED = 0.65  # The chance that a process starts again with the present code.
 
 
 @dataclass(frozen=True)
@@ -97,7 +95,6 @@ OPERATED = {
     ),
 }
 
-# A mixed pool is not held to these, since release 0.2.0 evicts in them for reasons that have been mended.
 SPACIOUS = {
     # Its memory overflows to SSD, and nothing may be evicted, whatever becomes of the drives.
     "shelved": Shape(memory="48MiB", ssd="512MiB", prompts_per_s=2, full=False),
@@ -109,9 +106,7 @@ LARGE = {"hundred": Shape(memory="48MiB", ssd="", prompts_per_s=60, nodes_in_a_r
 
 
 class Cluster:
-    """Evidence goes to `folder`. With a built tree of the `last_release`, every server and client begins with
-    that, and is upgraded or rolled back at random whenever it starts again.
-    """
+    """Evidence goes to `folder`."""
 
     def __init__(
         self,
@@ -121,7 +116,6 @@ class Cluster:
         seed: int,
         *,
         disks: Path | None = None,
-        last_release: Path | None = None,
     ) -> None:
         self.folder, self.shape, self.network = folder, shape, network
         self.faults = FaultLog(folder)
@@ -129,9 +123,6 @@ class Cluster:
         self.labels = {name: rack_of(name) for name in shape.nodes if is_labelled}  # For a node's next start.
         self._disks = disks or folder / "disks"
         self._seed = seed
-        self._last_release = last_release
-        self._is_upgraded: dict[str, bool] = {}
-        self._release_dice = {name: random.Random(f"{seed}/{name}") for name in network.hosts}
         self._running: dict[str, subprocess.Popen] = {}
         self.address = ",".join(f"{network.hosts[name]}:7001" for name in METAS)
         os.environ["KVTARN_TOKEN"] = network.token or secrets.token_hex(16)
@@ -150,13 +141,9 @@ class Cluster:
         for name in names:
             self.disk(name).mkdir(mode=0o700, parents=True, exist_ok=True)
             command = ["setpriv", "--pdeathsig=KILL"] * (not self.network.can_cut) + self.network.enter(name)
-            binary, environment = BINARY, dict(os.environ)
-            if self._runs_last_release(name):
-                binary = self._last_release / "build/release/kvtarn"
-                environment["PYTHONPATH"] = f"{binary.parent}/python:{environment.get('PYTHONPATH', '')}"
             with open(self.folder / f"{name}.log", "a") as log:
-                words = map(str, [*command, *self._command(name, binary), *flags])
-                self._running[name] = subprocess.Popen(list(words), stdout=log, stderr=log, env=environment)
+                words = map(str, [*command, *self._command(name), *flags])
+                self._running[name] = subprocess.Popen(list(words), stdout=log, stderr=log)
 
     def send_signal(self, number: int, *names: str) -> None:
         for name in names:
@@ -235,19 +222,10 @@ class Cluster:
             process.wait()
         shutil.rmtree(self._disks, ignore_errors=True)
 
-    def _runs_last_release(self, name: str) -> bool:
-        if not self._last_release or name in (*ETCDS, AUDITOR):
-            return False
-        upgraded = name in self._is_upgraded and self._release_dice[name].random() < _UPGRADED
-        if upgraded != self._is_upgraded.get(name, False):
-            self.faults.add("upgrade" if upgraded else "rollback", [name], time.time(), time.time())
-        self._is_upgraded[name] = upgraded
-        return not upgraded
-
     def _url(self, name: str, port: int) -> str:
         return f"http://{self.network.hosts[name]}:{port}"
 
-    def _command(self, name: str, binary: Path) -> list[object]:
+    def _command(self, name: str) -> list[object]:
         host = self.network.hosts[name]
         if name in ETCDS:
             settings = {
@@ -267,7 +245,7 @@ class Cluster:
         if name in METAS:
             etcd = ",".join(self._url(one, 2379) for one in ETCDS)
             return [
-                binary,
+                BINARY,
                 "meta",
                 *_flags({"name": name, "listen": f"{host}:7001", "etcd": etcd, "log-level": "debug"}),
             ]
@@ -283,7 +261,7 @@ class Cluster:
                 settings |= {"ssd": self.shape.ssd, "dir": drives}
             if self.shape.ssd and not self.shape.has_budget:
                 settings["ssd-writes-per-day"] = 0
-            return [binary, "node", *_flags(settings)]
+            return [BINARY, "node", *_flags(settings)]
         settings |= {"out": self.folder, "prompts": self.shape.prompts_per_s, "movers": self.shape.threads}
         if name == AUDITOR:
             return [sys.executable, _HERE / "audit.py", *_flags(settings | {"binary": BINARY})]

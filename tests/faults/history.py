@@ -77,7 +77,7 @@ class Drop:
     node: str | None
     reason: str
     object: str
-    tier: str | None = None  # Of a replica: "memory" or "ssd". Release 0.2.0 does not say.
+    tier: str | None = None  # Of a replica: "memory" or "ssd".
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,7 +101,7 @@ class Fault:
     A node in a `split` has lost the clients and the other racks, but no metadata server.
     A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
     The targets of a `slow` share one link, which carries `mbit_per_s` each way.
-    A `stall` is a pause that nobody intended. An `upgrade` or `rollback` says what a restart was for.
+    A `stall` is a pause that nobody intended.
     A fault is `allowed_by` the restart "gate" or a healthy "status" if that had just said that its targets
     could be spared, and by "drain" if that had emptied them.
 

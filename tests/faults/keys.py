@@ -125,10 +125,9 @@ class KeyCheck:
     def _may_survive(self, put: Call, remove: Call, time: float) -> bool:
         """Whether the Put's object may be back by that time, in spite of the confirmed Remove."""
         during = remove.begin - self._skew, remove.end + self._skew
-        # The shard bars what was removed, unless a server of release 0.2.0 leads it, or etcd could not be
-        # told and the shard has been rebuilt.
+        # The shard bars what was removed, unless etcd could not be told and the shard has been rebuilt.
         forgotten = self._outages.etcd_may_refuse(*during) and self._outages.rebuilding(during[0], time)
-        if not self._outages.mixes_releases and not forgotten:
+        if not forgotten:
             return False
         if self._outages.nodes_hit({"rewind"}, remove.begin - self._skew, time):
             return True

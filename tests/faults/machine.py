@@ -109,7 +109,6 @@ def main() -> None:
         "--out", required=True, type=Path, help="for the evidence, which must outlast a crash"
     )
     parser.add_argument("--disks", required=True, type=Path, help="for the servers' data; deleted at the end")
-    parser.add_argument("--last-release", type=Path, help="its built tree: also upgrade and roll back")
     options = parser.parse_args()
     shape = SHAPES[options.pool].lasting(options.seconds)
     machines = [socket.gethostbyname(host) for host in options.machines.split(",")]
@@ -119,9 +118,7 @@ def main() -> None:
     hosts = {name: host for host, names in zip(machines, residents(shape), strict=True) for name in names}
     options.out.mkdir(parents=True, exist_ok=True)
     with network.Machines(hosts, machines[options.index], os.environ["KVTARN_TOKEN"]) as net:
-        cluster = Cluster(
-            options.out, shape, net, options.seed, disks=options.disks, last_release=options.last_release
-        )
+        cluster = Cluster(options.out, shape, net, options.seed, disks=options.disks)
         try:
             nemesis = Nemesis(cluster, options.seed, slow_links=True)
             Machine(cluster, machines[-1]).run(nemesis, options.start, options.seconds)

@@ -19,7 +19,7 @@ BEHIND_S = 10  # An SSD that a busy machine has held up takes everything again w
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
 LOSES_SSD = {"power", "wipe", "rewind"}  # A machine that loses power may be given new disks.
 # With these, the metadata servers go on hearing every process.
-HEARD = {"rot", "torn", "slow", "strand", "split", "upgrade", "rollback"}
+HEARD = {"rot", "torn", "slow", "strand", "split"}
 _METAS = {"meta-a", "meta-b", "meta-c"}
 
 Span = tuple[float, float]
@@ -85,7 +85,6 @@ class Outages:
             for name, faults in self._faults.items()
         }
         self.are_all_allowed = history.is_all_allowed
-        self.mixes_releases = any(fault.kind in ("upgrade", "rollback") for fault in history.faults)
         self._ssds_behind = [(time, time + BEHIND_S) for time in history.ssds_behind_at]
         self._labellings = history.labellings
         self._whole_at = sorted(history.whole_at)

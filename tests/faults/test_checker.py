@@ -243,10 +243,6 @@ ALLOWED = {
     .fault("kill", 14, 16, "etcd-a", "etcd-b")
     .fault("kill", 20, 21, *METAS)
     .hit(30),
-    "back from a node that had been given up, beside the last release": missed()
-    .drop(14.5, "lost", "store-a")
-    .fault("upgrade", 40, 41, "meta-a")
-    .hit(30),
     "a late piece of a younger object displaces an older": given_up_twice()
     .drop(60, "superseded", None, write=1)
     .miss(61),
