@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: Clients cannot reach nodes that the metadata servers hear. `kvtarn status` names them; check the network.
 
+      - alert: KvtarnPayloadStuck
+        expr: kvtarn_node_payload_stuck > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is heard, but cannot move payload. Check the network's MTU, and for forbidden system calls."
+
       - alert: KvtarnSsdFailed
         expr: kvtarn_node_ssd_failed > 0
         labels: {severity: warning}

@@ -95,6 +95,8 @@ bool NeedsDetours(const Survey::Meta& server) {
   return server.indirect || (found != server.status.counters().end() && found->second > 0);
 }
 
+bool IsStuck(const wire::NodeStatus& node) { return node.up() && node.stats().payload_stuck() > 0; }
+
 bool DrainsIntoSharedRacks(const Survey& survey) {
   std::set<std::string> racks;
   bool emptying = false;
@@ -155,6 +157,9 @@ std::vector<std::string> Problems(const Survey& survey) {
                     FormatDuration(FromMicros(longest_wait_us)), " more, or until `kvtarn retire --dead`.")
            .c_str());
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
+  name(Naming(survey.nodes, IsStuck),
+       "heard, but cannot move payload, so replicas there may be unreadable. Check that the network passes "
+       "large packets both ways, and that no system call such as splice is forbidden.");
   std::ranges::move(UnreachableRacks(survey), std::back_inserter(problems));
   name(Naming(
            survey.nodes,
@@ -209,6 +214,7 @@ std::vector<std::string> Remarks(const Survey& survey) {
 
 std::string StateOf(const wire::NodeStatus& node) {
   if (!node.up()) return "absent";
+  if (IsStuck(node)) return "stuck";
   if (node.stats().ssd_failed()) return "SSD failed";
   if (node.draining()) return "draining";
   if (node.unreachable_by() > 0) return "cut off";

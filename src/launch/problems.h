@@ -19,7 +19,11 @@ bool DrainsIntoSharedRacks(const Survey& survey);
 // Whether some machines reach it only through another metadata server.
 bool NeedsDetours(const Survey::Meta& server);
 
-// "up", or the worst of "absent", "SSD failed", "draining", "slow", "attaching" and "checking".
+// Whether it is heard, but fails its trials (node/trials/trials.h).
+bool IsStuck(const wire::NodeStatus& node);
+
+// "up", or the worst of "absent", "stuck", "SSD failed", "draining", "cut off", "slow", "attaching" and
+// "checking".
 std::string StateOf(const wire::NodeStatus& node);
 
 // "1 shard", "2 shards".

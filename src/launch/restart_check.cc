@@ -24,6 +24,7 @@ std::string DoubtAbout(const Survey& survey, const Findings& findings, const wir
     return "is away or has missed a heartbeat";
   if (survey.unanswering.contains(name) && !KVTARN_MUTANT("gate_trusts_unanswering_node"))
     return "does not answer";
+  if (IsStuck(node)) return "cannot move payload";
   if (node.unreachable_by() > 0) return "is out of some clients' reach";
   if (survey.just_returned.contains(name) || (node.up() && node.unattached_shards() > 0))
     return "has yet to tell every shard what it holds";

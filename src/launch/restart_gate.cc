@@ -146,7 +146,7 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
   AskNodes(identity_, patience_, asked, /*probe=*/true);
   question.silent = asked.unanswering;
   for (const wire::NodeStatus& node : asked.nodes) {
-    if (node.drives_probing() > 0) question.silent.insert(node.name());
+    if (node.drives_probing() > 0 || node.stats().payload_stuck() > 0) question.silent.insert(node.name());
   }
   return ObjectionToRestart(asked, question.names, findings, question.nodes_only);
 }

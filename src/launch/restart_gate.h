@@ -2,15 +2,14 @@
 // question.
 //
 //   1. It surveys the metadata servers. A no is final, which keeps it cheap for a whole fleet to ask again
-//   and again.
+//      and again.
 //   2. It leaves word with each of them, in the order of their names, that these servers are about to
-//   restart. That is
-//      a *leave*. Of two askers, the later one at any server sees the leave of the earlier, and gives way.
-//      Each needs a report from every shard's leader, so they have a server in common.
+//      restart. That is a *leave*. Of two askers, the later one at any server sees the leave of the earlier,
+//      and gives way. Each needs a report from every shard's leader, so they have a server in common.
 //   3. It waits until every metadata server has had a new heartbeat of every node. If one of them is to
-//   restart, the
-//      others must also have gone through etcd's log.
-//   4. If nodes are to restart, it asks every node, which first reads from each of its drives.
+//      restart, the others must also have gone through etcd's log.
+//   4. If nodes are to restart, it asks every node, which first reads from each of its drives, and passes a
+//      new trial of its path for payload (node/trials/trials.h).
 //
 // After a no, the leave is taken back. After a yes, it lapses by itself, or ends for each server that has
 // restarted.

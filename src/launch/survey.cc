@@ -122,11 +122,14 @@ wire::NodeStatus AskNode(const Address& address, const net::Identity& identity, 
 void AwaitProbe(const Address& address, const net::Identity& identity, Duration patience,
                 wire::NodeStatus& answer) {
   const Instant began = Now();
-  while (answer.drives_probing() > 0 && Now() < began + kSecondChance * patience) {
+  const uint64_t trials_before = answer.trials_begun();
+  const auto is_on_trial = [&] { return answer.up() && answer.last_trial_passed() <= trials_before; };
+  while ((answer.drives_probing() > 0 || is_on_trial()) && Now() < began + kSecondChance * patience) {
     std::this_thread::sleep_for(kRetakePause + (Now() - began) / 2);
     answer = AskNode(address, identity, patience, /*probe=*/false);
   }
   if (answer.drives_probing() > 0) answer.mutable_stats()->set_ssd_drives_in_doubt(answer.drives_probing());
+  if (is_on_trial()) answer.mutable_stats()->set_payload_stuck(1);
 }
 
 }  // namespace

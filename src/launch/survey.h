@@ -69,7 +69,8 @@ absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Ident
 // The same without asking the nodes, which are as the metadata servers last heard them.
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
-// What TakeSurvey adds to that. With `probe`, a drive that does not answer a read in time is in doubt.
+// What TakeSurvey adds to that. With `probe`, a drive that does not answer a read in time is in doubt, and a
+// node that does not pass a new trial in time has `payload_stuck`.
 void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe = false);
 
 }  // namespace kvtarn::launch

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "meta/leader/leader.h"
+#include "meta/leader/nodes/examiners.h"
 #include "meta/node_register.h"
 #include "wire/convert.h"
 
@@ -159,6 +160,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
 void Shards::ReceiveFromNode(const wire::Message& message) {
   const std::optional<NodeId> node = shared_state_->fleet.Find(message.node());
   if (!node) return;
+  if (message.has_trial_request())
+    OrderTrial(shared_state_->fleet, *node, message.trial_request(), shared_state_->outbox);
 
   // Calls `act` for each item that is addressed to a leader here, under the node's current session.
   const auto each_in_scope = [&](const auto& items, const auto& act) {

@@ -38,6 +38,8 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
   const wire::NodeStats& stats = status.stats();
   out.Gauge("unattached_shards", "Shards whose leader does not know what this node holds.",
             status.unattached_shards());
+  out.Gauge("payload_stuck", "1 while other nodes cannot read and write a sample of payload here.",
+            stats.payload_stuck());
   out.Gauge("draining", "1 while it is handing its replicas to other nodes.", status.draining());
   out.Counter("relayed_reads", "Reads of its fan-out copies from other servers.", stats.relayed_reads());
   out.Counter("relay_sources_failed",

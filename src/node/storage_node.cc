@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
+#include "node/trials/sample.h"
 
 namespace kvtarn::node {
 namespace {
@@ -34,7 +35,8 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
       copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing),
-      withdrawals_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_) {}
+      withdrawals_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_),
+      examiner_(mover) {}
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
   const Address from = routes_.Receive(connection, message);
@@ -63,6 +65,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
       copier_.Begin(now, order);
     }
   }
+  for (const auto& order : message.trial_orders()) examiner_.Begin(now, order);
   for (const auto& verdict : message.verdicts()) {
     if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
   }
@@ -259,6 +262,7 @@ Instant StorageNode::Poll(Instant now) {
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, ssd_.prompt());
     relays_.Tick(now, counters_.link().sent_bytes_per_s());
+    examiner_.Tick(now);
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
@@ -273,7 +277,9 @@ Instant StorageNode::Poll(Instant now) {
   Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
   if (rechecker_.Step(now) || taking_up() || drives_have_work) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
-  next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
+  trials_.Poll(
+      now, [&] { return ServersInTouch(now); }, outbox());
+  next = std::min({next, next_heartbeat_, trials_.due(), leaders_.Poll(now, outbox())});
   next = std::min(next, routes_.Poll(now, leaders_.known(), outbox()));
 
   // A frame from a node names it.
@@ -283,6 +289,7 @@ Instant StorageNode::Poll(Instant now) {
 
 std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake,
                                                Reader reader) {
+  if (request.trial()) return ReadSample(request);
   const Key key = FromWire(request.key());
   if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);
   if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
@@ -421,15 +428,26 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
   stats.set_signs_image(config_.signs_image);
+  stats.set_payload_stuck(trials_.stuck() ? 1 : 0);
   stats.set_transfers(static_cast<uint32_t>(reservation_queue_.size()));
   return stats;
 }
 
+bool StorageNode::Hears(Instant now, const Address& server) const {
+  const auto heard = heard_at_.find(server);
+  return heard != heard_at_.end() && now - heard->second < 2 * config_.timing.node_absent;
+}
+
+std::vector<Address> StorageNode::ServersInTouch(Instant now) const {
+  std::vector<Address> servers;
+  std::ranges::copy_if(leaders_.servers(), std::back_inserter(servers),
+                       [&](const Address& server) { return Hears(now, server); });
+  return servers;
+}
+
 bool StorageNode::HearsEveryLeader(Instant now) const {
-  return std::ranges::all_of(leaders_.map().shards(), [&](const auto& shard) {
-    const auto heard = heard_at_.find(shard.leader());
-    return heard != heard_at_.end() && now - heard->second < 2 * config_.timing.node_absent;
-  });
+  return std::ranges::all_of(leaders_.map().shards(),
+                             [&](const auto& shard) { return Hears(now, shard.leader()); });
 }
 
 wire::NodeStatus StorageNode::Status(Instant now) const {
@@ -443,6 +461,8 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_back_within_us(ToMicros(back_within_));
   status.set_draining(drainer_.draining());
   status.set_drives_probing(ssd_.CountProbing());
+  status.set_trials_begun(trials_.begun());
+  status.set_last_trial_passed(trials_.last_passed());
   *status.mutable_stats() = Stats(now);
   *status.mutable_write_latency() = write_latency_;
   // Before the first map there is at least one.

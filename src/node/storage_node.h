@@ -18,6 +18,8 @@
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
 #include "node/sessions/withdrawals.h"
+#include "node/trials/examiner.h"
+#include "node/trials/trials.h"
 #include "peer/leaders.h"
 #include "peer/routes.h"
 #include "wire/histogram.h"
@@ -95,6 +97,12 @@ class StorageNode final : public Actor {
   // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
   // answer.
   void ProbeDrives() { ssd_.Probe(); }
+  // Likewise for a fault in the path of payload. Status says which trials have passed.
+  void HastenTrial() { trials_.Hasten(); }
+  // For a Write that has a `trial`, once its bytes have arrived.
+  wire::TransferStatus FinishTrial(const wire::Write& request, const Checksum& received_sum) {
+    return trials_.Finish(request.trial(), received_sum);
+  }
   const std::string& name() const { return config_.name; }
   wire::NodeStatus Status(Instant now) const;
   // A session stays open however long its leader is silent. But a silent server is pinged, so this tells.
@@ -124,6 +132,8 @@ class StorageNode final : public Actor {
     return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
   }
   bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
+  bool Hears(Instant now, const Address& server) const;
+  std::vector<Address> ServersInTouch(Instant now) const;
   void SendHeartbeats(Instant now);
   wire::NodeStats Stats(Instant now) const;
 
@@ -151,6 +161,8 @@ class StorageNode final : public Actor {
   Copier copier_;
   Withdrawals withdrawals_;
   Tickets tickets_{sessions_, config_.timing, incarnation_};
+  Trials trials_{incarnation_};
+  Examiner examiner_;
 
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;

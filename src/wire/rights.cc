@@ -131,6 +131,7 @@ bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
   if (unlimited()) return true;
   if (request.has_receipt()) return true;
+  if (request.read().trial() || request.write().trial() != 0) return false;
   if (request.has_read()) return MayUse(request.read().key(), Level::kRead);
   if (!request.has_write()) return request.has_status_request() && scope_.level == Level::kMonitor;
   const wire::Write& write = request.write();

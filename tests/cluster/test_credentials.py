@@ -6,7 +6,7 @@ requests that succeed, so that silence means a refusal and not a mistake in the 
 
 import base64
 import contextlib
-import itertools
+import re
 import socket
 import threading
 from pathlib import Path
@@ -182,7 +182,8 @@ def test_a_request_beyond_the_scope_ends_the_connection(pool, scope, namespace, 
     for request in forbidden + SERVERS_ONLY:
         assert outcome(pool.address, "map_request {} " + request, **who) == b"", request
     for node in pool.servers("node"):
-        assert outcome(node.listen, "drain {}", "NodeMessage", **who) == b""
+        for request in ("drain {}", f"read {{ {VICTIM} trial: true }}", "write { trial: 1 }"):
+            assert outcome(node.listen, request, "NodeMessage", **who) == b""
 
 
 def test_a_reader_cannot_complain_a_replica_away(pool):
@@ -256,13 +257,8 @@ def test_a_recorded_connection_cannot_be_replayed(make_pool, role):
     pool, listen = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN), free_address()
     flags = [f"--address={pool.address}", "--memory=16MiB"]
     if role == "meta":
-        words = Path(f"/proc/{pool['meta-a'].pid}/cmdline").read_text().split("\0")
-        flags = [
-            word
-            for pair in itertools.pairwise(words)
-            if pair[0].startswith("--etcd")
-            for word in (pair[:1] if "=" in pair[0] else pair)
-        ]
+        words = Path(f"/proc/{pool['meta-a'].pid}/cmdline").read_text()
+        flags = [f"{flag}={value}" for flag, value in re.findall(r"(--etcd[a-z-]*)[=\0]([^\0]+)", words)]
     with contextlib.closing(Valve(listen)) as tap, contextlib.ExitStack() as stack:
         tap.tapes = {}
         flags += [f"--listen={listen}", f"--advertise={tap.address}", f"--token={TOKEN}"]

@@ -147,6 +147,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="KvtarnUnreachableNodes"}', value: 1}
 
+  - name: one node cannot move payload, and another could not for a moment
+    interval: 1m
+    input_series:
+      - {series: 'kvtarn_node_payload_stuck{instance="stuck"}', values: 0x30 1x30}
+      - {series: 'kvtarn_node_payload_stuck{instance="brief"}', values: 0x59 1}
+    promql_expr_test:
+      - eval_time: 1h
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="KvtarnPayloadStuck", instance="stuck"}', value: 1}
+
   - name: one disk has died, and another is worn and corrupts a chunk
     interval: 1m
     input_series:

@@ -186,8 +186,10 @@ void Flow::ServeRead(Instant now) {
   if (status_in_transit_ == wire::OK) {
     in_transit_ = TakeStep(unsent_);
     unsent_ = Slice(unsent_, in_transit_.size(), request.length());
-    stage_.ledger.CheckServed(*node_, request, request.offset() + part_bytes_, in_transit_);
-    node_->node().CountPayload(in_transit_.size(), 0);
+    if (!request.trial()) {
+      stage_.ledger.CheckServed(*node_, request, request.offset() + part_bytes_, in_transit_);
+      node_->node().CountPayload(in_transit_.size(), 0);
+    }
     Garble(request.replica());
   }
   const bool whole = status_in_transit_ != wire::OK || part_bytes_ + in_transit_.size() == request.length();
@@ -252,7 +254,12 @@ void Flow::SendWrite(Instant) {
 void Flow::ServeWrite(Instant now) {
   using State = node::Reservation::State;
   const WritePart& part = transfer_.writes[part_];
-  const uint64_t size_bytes = PieceBytesOf(part.request.object());
+  const bool is_trial = part.request.trial() != 0;
+  const uint64_t size_bytes = is_trial ? SizeOf(part.from) : PieceBytesOf(part.request.object());
+  if (is_trial) {
+    if (!node_summer_) node_summer_.emplace(0, size_bytes);
+    node_summer_->Add(in_transit_);
+  }
   if (!node_summer_) {
     stage_.scheduler.Trace(asker_.name(), " writes replica ", part.request.target().replica(), " at ",
                            node_->name());
@@ -283,7 +290,8 @@ void Flow::ServeWrite(Instant now) {
 
   wire::WriteEnd end;
   ToWire(sum_in_transit_, end.mutable_payload_sum());
-  answers_.emplace_back().set_status(wire::BUSY);
+  answers_.emplace_back().set_status(is_trial ? node_->node().FinishTrial(part.request, node_summer_->sum())
+                                              : wire::BUSY);
   if (reservation_)
     answers_.back() = node_->node().FinishWrite(std::move(reservation_), node_summer_->sum(), end);
   node_summer_.reset();

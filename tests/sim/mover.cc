@@ -7,6 +7,7 @@ namespace kvtarn::sim {
 TransferId SimMover::Start(Transfer transfer, Done done) {
   const TransferId id{++started_};
   for (const WritePart& part : transfer.writes) {
+    if (part.request.trial() != 0) continue;
     ObjectFacts& object = stage_.ledger.object(part.request.object().id());
     if (object.put != nullptr || stage_.ledger.replica(part.request.target().replica()).piece() != 0)
       continue;

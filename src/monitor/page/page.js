@@ -188,7 +188,7 @@ function showPlots(samples) {
 
 // The map: a tile for each of a few nodes, or a cell for each of many, rack by rack.
 
-const NODE_LOOKS = { absent: "absent", "SSD failed": "ailing", slow: "ailing", "cut off": "ailing", attaching: "changing", checking: "changing", draining: "changing" };
+const NODE_LOOKS = { absent: "absent", "SSD failed": "ailing", slow: "ailing", stuck: "ailing", "cut off": "ailing", attaching: "changing", checking: "changing", draining: "changing" };
 const inOrder = new Intl.Collator("en", { numeric: true }).compare;
 
 function describeNode(node) {

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "net/handshake.h"
 #include "net/rejections.h"
+#include "node/trials/sample.h"
 #include "wire/frame.h"
 
 namespace kvtarn::node {
@@ -24,6 +25,7 @@ constexpr int64_t kFurthestDueMicros = 3'600'000'000;
 constexpr Duration kLongestWaitOfATenant = 250ms;
 // A write takes the node's mutex this often, to say that it has not stalled.
 constexpr Duration kProgressPeriod = 50ms;
+static_assert(kSampleBytes < kUnscheduledBytes, "a sample is written at once, and not in steps");
 
 Instant Ago(Instant now, uint64_t micros) {
   return now - FromMicros(std::min<uint64_t>(micros, kFurthestDueMicros));
@@ -117,6 +119,7 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
   }
   if (request.read().more_follow()) co_return co_await ServeReads(request.read());
   if (request.has_read()) co_return co_await ServeRead(request.read());
+  if (request.write().trial() != 0) co_return co_await TakeSampleBack(request.write());
   if (request.has_write()) co_return co_await ServeWrite(request.write());
   if (request.has_receipt() && (loans_ || sending_)) {
     if (sending_) sending_->EndTurn();
@@ -131,7 +134,10 @@ net::Task<bool> Connection::ServeRequest(const wire::NodeMessage& request) {
     const std::string& meant = request.drain().node();
     if (request.has_drain() && (meant.empty() || meant == node.name()))
       node.SetDraining(!request.drain().cancel());
-    if (request.status_request().probe()) node.ProbeDrives();
+    if (request.status_request().probe()) {
+      node.ProbeDrives();
+      node.HastenTrial();
+    }
     return node.Status(now);
   });
   Queue(answer);
@@ -199,16 +205,15 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
       wire::NodeMessage answer = ReadAnswerFor(slice, sending_->has_turn());
       if (request.length() < asked_bytes) answer.mutable_read_answer()->set_step_bytes(request.length());
       // A loan lasts until the whole transfer has ended, and a later copy of that may need this one's room.
-      if (slice.lendable && !request.more_follow() && MayLend(request.length())) {
-        co_return co_await Lend(std::move(reading), std::move(slice), std::move(answer),
-                                request.background() ? kNever : began);
+      if (slice.lendable && !request.more_follow() && MayLend(request)) {
+        co_return co_await Lend(std::move(reading), std::move(slice), std::move(answer), request, began);
       }
       Queue(answer);
     }
     if (bytes > 0) {
       if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
       batch_->pieces.insert(batch_->pieces.end(), slice.bytes.begin(), slice.bytes.end());
-      batch_->payload_bytes += bytes;
+      if (!request.trial()) batch_->payload_bytes += bytes;
       if ((queued_bytes += bytes) == request.length()) {
         batch_->readings.emplace_back(reading.release());
         if (!request.background()) batch_->reads_began.push_back(began);
@@ -270,13 +275,16 @@ net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request,
 
 // A process on this machine can keep hold of lent pages for ever, receipt or no receipt, and watch what is
 // stored in them later. So they go only to peers that may read everything anyway.
-bool Connection::MayLend(uint64_t bytes) const {
-  return rights_.unlimited() && stream_->tls() == nullptr && bytes >= net::kLeastLoanBytes &&
+//
+// A trial's sample stands for large reads, and so is lent although it is small.
+bool Connection::MayLend(const wire::Read& request) const {
+  return rights_.unlimited() && stream_->tls() == nullptr &&
+         (request.length() >= net::kLeastLoanBytes || request.trial()) &&
          (!loans_ || loans_->readings.size() < kMostLoans);
 }
 
 net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice,
-                                 wire::NodeMessage answer, Instant began) {
+                                 wire::NodeMessage answer, const wire::Read& request, Instant began) {
   bool sent = co_await Flush();
   if (!sent) co_return false;
   if (!loans_) loans_ = node_.Hold(std::make_unique<Loans>());
@@ -289,8 +297,8 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
   net::Lender lender;
   sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, *sending_, &lender);
   node_.With([&](StorageNode& node, Instant now) {
-    node.CountPayload(sent_bytes, 0);
-    if (began != kNever) node.TimeRead(now - began);
+    if (!request.trial()) node.CountPayload(sent_bytes, 0);
+    if (!request.background()) node.TimeRead(now - began);
   });
   co_return sent;
 }
@@ -358,6 +366,23 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
   });
   if (whole) Queue(answer);
   co_return whole;
+}
+
+net::Task<bool> Connection::TakeSampleBack(const wire::Write& request) {
+  std::vector<std::byte> bytes(kSampleBytes);
+  Pieces space(1, bytes);
+  Pace pace(link_.From(same_host_), Priority::kBackground, *stream_, signal_, party_);
+  PayloadSummer summer(0, kSampleBytes);
+  wire::NodeMessage end;
+  bool whole = co_await ReceivePayload(*stream_, std::move(space), summer, nullptr, pace);
+  if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
+  if (!whole || !end.has_write_end()) co_return false;
+  const wire::TransferStatus status =
+      node_.With([&](StorageNode& node, Instant) { return node.FinishTrial(request, summer.sum()); });
+  wire::NodeMessage answer;
+  answer.mutable_write_answer()->set_status(status);
+  Queue(answer);
+  co_return true;
 }
 
 net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {

@@ -45,7 +45,7 @@ class Connection {
   struct Batch {
     std::deque<std::string> frames;
     ConstPieces pieces;
-    uint64_t payload_bytes = 0;
+    uint64_t payload_bytes = 0;  // A trial's sample does not count.
     std::vector<std::unique_ptr<Reading>> readings;
     std::vector<Instant> reads_began;  // Of clients' reads that end in this batch.
   };
@@ -69,11 +69,12 @@ class Connection {
   net::Task<bool> ServeRead(wire::Read request);
   net::Task<bool> ServeReads(wire::Read first);
   net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, wire::NodeMessage answer,
-                       Instant began);
+                       const wire::Read& request, Instant began);
   net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began, Reading& reading,
                                             Reading::Slice& slice);
   net::Task<bool> AwaitTurn(Pace& pace, Instant until, uint64_t bytes, Progress progress);
   net::Task<bool> ServeWrite(const wire::Write& request);
+  net::Task<bool> TakeSampleBack(const wire::Write& request);
   net::Task<bool> Reserve(const wire::Write& request, Room& room);
   net::Task<bool> ReceiveInSteps(Pieces space, PayloadSummer& summer, Progress progress, Pace& pace);
   net::Task<bool> RefuseWrite(const wire::Write& request);
@@ -82,7 +83,7 @@ class Connection {
   net::Task<bool> Answer(wire::TransferStatus status, uint64_t step_bytes = 0);
   bool Allows(const wire::NodeMessage& request) const;
   bool HoldsPayload() const { return batch_ && batch_->payload_bytes > 0; }
-  bool MayLend(uint64_t bytes) const;
+  bool MayLend(const wire::Read& request) const;
   void Queue(const wire::NodeMessage& answer);
 
   SharedNode& node_;

@@ -1,0 +1,50 @@
+#include "node/trials/examiner.h"
+
+#include "node/trials/sample.h"
+
+namespace kvtarn::node {
+namespace {
+
+constexpr size_t kMostTrials = 64;
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+void Examiner::Begin(Instant now, const wire::TrialOrder& order) {
+  if (trials_.size() >= kMostTrials || trials_.contains(order.id()) || order.id() == 0) return;
+  Trial& trial = trials_[order.id()];
+  trial.bytes.resize(SampleBytes());
+  trial.give_up_at = now + kPatience;
+
+  Transfer transfer{.node = order.node(), .began_at = now};
+  ReadPart& read = transfer.reads.emplace_back();
+  read.request.set_trial(true);
+  read.request.set_length(SampleBytes());
+  read.request.set_background(true);
+  read.into = {trial.bytes};
+  trial.transfer =
+      mover_.Start(std::move(transfer), [this, order](Instant, const std::vector<PartResult>& results) {
+        results.front().status == wire::OK ? WriteBack(order) : void(trials_.erase(order.id()));
+      });
+}
+
+void Examiner::WriteBack(const wire::TrialOrder& order) {
+  Trial& trial = trials_.at(order.id());
+  Transfer transfer{.node = order.node()};
+  WritePart& write = transfer.writes.emplace_back();
+  write.request.set_trial(order.id());
+  write.from = {trial.bytes};
+  trial.transfer =
+      mover_.Start(std::move(transfer),
+                   [this, id = order.id()](Instant, const std::vector<PartResult>&) { trials_.erase(id); });
+}
+
+void Examiner::Tick(Instant now) {
+  for (auto& [id, trial] : trials_) {
+    if (now < trial.give_up_at) continue;
+    trial.give_up_at = kNever;
+    mover_.Cancel(trial.transfer);
+  }
+}
+
+}  // namespace kvtarn::node

@@ -1,0 +1,34 @@
+// This node's part in the trials of others (trials.h): it reads a node's sample, and writes back what it got.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "peer/mover.h"
+
+namespace kvtarn::node {
+
+class Examiner {
+ public:
+  explicit Examiner(Mover& mover) : mover_(mover) {}
+
+  // It ignores an order if it has too many. That node will ask again.
+  void Begin(Instant now, const wire::TrialOrder& order);
+  // Ends the transfers that hang.
+  void Tick(Instant now);
+
+ private:
+  struct Trial {
+    std::vector<std::byte> bytes;
+    TransferId transfer{};
+    Instant give_up_at;
+  };
+
+  void WriteBack(const wire::TrialOrder& order);
+
+  Mover& mover_;
+  absl::btree_map<uint64_t, Trial> trials_;  // By id. Each has a transfer under way.
+};
+
+}  // namespace kvtarn::node

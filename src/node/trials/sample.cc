@@ -1,0 +1,43 @@
+#include "node/trials/sample.h"
+
+#include <array>
+
+namespace kvtarn::node {
+namespace {
+
+// It is whole pages, since only those can be lent (net/lender.h).
+struct alignas(kSampleBytes) Sample {
+  // A link that compresses must not be able to make small packets of it.
+  Sample() {
+    uint64_t state = 1;
+    for (std::byte& byte : bytes) {
+      state = state * 6364136223846793005U + 1;
+      byte = static_cast<std::byte>(state >> 56);
+    }
+  }
+
+  std::array<std::byte, kSampleBytes> bytes{};
+};
+
+ConstPieces SamplePieces() {
+  static const auto kSample = std::make_unique<const Sample>();
+  return {std::span(kSample->bytes).first(SampleBytes())};
+}
+
+class SampleReading final : public Reading {
+ public:
+  Slice Next(Instant) override {
+    return {.bytes = SamplePieces(), .payload_sum = SampleSum(), .lendable = true};
+  }
+};
+
+}  // namespace
+
+Checksum SampleSum() { return PayloadSum(SamplePieces()); }
+
+std::unique_ptr<Reading> ReadSample(const wire::Read& request) {
+  if (request.offset() != 0 || request.length() != SampleBytes()) return RefuseRead(wire::NO_REPLICA);
+  return std::make_unique<SampleReading>();
+}
+
+}  // namespace kvtarn::node

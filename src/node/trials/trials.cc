@@ -1,0 +1,52 @@
+#include "node/trials/trials.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "node/trials/sample.h"
+
+namespace kvtarn::node {
+
+Instant Trials::due() const {
+  if (!gap_began_at_) return {};
+  if (last_passed_ == begun_) return *gap_began_at_ + (hastened_ ? kLeastGap : kRoutineGap);
+  return *gap_began_at_ +
+         std::min(kLeastGap * (1 << std::min(failures_, kFailuresWhenStuck)), kLongestRetryGap);
+}
+
+void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox) {
+  KVTARN_INVARIANT(last_passed_ <= begun_);
+  if (!gap_began_at_) gap_began_at_ = now;
+  if (now < due()) return;
+  gap_began_at_ = now;
+  const std::vector<Address> in_touch = servers();
+  if (in_touch.empty()) return;
+
+  if (last_passed_ < begun_) {
+    KVTARN_REACHED("trial_failed");
+    if (++failures_ == kFailuresWhenStuck) {
+      KVTARN_LOG(
+          kError,
+          "other nodes cannot read and write payload here; check that the network passes large packets "
+          "both ways, and that no system call such as splice is forbidden");
+    }
+  }
+  hastened_ = false;
+  const uint64_t id = origin_ + ++begun_;
+  wire::TrialRequest& request = *outbox.To(in_touch[id % in_touch.size()]).mutable_trial_request();
+  request.set_id(id);
+  request.set_failures(failures_);
+  if (KVTARN_MUTANT("trial_moves_nothing")) last_passed_ = begun_;
+}
+
+wire::TransferStatus Trials::Finish(uint64_t id, const Checksum& received_sum) {
+  if (received_sum != SampleSum()) return wire::DAMAGED;
+  const uint64_t number = id - origin_;
+  if (number <= last_passed_ || number > begun_) return wire::BUSY;
+  KVTARN_REACHED("trial_passed");
+  if (stuck()) KVTARN_LOG(kInfo, "other nodes can read and write payload here again");
+  last_passed_ = number;
+  failures_ = 0;
+  return wire::OK;
+}
+
+}  // namespace kvtarn::node

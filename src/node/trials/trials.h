@@ -1,0 +1,57 @@
+// Finds out whether this node can move payload. Heartbeats cannot tell: they are small, and take another
+// path.
+//
+// In a *trial*, the node asks a metadata server for an *examiner*, which is another node (examiner.h). That
+// one reads the sample from this node as a client would, and writes it back. The trial has passed when the
+// sample arrives intact. Nobody reports a failure. The node just begins another trial, which gets another
+// examiner, so a bad examiner costs a sound node only a moment.
+//
+// However many ask, and however large the pool, a node begins at most one trial in kLeastGap.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/ids.h"
+#include "wire/actor.h"
+
+namespace kvtarn::node {
+
+class Trials {
+ public:
+  static constexpr Duration kRoutineGap = 10s;
+  // After a failure the gap doubles from the first of these to the second.
+  static constexpr Duration kLeastGap = 250ms;
+  static constexpr Duration kLongestRetryGap = 1s;
+  static constexpr uint32_t kFailuresWhenStuck = 6;
+
+  // With the incarnation, no trial from before a restart passes after it.
+  explicit Trials(Incarnation incarnation) : origin_(Raw(incarnation) / 2) {}
+
+  // Has the next trial begin as soon as it may.
+  void Hasten() { hastened_ = true; }
+  Instant due() const;
+  // Begins a trial if one is due. `servers` gives the metadata servers that the node is in touch with. While
+  // there is none, no trial can be arranged, so none fails.
+  void Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox);
+  // An examiner has written back bytes with this sum. Returns the answer to that write.
+  wire::TransferStatus Finish(uint64_t id, const Checksum& received_sum);
+
+  // Trials are numbered from one.
+  uint64_t begun() const { return begun_; }
+  uint64_t last_passed() const { return last_passed_; }
+  bool stuck() const { return failures_ >= kFailuresWhenStuck; }
+
+ private:
+  const uint64_t origin_;  // A trial's id is this plus its number.
+  uint64_t begun_ = 0;
+  uint64_t last_passed_ = 0;
+  uint32_t failures_ = 0;  // Trials that have been given up since one last passed.
+  bool hastened_ = false;
+  std::optional<Instant> gap_began_at_;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,70 @@
+#include "node/trials/trials.h"
+
+#include <gtest/gtest.h>
+
+#include "node/trials/sample.h"
+
+namespace kvtarn::node {
+namespace {
+
+class TrialsTest : public testing::Test {
+ protected:
+  // Returns the requests that were sent meanwhile. `each_step` is called every 10 ms.
+  std::vector<wire::TrialRequest> Pass(
+      Duration duration, const std::function<void()>& each_step = [] {}) {
+    std::vector<wire::TrialRequest> requests;
+    for (const Instant end = now_ + duration; now_ < end; now_ += 10ms) {
+      each_step();
+      Outbox outbox;
+      trials_.Poll(
+          now_, [&] { return servers_; }, outbox);
+      for (const auto& [server, batch] : outbox.batches()) {
+        requests.push_back(batch->trial_request());
+        if (examined_) trials_.Finish(requests.back().id(), SampleSum());
+      }
+    }
+    return requests;
+  }
+
+  Instant now_ = Instant{} + 100s;
+  std::vector<Address> servers_ = {"meta"};
+  bool examined_ = true;
+  Trials trials_{Incarnation{1000}};
+};
+
+TEST_F(TrialsTest, TheirRateDoesNotGrowWithTheQuestions) {
+  EXPECT_EQ(Pass(65s).size(), 6);
+  EXPECT_EQ(Pass(10s, [&] { trials_.Hasten(); }).size(), 10s / Trials::kLeastGap);
+  EXPECT_FALSE(trials_.stuck());
+}
+
+TEST_F(TrialsTest, OnlyTheIntactSampleOfOneOfItsOwnTrialsFreesAStuckNode) {
+  examined_ = false;
+  const uint64_t id = Pass(Trials::kRoutineGap + 5s).back().id();
+  ASSERT_TRUE(trials_.stuck());
+  EXPECT_EQ(trials_.Finish(id, Checksum{}), wire::DAMAGED);
+  EXPECT_EQ(trials_.Finish(id + 1, SampleSum()), wire::BUSY);
+  EXPECT_EQ(trials_.Finish(1, SampleSum()), wire::BUSY);
+  EXPECT_TRUE(trials_.stuck());
+  EXPECT_EQ(trials_.Finish(id, SampleSum()), wire::OK);
+  EXPECT_FALSE(trials_.stuck());
+}
+
+TEST_F(TrialsTest, ALatePassDoesNotSpeakForLaterTrials) {
+  examined_ = false;
+  const auto requests = Pass(Trials::kRoutineGap + 1s);
+  ASSERT_EQ(requests.size(), 3);
+  EXPECT_EQ(requests.back().failures(), 2);
+  trials_.Finish(requests.front().id(), SampleSum());
+  EXPECT_EQ(trials_.last_passed(), 1);
+}
+
+TEST_F(TrialsTest, NoneFailsWhileNoMetadataServerCanArrangeIt) {
+  examined_ = false;
+  servers_.clear();
+  EXPECT_TRUE(Pass(1min, [&] { trials_.Hasten(); }).empty());
+  EXPECT_FALSE(trials_.stuck());
+}
+
+}  // namespace
+}  // namespace kvtarn::node
