@@ -67,7 +67,7 @@ def test_commands_say_why_and_change_nothing(pool: Pool, valve: Valve, tmp_path:
         (5, "status"),
         (5, "status", "--may-restart=store-a", "--wait=1h"),
         (5, "drain", "store-a"),
-        (5, "quota", "default", "1KiB"),
+        (5, "quota", "default", "4KiB"),
         (5, "namespaces"),
         (3, "get", "key-0"),
         (3, "remove", "key-0"),
