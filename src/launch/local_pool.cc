@@ -18,6 +18,7 @@
 #include "launch/ports.h"
 #include "launch/programs.h"
 #include "launch/survey.h"
+#include "net/ask.h"
 #include "net/clock.h"
 
 namespace kvtarn::launch {
@@ -214,6 +215,14 @@ absl::Status StopForGood(Launcher& launcher, const std::vector<Process*>& server
   return status;
 }
 
+// Its successor could not join the others.
+absl::Status CheckSameProtocol(const PoolFile& pool, const Process& server) {
+  const auto is_running_meta = [](const Process& p) { return p.role == Role::kMeta && IsRunning(p.id); };
+  if (!IsRunning(server.id) || std::ranges::none_of(pool.processes, is_running_meta)) return absl::OkStatus();
+  const absl::Status greeted = net::Greet(server.listen, pool.identity(), 250ms);
+  return net::IsOtherProtocol(greeted) ? greeted : absl::OkStatus();
+}
+
 absl::Status NoSuchProcess(const PoolFile& pool, const std::string& name) {
   const auto by_name = [](std::string* out, const Process& process) { out->append(process.name); };
   return absl::InvalidArgumentError(absl::StrCat("the pool has no process '", name, "'; it has ",
@@ -270,6 +279,7 @@ absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name
   if (process == nullptr) return NoSuchProcess(launcher->pool(), name);
   KVTARN_TRY(CheckToken(launcher->pool()));
   if (process->role == Role::kEtcd) return Conclude(*launcher, etcd::Rejoin(*launcher, *process));
+  KVTARN_TRY(CheckSameProtocol(launcher->pool(), *process));
   KVTARN_TRY(launcher->Stop({process}, process->role == Role::kNode ? kRestartPatience : kStopPatience));
   return Conclude(*launcher, StartListening(*launcher, *process));
 }
