@@ -71,7 +71,7 @@ def test_commands_say_why_and_change_nothing(pool: Pool, valve: Valve, tmp_path:
         (5, "namespaces"),
         (3, "get", "key-0"),
         (3, "remove", "key-0"),
-        (3, "clear", "default"),
+        (5, "clear", "default"),
     ]:
         assert BOTH_NAMED in run(*words, "--address", valve.address, code=code).stderr
     assert not (tmp_path / "restarted").exists()
