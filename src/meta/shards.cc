@@ -4,10 +4,9 @@
 
 #include "base/probe.h"
 #include "meta/leader/leader.h"
-#include "meta/leader/nodes/drive_probes.h"
+#include "meta/leader/nodes/examiners.h"
 #include "meta/node_register.h"
 #include "wire/convert.h"
-#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -30,7 +29,6 @@ void Count(const wire::Message& message, Counters& counters) {
 Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random,
                ShardLog& log, Outbox& outbox)
     : shared_state_(new SharedState{shard_count, default_replicas, timing, random, log, outbox}),
-      drive_probes_(std::make_unique<DriveProbes>(*shared_state_)),
       indexes_(shard_count),
       leaders_(shard_count),
       polls_due_(shard_count, kNever),
@@ -160,6 +158,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
 void Shards::ReceiveFromNode(const wire::Message& message) {
   const std::optional<NodeId> node = shared_state_->fleet.Find(message.node());
   if (!node) return;
+  if (message.has_trial_request())
+    OrderTrial(shared_state_->fleet, *node, message.trial_request(), shared_state_->outbox);
 
   // Calls `act` for each item that is addressed to a leader here, under the node's current session.
   const auto each_in_scope = [&](const auto& items, const auto& act) {
@@ -186,10 +186,8 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
     leader.inventories.Receive(slot, item);
     if (!item.replicas().empty()) leader.repairs.HoldOff();
   });
-  each(message.replica_reports(), [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) {
-    drive_probes_->Hear(ReplicaId{item.replica()});
-    Report(leader, slot, item);
-  });
+  each(message.replica_reports(),
+       [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) { Report(leader, slot, item); });
   each(message.copy_progress(), [&](Leader& leader, Slot slot, const wire::CopyProgress& item) {
     if (!leader.copies.Progress(slot, item)) give_verdict(leader, slot, item);
   });
@@ -221,7 +219,6 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   const wire::Heartbeat& heartbeat = message.heartbeat();
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
   if (!heard) return;
-  shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
   shared_state_->fleet[heard->node].host = message.sender_host();
   if (heartbeat.drain_unknown() && shared_state_->fleet[heard->node].draining) {
     KVTARN_REACHED("drain_resumed");
@@ -298,7 +295,7 @@ Instant Shards::Poll(Instant now) {
     }
     next = std::min(next, polls_due_[shard]);
   }
-  return std::min({next, drive_probes_->Poll(leaders_), DoChores(now)});
+  return std::min(next, DoChores(now));
 }
 
 // The leaders that have chores take turns, a step each.
@@ -334,8 +331,6 @@ Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
 bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }
 
-void Shards::ProbeDrives() { drive_probes_->Want(); }
-
 void Shards::NoteLeave(const wire::Leave& leave, Instant until) {
   Fleet& fleet = shared_state_->fleet;
   for (const auto& [name, incarnation] : leave.servers()) {
@@ -364,7 +359,6 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   shared_state_->unapplied.Flush();
   shared_state_->fleet.Report(status);
   shared_state_->reachability.Report(now, status);
-  drive_probes_->Report(status);
   shared_state_->counters.Report(status);
   shared_state_->namespaces.ReportTenants(status);
   shared_state_->quotas.List("*", *status.mutable_quotas());
