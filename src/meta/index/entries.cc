@@ -69,10 +69,11 @@ class Reader {
     const auto millis = Next<uint32_t>();
     past = millis == kNoTime ? kLongAgo : now_ - milliseconds(millis);
   }
-  void Length(Replicas& replicas) {
+  template <typename Sequence>
+  void Length(Sequence& sequence) {
     const auto length = Next<uint16_t>();
     ok_ &= length <= kMaxReplicasPerRecord;
-    if (ok_) replicas.resize(length);
+    if (ok_) sequence.resize(length);
   }
   void Text(std::string& text) {
     const auto length = Next<uint16_t>();
@@ -124,7 +125,8 @@ void Layout(Io& io, Kind& entry) {
     io.Fields(entry.replica, entry.tombstone.key);
     io.Deadline(entry.tombstone.leased_until);
     io.Fields(entry.tombstone.stays);
-    io.Text(entry.tombstone.node);
+    io.Length(entry.tombstone.nodes);
+    for (auto& node : entry.tombstone.nodes) io.Text(node);
   } else if constexpr (std::is_same_v<Bare, EraseTombstone>) {
     io.Fields(entry.replica);
   } else if constexpr (std::is_same_v<Bare, SetCutoff>) {

@@ -103,8 +103,10 @@ struct Session {
 };
 
 // A replica that has left the index, and so gets no new lease, but may still be under an old one (R8).
+// Copies of one drive hold replicas with the same ids. So it may be condemned on several nodes, and listed on
+// another.
 struct Tombstone {
-  // The last two condemn it: its node is to free it, and meanwhile it cannot be adopted.
+  // The last two condemn it: its nodes are to free it.
   enum class Until : uint8_t {
     kLeaseEnds,
     kFreedOrNodeGone,
@@ -112,11 +114,13 @@ struct Tombstone {
   };
 
   bool condemned() const { return stays != Until::kLeaseEnds; }
+  bool IsCondemnedOn(const std::string& node) const { return std::ranges::count(nodes, node) > 0; }
 
   Key key;
   Instant leased_until = kLongAgo;
   Until stays = Until::kLeaseEnds;
-  std::string node;
+  absl::InlinedVector<std::string, 1>
+      nodes;  // Empty unless it is condemned. No more than a record's replicas.
 
   bool operator==(const Tombstone&) const = default;
 };

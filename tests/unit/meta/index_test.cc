@@ -34,7 +34,7 @@ class Entries {
                            random_.NewId<Incarnation>(), std::string(random_.Below(40), 'n')}};
       case 4:
         if (random_.Chance(0.2)) return EraseTombstone{AnyTombstone()};
-        return SetTombstone{AnyTombstone(), {AnyKey(), Soon(now), Tombstone::Until::kFreed, "node"}};
+        return SetTombstone{AnyTombstone(), {AnyKey(), Soon(now), Tombstone::Until::kFreed, {"node"}}};
       default:
         return SetRecord{AnyRecord(now)};
     }

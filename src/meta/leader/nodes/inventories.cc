@@ -133,8 +133,10 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
 // that applies decides:
 //   1. The index lists the replica already. It moves to the new session, and so survives the end of the old
 //      one. But if a drive has changed nodes, this inventory may have offered another piece of the object
-//      too. Then it is dropped, and repaired elsewhere.
-//   2. It is condemned, or its object has been removed or cleared. It is refused: a FREE may be on its way,
+//      too. Then it is dropped, and repaired elsewhere. The node that it was listed on is told to free it,
+//      since the drive may have been copied.
+//   2. It is damaged, or condemned on this node, or its object has been removed or cleared. It is refused: a
+//   FREE may be on its way,
 //      or a client may have been told that the key is gone.
 //   3. The key holds another object. The younger stays, since its writer is the last that can have been told
 //      "stored".
@@ -147,9 +149,17 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const Replica replica{ReplicaId{offered.id()}, slot, FromWire(offered.tier())};
   if (ShardOf(object.key, leadership_.shared_state().shard_count) != leadership_.shard()) return;
   std::optional<Record> record = removals_.Find(object.key);
+  const std::string& node = sessions_.NodeOf(slot).name;
 
   if (const Replica* listed = record ? record->Find(replica.id) : nullptr) {
     KVTARN_REACHED("replica_moved_to_new_session");
+    if (sessions_.NodeIdOf(listed->slot) != sessions_.NodeIdOf(slot) &&
+        !KVTARN_MUTANT("moved_replica_left_behind")) {
+      // It may be moving back. No FREE from an earlier session counts at its node.
+      removals_.Excuse(replica.id, node);
+      removals_.Condemn(object.key, replica.id, sessions_.NodeOf(listed->slot).name, Cause::kSuperseded,
+                        record->leased_until);
+    }
     record->replicas[listed - record->replicas.data()] = replica;
     const auto clashes = [&](const Replica& other) {
       return other.slot == slot && record->object.PieceOf(other.id) != record->object.PieceOf(replica.id);
@@ -160,7 +170,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
 
   const auto refuse = [&](Cause cause) {
     ++leadership_.counters().replicas_not_adopted;
-    removals_.Condemn(object.key, replica.id, sessions_.NodeOf(slot).name, cause);
+    removals_.Condemn(object.key, replica.id, node, cause);
   };
   const auto& tombstones = leadership_.index().tombstones();
   const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
@@ -169,7 +179,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     return refuse(Cause::kRemoved);
   }
   if (tombstone.stays == Tombstone::Until::kFreed) return refuse(Cause::kDamaged);
-  if (tombstone.condemned() || !object.IsValid() || leadership_.IsCleared(object))
+  if (tombstone.IsCondemnedOn(node) || !object.IsValid() || leadership_.IsCleared(object))
     return refuse(Cause::kSuperseded);
 
   // The order in which nodes report must not decide between two objects, however late the last of them is:

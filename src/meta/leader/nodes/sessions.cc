@@ -8,10 +8,12 @@ namespace kvtarn::meta {
 namespace {
 
 // What must hold whenever FREE is said (R8), whichever way the leader came to it.
-[[maybe_unused]] bool IsClearOfLeases(const Leadership& leadership, const Key& key, ReplicaId replica) {
+[[maybe_unused]] bool IsClearOfLeases(const Leadership& leadership, Slot slot, const Key& key,
+                                      ReplicaId replica) {
   const Index& index = leadership.index();
   const std::optional<Record> record = index.Find(key);
-  if (record && record->Find(replica) != nullptr && record->leased_until > leadership.now()) return false;
+  const Replica* listed = record ? record->Find(replica) : nullptr;
+  if (listed != nullptr && listed->slot == slot && record->leased_until > leadership.now()) return false;
   const auto tombstone = index.tombstones().find(replica);
   if (tombstone != index.tombstones().end() && tombstone->second.key == key &&
       tombstone->second.leased_until > leadership.now())
@@ -84,7 +86,7 @@ wire::Verdict& Sessions::TellVerdict(Slot slot, const Key& key, ReplicaId replic
                                      wire::Verdict::Outcome outcome) {
   KVTARN_CHECK(outcome != wire::Verdict::PUBLISHED && outcome != wire::Verdict::RECHECK);
   KVTARN_INVARIANT(outcome != wire::Verdict::FREE ||
-                   (IsOpen(slot) && IsClearOfLeases(leadership_, key, replica)));
+                   (IsOpen(slot) && IsClearOfLeases(leadership_, slot, key, replica)));
   wire::Verdict& verdict = Tell<wire::Verdict>(slot);
   ToWire(key, verdict.mutable_key());
   verdict.set_replica(Raw(replica));

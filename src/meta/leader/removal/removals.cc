@@ -115,15 +115,13 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
     // Its node may yet come back with it, and find the lease still running.
     if (leased && !KVTARN_MUTANT("deadline_forgotten_with_record")) {
       KVTARN_REACHED("replica_lost_under_lease");
-      leadership_.Commit(SetTombstone{replica.id, {.key = key, .leased_until = record.leased_until}});
+      Bury(replica.id, {.key = key, .leased_until = record.leased_until});
     }
   } else if (proposed && !leased && KVTARN_MUTANT("proposed_free_not_repeated")) {
     sessions_.TellVerdict(replica.slot, key, replica.id, wire::Verdict::FREE).set_needs_no_answer(true);
   } else if (cause == Cause::kEvicted && !proposed && !leased && CanWaitForHeartbeat(replica.slot)) {
     KVTARN_REACHED("free_waits_for_heartbeat");
-    EraseFreed();
-    leadership_.Commit(
-        SetTombstone{replica.id, {.key = key, .stays = Tombstone::Until::kFreedOrNodeGone, .node = node}});
+    Bury(replica.id, {.key = key, .stays = Tombstone::Until::kFreedOrNodeGone, .nodes = {node}});
     sessions_.NodeOf(replica.slot).frees_due.emplace_back(leadership_.shard(), replica.id);
     // One heartbeat brings the node its FREE, and the next one confirms it.
     lagging_.Set(
@@ -142,25 +140,55 @@ bool Removals::CanWaitForHeartbeat(Slot slot) const {
 void Removals::SendDueFree(NodeId node, ReplicaId replica) {
   const auto tombstone = leadership_.index().tombstones().find(replica);
   const std::optional<Slot> slot = sessions_.OpenOf(node);
-  if (!slot || tombstone == leadership_.index().tombstones().end() || !tombstone->second.condemned()) return;
+  if (!slot || tombstone == leadership_.index().tombstones().end() ||
+      !tombstone->second.IsCondemnedOn(leadership_.fleet()[node].name))
+    return;
   if (FreeAt(tombstone->second) > leadership_.now()) return;
   sessions_.TellVerdict(*slot, tombstone->second.key, replica, wire::Verdict::FREE);
 }
 
+void Removals::Bury(ReplicaId replica, Tombstone tombstone) {
+  EraseFreed();
+  const auto& tombstones = leadership_.index().tombstones();
+  if (const auto earlier = tombstones.find(replica); earlier != tombstones.end()) {
+    tombstone.stays = std::max(tombstone.stays, earlier->second.stays);
+    for (const std::string& node : earlier->second.nodes) {
+      if (!tombstone.IsCondemnedOn(node) && tombstone.nodes.size() < kMaxReplicasPerRecord)
+        tombstone.nodes.push_back(node);
+    }
+  }
+  leadership_.Commit(SetTombstone{replica, std::move(tombstone)});
+}
+
+void Removals::Excuse(ReplicaId replica, const std::string& node) {
+  const auto found = leadership_.index().tombstones().find(replica);
+  if (found == leadership_.index().tombstones().end() || !found->second.IsCondemnedOn(node)) return;
+  Tombstone rest = found->second;
+  rest.nodes.erase(std::ranges::find(rest.nodes, node));
+  // What is left fades when the lease ends.
+  if (rest.nodes.empty()) rest.stays = Tombstone::Until::kLeaseEnds;
+  rest.condemned() || rest.leased_until > leadership_.now() ? leadership_.Commit(SetTombstone{replica, rest})
+                                                            : leadership_.Commit(EraseTombstone{replica});
+}
+
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
                        Instant leased_until) {
-  EraseFreed();
   const auto stays = cause == Cause::kDamaged ? Tombstone::Until::kFreed : Tombstone::Until::kFreedOrNodeGone;
-  leadership_.Commit(
-      SetTombstone{replica, {.key = key, .leased_until = leased_until, .stays = stays, .node = node}});
+  Bury(replica, {.key = key, .leased_until = leased_until, .stays = stays, .nodes = {node}});
   if (const std::optional<Slot> slot = SlotOf(node); slot && sessions_.IsOpen(*slot)) return Remind(replica);
   reminders_.emplace(FreeAt(replica), replica);  // An inventory may have opened it by the end of this turn.
 }
 
 bool Removals::Freed(ReplicaId replica, const std::string& node) {
   const auto tombstone = leadership_.index().tombstones().find(replica);
-  if (tombstone == leadership_.index().tombstones().end() || tombstone->second.node != node) return false;
-  if (FreeAt(tombstone->second) <= leadership_.now()) freed_.insert(replica);
+  if (tombstone == leadership_.index().tombstones().end() || !tombstone->second.IsCondemnedOn(node))
+    return false;
+  if (FreeAt(tombstone->second) > leadership_.now()) return true;
+  if (tombstone->second.nodes.size() == 1) {
+    freed_.insert(replica);
+  } else {
+    Excuse(replica, node);
+  }
   return true;
 }
 
@@ -213,21 +241,31 @@ void Removals::Remind(ReplicaId replica) {
   if (found == leadership_.index().tombstones().end() || !found->second.condemned()) return;
   if (FreeAt(replica) > leadership_.now()) return void(reminders_.emplace(FreeAt(replica), replica));
 
-  const Tombstone& tombstone = found->second;
-  const std::optional<Slot> slot = SlotOf(tombstone.node);
+  const Tombstone tombstone = found->second;
+  Timers<ReplicaId>* soonest = nullptr;
+  for (const std::string& node : tombstone.nodes) {
+    Timers<ReplicaId>* timers = Remind(replica, tombstone, node);
+    if (timers == nullptr) Excuse(replica, node);
+    if (soonest == nullptr || timers == &repeats_) soonest = timers;
+  }
+  const Timing& timing = leadership_.timing();
+  if (soonest != nullptr)
+    soonest->Set(leadership_.now() + (soonest == &repeats_ ? timing.verdict_wait : timing.grace), replica);
+}
+
+Timers<ReplicaId>* Removals::Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name) {
+  const std::optional<Slot> slot = SlotOf(name);
   if (!slot) {
     KVTARN_REACHED("condemned_replica_outlives_its_node");
     // If the node returns, its inventory will offer the replica, which must not be adopted.
-    const bool stays = tombstone.stays == Tombstone::Until::kFreed && stranded_.size() < kMaxStranded;
-    if (stays) return stranded_.Set(leadership_.now() + leadership_.timing().grace, replica);
-    return leadership_.Commit(EraseTombstone{replica});
+    return tombstone.stays == Tombstone::Until::kFreed && stranded_.size() < kMaxStranded ? &stranded_
+                                                                                          : nullptr;
   }
   // A rack's restart gathers minutes of evictions. Each is condemned anew when its node's inventory offers
   // it.
-  if (const Node& node = sessions_.NodeOf(*slot); node.restarting() && !node.present())
-    return restarting_.Set(leadership_.now() + leadership_.timing().grace, replica);
+  if (const Node& node = sessions_.NodeOf(*slot); node.restarting() && !node.present()) return &restarting_;
   if (sessions_.IsReachable(*slot)) sessions_.TellVerdict(*slot, tombstone.key, replica, wire::Verdict::FREE);
-  repeats_.Set(leadership_.now() + leadership_.timing().verdict_wait, replica);
+  return &repeats_;
 }
 
 }  // namespace kvtarn::meta

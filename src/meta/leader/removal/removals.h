@@ -49,12 +49,15 @@ class Removals {
   void DropOne(Record& record, Cause cause, ReplicaId replica);
   void DropAll(Record& record, Cause cause);
 
-  // Has a replica that is not in the index freed, as soon as that is safe.
+  // Has a replica that the index does not list on that node freed, as soon as that is safe.
   void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
                Instant leased_until = kLongAgo);
+  // The node need no longer free the replica.
+  void Excuse(ReplicaId replica, const std::string& node);
   // For an entry of the node's `frees_due`, when its heartbeat has come.
   void SendDueFree(NodeId node, ReplicaId replica);
-  // Its node says that it does not have the replica. Returns whether it was condemned, and so is not listed.
+  // Its node says that it does not have the replica. Returns whether it was condemned, and so is not listed
+  // there.
   bool Freed(ReplicaId replica, const std::string& node);
 
   // From when a replica that is not in the index is clear of every lease.
@@ -72,11 +75,15 @@ class Removals {
 
  private:
   void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
+  // Logs the tombstone, keeping the nodes on which the replica is condemned already.
+  void Bury(ReplicaId replica, Tombstone tombstone);
   Instant FreeAt(const Tombstone& tombstone) const;
   bool CanWaitForHeartbeat(Slot slot) const;
   std::optional<Slot> SlotOf(const std::string& node) const;
   // Says FREE if it can, and sets the next reminder.
   void Remind(ReplicaId replica);
+  // The same for one node. Returns the timers that are to hold the reminder, or null if it needs none.
+  Timers<ReplicaId>* Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name);
   void EraseFreed();
 
   Leadership& leadership_;
