@@ -27,7 +27,7 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Arc
                     shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
                                     outbox());
                     shards_->UseArchive(archive_, record.id);
-                    if (config.bars_kept) shards_->SetBarsKept(*config.bars_kept);
+                    if (config.bars_per_pack) shards_->SetBarsPerPack(*config.bars_per_pack);
                     shards_->ApplyBackupsWith(backups);
                     if (config.no_fan_out) shards_->DisableFanOut();
                     if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
@@ -101,7 +101,6 @@ void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::Stat
   if (request.has_leave()) leaves_.Receive(now, request.leave());
   if (request.has_leave() && shards_) shards_->NoteLeave(request.leave(), now + Leaves::kTerm);
   if (request.probe()) replicator_.ProbeEtcd();
-  if (request.probe() && shards_) shards_->ProbeDrives();
   *outbox().To(from).mutable_meta_status() = Status(now);
 }
 

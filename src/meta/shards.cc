@@ -4,18 +4,14 @@
 
 #include "base/probe.h"
 #include "meta/leader/leader.h"
-#include "meta/leader/nodes/drive_probes.h"
+#include "meta/leader/nodes/examiners.h"
 #include "meta/node_register.h"
 #include "wire/convert.h"
-#include "wire/version.h"
 
 namespace kvtarn::meta {
 namespace {
 
 using Priority = Leadership::Priority;
-
-// What one step of sending withdrawals may do. Passing over a node costs one, and each key sent costs three.
-constexpr size_t kWithdrawalWorkPerStep = 1024;
 
 void Count(const wire::Message& message, Counters& counters) {
   ++counters.received_frames;
@@ -26,7 +22,6 @@ void Count(const wire::Message& message, Counters& counters) {
   counters.received_reports += message.replica_reports_size() + message.verdict_requests_size();
   counters.received_evictions += message.evictions_size();
   counters.received_copy_items += message.copy_requests_size() + message.copy_progress_size();
-  counters.received_withdrawals += message.withdrawn_size();
 }
 
 }  // namespace
@@ -34,7 +29,6 @@ void Count(const wire::Message& message, Counters& counters) {
 Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random,
                ShardLog& log, Outbox& outbox)
     : shared_state_(new SharedState{shard_count, default_replicas, timing, random, log, outbox}),
-      drive_probes_(std::make_unique<DriveProbes>(*shared_state_)),
       indexes_(shard_count),
       leaders_(shard_count),
       polls_due_(shard_count, kNever),
@@ -51,7 +45,9 @@ void Shards::UseArchive(Archive& archive, PoolId pool) {
       std::make_unique<NodeRegister>(archive, shared_state_->archive_root + "nodes/", shared_state_->fleet);
 }
 
-void Shards::SetBarsKept(uint32_t count) { shared_state_->bars_kept = count; }
+void Shards::SetBarsPerPack(uint32_t count) { shared_state_->bars_per_pack = count; }
+
+void Shards::SetMostBars(uint64_t count) { shared_state_->most_bars = count; }
 
 void Shards::ApplyBackupsWith(Executor executor) {
   shared_state_->unapplied.set_executor(std::move(executor));
@@ -160,6 +156,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
 void Shards::ReceiveFromNode(const wire::Message& message) {
   const std::optional<NodeId> node = shared_state_->fleet.Find(message.node());
   if (!node) return;
+  if (message.has_trial_request())
+    OrderTrial(shared_state_->fleet, *node, message.trial_request(), shared_state_->outbox);
 
   // Calls `act` for each item that is addressed to a leader here, under the node's current session.
   const auto each_in_scope = [&](const auto& items, const auto& act) {
@@ -186,10 +184,8 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
     leader.inventories.Receive(slot, item);
     if (!item.replicas().empty()) leader.repairs.HoldOff();
   });
-  each(message.replica_reports(), [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) {
-    drive_probes_->Hear(ReplicaId{item.replica()});
-    Report(leader, slot, item);
-  });
+  each(message.replica_reports(),
+       [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) { Report(leader, slot, item); });
   each(message.copy_progress(), [&](Leader& leader, Slot slot, const wire::CopyProgress& item) {
     if (!leader.copies.Progress(slot, item)) give_verdict(leader, slot, item);
   });
@@ -199,9 +195,6 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
   each(message.evictions(), Evict);
   each(message.unlisted_replicas(), ChargeUnlisted);
   if (message.has_heartbeat()) SendDueFrees(*node, message);
-  each_in_scope(message.withdrawn(), [](Leader& leader, Slot slot, const wire::Withdrawal& item) {
-    leader.withdrawals.Withdrawn(slot, item);
-  });
 }
 
 // The holders of an object often propose it at about the same time, and one that has just done so has its
@@ -220,30 +213,10 @@ void Shards::SendDueFrees(NodeId node, const wire::Message& message) {
   due.clear();
 }
 
-// It waits for the backups to apply their logs, so it is done once in a heartbeat, and not for each node.
-void Shards::NoteHorizons() {
-  if (shared_state_->now < next_note_of_horizons_) return;
-  next_note_of_horizons_ = shared_state_->now + shared_state_->timing.node_heartbeat;
-  shared_state_->unapplied.Flush();
-  shared_state_->horizons_at_last_release.clear();
-  for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
-    if (const std::optional<Birth> horizon = Bars::HorizonIn(*indexes_[shard]))
-      shared_state_->horizons_at_last_release[ShardId{shard}] = *horizon;
-  }
-}
-
 void Shards::Hear(const Address& from, const wire::Message& message) {
   const wire::Heartbeat& heartbeat = message.heartbeat();
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
   if (!heard) return;
-  shared_state_->fleet[heard->node].protocol_version = wire::VersionOf(message);
-  if (Node& node = shared_state_->fleet[heard->node]; node.protocol_version < wire::kHorizonsVersion) {
-    node.ran_last_release_at = shared_state_->heard_last_release_at = shared_state_->now;
-    node.upgraded = false;
-    NoteHorizons();
-  } else if (heartbeat.pool() != 0 && heartbeat.unattached_shards().empty() && !heartbeat.undated()) {
-    node.upgraded = true;
-  }
   shared_state_->fleet[heard->node].host = message.sender_host();
   shared_state_->placement.Hear(heard->node);
   for (const auto& [shard, replica] : shared_state_->fleet[heard->node].frees_due)
@@ -316,7 +289,7 @@ Instant Shards::Poll(Instant now) {
     }
     next = std::min(next, polls_due_[shard]);
   }
-  return std::min({next, drive_probes_->Poll(leaders_), DoChores(now)});
+  return std::min(next, DoChores(now));
 }
 
 // The leaders that have chores take turns, a step each.
@@ -329,36 +302,14 @@ Instant Shards::DoChores(Instant now) {
   } while (chores_due_[last_chores_] > now);
 
   Leader& leader = *Wake(ShardId{last_chores_});
-  if (!leader.leadership.Admits(Priority::kRepair)) return now;
-  // Each kind of chore gets every other step, if the leader has both.
-  leader.sends_withdrawals_next ^= true;
-  const bool sends = leader.withdrawals.due() <= now && leader.leadership.Admits(Priority::kBackground) &&
-                     (leader.sends_withdrawals_next || leader.WalkDue() > now);
-  sends ? SendWithdrawals() : leader.Walk();
+  if (leader.leadership.Admits(Priority::kRepair)) leader.Walk();
   return now;
-}
-
-// A frame costs more than the items in it, so all the leaders here go round the nodes together.
-void Shards::SendWithdrawals() {
-  const Instant now = shared_state_->now;
-  std::vector<Leader*> askers;
-  for (const auto& leader : leaders_) {
-    if (leader && leader->withdrawals.due() <= now && leader->leadership.Admits(Priority::kBackground))
-      askers.push_back(Wake(leader->leadership.shard()));
-  }
-  for (size_t work = 0; work < kWithdrawalWorkPerStep && !askers.empty();) {
-    last_asked_ = (last_asked_ + 1) % std::max(shared_state_->fleet.size(), 1U);
-    for (Leader* leader : askers) work += 1 + 3 * leader->withdrawals.Ask(NodeId{last_asked_});
-    std::erase_if(askers, [&](const Leader* leader) { return leader->withdrawals.due() > now; });
-  }
 }
 
 
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
 Fleet& Shards::fleet() { return shared_state_->fleet; }
-
-void Shards::ProbeDrives() { drive_probes_->Want(); }
 
 void Shards::NoteLeave(const wire::Leave& leave, Instant until) {
   Fleet& fleet = shared_state_->fleet;
@@ -388,7 +339,6 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   shared_state_->unapplied.Flush();
   shared_state_->fleet.Report(status);
   shared_state_->reachability.Report(now, status);
-  drive_probes_->Report(status);
   shared_state_->counters.Report(status);
   shared_state_->namespaces.ReportTenants(status);
   shared_state_->quotas.List("*", *status.mutable_quotas());
@@ -407,6 +357,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
     const Leader* leader = leaders_[shard].get();
     gauges["records_held"] += indexes_[shard]->records().size();
+    gauges["bars"] += leader ? indexes_[shard]->bars().size() : 0;
     gauges["live_leases"] += leader ? indexes_[shard]->LiveLeases(now) : 0;
     gauges["live_claims"] += leader ? leader->claims.size() : 0;
     gauges["live_copies"] += leader ? leader->copies.size() : 0;
@@ -448,10 +399,7 @@ void Shards::StopLeading(Instant, ShardId shard) {
 }
 
 void Shards::RoundDone(Instant now, ShardId shard, Round round) {
-  Leader* leader = leaders_[Raw(shard)].get();
-  if (leader == nullptr) return;
-  leader->leadership.RoundDone(now, round);
-  if (leader->bars.RoundDone(round)) Wake(shard);
+  if (Leader* leader = leaders_[Raw(shard)].get()) leader->leadership.RoundDone(now, round);
 }
 
 }  // namespace kvtarn::meta

@@ -16,7 +16,6 @@
 namespace kvtarn::meta {
 
 class Archive;
-class DriveProbes;
 class Fleet;
 class Index;
 class Namespaces;
@@ -42,7 +41,8 @@ class Shards : public Replicated {
   // For tests, whose objects are tiny.
   void SetLeastPieceBytes(uint32_t bytes);
   // For tests, whose Removes are few.
-  void SetBarsKept(uint32_t count);
+  void SetBarsPerPack(uint32_t count);
+  void SetMostBars(uint64_t count);
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.
@@ -65,8 +65,6 @@ class Shards : public Replicated {
   absl::btree_set<Address> TakeMisdirected();
   Namespaces& namespaces();
   Fleet& fleet();
-  // See leader/nodes/drive_probes.h.
-  void ProbeDrives();
   // The restart gate is about to let these servers go, at any time up to `until`.
   void NoteLeave(const wire::Leave& leave, Instant until);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
@@ -84,18 +82,15 @@ class Shards : public Replicated {
   void ReceiveFromClient(const Address& from, const wire::Message& message);
   void ReceiveFromNode(const wire::Message& message);
   void SendDueFrees(NodeId node, const wire::Message& message);
-  void NoteHorizons();
   void Hear(const Address& from, const wire::Message& message);
   void Prefetch(const wire::Message& message) const;
   void PrefetchTombstone(uint32_t shard, uint64_t replica) const;
   // The leader of the shard, about to be used; or null.
   Leader* Wake(ShardId shard);
   Instant DoChores(Instant now);
-  void SendWithdrawals();
 
   std::unique_ptr<SharedState> shared_state_;
   std::unique_ptr<NodeRegister> node_register_;  // If there is an archive.
-  std::unique_ptr<DriveProbes> drive_probes_;
   std::vector<std::unique_ptr<Index>> indexes_;
   std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
   std::vector<Instant> polls_due_;                // By shard.
@@ -104,9 +99,7 @@ class Shards : public Replicated {
   uint64_t unfiled_version_ = 0;
   uint64_t record_version_ = 0;  // That quotas last followed.
   uint32_t last_chores_ = 0;     // The shard whose turn it last was.
-  uint32_t last_asked_ = 0;      // The node that was last sent withdrawals.
   Instant next_news_of_nodes_ = Instant::min();
-  Instant next_note_of_horizons_ = Instant::min();
   TimeBudget chore_budget_;
 };
 

@@ -18,7 +18,9 @@
 #include "node/sessions/notebooks.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
-#include "node/sessions/withdrawals.h"
+#include "node/sessions/vetting.h"
+#include "node/trials/examiner.h"
+#include "node/trials/trials.h"
 #include "peer/leaders.h"
 #include "peer/routes.h"
 #include "wire/histogram.h"
@@ -92,9 +94,17 @@ class StorageNode final : public Actor {
   void BeginStop(Duration back_within);
   bool MustStay();
 
+  // An operator accepts that the withheld replicas may have been removed (sessions/vetting.h).
+  void ReleaseWithheld();
   // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
   // answer.
   void ProbeDrives() { ssd_.Probe(); }
+  // Likewise for a fault in the path of payload. Status says which trials have passed.
+  void HastenTrial() { trials_.Hasten(); }
+  // For a Write that has a `trial`, once its bytes have arrived.
+  wire::TransferStatus FinishTrial(const wire::Write& request, const Checksum& received_sum) {
+    return trials_.Finish(request.trial(), received_sum);
+  }
   const std::string& name() const { return config_.name; }
   wire::NodeStatus Status(Instant now) const;
   // A session stays open however long its leader is silent. But a silent server is pinged, so this tells.
@@ -117,7 +127,7 @@ class StorageNode final : public Actor {
   void ReportOn(const Key& key, ReplicaId id, bool just_verified = false);
   void ReportFreed();
   void DriveFailed(DriveId drive);
-  void Reincarnate();
+  void OfferNewInventories();
   void TendNotebooks(Instant now);
   ReservationQueue& ReservationQueueOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.reservation_queue(replica.drive) : reservation_queue_;
@@ -127,6 +137,8 @@ class StorageNode final : public Actor {
   }
   bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
   void SetDraining(bool draining);
+  bool Hears(Instant now, const Address& server) const;
+  std::vector<Address> ServersInTouch(Instant now) const;
   void SendHeartbeats(Instant now);
   wire::NodeStats Stats(Instant now) const;
 
@@ -153,8 +165,10 @@ class StorageNode final : public Actor {
   Headroom headroom_;
   Rechecker rechecker_;
   Copier copier_;
-  Withdrawals withdrawals_;
+  Vetting vetting_{ssd_};
   Tickets tickets_{sessions_, config_.timing, incarnation_};
+  Trials trials_{incarnation_};
+  Examiner examiner_;
 
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;

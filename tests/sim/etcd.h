@@ -32,12 +32,7 @@ class EtcdCluster {
     Overwrite(backup.record);
   }
 
-  const absl::btree_map<std::string, std::string>& archive() const { return archive_; }
-
-  // Whether a write to the archive has failed for this process, since it started.
-  bool HasFailedToArchive(const Process& server) const {
-    return failed_to_archive_.contains({server.index(), server.life()});
-  }
+  absl::btree_map<std::string, std::string>& archive() { return archive_; }
 
   // Cuts are counted, like the network's.
   void Cut(const Process& server) { ++cuts_[server.index()]; }
@@ -69,7 +64,6 @@ class EtcdCluster {
   meta::PoolRecord record_;
   uint64_t restarts_ = 0;
   absl::btree_map<std::string, std::string> archive_;
-  absl::btree_set<std::pair<size_t, Process::Life>> failed_to_archive_;
   absl::btree_map<size_t, uint32_t> cuts_;
 };
 

@@ -41,8 +41,11 @@ void Inventories::Review(NodeId node) {
 
 void Inventories::Unattached(NodeId node) {
   if (!IsAttached(node)) return Review(node);
-  if (leadership_.Admits(Leadership::Priority::kWorkUnderWay))
-    sessions_.Tell<wire::Attached>(*sessions_.OpenOf(node));
+  if (leadership_.Admits(Leadership::Priority::kWorkUnderWay)) TellAttached(*sessions_.OpenOf(node));
+}
+
+void Inventories::TellAttached(Slot slot) {
+  sessions_.Tell<wire::Attached>(slot).set_withheld(sessions_.WithheldAt(slot));
 }
 
 void Inventories::Receive(Slot from, const wire::Inventory& page) {
@@ -60,10 +63,12 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     prefetcher.Finish();
     for (int i = begin; i < end; ++i) {
       const wire::Inventory::Replica& offered = page.replicas(i);
-      Adopt(from, offered);
-      if (offered.dating() != wire::Inventory::DATED &&
-          leadership_.index().tombstones().contains(ReplicaId{offered.id()}))
-        taking->refused_undated = true;
+      if (Withholds(offered)) {
+        KVTARN_REACHED("replica_withheld");
+        ++taking->withheld;
+      } else {
+        Adopt(from, offered);
+      }
     }
   }
   for (const std::string& name : page.names()) {
@@ -80,22 +85,32 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
     return Ask(from, *taking);
   }
   const NodeId node = taking->node;
-  const bool refused_undated = taking->refused_undated;
+  const uint32_t withheld = taking->withheld;
   enlisted_.erase(node);
   taking_.erase(taking);
-  sessions_.Open(from);
-  sessions_.Tell<wire::Attached>(from).set_took_all_undated(!refused_undated);
+  sessions_.Open(from, withheld);
+  TellAttached(from);
   Review(node);  // It may have restarted again.
+}
+
+// One that a bar or a Clear covers is refused for good, and so need not wait.
+bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
+  if (!offered.in_doubt()) return false;
+  const Object object = FromWire(offered.object());
+  const std::optional<Record> record = removals_.Find(object.key);
+  return (!record || record->object.birth() != object.birth()) && !bars_.Covers(object) &&
+         !leadership_.IsCleared(object);
 }
 
 // What a node offers may be old news, since it may have been away for any length of time. The first of these
 // that applies decides:
 //   1. The index lists the replica already. It moves to the new session, and so survives the end of the old
 //      one. But if a drive has changed nodes, this inventory may have offered another piece of the object
-//      too. Then it is dropped, and repaired elsewhere.
-//   2. It is condemned, or its object has been removed or cleared. It is refused: a FREE may be on its way,
-//      or a client may have been told that the key is gone. So is one that a forgotten Remove may have taken
-//      (removal/bars.h).
+//      too. Then it is dropped, and repaired elsewhere. The node that it was listed on is told to free it,
+//      since the drive may have been copied.
+//   2. It is damaged, or condemned on this node, or its object has been removed or cleared. It is refused: a
+//   FREE may be on its way,
+//      or a client may have been told that the key is gone.
 //   3. The key holds another object. The younger stays, since its writer is the last that can have been told
 //      "stored".
 //   4. The record has no room for it, or its node holds another piece of the object. It is refused.
@@ -107,9 +122,17 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const Replica replica{ReplicaId{offered.id()}, slot, FromWire(offered.tier())};
   if (ShardOf(object.key, leadership_.shared_state().shard_count) != leadership_.shard()) return;
   std::optional<Record> record = removals_.Find(object.key);
+  const std::string& node = sessions_.NodeOf(slot).name;
 
   if (const Replica* listed = record ? record->Find(replica.id) : nullptr) {
     KVTARN_REACHED("replica_moved_to_new_session");
+    if (sessions_.NodeIdOf(listed->slot) != sessions_.NodeIdOf(slot) &&
+        !KVTARN_MUTANT("moved_replica_left_behind")) {
+      // It may be moving back. No FREE from an earlier session counts at its node.
+      removals_.Excuse(replica.id, node);
+      removals_.Condemn(object.key, replica.id, sessions_.NodeOf(listed->slot).name, Cause::kSuperseded,
+                        record->leased_until);
+    }
     record->replicas[listed - record->replicas.data()] = replica;
     const auto clashes = [&](const Replica& other) {
       return other.slot == slot && record->object.PieceOf(other.id) != record->object.PieceOf(replica.id);
@@ -120,22 +143,16 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
 
   const auto refuse = [&](Cause cause) {
     ++leadership_.counters().replicas_not_adopted;
-    removals_.Condemn(object.key, replica.id, sessions_.NodeOf(slot).name, cause);
+    removals_.Condemn(object.key, replica.id, node, cause);
   };
   const auto& tombstones = leadership_.index().tombstones();
   const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
-  if (tombstone.stays == Tombstone::Until::kFreed || bars_.Covers(object)) {
+  if (bars_.Covers(object)) {
     KVTARN_REACHED("offered_replica_was_removed");
     return refuse(Cause::kRemoved);
   }
-  const bool trusted =
-      offered.dating() == wire::Inventory::DATED || KVTARN_MUTANT("undated_drive_trusted") ||
-      (offered.dating() == wire::Inventory::UPGRADED && bars_.TrustsUpgrade(sessions_.NodeOf(slot)));
-  if (!trusted && (!record || record->object.birth() != object.birth()) && !bars_.WasListed(object)) {
-    KVTARN_REACHED("undated_replica_refused");
-    return refuse(Cause::kRemoved);
-  }
-  if (tombstone.condemned() || !object.IsValid() || leadership_.IsCleared(object))
+  if (tombstone.stays == Tombstone::Until::kFreed) return refuse(Cause::kDamaged);
+  if (tombstone.IsCondemnedOn(node) || !object.IsValid() || leadership_.IsCleared(object))
     return refuse(Cause::kSuperseded);
 
   // The order in which nodes report must not decide between two objects, however late the last of them is:
@@ -144,7 +161,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   //   3. The node returns and is the first to report, so the old object is adopted.
   //   4. The others offer the younger object, which is the one that a writer was last told is stored.
   const bool younger = record && record->object.id != object.id &&
-                       (object.birth() > record->object.birth()) != KVTARN_MUTANT("older_object_wins");
+                       leadership_.shared_state().log.eras().Before(record->object.birth(), object.birth()) !=
+                           KVTARN_MUTANT("older_object_wins");
   if (younger && (leadership_.rebuilding() || !KVTARN_MUTANT("late_younger_freed"))) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
@@ -219,6 +237,7 @@ void Inventories::Ask(Slot slot, Taking& taking) {
   request.set_incarnation(Raw(leadership_.index().session(slot).incarnation));
   request.set_page(taking.page);
   if (bars_.horizon() != Birth{}) ToWire(bars_.horizon(), request.mutable_horizon());
+  request.set_first_rebuild(bars_.in_first_rebuild());
   taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
   ++taking.asks;
 }

@@ -95,7 +95,6 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   if (!catalogue.ok()) return catalogue.status();
   KVTARN_TRY(folder_.Sync());  // The catalogue, before any segment.
   contents.notebook = TakeNotebook(contents.entries);
-  contents.lacks_horizons = std::ranges::none_of(contents.entries, HoldsHorizons, &CatalogueEntry::replica);
   std::unique_ptr<IoQueue> ring = MakeRingQueue();
   const bool has_ring = ring != nullptr;
   auto segments =
