@@ -18,18 +18,11 @@ option(KVTARN_PROBES "Compile in branch marks and deliberate bugs; never for pro
 # first report. Turn it on after a change to threads, buffers or parsing, with the presets `asan`, `tsan` and
 # `fuzz`. See journal/fuzzing.md.
 set(KVTARN_SANITIZE "" CACHE STRING "A list for -fsanitize=")
-# Finds risky code: two lines in its first hour, though none of a wider trial's 137 findings was a bug. Off,
-# since a first run takes ten minutes of processor time. Turn it on before a commit, as `./dev lint` does. See
-# journal/packaging.md.
-set(KVTARN_CLANG_TIDY "" CACHE FILEPATH "A clang-tidy to run on every source")
 
 include(cmake/compiler.cmake)
 include(cmake/libraries.cmake)
 include(cmake/parts.cmake)
 include(cmake/status_page.cmake)
-if(KVTARN_CLANG_TIDY)
-  include(cmake/tidy.cmake)
-endif()
 
 # The parts, from the bottom up. Each may use only those that it names.
 kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree

@@ -1,6 +1,7 @@
 """The fixtures of every suite that runs real pools."""
 
 import os
+import random
 import signal
 
 import pytest
@@ -13,6 +14,12 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 # Where either is set, pytest explains a failed comparison in full, which for megabytes takes many minutes.
 os.environ.pop("CI", None)
 os.environ.pop("BUILD_NUMBER", None)
+
+
+@pytest.fixture(autouse=True)
+def seeded() -> None:
+    """The suites' scripts set TEST_SEED from the hash of src/."""
+    random.seed(os.environ.get("TEST_SEED"))
 
 
 @pytest.fixture

@@ -12,12 +12,38 @@ as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
+# locked NAME COMMAND...
+# Runs the command once no other holds this tree's lock of that name.
+locked() {
+  mkdir -p build/locks
+  (flock 9 && "${@:2}" 9>&-) 9>"build/locks/$1"
+}
+
+# Whether ./dev test has made this preset, or the wheel, for the test that asks. Hundreds of tests share one build.
+is_built() { [[ " ${ALREADY_BUILT:-} " == *" $1 "* ]]; }
+
+# Prints a number below 2^48 that changes whenever src/ does. Every fresh seed follows from it, so a run on the same
+# sources tries the same seeds. TEST_SEED names another.
+source_seed() {
+  echo "${TEST_SEED:-$((16#$(find src -type f \( -name '*.cc' -o -name '*.h' -o -name '*.proto' \) -print0 |
+    LC_ALL=C sort -z | xargs -0 sha256sum | sha256sum | cut -c1-12)))}"
+}
+
+has_packages() {
+  local states
+  states=$(dpkg-query -W -f='${db:Status-Status}\n' "$@" 2>/dev/null) && ! grep -qvx installed <<<"$states"
+}
+
 # Installs those of the named Debian packages that are missing.
 need_packages() {
-  local package missing=()
   command -v dpkg-query >/dev/null || fail "this script needs Debian 12 or 13; elsewhere, install the equivalents of: $*"
+  has_packages "$@" || locked apt install_packages "$@"
+}
+
+install_packages() {
+  local package missing=()
   for package in "$@"; do
-    [[ $(dpkg-query -W -f='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+    has_packages "$package" || missing+=("$package")
   done
   ((${#missing[@]} > 0)) || return 0
   say "Installing ${missing[*]}"
@@ -34,6 +60,10 @@ need_build_packages() {
 
 # build PRESET [TARGET...]
 build() {
+  is_built "$1" || locked "$1" run_ninja "$@"
+}
+
+run_ninja() {
   need_build_packages
   [[ $1 == release ]] || need_packages libgtest-dev libgmock-dev
   [[ -f build/$1/build.ninja ]] || cmake --preset "$1" --log-level=WARNING >&2
@@ -45,8 +75,12 @@ build() {
 
 # make_venv FOLDER REQUIREMENTS [PIP_ARGUMENT...]
 make_venv() {
-  local venv=$1 requirements=$2
   need_packages python3-venv
+  locked "${1##*/}" fill_venv "$@"
+}
+
+fill_venv() {
+  local venv=$1 requirements=$2
   [[ -x $venv/bin/pip ]] || /usr/bin/python3 -m venv "$venv"
   if ! cmp -s "$requirements" "$venv/requirements.txt"; then
     say "Installing $requirements into $venv"
@@ -72,7 +106,7 @@ build_python_module() {
   need_venv
   [[ $1 == release ]] || need_packages libgtest-dev libgmock-dev
   grep -qs '^KVTARN_PYTHON:BOOL=ON' "build/$1/CMakeCache.txt" ||
-    cmake --preset "$1" --log-level=WARNING -DKVTARN_PYTHON=ON -DPython_EXECUTABLE="$PWD/.venv/bin/python" >&2
+    locked "$1" cmake --preset "$1" --log-level=WARNING -DKVTARN_PYTHON=ON -DPython_EXECUTABLE="$PWD/.venv/bin/python" >&2
   build "$1" python_package
   export PYTHONPATH=$PWD/build/$1/python PYTHON=$PWD/.venv/bin/python
   if [[ -x build/$1/python/sanitized_python ]]; then
@@ -82,22 +116,33 @@ build_python_module() {
   fi
 }
 
+# choose_tests FOLDER WORKERS [PYTEST_ARGUMENT...]
+# Sets the array `chosen` to pytest's arguments. If the first argument is a file or test of the folder, pytest runs
+# only that, in one process.
+choose_tests() {
+  chosen=(--quiet "${@:3}")
+  [[ ${3:-} == "$1"/* ]] || chosen=("$1" --numprocesses "$2" --dist worksteal "${chosen[@]}")
+  TEST_SEED=$(source_seed)
+  export TEST_SEED
+}
+
 # run_pool_tests PRESET FOLDER [PYTEST_ARGUMENT...]
 # Runs tests that start pools through tests/harness. A pool is ten processes, so each gets four cores if it can.
 # A sanitizer's report ends its process. It also fails the run, even if a test was about to kill that process.
 run_pool_tests() {
   build_python_module "$1"
-  local reports=$PWD/build/$1/reports status=0
-  rm -rf "$reports" && mkdir "$reports"
+  local reports status=0
+  reports=$(mktemp -d "$PWD/build/$1/reports-XXXXXX")
   local options=halt_on_error=1:log_path=$reports/report
   export ASAN_OPTIONS=$options:${ASAN_OPTIONS:-} UBSAN_OPTIONS=$options:print_stacktrace=1
   export TSAN_OPTIONS=$options:${TSAN_OPTIONS:-}
-  KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest "$2" --quiet --timeout 600 \
-    --numprocesses $((($(nproc) + 7) / 4)) --dist worksteal "${@:3}" || status=$?
+  choose_tests "$2" $((($(nproc) + 7) / 4)) "${@:3}"
+  KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest --timeout 600 "${chosen[@]}" || status=$?
   if [[ -n $(ls "$reports") ]]; then
     head -n 60 "$reports"/*
     fail "the sanitizer's reports are in $reports"
   fi
+  rmdir "$reports"
   return $status
 }
 
@@ -110,6 +155,14 @@ build_wheel() {
   rm -rf build/plain-wheel "$1"/kvtarn-*.whl
   .venv/bin/pip wheel --quiet --no-deps --wheel-dir build/plain-wheel .
   PATH=$PWD/.venv/bin:$PATH python tools/portable_wheel.py build/plain-wheel/*.whl "$1"
+}
+
+# Leaves the wheel in build/tested-wheel, and what pip installs from it in build/installed.
+install_tested_wheel() {
+  ! is_built wheel || return 0
+  build_wheel build/tested-wheel
+  rm -rf build/installed
+  .venv/bin/pip install --quiet --no-index --target build/installed build/tested-wheel/*.whl
 }
 
 install_python_package() {

@@ -3,7 +3,8 @@ Removes.
 
 A node files its replicas under Key::high, which the caller chooses, and for each removed key it walks all
 that share it, under its one mutex. Its heartbeats stop, and nobody can read from it.
-Passes if no node is given up, and another tenant's reads do not go on failing. Refusing the tenant will do.
+Passes if no node is called absent, and another tenant reads all its objects meanwhile. Refusing the tenant
+will do.
 """
 
 import contextlib
@@ -71,7 +72,7 @@ while (now := time.monotonic() - began) < max(10, min(last_failure + 5, 75)):
 log = dict(pool.logs())["meta-a"]
 absent, gone = (sum(news in line for line in log) for news in ("node is absent", "node is gone"))
 verdict(
-    last_failure > 20 or gone,  # On a busy machine a node may be absent for a moment by chance.
+    failed or absent,
     f"{failed} of the victim's {reads} reads failed, the last {last_failure:.0f} s after the one frame;"
     f" nodes were called absent {absent} times and gone {gone} times",
 )

@@ -3,8 +3,8 @@ namespaces.
 
 The index hashes a key without its namespace, so those records lie in one bucket. A few frames of lookups that
 miss there keep a server from its heartbeats, and it is failed over. Then the same happens to its heir.
-Passes if the failovers do not go on and on, and another tenant reads its objects meanwhile. Refusing the
-tenant will do.
+Passes if no shard fails over, and another tenant reads all its objects meanwhile. Refusing the tenant will
+do.
 """
 
 import contextlib
@@ -62,7 +62,6 @@ while (now := time.monotonic()) < began + SECONDS:
 time.sleep(2)
 moved = failovers() - before
 verdict(
-    # On a busy machine a server may be failed over by chance, with its third of the 64 shards.
-    moved > 64 or failed > reads / 10,
+    failed or moved,
     f"{moved:.0f} shards failed over in {SECONDS} s; {failed} of the victim's {reads} reads failed, the longest in {longest:.2f} s",
 )

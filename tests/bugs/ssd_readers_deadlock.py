@@ -3,7 +3,7 @@ return nothing.
 
 A read takes its first staging buffers, and then waits for a turn on the link with them in its hands. Once the
 waiters hold all 96, the reads that do have a turn cannot get their next buffer. Disk and link stand idle for
-2 s, and then the reads fail. The disk here is a tmpfs, and the link could carry everything in a twentieth of the
+2 s, and then the reads fail. The disk here is a tmpfs, and the link could carry everything in a fifth of the
 timeout.
 
 Passes if every Get returns its object; a mere timeout is no verdict.
@@ -38,16 +38,17 @@ if "slow" in sys.argv:
     )
     os.environ["LD_PRELOAD"] = library
 
+TIMEOUT_S, WAIT_S = (120, 100) if "slow" in sys.argv else (30, 20)
 READERS, memory = 400, "2GiB" if "memory" in sys.argv else "64MiB"
 pool = new_pool(nodes=1, replicas=1, memory=memory, ssd="2GiB", node_flag=["--max-rate=300MB"])
 writer, data, keys = pool.client(), payload("chunk", 4 * MIB), [f"k{i}" for i in range(READERS + 20)]
 assert all(writer.put(key, data).value == "stored" for key in keys)
-readers = [pool.client(timeout=120, threads=1) for _ in range(READERS)]
+readers = [pool.client(timeout=TIMEOUT_S, threads=1) for _ in range(READERS)]
 assert not any(reader.get("absent") for reader in readers)  # Now they are connected.
 
 began = time.monotonic()
 calls = [reader.start_get(key) for reader, key in zip(readers, keys, strict=False)]
-while time.monotonic() < began + 100 and not all(call.done() for call in calls):
+while time.monotonic() < began + WAIT_S and not all(call.done() for call in calls):
     time.sleep(0.1)
 took = time.monotonic() - began
 ended = [call.result() == data for call in calls if call.done()]
@@ -55,5 +56,5 @@ failed = ended.count(False)
 assert failed or len(ended) == READERS, "this machine is too busy to tell"
 verdict(
     failed,
-    f"{failed} of {READERS} Gets gave up and returned nothing, within {took:.1f} s of a timeout of 120 s",
+    f"{failed} of {READERS} Gets gave up and returned nothing, within {took:.1f} s of a timeout of {TIMEOUT_S} s",
 )

@@ -85,12 +85,16 @@ def main() -> None:
     parser.add_argument("--last-release", type=Path, help="its built tree: also upgrade and roll back")
     parser.add_argument("--quota", metavar="SIZE", help="hold the pools that fill to this, so that it evicts")
     parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
+    parser.add_argument("--list", action="store_true", help="only print the length and the pools")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     for_nemesis = options.slow_links or options.last_release or options.quota
     names = options.pool or list(SHAPES if for_nemesis else USUAL)
     if for_nemesis and OPERATED.keys() & names:
         parser.error("--slow-links, --last-release and --quota are not for the pools that have an operator")
+    if options.list:
+        print(f"--seconds={options.seconds:g}", *names)
+        return
     if options.inside:
         run_pool(options.inside, names[0], options)
         return

@@ -82,7 +82,8 @@ class Cluster:
         self.hosts: dict[str, str] = {}
         self.deletions: list[str] = []  # The machine of each pod that was deleted through the API.
         self._replacers: list[threading.Thread] = []
-        subnet = f"127.{random.randrange(64, 255)}.{random.randrange(255)}"
+        unseeded = random.SystemRandom()  # Tests that run side by side have one seed, and need two subnets.
+        subnet = f"127.{unseeded.randrange(64, 255)}.{unseeded.randrange(255)}"
         self._addresses = (f"{subnet}.{number}" for number in itertools.count(1))
         self._machine_ips = {machine: next(self._addresses) for machine in racks}
         self._api = _serve_api(self)
