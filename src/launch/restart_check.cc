@@ -24,11 +24,11 @@ std::string DoubtAbout(const Survey& survey, const Findings& findings, const wir
     return "is away or has missed a heartbeat";
   if (survey.unanswering.contains(name) && !KVTARN_MUTANT("gate_trusts_unanswering_node"))
     return "does not answer";
+  if (IsStuck(node)) return "cannot move payload";
   if (node.unreachable_by() > 0) return "is out of some clients' reach";
   if (survey.just_returned.contains(name) || (node.up() && node.unattached_shards() > 0))
     return "has yet to tell every shard what it holds";
   if (node.up() && node.stats().ssd_drives_in_doubt() > 0) return "has an SSD that lags or gives errors";
-  if (findings.unprobed.contains(name)) return "has an SSD that has not answered a read";
   if (survey.unchecked.contains(name)) return "has yet to check its SSD";
   return findings.on_leave.contains(name) ? "has just been allowed to restart" : "";
 }

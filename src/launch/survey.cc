@@ -62,7 +62,7 @@ absl::Status AskServer(const Address& way, const net::Identity& identity, Durati
   return absl::OkStatus();
 }
 
-// Adds the servers at these addresses. Fails if every one that answered refused the credential.
+// Adds the servers at these addresses. Fails if every one that answered refused the handshake.
 absl::Status AskServers(const std::set<std::string>& addresses, const net::Identity& identity,
                         Duration patience, Survey& survey) {
   const size_t first = survey.meta.size();
@@ -72,7 +72,7 @@ absl::Status AskServers(const std::set<std::string>& addresses, const net::Ident
     Survey::Meta& server = survey.meta[first + i];
     errors[i] = AskServer(server.address, identity, patience, server);
   });
-  const auto refusal = std::ranges::find_if(errors, absl::IsPermissionDenied);
+  const auto refusal = std::ranges::find_if(errors, net::IsRefusal);
   const bool any_up = std::ranges::any_of(survey.meta, &Survey::Meta::up);
   return any_up || refusal == errors.end() ? absl::OkStatus() : *refusal;
 }
@@ -122,11 +122,14 @@ wire::NodeStatus AskNode(const Address& address, const net::Identity& identity, 
 void AwaitProbe(const Address& address, const net::Identity& identity, Duration patience,
                 wire::NodeStatus& answer) {
   const Instant began = Now();
-  while (answer.drives_probing() > 0 && Now() < began + kSecondChance * patience) {
+  const uint64_t trials_before = answer.trials_begun();
+  const auto is_on_trial = [&] { return answer.up() && answer.last_trial_passed() <= trials_before; };
+  while ((answer.drives_probing() > 0 || is_on_trial()) && Now() < began + kSecondChance * patience) {
     std::this_thread::sleep_for(kRetakePause + (Now() - began) / 2);
     answer = AskNode(address, identity, patience, /*probe=*/false);
   }
   if (answer.drives_probing() > 0) answer.mutable_stats()->set_ssd_drives_in_doubt(answer.drives_probing());
+  if (is_on_trial()) answer.mutable_stats()->set_payload_stuck(1);
 }
 
 }  // namespace
