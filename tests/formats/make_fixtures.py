@@ -1,0 +1,133 @@
+"""Runs pools of one release, and stores what they leave in fixtures/. README.md has the command."""
+
+import contextlib
+import signal
+import sys
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fleet import NODES, TOKEN, Fleet
+from harness import KIB, MIB, run, wait_until
+from stored_pool import ABSENT_NODE, Item, StoredPool
+
+SMALL, LARGE = 40 * KIB + 1, 600 * KIB + 1  # The large are cut into pieces.
+REMOVES_THAT_MOVE_A_HORIZON = 4400
+
+
+def put(fleet: Fleet, item: Item, replicas: int | None = 1) -> Item:
+    client = fleet.client(item.namespace, replicas)
+    wait_until(lambda: client.put(item.key, item.payload()).value == "stored", f"{item.key} to be stored")
+    return item
+
+
+def put_some(fleet: Fleet, namespace: str, prefix: str) -> list[Item]:
+    """Mostly single copies, so that every lost replica shows."""
+    singles = [put(fleet, Item(namespace, f"{prefix}-single-{i}", SMALL)) for i in range(12)]
+    copies = put(fleet, Item(namespace, f"{prefix}-copies", SMALL), replicas=2)
+    return [*singles, copies, put(fleet, Item(namespace, f"{prefix}-pieces", LARGE), replicas=None)]
+
+
+def places_of(fleet: Fleet, item: Item) -> list[str]:
+    lines = fleet.run("explain", item.key, f"--namespace={item.namespace}").splitlines()
+    return [line for line in lines if line.split()[:1] == ["replica"]]
+
+
+def push_to_ssd(fleet: Fleet, items: list[Item]) -> None:
+    for i in range(160):
+        put(fleet, Item("filler", f"filler-{i}", 128 * KIB))
+    wait_until(
+        lambda: all("SSD of" in place for item in items for place in places_of(fleet, item)), "the demotions"
+    )
+
+
+def remove(fleet: Fleet, items: list[Item]) -> None:
+    for item in items:
+        assert fleet.client(item.namespace).remove(item.key)
+        item.gone = True
+
+
+def clear(pool: StoredPool, pattern: str) -> None:
+    pool.fleet.run("clear", pattern, "--timeout=30s")
+    for item in pool.items:
+        item.gone |= item.namespace.startswith(pattern.rstrip("*"))
+
+
+@contextlib.contextmanager
+def new_fixture(name: str, metas: list[str], shards: int) -> Iterator[StoredPool]:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        contextlib.closing(Fleet(Path(folder), metas, TOKEN)) as fleet,
+    ):
+        fleet.start(*metas, flags=(f"--shards={shards}",))
+        fleet.start(*NODES)
+        fleet.wait_ready()
+        pool = StoredPool(fleet, [], {})
+        yield pool
+        pool.save(name)
+
+
+def make_whole(name: str, ending: int) -> None:
+    """A pool that ends with every node present."""
+    with new_fixture(name, ["meta-a", "meta-b", "meta-c"], shards=4) as pool:
+        fleet = pool.fleet
+        if "\n  quota " in run("--help").stdout:
+            pool.quotas = {"chat/*": 256 * MIB, "other/*": 64 * MIB}
+        for pattern, limit in pool.quotas.items():
+            fleet.run("quota", pattern, limit)
+        removed, replaced, removed_last = (
+            put_some(fleet, "chat/model", each) for each in ("removed", "replaced", "last")
+        )
+        pool.items = removed + replaced + removed_last
+        for namespace in ("chat/model", "chat/reused", "chat/cleared", "other/model"):
+            pool.items += put_some(fleet, namespace, "ssd")
+        clear(pool, "chat/reused")
+        pool.items += put_some(fleet, "chat/reused", "after-clear")
+        remove(fleet, replaced)
+        for item in replaced:
+            item.gone, item.version = False, 2
+            put(fleet, item)
+        push_to_ssd(fleet, [item for item in pool.items if not item.gone])
+        remove(fleet, removed)
+        if ending == signal.SIGTERM:
+            in_memory = put_some(fleet, "chat/model", "memory") + put_some(fleet, "chat/cleared", "memory")
+            assert not any("SSD of" in place for item in in_memory for place in places_of(fleet, item))
+            pool.items += in_memory
+            removed_last += in_memory[:4]
+
+        # The nodes keep what the rest takes, so only etcd says that it is gone.
+        fleet.stop(*NODES, number=ending)
+        clear(pool, "chat/cleared")
+        clear(pool, "other/*")
+        if any(b"/bars/" in key for key in fleet.dump_etcd()):
+            remove(fleet, removed_last)
+        fleet.stop(*fleet.metas, number=ending)
+
+
+def make_absent(name: str) -> None:
+    """A node is given up, and misses so many Removes that a release with horizons moves its shard's."""
+    with new_fixture(name, ["meta-a"], shards=1) as pool:
+        fleet = pool.fleet
+        pool.items = [put(fleet, Item("chat/model", f"ssd-{i}", SMALL)) for i in range(60)]
+        push_to_ssd(fleet, pool.items)
+        for item in pool.items:
+            item.on_absent_node = ABSENT_NODE in places_of(fleet, item)[0]
+        objects = fleet.status()["objects"]
+        fleet.stop(ABSENT_NODE)
+        wait_until(lambda: fleet.status()["objects"] < objects, "the node to be given up")
+
+        remove(fleet, sorted(pool.items, key=lambda item: item.on_absent_node)[::2])
+        with ThreadPoolExecutor(32) as threads:
+            keys = (f"none-{i}" for i in range(REMOVES_THAT_MOVE_A_HORIZON))
+            assert all(threads.map(fleet.client("chat/model").remove, keys))
+        pool.items += [put(fleet, Item("chat/model", f"memory-{i}", SMALL)) for i in range(12)]
+        fleet.stop(*(node for node in NODES if node != ABSENT_NODE), number=signal.SIGTERM)
+        fleet.stop(*fleet.metas, number=signal.SIGTERM)
+
+
+if __name__ == "__main__":
+    (commit,) = sys.argv[1:]
+    make_whole(f"{commit}-stopped", signal.SIGTERM)
+    make_whole(f"{commit}-killed", signal.SIGKILL)
+    make_absent(f"{commit}-absent")
