@@ -205,6 +205,10 @@ std::vector<std::string> Remarks(const Survey& survey) {
                       ": repairs or a drain have borrowed from the SSD's write budget, half of which goes to "
                       "pay that back.");
   }
+  const std::string cramped =
+      Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().memory_dir_lacks_bytes() > 0; });
+  if (!cramped.empty())
+    remarks.push_back(cramped + ": --memory-dir is too small for the memory to outlive a restart.");
   return remarks;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/probe.h"
+#include "base/units.h"
 #include "launch/problems.h"
 
 namespace kvtarn::launch {
@@ -90,6 +91,17 @@ std::string ObjectionForNodes(const Survey& survey, const Findings& findings, co
   return "";
 }
 
+std::string ObjectionForMemory(const Nodes& leaving) {
+  for (const wire::NodeStatus* node : leaving) {
+    const uint64_t lacking = node->stats().memory_dir_lacks_bytes();
+    if (!node->up() || lacking == 0) continue;
+    return absl::StrCat(node->name(), " could not keep its memory: its --memory-dir lacks ",
+                        FormatSize(lacking),
+                        ". Make room there, or drain the node. Nothing else stands in the way.");
+  }
+  return "";
+}
+
 // Why this server might not take over from the one that is leaving. Empty if there is no such reason.
 std::string DoubtAbout(const Survey::Meta& server, const Findings& findings, const Survey::Meta& leaving) {
   if (!server.up) return "is down, and metadata servers must restart one at a time";
@@ -152,8 +164,9 @@ absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::
         absl::StrCat("the pool has no server or rack named '", *unknown.begin(), "'"));
   }
 
-  const std::string objection = ObjectionForMeta(survey, findings, meta);
-  return objection.empty() ? ObjectionForNodes(survey, findings, nodes) : objection;
+  std::string objection = ObjectionForMeta(survey, findings, meta);
+  if (objection.empty()) objection = ObjectionForNodes(survey, findings, nodes);
+  return objection.empty() ? ObjectionForMemory(nodes) : objection;
 }
 
 }  // namespace kvtarn::launch

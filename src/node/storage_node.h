@@ -79,6 +79,7 @@ class StorageNode final : public Actor {
   void TimeWrite(Duration took) { Observe(write_latency_, took); }
 
   void NoteLink(const wire::LinkReport& report) { *counters_.mutable_link() = report; }
+  void NoteMemoryDirLacks(uint64_t bytes) { counters_.set_memory_dir_lacks_bytes(bytes); }
 
   // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
   void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
