@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
@@ -59,7 +60,8 @@ absl::Status AddFolders(std::vector<std::string>& folders, const std::string& li
     const std::filesystem::path path = std::filesystem::weakly_canonical(folder, error);
     return (error ? std::filesystem::path(folder) : path) / "";
   };
-  for (const std::string& folder : std::vector<std::string>(absl::StrSplit(list, ','))) {
+  for (std::string& folder : std::vector<std::string>(absl::StrSplit(list, ','))) {
+    absl::StripAsciiWhitespace(&folder);
     if (folder.empty()) return absl::InvalidArgumentError("expected a folder");
     if (std::ranges::count(folders, place(folder), place) > 0)
       return absl::InvalidArgumentError(folder + " is given twice");
@@ -70,14 +72,13 @@ absl::Status AddFolders(std::vector<std::string>& folders, const std::string& li
   return absl::OkStatus();
 }
 
-absl::Status RunNode(NodeFlags& flags) {
+absl::Status RunNode(NodeFlags& flags, bool ssd_given) {
   auto meta_servers = net::ParseAddressList(flags.meta_servers);
   if (!meta_servers.ok()) return meta_servers.status();
   if (flags.options.ssd_bytes > 0 && flags.options.ssd_folders.empty()) {
     return absl::InvalidArgumentError("--ssd needs --dir, a folder on that disk");
   }
   if (!IsPrintable(flags.options.rack)) return absl::InvalidArgumentError("--rack has a control character");
-  if (flags.options.ssd_bytes == 0) flags.options.ssd_folders.clear();
   if (flags.admission == "first-come") flags.options.ssd_policy.admission = node::Admission::kFirstCome;
   // Only a bad setting stops the node. Another user's doing must not.
   if (!flags.options.memory_folder.empty() && !node::IsSquatted(flags.options.memory_folder)) {
@@ -87,6 +88,10 @@ absl::Status RunNode(NodeFlags& flags) {
   auto listener = PrepareServer(flags.server);
   if (!listener.ok()) return listener.status();
 
+  // Not an error, since settings that name a folder and no size are in use.
+  if (!ssd_given && !flags.options.ssd_folders.empty())
+    KVTARN_LOG(kWarn, "--dir is not used without --ssd, which says how much of that disk to donate");
+  if (flags.options.ssd_bytes == 0) flags.options.ssd_folders.clear();
   if (flags.options.memory_folder.empty()) {
     flags.options.memory_folder = launch::DefaultMemoryFolder(flags.server.name, flags.server.listen);
   }
@@ -114,7 +119,8 @@ void AddNodeCommand(Command& kvtarn) {
   node.AddSize("--memory", flags.options.memory_bytes,
                "How much memory to donate; all of it is taken at once", 64 << 10);
   node.Add("--keep-memory", flags.options.keep_memory,
-           "After SIGTERM, how long the memory's contents, and repair, wait for the next start; 0 keeps none",
+           "After SIGTERM, how long the memory's contents wait for the next start; 0 keeps none. If this is "
+           "set, repair waits as long, and otherwise 2m",
            0s);
   node.Add("--memory-dir", flags.options.memory_folder,
            "Where they wait: a folder on a tmpfs, for this node alone (default: one in /dev/shm)")
@@ -144,7 +150,10 @@ void AddNodeCommand(Command& kvtarn) {
   node.Add("--threads", flags.options.threads,
            "Threads that move bytes; 0 is one a core, up to 4 (8 with TLS)", 0, 256);
   AddServerFlags(node, flags.server);
-  node.Run([&flags] { return RunNode(flags); });
+  node.Run([&flags, &node] {
+    if (node.Given("--keep-memory")) flags.options.back_within = flags.options.keep_memory;
+    return RunNode(flags, node.Given("--ssd"));
+  });
   AddReleaseCommand(kvtarn);
 }
 

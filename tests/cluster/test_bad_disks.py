@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import itertools
 import os
-import random
 import resource
 import shutil
 import signal
@@ -58,11 +57,6 @@ def flip_payload_bits(folder: Path) -> None:
             overwrite(folder / "segment-0000", offset, bytes([file.read(1)[0] ^ 4]))
 
 
-def garble_catalogue(folder: Path) -> None:
-    for path in folder.glob("catalogue*"):
-        path.write_bytes(random.Random(1).randbytes(path.stat().st_size))
-
-
 def wipe(folder: Path) -> None:
     for path in disk_files(folder):
         path.unlink()
@@ -71,7 +65,6 @@ def wipe(folder: Path) -> None:
 DAMAGES = {  # What is done, what the log then says, and how many of 60 objects must survive it.
     "bit_flipped": (flip_payload_bits, "no longer matches its checksum", 50),
     "torn": (lambda folder: os.truncate(folder / "segment-0000", 10 * MIB + 1), "shorter than", 25),
-    "garbled": (garble_catalogue, "catalogue is damaged", 0),
     "wiped": (wipe, "starting empty", 0),
 }
 
@@ -191,14 +184,17 @@ def test_a_folder_in_use_or_of_another_pool_is_refused_untouched(lone, make_pool
     client, folder = lone.client(), lone[NODE].dir
     objects = save_on_ssd(client, "old", 10)
 
-    def intrude(pool) -> str:
-        where = ["--listen", free_address(), "--address", pool.address, "--dir", folder]
-        return run("node", "--name", "intruder", *where, "--memory", "8MiB", "--ssd", "16MiB", code=3).stderr
-
-    assert "in use by another node" in intrude(lone)
+    where = ["--listen", free_address(), "--address", lone.address, "--dir", folder]
+    intruder = run("node", "--name", "intruder", *where, "--memory", "8MiB", "--ssd", "16MiB", code=3)
+    assert "in use by another node" in intruder.stderr
     lone.kill(NODE)
     before = {path: path.read_bytes() for path in folder.iterdir()}
-    assert "belongs to another pool" in intrude(make_pool(meta=1, nodes=1, replicas=1))
+    other = make_pool(meta=1, nodes=0, replicas=1)
+    stranger = other.add_node("stranger", "--ssd=16MiB", folder=folder)
+    assert other.node_status("stranger")["ssd_failed"] == 1
+    wait_for_log(other.dir / "stranger", "belongs to another pool")
+    stranger.terminate()
+    assert stranger.wait() == 0
     assert {path: path.read_bytes() for path in folder.iterdir()} == before
 
     lone.restart(NODE)

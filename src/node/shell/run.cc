@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include <condition_variable>
 #include <csignal>
 #include <thread>
 
@@ -30,6 +31,7 @@ constexpr Duration kTimeToFinishTransfers = 3s;
 // For the drives to close: before the memory is saved, which must not depend on them, and then after it.
 constexpr Duration kTimeToCloseFirst = 2s;
 constexpr Duration kTimeToClose = 15s;
+constexpr Duration kRoomCheckPeriod = 200ms;
 // For the metadata servers' status. A dead one delays the start by this much, once in an upgrade.
 constexpr Duration kTimeToAskOfPredecessor = 3s;
 
@@ -108,6 +110,31 @@ absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, si
   return arena;
 }
 
+// How many bytes --memory-dir would lack if the node stopped now.
+uint64_t MeasureRoomLacking(const NodeOptions& options, size_t drives, SharedNode& node) {
+  const uint64_t needed = node.With([&](StorageNode& logic, Instant) {
+    const ReplicaTable& table = logic.table();
+    uint64_t replicas = table.size();
+    for (size_t i = 0; i < drives; ++i) replicas -= table.drive(static_cast<DriveId>(i)).replicas;
+    const uint64_t used = table.memory().capacity_bytes() - table.memory().free_bytes();
+    return used > 0 ? ImageBytes(replicas, used) : 0;
+  });
+  return needed - std::min(needed, RoomForImage(options.memory_folder).value_or(0));
+}
+
+// Other programs fill /dev/shm too, so the restart gate needs a recent figure.
+void WatchRoomForImage(const std::stop_token& stop, const NodeOptions& options, size_t drives,
+                       SharedNode& node) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any sleeper;
+  while (options.keep_memory > 0s && !stop.stop_requested()) {
+    const uint64_t lacking = MeasureRoomLacking(options, drives, node);
+    node.With([&](StorageNode& logic, Instant) { logic.NoteMemoryDirLacks(lacking); });
+    sleeper.wait_for(lock, stop, kRoomCheckPeriod, [] { return false; });
+  }
+}
+
 // Takes no more Puts, and waits for the verdicts on those that it has taken. Reads go on meanwhile.
 void FinishPuts(SharedNode& node, Duration back_within) {
   const Instant deadline = Now() + kTimeToFinishPuts;
@@ -163,6 +190,7 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
 
   Duration back_within{};
   {
+    const std::jthread room_watcher(WatchRoomForImage, std::cref(options), disks.size(), std::ref(node));
     const auto open = window.Open(loop, ViewOf(node));
     back_within = wait_for_stop();
   }
@@ -203,7 +231,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
     } else {
       KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
     }
-    return image || !options.ssd_folders.empty() ? options.keep_memory : Duration::zero();
+    return image || !options.ssd_folders.empty() ? options.back_within : Duration::zero();
   };
   Drives drives;
   Serve(options, *std::move(folders), drives, (*arena)->bytes(), kept, std::move(listener), window,

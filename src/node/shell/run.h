@@ -23,7 +23,8 @@ struct NodeOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;
   // Where its memory waits for the next start, and for how long. Zero keeps none.
   std::string memory_folder;
-  Duration keep_memory = 2min;
+  Duration keep_memory = 1h;             // Enough to stop a whole fleet, and start it again.
+  Duration back_within = 2min;           // How long it asks repair to wait for that start.
   uint64_t max_bytes_per_s = 0;          // Each way. Zero means no cap.
   uint64_t ssd_bytes = 0;                // In all. It is split evenly between the folders.
   std::vector<std::string> ssd_folders;  // One on each drive.

@@ -171,10 +171,15 @@ absl::Status Catalogue::Connect(const std::filesystem::path& file, std::atomic<u
   database_ = {database, sqlite3_close};
   if (opened == SQLITE_OK && progress != nullptr)
     sqlite3_progress_handler(database, 1000, CountProgress, progress);
+  // A full XFS cannot make even an empty file, and SQLite reads nothing without its log. So closing leaves
+  // the log in place, and with a journal_size_limit, empty.
+  int keep_log = 1;
+  if (opened == SQLITE_OK) sqlite3_file_control(database, "main", SQLITE_FCNTL_PERSIST_WAL, &keep_log);
   // Exclusive locking does away with the shared-memory file, which a bad disk would turn into SIGBUS.
   const bool ready =
       opened == SQLITE_OK &&
       Execute(
+          "PRAGMA journal_size_limit = 1073741824;"
           "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
           "PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF;"
           "CREATE TABLE IF NOT EXISTS replicas (id INTEGER PRIMARY KEY, row BLOB, sum INTEGER)");

@@ -29,6 +29,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kFormat = 1;
+// The releases that numbered no format gave an image two minutes, in which no fleet stops and starts.
+constexpr Duration kLongerIfUnnumbered = 1h;
 constexpr char kTable[] = "table";
 constexpr char kPartPrefix[] = "part-";
 // A file takes one writer at a time, so this is also the most threads that are of any use.
@@ -106,22 +108,44 @@ std::optional<ImageKey> Authenticate(const ImageTable& table, std::string_view t
   return std::nullopt;
 }
 
+// The table as it was written, without its hash.
+absl::StatusOr<std::string> ReadTable(const net::Fd& file) {
+  std::string text(std::min<uint64_t>(StatOf(file).st_size, INT_MAX), '\0');
+  if (text.empty()) return absl::DataLossError("it was never finished");
+  const bool read = MoveAll(pread, file, std::span(text), 0);
+  const size_t size = text.size() - std::min(text.size(), sizeof(uint64_t));
+  const uint64_t hash = XXH3_64bits(text.data(), size);
+  if (!read || size == 0 || std::memcmp(&hash, &text[size], sizeof hash) != 0)
+    return absl::DataLossError("its table is damaged");
+  text.resize(size);
+  return text;
+}
+
+absl::Status CheckFormat(const net::Fd& file, const fs::path& folder) {
+  ImageFormat stated;
+  if (!stated.ParseFromString(ReadTable(file).value_or("")) || stated.format() <= kFormat)
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the memory kept in %1$s has format %2$d, and this release reads format %3$d; run the "
+                      "release that wrote it, or discard it with `kvtarn release-memory %1$s`",
+                      folder.string(), stated.format(), kFormat));
+}
+
+bool HasExpired(const ImageTable& table, Instant now) {
+  const uint64_t longer_us = table.format() == 0 ? ToMicros(kLongerIfUnnumbered) : 0;
+  return ToMicros(now.time_since_epoch()) > table.expires_us() + longer_us;
+}
+
 // Leaves the file empty. Sets `key` if the table is signed.
 absl::StatusOr<ImageTable> TakeTable(const net::Fd& file, const ImageOwner& owner,
                                      std::optional<ImageKey>& key) {
-  std::string text(std::min<uint64_t>(StatOf(file).st_size, INT_MAX), '\0');
-  const bool read = MoveAll(pread, file, std::span(text), 0);
+  const absl::StatusOr<std::string> text = ReadTable(file);
   if (ftruncate(file.get(), 0) != 0) return absl::UnavailableError("its table cannot be emptied");
-  if (text.empty()) return absl::DataLossError("it was never finished");
-
-  const size_t size = text.size() - std::min(text.size(), sizeof(uint64_t));
-  const uint64_t hash = XXH3_64bits(text.data(), size);
+  KVTARN_TRY(text.status());
   ImageTable table;
-  if (!read || size == 0 || std::memcmp(&hash, &text[size], sizeof hash) != 0 ||
-      !table.ParseFromArray(text.data(), static_cast<int>(size)) || table.part_bytes() == 0) {
+  if (!table.ParseFromString(*text) || table.part_bytes() == 0)
     return absl::DataLossError("its table is damaged");
-  }
-  key = Authenticate(table, std::string_view(text).substr(0, size), owner.tokens);
+  key = Authenticate(table, *text, owner.tokens);
   if (key || owner.tokens.empty() || KVTARN_MUTANT("unsigned_image_loaded")) return table;
   if (!owner.predecessor_did_not_sign()) {
     return absl::DataLossError(
@@ -240,6 +264,11 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
 
 }  // namespace
 
+// A page or two more for each, for where it begins and ends and for its row in the table.
+uint64_t ImageBytes(uint64_t replicas, uint64_t payload_bytes) {
+  return payload_bytes + replicas * 2 * kSectorBytes;
+}
+
 absl::StatusOr<MemoryImage> MemoryImage::Create(const fs::path& folder) {
   absl::StatusOr<MemoryImage> image = CreateIn(folder);
   if (image.ok()) return image;
@@ -291,6 +320,7 @@ absl::StatusOr<MemoryImage> MemoryImage::OpenIn(const fs::path& folder) {
     std::this_thread::sleep_for(kLockPause);
   }
   if (StatOf(image->table_).st_nlink == 0) return absl::NotFoundError("the image has just been deleted");
+  KVTARN_TRY(CheckFormat(image->table_, folder));
   return image;
 }
 
@@ -338,8 +368,7 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   std::vector<Extent> extents;
   uint64_t bytes = 0;
   for (const KeptReplica& replica : kept.replicas) {
-    // A page or two more than its length, for where it begins and ends and for its row in the table.
-    bytes += replica.entry.object.piece_bytes() + 2 * kSectorBytes;
+    bytes += ImageBytes(1, replica.entry.object.piece_bytes());
     if (bytes > room) break;
     ToStored(replica, table.add_replicas());
     extents.insert(extents.end(), replica.entry.extents.begin(), replica.entry.extents.end());
@@ -398,7 +427,7 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
   if (table.ok() && table->origin() != Origin(owner.name)) {
     table =
         absl::DataLossError("it is another node's, is from before a reboot, or has been changed or copied");
-  } else if (table.ok() && ToMicros(began.time_since_epoch()) > table->expires_us()) {
+  } else if (table.ok() && HasExpired(*table, began)) {
     table = absl::DataLossError("it has expired");
   }
 

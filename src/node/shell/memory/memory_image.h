@@ -39,6 +39,9 @@
 
 namespace kvtarn::node {
 
+// The most room that an image takes for so many replicas, with these bytes in all.
+uint64_t ImageBytes(uint64_t replicas, uint64_t payload_bytes);
+
 // The node whose image it is.
 struct ImageOwner {
   std::string name;
@@ -52,6 +55,7 @@ class MemoryImage {
   // Makes the folder, or a spare (image_folder.h), and an empty image in it.
   static absl::StatusOr<MemoryImage> Create(const std::filesystem::path& folder);
   // The image that a node left there, once that node has finished it. NotFound if there is none.
+  // FailedPrecondition if the node must not start, as when the image is of a later format.
   static absl::StatusOr<MemoryImage> Open(const std::filesystem::path& folder);
   // Deletes the image, unless a node loads it first. One that was never finished goes at once.
   static absl::Status Release(const std::filesystem::path& folder, Duration after);
