@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import KIB, free_address, missing, run, save, scrape, start, wait_until, wire
+from harness import KIB, missing, run, save, scrape, start, wait_until, wire
 from harness.etcd import call
 
 KEY = base64.b64encode(b"a write that was acknowledged").decode()
@@ -255,7 +255,10 @@ def test_with_no_disk_left_it_is_a_new_pool(make_pool):
     )
     outsider.kill()
     outsider.wait()
-    again = ["--name=outsider", f"--listen={free_address()}", f"--address={pool.address}", "--memory=64MiB"]
-    assert "belongs to another pool" in run("node", *again, "--ssd=16MiB", f"--dir={folder}", code=3).stderr
+    outsider = pool.add_node("outsider", "--ssd=16MiB", folder=folder)
+    assert pool.node_status("outsider")["ssd_failed"] == 1
+    wait_until(lambda: "belongs to another pool" in log.read_text(), "the node to say why its SSD has failed")
+    outsider.kill()
+    outsider.wait()
     shutil.rmtree(folder)
     pool.add_node("outsider", "--ssd=16MiB", folder=folder)
