@@ -47,14 +47,14 @@ def test_a_node_that_is_told_to_keep_no_memory_needs_no_room(
 
 
 @pytest.mark.parametrize(
-    ("flags", "kept_s", "awaited_s"), [([], 3600, 120), (["--keep-memory=5m"], 300, 300)]
+    ("flags", "kept", "awaited_s"), [([], "1h", 120), (["--keep-memory=5m"], "300s", 300)]
 )
 def test_by_default_the_memory_waits_longer_than_repair_does(
-    make_pool: Callable[..., Pool], flags: list[str], kept_s: int, awaited_s: int
+    make_pool: Callable[..., Pool], flags: list[str], kept: str, awaited_s: int
 ) -> None:
     pool = make_pool(meta=1, nodes=1, replicas=1, node_flag=flags)
     (node,) = pool.servers("node")
     save(pool.client(), "key", 1, MIB)
     pool.kill(node.name, number=signal.SIGTERM)
-    assert f" for={kept_s}s " in (node.dir / "log").read_text()
-    assert awaited_s / 2 < pool.node_status(node.name)["back_within_us"] / 1e6 <= awaited_s
+    assert f" for={kept} " in (node.dir / "log").read_text()
+    assert awaited_s / 2 < pool.node_status(node.name)["back_within_s"] <= awaited_s

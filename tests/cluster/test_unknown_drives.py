@@ -18,8 +18,8 @@ def flip_first_bit(file: Path) -> None:
 
 
 def garble(file: Path) -> None:
-    for each in file.parent.glob(f"{file.name}*"):
-        each.write_bytes(random.Random(1).randbytes(each.stat().st_size))
+    file.write_bytes(random.Random(1).randbytes(file.stat().st_size))
+    file.with_name(f"{file.name}-wal").unlink()  # It might have every page.
 
 
 DAMAGES: dict[str, tuple[str, Callable[[Path], object], str]] = {  # The file, its fate, and the log's words.
@@ -57,7 +57,7 @@ def test_it_is_left_alone_and_opens_whole_once_mended(make_pool: Callable[..., P
     assert [path.name for path, data in damaged.items() if contents(folder).get(path) != data] == []
 
     if file == "pool":  # As the log advises.
-        (line,) = re.findall(r"put the line '(.*?)'", log)
+        (line,) = re.findall(r"put the line `(.*?)`", log)
         (folder / file).write_text(line + "\n")
     else:
         for path in sound:

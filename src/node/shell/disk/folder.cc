@@ -210,10 +210,10 @@ absl::Status Folder::JoinPool(PoolId pool) {
                         (path_ / kCatalogueFile).string()));
   }
   if ((*has_catalogue || *has_segments) && !KVTARN_MUTANT("unlabelled_drive_taken")) {
-    return absl::DataLossError(
-        absl::StrFormat("the label %s is damaged or missing, so nothing says whose data the drive holds; if "
-                        "it is this pool's, put the line '%s' in that file, and otherwise delete the folder",
-                        (path_ / kLabelFile).string(), absl::StripTrailingAsciiWhitespace(LabelText(pool))));
+    return absl::DataLossError(absl::StrFormat(
+        "the label %s is damaged or missing, so nothing says whose data the drive holds; if it belongs to "
+        "this pool, put the line `%s` in that file, and otherwise delete the folder",
+        (path_ / kLabelFile).string(), absl::StripTrailingAsciiWhitespace(LabelText(pool))));
   }
   KVTARN_TRY(WriteDurably(path_ / kLabelFile, LabelText(pool)));
   pool_ = pool;
