@@ -75,7 +75,7 @@ class Ledger {
 
   struct Row {
     uint64_t id;
-    uint32_t epoch;
+    uint64_t epoch;
     uint32_t group;
     std::atomic<uint16_t> flags;
     // Evictions sent, less those answered otherwise than by FREE. Any of the rest may have been granted,
