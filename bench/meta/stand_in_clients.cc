@@ -451,7 +451,7 @@ class StandInClients : public Actor {
     // A leader that knows of too few nodes cuts an object into fewer pieces, which the ledger cannot follow.
     if (answer.object().wanted_replicas() != ledger_.shape().wanted_replicas)
       return StartOver(batch, item, std::nullopt);
-    row.epoch = static_cast<uint32_t>(answer.object().epoch());
+    row.epoch = answer.object().epoch();
     row.group = answer.object().group();
     row.id = answer.object().id();
     for (uint32_t i = 0; i < ledger_.shape().wanted_replicas; ++i) {

@@ -217,7 +217,7 @@ std::optional<absl::Status> Replicator::outcome() const {
 }
 
 std::string Replicator::Unready() const {
-  if (stop_by_ != kNever) return "it is stopping";
+  if (stop_by_ != kNever || outcome()) return "it is stopping";
   if (!copies_) return "it has not joined the pool";
   const auto live = [&](Incarnation id) { return record().Server(id) != nullptr; };
   const auto covered = [&](const ShardRecord& shard) {

@@ -90,7 +90,7 @@ def write_catalogue(path):
                 (10, 27, 9, space, 17, a, 25, b),
                 (50, 18, 9, (high + c) % 2**64, 17, (low + d) % 2**64),
             )
-            # Of epoch 0, since the leader of epoch 1 is still there, and knows that it issued no such id.
+            # Of epoch 0, since any other that etcd never issued would show a loss.
             stored = layout.pack(*key, 25, i + 1, 32, size, 40, 1, *checksum, 56, 0, 77, i + 1)
             row = b"\x08" + varint(i + 1) + field(2, stored) + payload_sum + field(4, varint(i * SIZE) + size)
             yield (replica := draw.getrandbits(62) + 1), row, short(row, len(row), replica)

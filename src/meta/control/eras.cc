@@ -59,7 +59,7 @@ uint64_t Eras::Begin(uint64_t last, uint64_t past, uint64_t random) {
     floor_ = last;
   } else {
     KVTARN_CHECK(by_rank_.back().base == BaseOf(last) && last != BaseOf(last));
-    by_rank_.back().kept = static_cast<uint32_t>(last & kMaxCount);
+    by_rank_.back().kept = static_cast<uint32_t>(last & kMaxCount) - KVTARN_MUTANT("era_ends_early");
   }
   const uint64_t number = NumberOf(std::max(last, past)) + 1;
   const uint64_t base = (number << kTagBits | random % (uint64_t{1} << kTagBits)) << kCountBits;

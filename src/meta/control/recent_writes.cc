@@ -1,5 +1,6 @@
 #include "meta/control/recent_writes.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -23,8 +24,10 @@ void RecentWrites::Write(Edit edit, Written done) {
 void RecentWrites::Remember(Put put) {
   bytes_ += put.key.size() + put.value.size();
   puts_.push_back(std::move(put));
-  for (; bytes_ > kMostBytes; puts_.pop_front(), ++forgotten_)
+  for (; bytes_ > kMostBytes; puts_.pop_front(), ++forgotten_) {
     bytes_ -= puts_.front().key.size() + puts_.front().value.size();
+    forgotten_marked_in_ = std::max(forgotten_marked_in_, puts_.front().marked_in);
+  }
 }
 
 void RecentWrites::NoteMark(uint64_t count, uint64_t version) {
@@ -33,6 +36,8 @@ void RecentWrites::NoteMark(uint64_t count, uint64_t version) {
 }
 
 void RecentWrites::WriteBack(const PoolRecord& record) {
+  if (!record.Contains(forgotten_marked_in_))
+    KVTARN_LOG(kError, "etcd has lost more Removes than this server remembers; repeat them before any release");
   const auto first = std::ranges::partition_point(
       puts_, [&](const Put& put) { return put.marked_in != 0 && record.Contains(put.marked_in); });
   if (first == puts_.end() || KVTARN_MUTANT("removes_not_written_back")) return;

@@ -42,6 +42,7 @@ class RecentWrites : public Archive {
   Archive& archive_;
   std::deque<Put> puts_;
   size_t bytes_ = 0;
+  uint64_t forgotten_marked_in_ = 0;  // The latest mark of a put that is no longer among those.
   // These four count puts from the server's start.
   uint64_t forgotten_ = 0;
   uint64_t marked_ = 0;
