@@ -78,6 +78,7 @@ if "twice" in sys.argv:
     if "control" not in sys.argv:
         run("recover", ETCD, code=None)  # Refusing is a fair answer.
     meta = start_meta()
+    release_hold(META)
     wait_until(lambda: not problems(), "a healthy pool")
     objects = save(client, "k", 100, 16 * KIB)
     stop(meta)
