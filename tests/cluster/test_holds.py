@@ -1,6 +1,7 @@
 """After a recovery of etcd, older objects miss until an operator releases them. After a power cut they do not."""
 
 import shutil
+import subprocess
 from collections.abc import Callable
 
 import pytest
@@ -65,3 +66,22 @@ def test_a_drive_stands_in_for_every_etcd_disk(make_pool: MakePool) -> None:
     pool.release()
     assert not missing(pool.client(), objects)
     assert "chat/*" in pool.run("quota").stdout
+
+
+def test_up_on_three_old_disks_holds_the_objects_and_keeps_a_lost_quota(make_pool: MakePool) -> None:
+    pool = make_pool(nodes=2)
+    objects = save(pool.client(), "key", 10, KIB)
+    with pool.paused(*pool.names("etcd")):
+        for member in pool.servers("etcd"):
+            subprocess.run(["cp", "-a", "--sparse=always", member.dir / "data", member.dir / "old"], check=True)
+    pool.run("quota", "chat/*", "1MiB", "--timeout=30s")
+    pool.kill(*pool.names("etcd"))
+    for member in pool.servers("etcd"):
+        shutil.rmtree(member.dir / "data")
+        (member.dir / "old").rename(member.dir / "data")
+
+    pool.up()
+    assert "chat/*" in pool.run("quota").stdout
+    assert missing(pool.client(), objects) == list(objects)
+    pool.release()
+    assert not missing(pool.client(), objects)
