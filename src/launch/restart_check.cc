@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/probe.h"
+#include "base/units.h"
 #include "launch/problems.h"
 
 namespace kvtarn::launch {
@@ -24,11 +25,11 @@ std::string DoubtAbout(const Survey& survey, const Findings& findings, const wir
     return "is away or has missed a heartbeat";
   if (survey.unanswering.contains(name) && !KVTARN_MUTANT("gate_trusts_unanswering_node"))
     return "does not answer";
+  if (IsStuck(node)) return "cannot move payload";
   if (node.unreachable_by() > 0) return "is out of some clients' reach";
   if (survey.just_returned.contains(name) || (node.up() && node.unattached_shards() > 0))
     return "has yet to tell every shard what it holds";
   if (node.up() && node.stats().ssd_drives_in_doubt() > 0) return "has an SSD that lags or gives errors";
-  if (findings.unprobed.contains(name)) return "has an SSD that has not answered a read";
   if (survey.unchecked.contains(name)) return "has yet to check its SSD";
   return findings.on_leave.contains(name) ? "has just been allowed to restart" : "";
 }
@@ -87,6 +88,17 @@ std::string ObjectionForNodes(const Survey& survey, const Findings& findings, co
     return absl::StrCat("Some objects would not outlive a rack", kOneAtATime);
   if (DrainsIntoSharedRacks(survey))
     return absl::StrCat("A drain has too few racks to move replicas to", kOneAtATime);
+  return "";
+}
+
+std::string ObjectionForMemory(const Nodes& leaving) {
+  for (const wire::NodeStatus* node : leaving) {
+    const uint64_t lacking = node->stats().memory_dir_lacks_bytes();
+    if (!node->up() || lacking == 0) continue;
+    return absl::StrCat(node->name(), " could not keep its memory: its --memory-dir lacks ",
+                        FormatSize(lacking),
+                        ". Make room there, or drain the node. Nothing else stands in the way.");
+  }
   return "";
 }
 
@@ -152,8 +164,9 @@ absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::
         absl::StrCat("the pool has no server or rack named '", *unknown.begin(), "'"));
   }
 
-  const std::string objection = ObjectionForMeta(survey, findings, meta);
-  return objection.empty() ? ObjectionForNodes(survey, findings, nodes) : objection;
+  std::string objection = ObjectionForMeta(survey, findings, meta);
+  if (objection.empty()) objection = ObjectionForNodes(survey, findings, nodes);
+  return objection.empty() ? ObjectionForMemory(nodes) : objection;
 }
 
 }  // namespace kvtarn::launch

@@ -2,17 +2,14 @@
 // question.
 //
 //   1. It surveys the metadata servers. A no is final, which keeps it cheap for a whole fleet to ask again
-//   and again.
+//      and again.
 //   2. It leaves word with each of them, in the order of their names, that these servers are about to
-//   restart. That is
-//      a *leave*. Of two askers, the later one at any server sees the leave of the earlier, and gives way.
-//      Each needs a report from every shard's leader, so they have a server in common.
+//      restart. That is a *leave*. Of two askers, the later one at any server sees the leave of the earlier,
+//      and gives way. Each needs a report from every shard's leader, so they have a server in common.
 //   3. It waits until every metadata server has had a new heartbeat of every node. If one of them is to
-//   restart, the
-//      others must also have gone through etcd's log.
-//   4. If nodes are to restart, it asks every node, which first reads from each of its drives. One of
-//   release 0.2.0 does not, so the metadata servers have it read in step 3
-//   (meta/leader/nodes/drive_probes.h).
+//      restart, the others must also have gone through etcd's log.
+//   4. If nodes are to restart, it asks every node, which first reads from each of its drives, and passes a
+//      new trial of its path for payload (node/trials/trials.h).
 //
 // After a no, the leave is taken back. After a yes, it lapses by itself, or ends for each server that has
 // restarted.
@@ -61,7 +58,6 @@ class RestartGate {
     bool of_meta = false;
     bool of_nodes = false;
     Names silent;  // Nodes that have kept it waiting once, and now count as not answering.
-    std::map<std::string, uint64_t> probe_rounds;  // That each metadata server had begun when it was told.
   };
 
   // Steps 2 to 4. `survey` is the latest, before and after.

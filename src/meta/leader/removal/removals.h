@@ -22,7 +22,6 @@
 #include <deque>
 
 #include "meta/leader/nodes/sessions.h"
-#include "meta/leader/removal/bars.h"
 #include "meta/leader/timers.h"
 
 namespace kvtarn::meta {
@@ -33,7 +32,7 @@ std::string_view NameOf(Cause cause);
 
 class Removals {
  public:
-  Removals(Leadership& leadership, Sessions& sessions, Bars& bars);
+  Removals(Leadership& leadership, Sessions& sessions);
 
   // The key's record, once what is dead in it has been dropped: replicas of ended sessions, or all of an
   // object whose namespace has been cleared. Every decision starts here.
@@ -50,12 +49,15 @@ class Removals {
   void DropOne(Record& record, Cause cause, ReplicaId replica);
   void DropAll(Record& record, Cause cause);
 
-  // Has a replica that is not in the index freed, as soon as that is safe.
+  // Has a replica that the index does not list on that node freed, as soon as that is safe.
   void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
                Instant leased_until = kLongAgo);
+  // The node need no longer free the replica.
+  void Excuse(ReplicaId replica, const std::string& node);
   // For an entry of the node's `frees_due`, when its heartbeat has come.
   void SendDueFree(NodeId node, ReplicaId replica);
-  // Its node says that it does not have the replica. Returns whether it was condemned, and so is not listed.
+  // Its node says that it does not have the replica. Returns whether it was condemned, and so is not listed
+  // there.
   bool Freed(ReplicaId replica, const std::string& node);
 
   // From when a replica that is not in the index is clear of every lease.
@@ -73,16 +75,19 @@ class Removals {
 
  private:
   void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
+  // Logs the tombstone, keeping the nodes on which the replica is condemned already.
+  void Bury(ReplicaId replica, Tombstone tombstone);
   Instant FreeAt(const Tombstone& tombstone) const;
   bool CanWaitForHeartbeat(Slot slot) const;
   std::optional<Slot> SlotOf(const std::string& node) const;
   // Says FREE if it can, and sets the next reminder.
   void Remind(ReplicaId replica);
+  // The same for one node. Returns the timers that are to hold the reminder, or null if it needs none.
+  Timers<ReplicaId>* Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name);
   void EraseFreed();
 
   Leadership& leadership_;
   Sessions& sessions_;
-  Bars& bars_;
   absl::btree_set<std::pair<Instant, ReplicaId>> reminders_;
   // These become reminders at the first Poll after their time, which the fleet's ticks bring soon enough.
   Timers<ReplicaId> repeats_;
