@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: etcd may have lost writes, so every older object misses. Repeat recent Removes and Clears, then run `kvtarn release`.
 
+      - alert: KvtarnReplicasWithheld
+        expr: kvtarn_node_withheld_replicas > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that may have missed a Remove before an upgrade. They miss until `kvtarn release NODE`."
+
       - alert: KvtarnManyNodesAbsent
         # A metadata server knows nothing of the nodes that left before it started, or over an hour ago. So its count
         # is also compared with the nodes that Prometheus is told to scrape, and with zero.

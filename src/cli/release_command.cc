@@ -48,6 +48,26 @@ absl::Status ReleasePool(const ReleaseFlags& flags, const Survey& survey) {
   return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");
 }
 
+// The node counts a replica as withheld until a leader has taken it. The request is repeated until then, in case
+// the node restarts.
+absl::Status ReleaseNode(const ReleaseFlags& flags, const Survey& survey) {
+  const auto node = std::ranges::find(survey.nodes, flags.node, &wire::NodeStatus::name);
+  if (node == survey.nodes.end())
+    return absl::InvalidArgumentError(absl::StrCat("the pool has no node '", flags.node, "'; see `kvtarn status`"));
+  if (!node->up()) return absl::UnavailableError(flags.node + " is absent; start it first");
+  wire::NodeMessage request;
+  request.set_release_node(flags.node);
+  for (const Instant deadline = Now() + flags.timeout; Now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    const auto answer = net::AskNode(node->address(), flags.pool.identity(), request, kServerPatience);
+    if (!answer.ok()) continue;
+    const wire::NodeStatus& status = answer->node_status();
+    if (status.name() != flags.node || status.unattached_shards() + status.stats().withheld_replicas() > 0) continue;
+    absl::PrintF("%s withholds nothing now.\n", flags.node);
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(flags.node + " has not finished in time; see `kvtarn status`, and try again");
+}
+
 absl::Status Release(ReleaseFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   if (ScopeOf(flags.pool).level != Scope::Level::kPool)
@@ -55,7 +75,7 @@ absl::Status Release(ReleaseFlags& flags) {
   const absl::StatusOr<Survey> survey = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
   KVTARN_TRY(survey.status());
   if (survey->shards == 0) return absl::UnavailableError("the pool is down; see `kvtarn status`");
-  return ReleasePool(flags, *survey);
+  return flags.node.empty() ? ReleasePool(flags, *survey) : ReleaseNode(flags, *survey);
 }
 
 }  // namespace
@@ -66,6 +86,7 @@ void AddReleaseHeldCommand(Command& kvtarn) {
       "An object whose Remove or Clear was lost can then be read again. So first repeat those calls, or\n"
       "clear the namespaces that are in doubt. `kvtarn status` says what is held.");
   auto& flags = release.Keep<ReleaseFlags>();
+  release.Add("NODE", flags.node, "Instead, serve what this node withholds since it missed an upgrade");
   AddPoolFlags(release, flags.pool);
   release.Add("--timeout", flags.timeout, "Give up after this long");
   release.Run([&flags] { return Release(flags); });

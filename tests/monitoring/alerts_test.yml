@@ -54,11 +54,13 @@ tests:
     input_series:
       - {series: 'kvtarn_meta_hold{instance="a", pool="east"}', values: 1x10}
       - {series: 'kvtarn_meta_hold{instance="b", pool="west"}', values: 1x5 0x5}
+      - {series: 'kvtarn_node_withheld_replicas{instance="n", pool="west"}', values: 7x10}
     promql_expr_test:
       - eval_time: 10m
         expr: *firing
         exp_samples:
           - {labels: '{alertname="KvtarnObjectsHeld", pool="east"}', value: 1}
+          - {labels: '{alertname="KvtarnReplicasWithheld", pool="west"}', value: 1}
 
   - name: etcd is lost, and then a metadata server
     interval: 1m
