@@ -8,15 +8,26 @@
 #include <map>
 #include <thread>
 
+#include "bench/meta/cut_off.h"
 #include "bench/stats.h"
 #include "net/clock.h"
 
 namespace kvtarn::bench {
+namespace {
+
+constexpr int kLongestSmallPacket = 1400;
+
+bool StrikesLink(Fault::Kind kind) {
+  return kind == Fault::kSlowLink || kind == Fault::kCut || kind == Fault::kJumbo;
+}
+
+}  // namespace
 
 absl::StatusOr<Fault> Fault::Parse(const std::string& text, std::span<const Server> servers,
                                    const Fleet* fleet) {
-  const std::map<std::string, Kind> kinds = {
-      {"kill", kKill}, {"pause", kPause}, {"slow", kSlow}, {"link", kSlowLink}, {"none", kNone}};
+  const std::map<std::string, Kind> kinds = {{"kill", kKill},     {"pause", kPause}, {"slow", kSlow},
+                                             {"link", kSlowLink}, {"cut", kCut},     {"jumbo", kJumbo},
+                                             {"none", kNone}};
   const std::vector<std::string> words = absl::StrSplit(text, absl::ByAnyChar(":@"));
   double seconds = 0;
   if (words.size() != 3 || !kinds.contains(words[0]) || !absl::SimpleAtod(words[2], &seconds) ||
@@ -30,11 +41,11 @@ absl::StatusOr<Fault> Fault::Parse(const std::string& text, std::span<const Serv
     return absl::InvalidArgumentError(
         absl::StrCat("--fault: no server known on this machine has the name or role '", words[1], "'"));
   }
-  if (kinds.at(words[0]) == kSlowLink && (fleet == nullptr || !victim->place)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("--fault: ", victim->name, " has no link of its own to slow"));
+  const Kind kind = kinds.at(words[0]);
+  if (StrikesLink(kind) && (fleet == nullptr || (!victim->place && kind != kCut))) {
+    return absl::InvalidArgumentError(absl::StrCat("--fault: ", victim->name, " has no link of its own"));
   }
-  return Fault{text, kinds.at(words[0]), *victim, FromSeconds(seconds), fleet};
+  return Fault{text, kind, *victim, FromSeconds(seconds), fleet};
 }
 
 bool Fault::Inflict(Instant start, const std::stop_token& stop) const {
@@ -51,6 +62,16 @@ bool Fault::Inflict(Instant start, const std::stop_token& stop) const {
     const bool slowed = fleet->Throttle(*victim.place, 0.1).ok();
     wait_until(end);
     return fleet->Throttle(*victim.place, 1).ok() && slowed;
+  }
+  if (kind == kCut && !victim.place) {
+    const bool struck = CutOff(victim.pid).ok();
+    wait_until(end);
+    return Reconnect().ok() && struck;
+  }
+  if (StrikesLink(kind)) {
+    const bool struck = fleet->DropPackets(*victim.place, kind == kCut ? 0 : kLongestSmallPacket).ok();
+    wait_until(end);
+    return fleet->Mend(*victim.place).ok() && struck;
   }
   do {
     kill(victim.pid, SIGSTOP);

@@ -19,6 +19,8 @@ struct Fault {
     kPause,
     kSlow,      // It runs for a tenth of every 10 ms.
     kSlowLink,  // Its server's link has a tenth of its rate.
+    kCut,       // Its server's link loses every packet.
+    kJumbo,     // It loses only the large ones.
     kNone,      // Nothing happens, and the same window is reported, to compare a fault with.
   };
 

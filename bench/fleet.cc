@@ -106,14 +106,15 @@ absl::Status Fleet::AddServer() {
   KVTARN_TRY(status);
 
   const std::string gateway = absl::StrFormat("10.1.%d.1", server);
-  KVTARN_TRY(Shell(servers_.back(),
-                   absl::StrFormat("ip link set lo up; ip link add eth0 type veth peer name %s netns %d;"
-                                   "ip address add %s/24 dev eth0; ip link set eth0 up;"
-                                   "ip route add default via %s",
-                                   Port(server), getpid(), Host(server), gateway)));
+  KVTARN_TRY(Shell(
+      servers_.back(),
+      absl::StrFormat("ip link set lo up; ip link add eth0 mtu %d type veth peer name %s mtu %d netns %d;"
+                      "ip address add %s/24 dev eth0; ip link set eth0 up;"
+                      "ip route add default via %s",
+                      link_.mtu, Port(server), link_.mtu, getpid(), Host(server), gateway)));
   KVTARN_TRY(Shell(switch_, absl::StrFormat("ip address add %s/24 dev %s; ip link set %s up", gateway,
                                             Port(server), Port(server))));
-  return Shape(server, "add", 1);
+  return link_.gbit_per_s > 0 ? Shape(server, "add", 1) : absl::OkStatus();
 }
 
 std::string Fleet::Host(int server) { return absl::StrFormat("10.1.%d.2", server); }
@@ -129,6 +130,17 @@ absl::Status Fleet::Within(int server, const std::function<absl::Status()>& work
 }
 
 absl::Status Fleet::Throttle(int server, double share) const { return Shape(server, "change", share); }
+
+absl::Status Fleet::DropPackets(int server, int longer_than) const {
+  const auto chain = [&](const char* hook, const char* side) {
+    return absl::StrFormat("chain %s { type filter hook %s priority 0; %s %s meta length gt %d drop; }; ",
+                           hook, hook, side, Port(server), longer_than);
+  };
+  return Shell(switch_, absl::StrCat("nft 'table ip ", Port(server), " { ", chain("prerouting", "iifname"),
+                                     chain("postrouting", "oifname"), "}'"));
+}
+
+absl::Status Fleet::Mend(int server) const { return Shell(switch_, "nft delete table ip " + Port(server)); }
 
 absl::Status Fleet::Shape(int server, const char* verb, double share) const {
   const double bytes_per_s = link_.gbit_per_s * share * 1e9 / 8;

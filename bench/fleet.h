@@ -30,8 +30,9 @@ inline constexpr double kUsualMtu = 1500;
 inline double PayloadShare(double mtu) { return (mtu - 52) / (mtu + 14); }
 
 struct Link {
-  double gbit_per_s = 0;
+  double gbit_per_s = 0;     // Zero is no cap.
   uint64_t queue_bytes = 0;  // At each end.
+  uint32_t mtu = kUsualMtu;
 };
 
 // What a link carries in about 3 ms, but never so little that a few streams' windows overflow it.
@@ -69,6 +70,11 @@ class Fleet {
 
   // Gives a server's link this share of its rate, in both directions.
   absl::Status Throttle(int server, double share) const;
+  // Has a server's link lose every packet that is longer than this, in both directions, until it is mended.
+  absl::Status DropPackets(int server, int longer_than) const;
+  absl::Status Mend(int server) const;
+  // Runs a shell script in a server's network.
+  absl::Status Run(int server, const std::string& script) const { return Shell(servers_[server], script); }
   // By server, and as it sees it.
   std::vector<LinkBytes> Carried() const;
 

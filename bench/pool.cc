@@ -59,7 +59,7 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(const launch::PoolSpec& spec) 
 
 absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(launch::PoolSpec spec, const Fleet& fleet,
                                                   const FleetNodes& nodes) {
-  spec.nodes = 0;
+  const int count = static_cast<int>(std::exchange(spec.nodes, 0));
   spec.meta_host = Fleet::kSwitchHost;
   if (spec.token.empty()) {  // Nobody else can reach the fleet's addresses.
     spec.meta_flags.push_back("--insecure");
@@ -67,7 +67,7 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(launch::PoolSpec spec, const F
   }
   auto pool = Start(spec);
   KVTARN_TRY(pool.status());
-  for (int server = 0; server < fleet.size(); ++server) {
+  for (int server = 0; server < count; ++server) {
     KVTARN_TRY(fleet.Within(server, [&] { return (*pool)->StartNode(spec, nodes, server); }));
   }
   KVTARN_TRY((*pool)->AwaitFleetNodes());

@@ -36,7 +36,7 @@ class Pool {
                                                     const std::string& dir, Asks asks);
   // In a temporary folder. It is all gone when this object or this process ends.
   static absl::StatusOr<std::unique_ptr<Pool>> Start(const launch::PoolSpec& spec);
-  // The same with a node on each of the fleet's servers, and the metadata servers in its switch.
+  // The same with its nodes on the fleet's first servers, and the metadata servers in its switch.
   static absl::StatusOr<std::unique_ptr<Pool>> Start(launch::PoolSpec spec, const Fleet& fleet,
                                                      const FleetNodes& nodes);
   ~Pool();

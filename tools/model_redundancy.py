@@ -278,7 +278,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=3)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument(
-        "--budget", action="store_true", help="the write budget and sizes of tools/measure-fleet"
+        "--budget", action="store_true", help="the write budget and sizes of ./dev measure sweep"
     )
     parser.add_argument(
         "--shared-budget", action="store_true", help="nodes admit by the mean of their buckets"

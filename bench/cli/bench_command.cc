@@ -78,6 +78,7 @@ void AddBenchCommands(Command& kvtarn) {
   bench.Footer("docs/benchmarks.md says how each figure is measured.");
   AddFloorCommand(bench);
   AddBenchReplayCommand(bench);
+  AddBenchRateCommand(bench);
   AddBenchStormCommand(bench);
   AddMergeCommand(bench);
   AddBenchFanoutCommand(bench);

@@ -13,6 +13,7 @@
 namespace kvtarn::cli {
 
 void AddBenchReplayCommand(Command& bench);
+void AddBenchRateCommand(Command& bench);
 void AddBenchStormCommand(Command& bench);
 void AddBenchFanoutCommand(Command& bench);
 void AddBenchMetaCommand(Command& bench);

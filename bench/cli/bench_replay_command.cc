@@ -48,7 +48,6 @@ struct ReplayFlags {
   bool wide = false;
   double scale = 0;
   bench::Link link;
-  uint32_t mtu = bench::kUsualMtu;
   bench::FleetNodes nodes;
 
   BenchPoolFlags pool{.spec = {.nodes = 0, .memory_bytes = 0, .replicas = 0}};
@@ -137,7 +136,7 @@ absl::Status Complete(ReplayFlags& flags) {
     flags.pool.asks = flags.parts.part == 0 ? bench::Pool::Asks::kMeta : bench::Pool::Asks::kNobody;
   }
   if (!flags.replay.device.empty() &&
-      !(std::ifstream(absl::StrCat("/sys/class/net/", flags.replay.device, "/mtu")) >> flags.mtu)) {
+      !(std::ifstream(absl::StrCat("/sys/class/net/", flags.replay.device, "/mtu")) >> flags.link.mtu)) {
     return absl::InvalidArgumentError(absl::StrCat("--device: this machine has no ", flags.replay.device));
   }
   Default(flags.scale, 1);
@@ -217,7 +216,7 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_scale(flags.scale);
   setup.set_servers(flags.servers());
   setup.set_link_gbit_per_s(flags.link.gbit_per_s);
-  setup.set_mtu(flags.mtu);
+  setup.set_mtu(flags.link.mtu);
   setup.set_racks(flags.nodes.racks);
   setup.set_disk_bytes_per_s(flags.nodes.disk_bytes_per_s);
   setup.set_ssd_bytes(flags.pool.spec.ssd_bytes * flags.pool.spec.nodes);
@@ -419,6 +418,7 @@ void AddShapeFlags(Command& replay, ReplayFlags& flags) {
              1000);
   replay.AddSize("--link-queue", flags.link.queue_bytes,
                  "The queue at each end of a link; 0 is 4MB at 10 Gbit/s", 0, 1 << 30);
+  replay.Add("--mtu", flags.link.mtu, "Of the links", 1280, 65'000);
   replay.Add("--racks", flags.nodes.racks, "Label the nodes with this many racks", 0,
              bench::Fleet::kMostServers);
   replay.Add("--real-disk", flags.nodes.real_disk, "Keep the servers' SSDs under $TMPDIR, and not in memory");
@@ -455,7 +455,7 @@ void AddBenchReplayCommand(Command& bench) {
              "A restore that takes longer counts as infinite; 0 is 5s, or with --wide 15s", 0s);
   replay
       .Add("--fault", flags.fault,
-           "kill, pause or slow a server, slow its link, or do none of these; by name or role: link:node@20")
+           "kill, pause, slow, link, cut, jumbo or none, for a server's name or role: link:node@20")
       .Shown("KIND:SERVER@SECONDS");
   replay.Add("--pid", flags.pids, "Count this server's CPU, if the pool has no --dir: node=4242")
       .Shown("ROLE=PID");

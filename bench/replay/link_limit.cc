@@ -8,6 +8,9 @@ double LinkBytesPerS(const Setup& setup) {
   return setup.link_gbit_per_s() * kGB / 8 * PayloadShare(setup.mtu());
 }
 double RemoteShare(const Setup& setup) { return 1 - Ratio(1, setup.servers()); }
+double WantedBytes(const Sample& sample) {
+  return std::max(RestoredBytes(sample), Failed(sample) ? IdealBytes(sample) : 0);
+}
 
 LinkLimit::LinkLimit(const Setup& setup, Samples samples, const std::function<double(const Sample&)>& bytes) {
   std::ranges::stable_sort(samples, {}, &Sample::arrival_s);
@@ -21,9 +24,7 @@ LinkLimit::LinkLimit(const Setup& setup, Samples samples, const std::function<do
 }
 
 LinkLimit::LinkLimit(const Setup& setup, Samples samples)
-    : LinkLimit(setup, std::move(samples), [](const Sample& sample) {
-        return std::max(RestoredBytes(sample), Failed(sample) ? IdealBytes(sample) : 0);
-      }) {}
+    : LinkLimit(setup, std::move(samples), WantedBytes) {}
 
 std::vector<double> LinkLimit::EachMs(const Samples& samples) const {
   return Each(samples, [&](const Sample& sample) { return Ms(sample); });

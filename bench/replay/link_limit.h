@@ -15,12 +15,14 @@ namespace kvtarn::bench {
 double LinkBytesPerS(const Setup& setup);
 // The share of a restore's or a Put's bytes that crosses links.
 double RemoteShare(const Setup& setup);
+// What a request restored; or if it failed, what an ideal LRU would have held.
+double WantedBytes(const Sample& sample);
 
 class LinkLimit {
  public:
   // `bytes` says how much each request restores.
   LinkLimit(const Setup& setup, Samples samples, const std::function<double(const Sample&)>& bytes);
-  // For the hits that the run had. A restore that failed counts with what an ideal LRU would have held.
+  // For the hits that the run had.
   LinkLimit(const Setup& setup, Samples samples);
 
   // For one of the samples that this was made from.

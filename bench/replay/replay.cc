@@ -61,18 +61,22 @@ class Run {
     KVTARN_TRY(start.status());
     players.Start(*start);
 
+    bool struck = true;
     std::jthread saboteur;
     if (const auto& fault = options_.fault) {
       record_.set_fault(fault->text);
       record_.set_victim(fault->victim.name);
       record_.set_fault_s(ToSeconds(fault->at));
       if (setup_.servers() > 0 && fault->victim.place) record_.set_fault_server(*fault->victim.place);
-      saboteur = std::jthread([&](const std::stop_token& stop) { fault->Inflict(*start, stop); });
+      saboteur = std::jthread([&](const std::stop_token& stop) { struck = fault->Inflict(*start, stop); });
     }
     // Asking the nodes can take a while, so this has a thread of its own.
     auto traffic = std::async(std::launch::async, [&] { return MeasureTraffic(*start); });
     Watch(players, *start);
     for (const auto& [name, count] : traffic.get()) (*record_.mutable_traffic())[name] = count;
+    saboteur = {};
+    if (!struck)
+      return absl::FailedPreconditionError("the fault did not strike; cut and jumbo need nftables");
     return players.Collect(record_);
   }
 

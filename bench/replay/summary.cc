@@ -10,6 +10,7 @@
 #include "bench/fault.h"
 #include "bench/replay/ideal_lru.h"
 #include "bench/replay/link_limit.h"
+#include "bench/replay/perfect_link.h"
 #include "bench/replay/plan.h"
 #include "bench/replay/samples.h"
 #include "bench/replay/surge_cost.h"
@@ -41,6 +42,7 @@ class Summary {
     report["wait_ms"] = Percentiles(Each(measured_, WaitMs));
     report["answer_ms"] = Percentiles(Each(measured_, AnswerMs));
     report.update(has_links_ ? AgainstLinkLimit() : AgainstFloor());
+    if (has_links_) report.update(AgainstPerfectLink(setup_, all_, measured_));
     report.update({{"plain_miss_ms", PlainMisses()},
                    {"hit_rate", HitRates(measured_)},
                    {"hit_rate_largest_tenth", HitRates(largest_tenth_)},
@@ -277,11 +279,14 @@ class Summary {
                      {"misses_of_saved_data", Lost(after)}};
     if (!record_.fill().empty())
       report["victim_marked_slow"] = std::ranges::count(record_.marked_slow(), record_.victim()) > 0;
-    if (!record_.has_fault_server()) return report;
-    const auto elsewhere = [&](const Sample& sample) { return sample.server() != record_.fault_server(); };
+    if (!has_links_) return report;
+    const auto elsewhere = [&](const Sample& sample) {
+      return !record_.has_fault_server() || sample.server() != record_.fault_server();
+    };
     const Samples others = Where(after, elsewhere), others_before = Where(before, elsewhere);
     report["other_servers"] = {{"restores", others.size()},
                                {"p99_ms", Figure(P99Ms(others))},
+                               {"longest_ms", Figure(Percentile(Each(others, WaitMs), 1))},
                                {"link_limit_p99_ms", Figure(limit_.P99Ms(others))},
                                {"p99_before_ms", Figure(P99Ms(others_before))},
                                {"link_limit_p99_before_ms", Figure(limit_.P99Ms(others_before))},
@@ -349,6 +354,8 @@ std::string Brief(const Report& report) {
       " ({restores/errors_within_link_limit} within the link limit)",
       "link limit p99 {link_limit_ms/p99} ms, p50 {link_limit_ms/p50} ms; p99 over it {p99_over_link_limit}; "
       "links used {links/used_in}",
+      "mean over a perfect link's {mean_over_perfect}; slowdown of the shortest quarter: p50 "
+      "{shortest_quarter_slowdown/p50}, p99 {shortest_quarter_slowdown/p99}",
       "floor {floor/ms} ms; p99 over it {wait_floors/p99}",
       "hits {hit_rate/bytes} (ideal {hit_rate/ideal_lru}, raw {hit_rate/ideal_lru_raw}); Puts refused "
       "{puts/refused_share}; for each byte published: links {bytes_per_byte_published/on_links}, SSD "

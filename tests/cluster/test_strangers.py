@@ -1,6 +1,6 @@
 """A peer with no credential cannot take the time of the threads that serve the others.
 
-tools/measure-strangers times lookups under the same attacks.
+./dev measure strangers times lookups under the same attacks.
 """
 
 import contextlib

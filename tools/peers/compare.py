@@ -18,8 +18,6 @@ BUILD = HERE.parents[1] / "build/release"
 PACKAGES = Path(sysconfig.get_path("platlib"))
 
 MOONCAKE_VARIABLES = {
-    "MC_TCP_ENABLE_CONNECTION_POOL": "1",
-    "MC_TCP_SLICE_SIZE": str(1 << 20),
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
     "GLOG_minloglevel": "2",
     "PYTHONPATH": f"{HERE}:{PACKAGES}",
@@ -106,9 +104,11 @@ STORES = {
 def replay(store, traffic, seed, args):
     """One run on fresh servers. Returns its report, or None if there is none."""
     name, _, other_build = store.partition("=")
-    command = [other_build or BUILD / "kvtarn", "bench", "replay", "--json", "--seed", str(seed)]
+    command = [other_build or BUILD / "kvtarn", "bench", args.benchmark, "--json"]
     command += ["--nodes", str(args.nodes), *args.replay_flags]
-    command += [traffic] if Path(traffic).is_file() else ["--workload", traffic]
+    if args.benchmark == "replay":
+        command += ["--seed", str(seed)]
+        command += [traffic] if Path(traffic).is_file() else ["--workload", traffic]
     # A build from before there were links has only the one shape.
     if args.loopback and b"--loopback" in subprocess.check_output([*command[:3], "--help"]):
         command += ["--loopback"]
@@ -160,7 +160,10 @@ def parse_args():
     parser.add_argument("--mooncake-calls", type=int, help="restores that each of its clients has in flight")
     parser.add_argument("--mooncake-flag", action="append", default=[], help="for its master")
     parser.add_argument("--out", type=Path, help="append each run's report to this file, one a line")
+    parser.add_argument("--benchmark", choices=("replay", "rate"), default="replay")
+    parser.add_argument("--json", action="store_true", help="print each run's report, in place of the table")
     args, replay_flags = parser.parse_known_args()
+    args.json |= args.benchmark != "replay"
     args.replay_flags = replay_flags
     args.stores = args.stores.split(",")
     for store in args.stores:
@@ -172,7 +175,8 @@ def parse_args():
 def main():
     args = parse_args()
     complete = True
-    print_row(COLUMNS)
+    if not args.json:
+        print_row(COLUMNS)
     for round_number in range(args.rounds):
         first = round_number % len(args.stores)  # They take turns at going first.
         for traffic in args.traffic.split(","):
@@ -181,7 +185,11 @@ def main():
                 if report is None:
                     complete = False
                     continue
-                print_row(cell(report) for cell in COLUMNS.values())
+                complete &= not report["wrong_chunks"]
+                if args.json:
+                    print(json.dumps(report), flush=True)
+                else:
+                    print_row(cell(report) for cell in COLUMNS.values())
                 if args.out:
                     with args.out.open("a") as out:
                         print(json.dumps(report, separators=(",", ":")), file=out)

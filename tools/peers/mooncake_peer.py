@@ -1,6 +1,7 @@
 """Mooncake Store's side of the comparison: a client for mooncake.cc, and, when run, one storage process."""
 
 import ctypes
+import json
 import os
 import signal
 import socket
@@ -23,7 +24,21 @@ def own_host(master):
         return probe.getsockname()[0]
 
 
+def use_fast_tcp(host: str) -> None:
+    """Its newer engine's TCP transport, and no other."""
+    transports: dict[str, object] = {name: {"enable": False} for name in ("tcp", "rdma", "shm")}
+    transports["hp_tcp"] = {
+        "enable": True,
+        "bind_address": "",
+        "rail_addresses": [host],
+        "worker_count": 16,
+        "connections_per_peer": 4,
+    }
+    os.environ.update(MC_USE_TENT="1", MC_TENT_CONF=json.dumps({"transports": transports}))
+
+
 def connect(name, master, segment_bytes):
+    use_fast_tcp(own_host(master))
     store = MooncakeDistributedStore()
     if store.setup(name, "P2PHANDSHAKE", segment_bytes, 16 << 20, "tcp", "", master) != 0:
         raise RuntimeError(f"cannot join the Mooncake master at {master}")

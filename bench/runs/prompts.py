@@ -67,7 +67,7 @@ def measure(pool: Pool, args) -> dict:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="tools/measure-prompts", description=__doc__)
+    parser = argparse.ArgumentParser(prog="./dev measure prompts", description=__doc__)
     parser.add_argument("--chunk-bytes", type=int, default=MIB, help="the default needs 64 GB of memory")
     parser.add_argument("--replicas", type=int, default=0)
     parser.add_argument("--deaths", type=int, default=2)

@@ -202,7 +202,7 @@ def report(args) -> int:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="tools/measure-fleet", description=__doc__)
+    parser = argparse.ArgumentParser(prog="./dev measure sweep", description=__doc__)
     commands = parser.add_subparsers(required=True)
     runner = commands.add_parser("run", help="run cases, one at a time")
     runner.set_defaults(act=run)

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import payload, run, save, wait_until
-from measure_ssd import report, started
+from ssd import report, started
 
 MB = 1_000_000
 CHUNK_BYTES = 4 * MB

@@ -197,7 +197,7 @@ def admission(args) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="tools/measure-ssd", description=__doc__)
+    parser = argparse.ArgumentParser(prog="./dev measure ssd", description=__doc__)
     commands = parser.add_subparsers(required=True)
     for measure in (rate, capped, share, restart, hits, admission):
         command = commands.add_parser(measure.__name__, help=measure.__doc__)
