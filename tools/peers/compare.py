@@ -120,7 +120,7 @@ def replay(store, traffic, seed, args):
     if not reports:
         print(f"compare: no result for {name} on {traffic}; see {log.name}", file=sys.stderr)
         return None
-    reports[0]["setup"]["store"] = name
+    reports[0].setdefault("setup", {})["store"] = name
     return reports[0]
 
 
