@@ -208,7 +208,8 @@ def main() -> int:
     subprocess.run("ip link set lo up && mount -t tmpfs -o mode=700 tmpfs /run", shell=True, check=True)
     raise_file_limit()
 
-    run, report = Run(args), {"nodes": args.nodes}
+    run = Run(args)
+    report: Figures = {"nodes": args.nodes}
     for step in (
         run.start,
         run.idle,
