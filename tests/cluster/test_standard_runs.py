@@ -1,5 +1,6 @@
 """The standard runs, made tiny, give every figure that they name. What they measure is never asserted."""
 
+import os
 import subprocess
 import sys
 
@@ -17,8 +18,12 @@ TINY_RATE = [
 
 
 def measure(*words: str) -> dict[str, str]:
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     ran = subprocess.run(
-        [sys.executable, TREE / "bench/runs/standard.py", *words], capture_output=True, text=True
+        [sys.executable, TREE / "bench/runs/standard.py", *words],
+        env=environment,
+        capture_output=True,
+        text=True,
     )
     assert ran.returncode == 0, ran.stdout + ran.stderr
     pairs = (figure.rpartition(" ") for figure in ran.stdout.strip().partition(": ")[2].split("; "))
