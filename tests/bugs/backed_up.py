@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import kvtarn
 from harness import etcd, run, start, wait_until
+from harness.holds import release_hold
 
 ETCD = "--etcd=http://127.0.0.1:2379"
 METAS = {f"m{i}": f"127.0.0.1:{7001 + i}" for i in range(3)}
@@ -90,9 +91,7 @@ class BackedUpPool:
         self.start_metas(*METAS)
 
     def release(self) -> None:
-        """Ends the hold, once the pool has no other problem."""
-        wait_until(lambda: ["kvtarn release" in each for each in self.problems()] == [True], "only a hold", timeout=120)
-        run("release", f"--address={ADDRESS}")
+        release_hold(ADDRESS)
 
     def signal_nodes(self, number):
         for node in self.nodes:

@@ -1,4 +1,4 @@
-"""Ending the hold that follows a restore of etcd. Until then everything misses, which would hide a test's failure."""
+"""Ending the hold that follows a restore of etcd, which would otherwise hide a test's failure."""
 
 import json
 
@@ -12,5 +12,5 @@ def release_hold(address: str) -> None:
         status = json.loads(run("status", "--json", f"--address={address}", code=None).stdout or "{}")
         return status.get("hold", False) and len(status["problems"]) == 1
 
-    wait_until(is_only_held, "a pool that is healthy but for its hold")
+    wait_until(is_only_held, "a pool that is healthy but for its hold", timeout=120)
     run("release", f"--address={address}")
