@@ -104,7 +104,8 @@ TEST_F(Quota, AFloodEvictsOnlyItsOwnObjectsAndTheOldestFirst) {
 TEST_F(Quota, WhatIsReadOutlastsWhatIsNewer) {
   BootWithLimit(20);
   const Items read = Save(5);
-  const Items unread = Save(15);
+  // Servers compare ages by clocks whose rates differ by up to 2%, which here comes to 50 ms.
+  const Items unread = Save(15, kLimitedNamespace, 100ms);
   for (const Item& item : read) ASSERT_EQ(Get(item), StopReason::kNone);
   RunFor(1s);
   Save(10);
