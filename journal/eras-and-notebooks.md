@@ -32,6 +32,14 @@ Clients are not believed about versions, so a server tells them which map its ow
 
 That jump does not make ranks needless. A Clear can be made before the witness arrives, with a lower number than the objects that it must take.
 
+**Which leaders take a new epoch.** The model has only leaders without backups, and the first version renewed only those. That was a wrong guess. A leader with backups can sleep through
+a lost history in which it was replaced, wake after the restore, drop its restarted backups and go on in its old epoch. Its Removes then rank below the lost Puts. The simulator showed that
+once its sleeper also lost its messages. Now each backup must first be seen with the new era, which it cannot take if it knows of a lost history. Renewing every epoch would have ended all claims at each of etcd's elections.
+Such a leader also gave hits from its old index, 40 ms after the restore and before any heartbeat. Making lone leaders wait was not enough: one recruited a backup in 2 ms, and a
+sleeping backup took over as fast. So such a server plans nothing for 1.5 s, unless a peer that it has long known has its record, or it is the only server.
+
+**A server that wakes** first noticed its pause when etcd next answered. But its first call could be a swap, which reused a lost version and so hid the loss, in 6 of 5,000 runs. It now glances first.
+
 **Sessions** were an epoch times 2^24 plus a count, which no longer fits. They did not have to widen: a node orders them by the epoch that asked, and then by id.
 
 **Clears in the record.** Each swap carried the whole record twice, and 1,000 Clears added 275 MiB to each member of etcd. Giving Clears keys of their own in the logic would have cost the

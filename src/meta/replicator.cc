@@ -32,7 +32,10 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
            .answered =
                [this](Instant now) {
                  if (!copies_) return;
-                 if (record_store_.era_due() && record_store_.can_swap()) copies_->RenewLoneEpochs(now);
+                 if (record_store_.era_due() && record_store_.can_swap()) {
+                   copies_->DoubtEpochs(now);
+                   membership_.Listen();
+                 }
                  copies_->EtcdAnswered();
                },
            // As after a swap that lost to another, the backups that resigned for it take batches again.
@@ -111,6 +114,7 @@ void Replicator::Disconnected(Instant now, const Address& peer) {
 void Replicator::Advance(Instant now) {
   peers_.AdvanceClock(now);
   if (copies_ && record_store_.can_swap()) copies_->RenewEarlyEpochs(now);
+  if (copies_ && !record_store_.era_due()) copies_->HearBackupsVouch();
   if (copies_) review_due_ |= copies_->Advance(now);
   // Or those shards would be down until etcd was well again.
   if (copies_ && !record_store_.can_swap() && !record_store_.undecided()) copies_->CallOffHandovers(now);
@@ -152,12 +156,18 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
 // shards then go on as they are. Returns whether a plan was made, which may have begun work for the next
 // turn.
 bool Replicator::TalkToEtcd(Instant now) {
+  if (record_store_.MayHaveLapsed(now) && !KVTARN_MUTANT("swap_follows_pause")) {
+    record_store_.Glance();
+    if (copies_) copies_->EtcdAsked(/*proves=*/false);
+    return false;
+  }
   const bool planned = (review_due_ || record_store_.era_due()) && record_store_.can_swap();
   if (planned) {
     review_due_ = false;
     PoolRecord next = record();
     PlanEra(next);
-    if (copies_) Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
+    if (copies_ && !membership_.Listening(record()))
+      Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
     clears_.Plan(next);
     quota_changes_.Plan(next);
     order_changes_.Plan(next);

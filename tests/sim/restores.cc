@@ -58,13 +58,16 @@ class Restorer {
   uint64_t quota_bytes_ = 0;
   uint64_t last_hit_ = 0;
   Time restored_at_{};
+  bool leader_slept_ = false;
 };
 
 Restorer::Restorer(World& world) : world_(world), dice_(world.scheduler) {
-  // These take etcd for one that never goes back, and know nothing of holds.
-  dice_.excuses = [](std::string_view check) {
+  // These take etcd for one that never goes back, and know nothing of holds. A leader that slept through
+  // a lost history does not know its leases either.
+  dice_.excuses = [this](std::string_view check) {
     return check == "removed" || check == "cleared" || check == "saved" || check == "winners" ||
-           check == "revived" || check == "deposed" || check == "committed";
+           check == "revived" || check == "deposed" || check == "committed" ||
+           (check == "lease" && leader_slept_);
   };
   for (MetaHost& server : world.metas) server.may_fail = true;
   for (uint64_t i = 0; i < 6; ++i) keys_.push_back({world.NewItem(NamespaceId{1 + i % 3})});
@@ -112,11 +115,13 @@ void Restorer::SetQuota() {
 }
 
 std::optional<Time> Restorer::Read(const KeyFacts& key) {
-  if (world_.Get(client(), key.item, 1s) != StopReason::kNone) return std::nullopt;
+  last_hit_ = 0;
+  const bool read = world_.Get(client(), key.item, 1s) == StopReason::kNone;
+  if (last_hit_ == 0 || world_.ledger.object(last_hit_).key != key.item.key.key) return std::nullopt;
   const Time put_at = world_.ledger.object(last_hit_).put->began_at;
   if (put_at < key.void_before)
     dice_.Fail("undone", "object ", last_hit_, " has outlived the call at ", ToSeconds(key.void_before));
-  return put_at;
+  return read ? std::optional(put_at) : std::nullopt;
 }
 
 void Restorer::MakeCalls(bool reads) {
@@ -153,10 +158,11 @@ void Restorer::Restore(const EtcdCluster::Backup& backup, Servers servers) {
   for (MetaHost& server : world_.metas) {
     if (servers == Servers::kOneAsleep && &server == &world_.metas.front() && world_.metas.size() > 1) {
       server.Pause();
-    } else if (servers != Servers::kRunning) {
+    } else if (servers == Servers::kRecovered || (servers != Servers::kRunning && server.running())) {
       server.Kill();
     }
   }
+  if (dice_.Chance(0.3)) world_.network.weather = {.latency = 2ms, .loss = 0.02, .repetition = 0.02};
   world_.etcd.Restore(backup);
   restored_at_ = dice_.now();
   if (servers == Servers::kRecovered)
@@ -180,10 +186,15 @@ void Restorer::Round() {
   const EtcdCluster::Backup backup = world_.etcd.BackUp();
   for (KeyFacts& key : keys_) key.remove_lost = false;
 
-  // The history that will be lost. The first node may hear nothing of it.
+  // The history that will be lost. The first node may hear nothing of it, and likewise one leader.
+  MetaHost* sleeper = world_.metas.size() > 1 && dice_.Chance(0.3) ? world_.LeaderOf(ShardId{}) : nullptr;
+  if (sleeper != nullptr) sleeper->Pause();
+  leader_slept_ = sleeper != nullptr;
+  world_.network.filter = [sleeper](const Packet& packet) { return &packet.to != sleeper; };
   if (dice_.Chance(0.5)) SendAway(world_.nodes.front());
   for (uint64_t restarts = dice_.Chance(0.5) ? dice_.Between(1, 4) : 0; restarts > 0; --restarts) {
     MetaHost& server = dice_.Pick(world_.metas);
+    if (!server.running()) continue;
     server.Kill();
     server.Start();
     world_.RunFor(15s);
@@ -195,6 +206,8 @@ void Restorer::Round() {
   const bool witness_stays = dice_.Chance(0.5);
   for (size_t i = witness_stays ? 2 : 1; i < world_.nodes.size(); ++i) SendAway(world_.nodes[i]);
   Restore(backup, servers);
+  world_.network.filter = nullptr;
+  if (sleeper != nullptr) sleeper->Resume();
   world_.nodes.front().Resume();
   world_.nodes.front().Start();
   // Otherwise nothing that runs knows of the loss, and lost calls are undone until a witness returns.

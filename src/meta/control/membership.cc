@@ -13,7 +13,9 @@ void Membership::Follow(const PoolRecord& previous, const PoolRecord& record) {
     changed_at_ = peers_.awake();
   }
   absl::erase_if(challenged_, [&](const auto& entry) { return record.Server(entry.first) == nullptr; });
+  absl::erase_if(known_since_, [&](const auto& entry) { return record.Server(entry.first) == nullptr; });
   for (const ServerRecord& server : record.servers) {
+    known_since_.try_emplace(server.id, peers_.awake());
     if (server.challenged_in == 0) continue;
     Challenged& seen = challenged_[server.id];
     if (seen.in_version != server.challenged_in) seen = {server.challenged_in, peers_.awake()};
@@ -35,6 +37,16 @@ void Membership::Follow(const PoolRecord& previous, const PoolRecord& record) {
 
 void Membership::EtcdFailed() {
   for (auto& [id, seen] : challenged_) seen.since = peers_.awake();
+}
+
+bool Membership::Listening(const PoolRecord& record) const {
+  if (peers_.awake() >= listens_until_ || record.servers.size() == 1 ||
+      KVTARN_MUTANT("doubted_copy_serves_at_once"))
+    return false;
+  return std::ranges::none_of(known_since_, [&](const auto& entry) {
+    return entry.first != peers_.self() && peers_.awake() - entry.second >= config_.timing.node_absent &&
+           peers_.Has(entry.first, record, Eras::BaseOf(record.version));
+  });
 }
 
 void Membership::Plan(PoolRecord& next) {

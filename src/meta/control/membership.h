@@ -28,6 +28,12 @@ class Membership {
   // The list of servers has stood for long enough that each has been heard, if it is up.
   bool Settled() const { return peers_.awake() - changed_at_ >= config_.timing.copy_silence; }
 
+  // etcd may have lost a history in which this server's copies were dropped as out of date. So it changes no
+  // shard until the nodes have had time to show that, unless a server that has been listening to them has its
+  // record.
+  void Listen() { listens_until_ = peers_.awake() + config_.timing.node_absent; }
+  bool Listening(const PoolRecord& record) const;
+
   // Creates the pool if need be and adds this server; later, answers challenges and removes retired servers.
   void Plan(PoolRecord& next);
 
@@ -52,6 +58,8 @@ class Membership {
   bool enrolled_ = false;
   std::optional<absl::Status> dismissal_;
   Duration changed_at_{};
+  Duration listens_until_{};
+  absl::btree_map<Incarnation, Duration> known_since_;
   absl::btree_map<Incarnation, Challenged> challenged_;  // The latest challenge seen of each server.
 };
 

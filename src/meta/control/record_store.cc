@@ -9,6 +9,7 @@ namespace {
 
 // Of Timing::copy_silence. A server that runs asks etcd after three, and a call seldom takes as many.
 constexpr int kSilencesInALapse = 6;
+constexpr int kSilencesInAPause = 4;
 
 bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
   if (earlier.version == 0) return true;
@@ -20,6 +21,10 @@ bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
 }
 
 }  // namespace
+
+bool RecordStore::MayHaveLapsed(Instant now) const {
+  return etcd_.restarts() != restarts_seen_ || now - call_ended_ > kSilencesInAPause * timing_.copy_silence;
+}
 
 void RecordStore::Read() { etcd_.Read(BeginCall()); }
 

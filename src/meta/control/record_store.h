@@ -39,6 +39,9 @@ class RecordStore {
   uint64_t lapses() const { return lapses_; }
   // Whether the server has yet to begin an era since the last of those (eras.h).
   bool era_due() const { return lapses_before_era_ != lapses_; }
+  // Whether the next answer may show a lapse. Until it has come, a swap could issue a version that etcd has
+  // lost.
+  bool MayHaveLapsed(Instant now) const;
 
   // So many writes to the archive have been confirmed, and each wants a swap after it (recent_writes.h).
   void NoteWrites(uint64_t count) { writes_ = count; }

@@ -21,6 +21,9 @@ void Copies::FollowRecord(Instant now) {
       EnterEpoch(now, ShardId{i});
     } else if (copy.leader) {
       copy.leader->Adopt(record.backups);
+      const auto dropped = [&](Incarnation id) { return !record.HasBackup(id); };
+      if (std::ranges::any_of(copy.yet_to_vouch, dropped) && !KVTARN_MUTANT("doubted_epoch_kept"))
+        RenewEpoch(now, ShardId{i});
     } else if (copy.backup && copy.listed && !listed && !KVTARN_MUTANT("stale_backup_promoted")) {
       DropBackup(ShardId{i});
     } else if (copy.backup) {
@@ -213,11 +216,18 @@ void Copies::RenewEarlyEpochs(Instant now) {
   }
 }
 
-void Copies::RenewLoneEpochs(Instant now) {
-  if (KVTARN_MUTANT("lone_epoch_kept")) return;
+void Copies::DoubtEpochs(Instant now) {
   for (uint32_t i = 0; i < copies_.size(); ++i) {
-    if (record_.shards[i].backups.empty()) RenewEpoch(now, ShardId{i});
+    if (!copies_[i].leader) continue;
+    copies_[i].yet_to_vouch = record_.shards[i].backups;
+    if (copies_[i].yet_to_vouch.empty() && !KVTARN_MUTANT("lone_epoch_kept")) RenewEpoch(now, ShardId{i});
   }
+}
+
+void Copies::HearBackupsVouch() {
+  for (Copy& copy : copies_)
+    std::erase_if(copy.yet_to_vouch,
+                  [&](Incarnation id) { return peers_.Has(id, record_, record_.version); });
 }
 
 void Copies::CallOffHandovers(Instant now) {

@@ -41,11 +41,13 @@ class Copies : public ShardLog {
   // in progress if one comes soon. Once all that it did is committed it has Yielded, and may name a
   // successor.
   void BeginHandover(ShardId shard, Incarnation heir);
-  // These stop some leaders at once, and have them begin new epochs: those whose epochs are below the
-  // record's least, or those without backups, whom another server may have replaced in a history that etcd
-  // has lost.
+  // Stops at once the leaders whose epochs are below the record's least, and has them begin new ones.
   void RenewEarlyEpochs(Instant now);
-  void RenewLoneEpochs(Instant now);
+  // etcd may have lost a history in which this server's leaders were replaced, and later calls must outrank
+  // that. So each renews its epoch, unless all its backups show that they know of no such history.
+  void DoubtEpochs(Instant now);
+  // They show that by having the record, once this server has begun an era in it.
+  void HearBackupsVouch();
   // Leaders that have yielded go on in the same epoch, as a successor would in the next. No swap that names a
   // successor may still take effect.
   void CallOffHandovers(Instant now);
@@ -80,6 +82,7 @@ class Copies : public ShardLog {
     Duration handover_began{};
     Duration wound_down{};  // When it last had work that only it could finish.
     bool yielded = false;
+    std::vector<Incarnation> yet_to_vouch;
   };
 
   void EnterEpoch(Instant now, ShardId shard);

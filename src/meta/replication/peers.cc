@@ -231,11 +231,13 @@ const Peers::Peer& Peers::Of(Incarnation id) const {
 }
 
 // A greater version from another era may be of a history that etcd has lost.
+bool Peers::Has(Incarnation id, const PoolRecord& record, uint64_t version) const {
+  return !Gone(id) && Of(id).record_version >= version && record.eras.IsOwn(Of(id).record_version);
+}
+
 bool Peers::LeadersHave(const PoolRecord& record, uint64_t version) const {
   return std::ranges::all_of(record.shards, [&](const ShardRecord& shard) {
-    if (shard.leader == self() || Gone(shard.leader)) return true;
-    const uint64_t theirs = Of(shard.leader).record_version;
-    return theirs >= version && record.eras.IsOwn(theirs);
+    return shard.leader == self() || Gone(shard.leader) || Has(shard.leader, record, version);
   });
 }
 

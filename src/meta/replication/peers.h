@@ -78,6 +78,8 @@ class Peers {
   // It hears fewer storage nodes than this server does, as one that has just started is bound to.
   bool HearsFewerNodes(Incarnation id) const { return id != self_ && Of(id).nodes_heard < nodes_heard_; }
   void set_nodes_heard(uint32_t count) { nodes_heard_ = count; }
+  // Whether the peer has that version of `record`, or one that follows it.
+  bool Has(Incarnation id, const PoolRecord& record, uint64_t version) const;
   // Whether every shard's leader has that version of the record. It is enough to ask those that `record`
   // names. Earlier ones are fenced, and later ones will learn that they lead from a later record.
   bool LeadersHave(const PoolRecord& record, uint64_t version) const;
