@@ -1,5 +1,7 @@
 # Making Remove final, and making it act once
 
+Nodes are no longer asked: [a shard keeps every bar](keeping-every-bar.md) instead. The cutoff is as described here.
+
 **Problem.** A Remove took the key's record out of the index and was confirmed. But nodes are the memory from which an index
 is rebuilt, and they could hold more than it listed. The fault suite showed it: a promoted object's spare had left the index under
 a lease, unknown to its node. The key was removed, every metadata server died 0.29 s later, and the rebuild adopted the spare. Two

@@ -1,4 +1,4 @@
-# A node that was given up loses its objects to Removes of other keys (open)
+# A node that was given up loses its objects to Removes of other keys
 
 **How it shows.** A node is away until it is given up, and 20,000 Removes of other keys reach one shard meanwhile. It returns intact, and all 20 objects of which it had the
 only copy are freed. With 1,000 Removes, none is.
@@ -13,9 +13,8 @@ only copy are freed. With 1,000 Removes, none is.
 |---|---|---|
 | Removed objects return | Release 0.2.0 | A wrong answer |
 | Removes are refused until the node is back | [The second fix](removes-destroy-returning.md) | One dead node stopped every tenant's Removes for an hour (`dead_node_blocks_removes.py`) |
-| The node's older objects are freed | Now, and only once it has been given up | Misses, where no repair was possible |
+| The node's older objects are freed | 7bf192d, and only once it has been given up | Misses, where no repair was possible |
 
-A drive notes how far the shard has forgotten, and not how far it has obeyed itself. So the 16,384 include up to 4,352 from before it went away, and one that fails while the shard already
-remembers them all has only 256 to spare. [A failed drive](few-removes-cost-a-drive.md) used to have no more than that at any time.
+**Fix.** [Every bar is kept](../keeping-every-bar.md). What gives is again that Removes are refused, but only at 8 million keys, whichever nodes are away.
 
-**Test.** `tests/bugs/given_up_node_loses.py`, which is expected to fail.
+**Test.** `tests/bugs/given_up_node_loses.py`. It now also removes some of the node's keys, and rebuilds the shard.

@@ -25,7 +25,7 @@ restarted. They came back from an SSD that had failed, 4,096 Removes later. And 
 is as it was before the Remove. Only refusing every Remove without etcd would help. And a shard of bounded memory that is sent Removes without end must in the end refuse them, or
 distrust a node that is away. It refuses while the pool is waiting for that node, which is 13.5 s, or the time of a graceful restart, and distrusts it afterwards.
 
-**Tests.** `tests/bugs/removed_returns.py rebuild`, `removed_returns_from_ssd.py`, `dead_node_blocks_removes.py`, `tests/cluster/test_horizons.py`, and eight scenarios in
+**Tests.** `tests/bugs/removed_returns.py rebuild`, `removed_returns_from_ssd.py`, `dead_node_blocks_removes.py`, `tests/cluster/test_bars.py`, and eight scenarios in
 `tests/sim/scenarios/remove_test.cc`. Three seeds in ten now keep only a few bars. The simulator and the fault suite excuse a return only if etcd may have refused the Remove.
 The deliberate bugs are `bars_lost_in_rebuild` and `horizon_ignored`.
 

@@ -186,6 +186,9 @@ void Shards::ReceiveFromNode(const wire::Message& message) {
     leader.inventories.Receive(slot, item);
     if (!item.replicas().empty()) leader.repairs.HoldOff();
   });
+  each_in_scope(message.key_answers(), [&](Leader& leader, Slot, const wire::KeyQuestion& item) {
+    leader.rebuild.Hear(*node, item);
+  });
   each(message.replica_reports(),
        [&](Leader& leader, Slot slot, const wire::ReplicaReport& item) { Report(leader, slot, item); });
   each(message.copy_progress(), [&](Leader& leader, Slot slot, const wire::CopyProgress& item) {

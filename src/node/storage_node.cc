@@ -50,6 +50,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
+  for (const auto& question : message.key_questions()) sessions_.OnKeyQuestion(from, question);
   for (const auto& attached : message.attacheds()) {
     if (sessions_.OnAttached(from, attached)) vetting_.Attached(attached, leaders_.shard_count());
   }

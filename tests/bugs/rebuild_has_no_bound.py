@@ -1,8 +1,9 @@
-"""A rebuild lasts for as long as one node is still listing what it holds. Until then Puts are refused, and no
-lease is taken to have ended, so the bound on a lease is not a number.
+"""A rebuild lasts for as long as one node is still listing what it holds. Until then that node takes no
+Put, so a pool with too few other nodes refuses them.
 
 The only metadata server restarts, and large packets reach it at 4 Mbit/s. Passes if a Put is stored within
-20 s, which is the 12 s of a rebuild and room to spare. With `control`, the link is not slowed.
+20 s, which is the 12 s of a rebuild and room to spare. With `control`, the link is not slowed. With `beside`,
+there is a second node, which is empty, and no saved key may be stored again.
 """
 
 import subprocess
@@ -18,6 +19,8 @@ for batch in range(300):
     keys = [f"old-{batch}-{n}" for n in range(1000)]
     assert {result.value for result in client.publish(keys, [b"bytes"] * len(keys))} == {"stored"}
 
+if "beside" in sys.argv:
+    pool.add_node("empty")
 meta = pool.names("meta")[0]
 port = pool.address.rpartition(":")[2]
 if "control" not in sys.argv:
@@ -36,5 +39,9 @@ while (result := client.put(f"new-{time.monotonic()}", b"bytes").value) != "stor
     if time.monotonic() > began + 20:
         break
     time.sleep(0.5)
+if "beside" in sys.argv:
+    keys = [f"old-0-{n}" for n in range(100)]
+    if any(again.value == "stored" for again in client.publish(keys, [b"other"] * len(keys), timeout=5)):
+        verdict(True, "a saved key was stored again")
 print(pool.status()["problems"])
 verdict(result != "stored", f"{time.monotonic() - began:.0f} s after the restart, a Put is {result}")

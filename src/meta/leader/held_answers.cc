@@ -22,6 +22,9 @@ void Add(wire::Message& to, wire::InventoryRequest* item) {
   to.mutable_inventory_requests()->UnsafeArenaAddAllocated(item);
 }
 void Add(wire::Message& to, wire::Attached* item) { to.mutable_attacheds()->UnsafeArenaAddAllocated(item); }
+void Add(wire::Message& to, wire::KeyQuestion* item) {
+  to.mutable_key_questions()->UnsafeArenaAddAllocated(item);
+}
 void Add(wire::Message& to, wire::CopyOrder* item) {
   to.mutable_copy_orders()->UnsafeArenaAddAllocated(item);
 }

@@ -61,7 +61,7 @@ class HeldAnswers {
     Address peer;
     std::shared_ptr<Outbox::Arena> arena;
     OneOf<wire::LookupAnswer, wire::ClaimAnswer, wire::PublishAnswer, wire::Cutoff, wire::Done, wire::Verdict,
-          wire::InventoryRequest, wire::Attached, wire::CopyOrder, wire::Explanation>
+          wire::InventoryRequest, wire::Attached, wire::KeyQuestion, wire::CopyOrder, wire::Explanation>
         item;
   };
 

@@ -44,7 +44,8 @@ struct Leader {
   Sessions sessions{leadership};
   Removals removals{leadership, sessions};
   Bars bars;
-  Claims claims{leadership, sessions, removals};
+  Rebuild rebuild{leadership, sessions, bars};
+  Claims claims{leadership, sessions, removals, rebuild};
   Groups groups{leadership, claims};
   Confirmations confirmations{leadership, sessions};
   CopyTickets copies{leadership, sessions, removals, confirmations};
@@ -52,7 +53,6 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
-  Rebuild rebuild{leadership, sessions, bars};
   Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};

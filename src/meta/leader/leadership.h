@@ -44,6 +44,9 @@ class Leadership {
   Instant RebuiltAt() const {
     return rebuilding() ? std::max(*index_.grace_until(), now() + timing().copy_heartbeat) : kLongAgo;
   }
+  // The same for the leases from before the rebuild, which end while a slow node is still listing.
+  Instant OldLeasesEndAt() const { return old_leases_ended_ ? kLongAgo : RebuiltAt(); }
+  void EndOldLeases() { old_leases_ended_ = true; }
 
   Generation GenerationOf(NamespaceId name_space) const { return namespaces().CurrentGeneration(name_space); }
   // No leader can have issued its ticket, by this server's record. So etcd has gone back (R12).
@@ -115,6 +118,7 @@ class Leadership {
   ShardId shard_;
   Epoch epoch_;
   Racks racks_{index_, shared_state_.fleet};
+  bool old_leases_ended_ = false;
   HeldAnswers answers_;
   std::deque<std::pair<Round, ObjectId>> unsent_tickets_;
   std::string encoded_;  // Kept for its capacity.

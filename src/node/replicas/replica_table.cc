@@ -233,15 +233,13 @@ std::vector<Replica*> ReplicaTable::InShard(ShardId shard, Position from, std::o
   return replicas;
 }
 
-std::vector<ReplicaId> ReplicaTable::BornBefore(const Key& key, Birth cutoff) const {
-  std::vector<ReplicaId> ids;
+bool ReplicaTable::Holds(const Key& key) const {
   const ShardIndex& index = by_shard_[ShardIndexOf(key)];
   const uint64_t hash = hasher_(key);
   for (auto it = index.lower_bound({hash, ReplicaId{}}); it != index.end() && it->first == hash; ++it) {
-    const Object& object = replicas_.at(it->second)->object;
-    if (object.key == key && object.birth() < cutoff) ids.push_back(it->second);
+    if (replicas_.at(it->second)->object.key == key) return true;
   }
-  return ids;
+  return false;
 }
 
 void ReplicaTable::SetShardCount(uint32_t shard_count) {

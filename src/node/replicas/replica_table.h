@@ -131,8 +131,8 @@ class ReplicaTable {
   Replica* FirstAfter(ReplicaId id) const;
   // From `from` to just before `to`, or to the end.
   std::vector<Replica*> InShard(ShardId shard, Position from, std::optional<Position> to) const;
-  // The key's replicas of objects born before `cutoff`, even those dropped and not yet gone.
-  std::vector<ReplicaId> BornBefore(const Key& key, Birth cutoff) const;
+  // Whether it has a replica of the key, in any state.
+  bool Holds(const Key& key) const;
   // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
   void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
     replace_ = std::move(replace);

@@ -80,6 +80,16 @@ void Sessions::SendPage(ShardId id, uint32_t page, InDoubt in_doubt) {
   }
 }
 
+// A process that has not begun the session may have yet to read its drives.
+void Sessions::OnKeyQuestion(const Address& from, const wire::KeyQuestion& question) {
+  const Shard* shard = HearFrom(from, question.scope());
+  const SessionId session{question.scope().session()};
+  const Key key = FromWire(question.key());
+  if (shard == nullptr || shard != &ShardFor(key) || session != shard->session || session == SessionId{})
+    return;
+  Tell(key, &wire::Message::add_key_answers).set_held(table_.Holds(key));
+}
+
 bool Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
   Shard* shard = HearFrom(from, attached.scope());
   const SessionId session{attached.scope().session()};

@@ -20,6 +20,7 @@ class Sessions {
   // Answers with a page. Returns whether the request ended a session and began another.
   using InDoubt = absl::FunctionRef<bool(const Replica& replica)>;
   bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, InDoubt in_doubt);
+  void OnKeyQuestion(const Address& from, const wire::KeyQuestion& question);
   // Returns whether that opened the session.
   bool OnAttached(const Address& from, const wire::Attached& attached);
 

@@ -116,6 +116,19 @@ TEST_F(BarsTest, ReachEveryNewCopySoThatAFailoverNeedsNoEtcd) {
   EXPECT_EQ(etcd_.readings_of_bars, 0);
 }
 
+TEST_F(BarsTest, APackThatIsPutBackDuringAHoldTakesItsObjects) {
+  RemoveFromAbsentNode();
+  auto lost = std::exchange(etcd_.values, {});
+  held_ = true;
+  RebuildWholly();
+  Restart("a", /*keeps_replicas=*/true);
+  Pass(1s);
+  ASSERT_EQ(Status().counters().at("records_held"), 2);
+  etcd_.values.merge(lost);
+  held_ = false;
+  ExpectItStaysRemoved();
+}
+
 TEST_F(BarsTest, APackThatCannotBeReadKeepsTheShardClosed) {
   RemoveFromAbsentNode();
   const auto intact = etcd_.values;

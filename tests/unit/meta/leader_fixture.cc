@@ -145,6 +145,12 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
     for (size_t i = request.page() * kReplicasPerPage; i < end; ++i) *page.add_replicas() = node.listed[i];
     page.set_last(end == node.listed.size());
   }
+  for (const wire::KeyQuestion& question : message.key_questions()) {
+    const auto has_key = [&](const auto& replica) {
+      return replica.object().key().low() == question.key().low();
+    };
+    (*reply.add_key_answers() = question).set_held(std::ranges::any_of(node.listed, has_key));
+  }
   for (const auto& attached : message.attacheds())
     node.attached |= attached.scope().session() == node.session;
 

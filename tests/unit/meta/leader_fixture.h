@@ -99,6 +99,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   std::map<std::string, PlayedNode> nodes_;
   std::map<Address, wire::Message> heard_;  // By clients, and not yet returned by Send.
   bool rounds_finish_ = true;
+  bool held_ = false;  // As after a loss in etcd.
   bool congested_ = false;
   bool stuck_ = false;
   Archive* archive_;                // Of the next leader.
@@ -113,6 +114,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
   bool IsCleared(NamespaceId, Generation generation) const override { return Raw(generation) < generation_; }
   bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > generation_; }
+  bool IsHeld(Epoch) const override { return held_; }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return generation_ + prefixes_.size(); }
 

@@ -87,6 +87,27 @@ TEST_F(LeaderTest, ARebuildLastsWhileInventoriesKeepComingAndNoLonger) {
   Put(30, 1);
 }
 
+TEST_F(LeaderTest, AnOverdueRebuildFreesSpaceAndGrantsTheKeysThatASlowNodeLacks) {
+  AddNodes({"slow"});
+  for (uint64_t key = 0; key < 30; ++key) Put(key, 1);
+  AddNodes({"prompt"});
+  nodes_["slow"].pages = 1;
+  Rebuild();
+  Pass(timing_.grace - 1s);
+  EXPECT_EQ(Claim(30, 1, 1).outcome(), ClaimAnswer::REFUSED);
+  nodes_["slow"].pages = 1;
+  Pass(2s);
+  for (uint64_t key = 0; key < 30; ++key) {
+    const bool listed = Claim(key, 1, 1).outcome() != ClaimAnswer::WAIT;
+    ASSERT_EQ(Claim(key, 1, 1).outcome(), ClaimAnswer::REFUSED) << listed;
+  }
+  EXPECT_EQ(Claim(30, 1, 1).outcome(), ClaimAnswer::WAIT);
+  const wire::Target replica = Put(30, 1).at(0);
+  Pass(1s);
+  EXPECT_EQ(Evict(30, replica).outcome(), wire::Verdict::FREE);
+  EXPECT_TRUE(Status().leads(0).rebuilding());
+}
+
 // Key 1 is on a node that has yet to be heard since the rebuild began.
 class LateNodeTest : public LeaderTest {
  protected:

@@ -1,11 +1,19 @@
 #include "meta/leader/nodes/rebuild.h"
 
 #include "base/probe.h"
+#include "wire/convert.h"
 
 namespace kvtarn::meta {
+namespace {
 
-Rebuild::Rebuild(Leadership& leadership, const Sessions& sessions, const Bars& bars)
-    : leadership_(leadership), bars_(bars) {
+// The answers share slow links with the inventories.
+constexpr size_t kMostNodesAsked = 8;
+constexpr size_t kMostQuestions = 4'096;
+
+}  // namespace
+
+Rebuild::Rebuild(Leadership& leadership, Sessions& sessions, const Bars& bars)
+    : leadership_(leadership), sessions_(sessions), bars_(bars) {
   if (!leadership.rebuilding()) return;
   for (uint32_t i = 0; i < leadership.fleet().size(); ++i) {
     if (sessions.OpenOf(NodeId{i})) pages_[NodeId{i}] = kWhole;
@@ -35,6 +43,50 @@ bool Rebuild::AnyOwes() const {
   return false;
 }
 
+std::optional<std::vector<Slot>> Rebuild::SessionsThatOwe() const {
+  std::vector<Slot> slots;
+  for (uint32_t i = 0; i < leadership_.fleet().size(); ++i) {
+    if (!Owes(NodeId{i})) continue;
+    const std::optional<Slot> slot = sessions_.CurrentOf(NodeId{i});
+    if (!slot || !pages_.contains(NodeId{i}) || !sessions_.NodeOf(*slot).reachable() ||
+        slots.size() == kMostNodesAsked)
+      return std::nullopt;
+    slots.push_back(*slot);
+  }
+  return slots;
+}
+
+// A node takes no write until its inventory is whole, so its answer stays true.
+Rebuild::Vacancy Rebuild::VacancyOf(const Key& key) {
+  if (!leadership_.rebuilding()) return Vacancy::kVacant;
+  const std::optional<std::vector<Slot>> owing = overdue() ? SessionsThatOwe() : std::nullopt;
+  if (!owing || (questions_.size() == kMostQuestions && !questions_.contains(key))) return Vacancy::kUnknown;
+  const Instant now = leadership_.now();
+  const Duration patience = leadership_.timing().claim_term;
+  const auto [entry, is_new] = questions_.try_emplace(key, Question{.give_up_at = now + patience});
+  if (is_new) questions_forgotten_.Set(now + 2 * patience, key);
+  const Question& question = entry->second;
+
+  Vacancy vacancy = Vacancy::kVacant;
+  for (const Slot slot : *owing) {
+    if (question.lacking.contains(sessions_.NodeIdOf(slot))) continue;
+    if (question.held || now >= question.give_up_at) return Vacancy::kUnknown;
+    ToWire(key, sessions_.Tell<wire::KeyQuestion>(slot).mutable_key());
+    vacancy = Vacancy::kAsked;
+  }
+  return vacancy;
+}
+
+void Rebuild::Hear(NodeId node, const wire::KeyQuestion& answer) {
+  const auto question = questions_.find(FromWire(answer.key()));
+  if (question == questions_.end()) return;
+  if (answer.held() && !KVTARN_MUTANT("unlisted_key_claimed")) {
+    question->second.held = true;
+  } else {
+    question->second.lacking.insert(node);
+  }
+}
+
 // A server that is running polls its leaders at each of the fleet's ticks, so a longer gap is a pause.
 void Rebuild::CountTime() {
   const Duration gap = leadership_.now() - std::exchange(counted_at_, leadership_.now());
@@ -49,11 +101,12 @@ void Rebuild::CountTime() {
 
 Instant Rebuild::Poll() {
   const Instant now = leadership_.now();
+  while (const std::optional<Key> key = questions_forgotten_.TakeDue(now)) questions_.erase(*key);
   if (!leadership_.rebuilding()) return kNever;
   CountTime();
   const Timing& timing = leadership_.timing();
-  const Fleet& fleet = leadership_.fleet();
-  if (left_ == 0s && bars_.known() && fleet.KnowsWhoIsAbsent()) {
+  if (overdue()) {
+    leadership_.EndOldLeases();
     if (fruitless_ >= timing.node_absent + timing.grace || !AnyOwes()) {
       leadership_.Commit(SetGrace{kLongAgo});
       return now;

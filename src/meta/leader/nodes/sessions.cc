@@ -18,7 +18,7 @@ namespace {
   if (tombstone != index.tombstones().end() && tombstone->second.key == key &&
       tombstone->second.leased_until > leadership.now())
     return false;
-  return !leadership.rebuilding();
+  return leadership.OldLeasesEndAt() <= leadership.now();
 }
 
 }  // namespace

@@ -185,7 +185,7 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
                           FromMicros(request.idle_us())};
   std::optional<Record> record = leader.removals.Find(proposal.key);
   const Replica* listed = record ? record->Find(proposal.replica) : nullptr;
-  if (listed == nullptr || leader.leadership.rebuilding()) {
+  if (listed == nullptr || leader.leadership.OldLeasesEndAt() > leader.leadership.now()) {
     const Instant free_at = leader.removals.FreeAt(proposal.replica);
     if (free_at > leader.leadership.now()) return proposal.Keep(kLongAgo, free_at);
     // It may be withheld, and a drain can move such a replica only after its release.
@@ -193,6 +193,9 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
     return GiveVerdict(leader, from, proposal.key, proposal.replica);
   }
   if (listed->slot != from) return;
+  // These must not cost the object, and a rebuild may have yet to list its other replicas.
+  if (leader.leadership.rebuilding() && (request.leaving() || request.demotion() == wire::Eviction::UNABLE))
+    return proposal.KeepBriefly();
   if (request.leaving()) return Drain(proposal, *record);
   EvictCold(proposal, *record, request);
 }

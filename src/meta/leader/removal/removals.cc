@@ -197,13 +197,13 @@ void Removals::EraseFreed() {
 }
 
 Instant Removals::FreeAt(const Tombstone& tombstone) const {
-  return std::max(leadership_.RebuiltAt(), tombstone.leased_until);
+  return std::max(leadership_.OldLeasesEndAt(), tombstone.leased_until);
 }
 
 Instant Removals::FreeAt(ReplicaId replica) const {
   const Index& index = leadership_.index();
   const auto tombstone = index.tombstones().find(replica);
-  return tombstone == index.tombstones().end() ? leadership_.RebuiltAt() : FreeAt(tombstone->second);
+  return tombstone == index.tombstones().end() ? leadership_.OldLeasesEndAt() : FreeAt(tombstone->second);
 }
 
 std::optional<Removals::Departure> Removals::Recall(const Key& key) const {

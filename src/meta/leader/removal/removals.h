@@ -10,7 +10,7 @@
 //   3. The node, which still has it, asks about it. This leader or the next finds no record, and says FREE.
 //   4. The read fails, though its lease has not run out.
 // So whatever says FREE of a replica that is not listed asks FreeAt first. A rebuilt index has lost its
-// tombstones along with its leases, so FreeAt is never before the end of the grace period (R10).
+// tombstones along with its leases, so FreeAt is never before those have ended (R10).
 //
 // Leases depend on clocks, and are there only so that a read succeeds. That its bytes are right depends on no
 // clock: see node/replicas/replica_table.h.

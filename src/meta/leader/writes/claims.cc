@@ -78,8 +78,12 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return Defer(leadership_.shared_state().outbox, writer.caller.peer, writer.caller.tag,
                  wire::Deferral::NOT_LEADER);
   }
+  const Rebuild::Vacancy vacancy = rebuild_.VacancyOf(key);
+  if (vacancy == Rebuild::Vacancy::kAsked) return void(Answer(writer.caller, wire::ClaimAnswer::WAIT));
+
   // While etcd is behind, so are the epochs, and a new object might rank below an earlier one of its key.
-  if (leadership_.rebuilding() || leadership_.now() < leadership_.shared_state().lost_history_until) {
+  if (vacancy == Rebuild::Vacancy::kUnknown ||
+      leadership_.now() < leadership_.shared_state().lost_history_until) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "meta/leader/nodes/rebuild.h"
 #include "meta/leader/removal/removals.h"
 #include "meta/leader/shares.h"
 #include "meta/leader/timers.h"
@@ -29,8 +30,8 @@ struct Ticket {
 
 class Claims {
  public:
-  Claims(Leadership& leadership, Sessions& sessions, Removals& removals)
-      : leadership_(leadership), sessions_(sessions), removals_(removals) {}
+  Claims(Leadership& leadership, Sessions& sessions, Removals& removals, Rebuild& rebuild)
+      : leadership_(leadership), sessions_(sessions), removals_(removals), rebuild_(rebuild) {}
 
   ~Claims();
 
@@ -116,6 +117,7 @@ class Claims {
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
+  Rebuild& rebuild_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
   // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
   // tenants, so a claim needs a place in both.
