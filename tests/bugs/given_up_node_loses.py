@@ -37,6 +37,7 @@ def is_back() -> bool:
 
 
 wait_until(is_back, "the node to return")
+pool.wait_healthy()  # A node counts as attached from before the rebuild, until it is asked for a new inventory.
 lost = len(missing(client, objects))
 back = len(removed) - len(missing(client, removed))
 verdict(

@@ -20,6 +20,9 @@ for batch in range(300):
     assert {result.value for result in client.publish(keys, [b"bytes"] * len(keys))} == {"stored"}
 
 if "beside" in sys.argv:
+    keys = [key for batch in range(300) if client.lookup([key := f"old-{batch}-0"])]
+    print(f"{len(keys)} of 300 keys that were sampled have not been evicted")
+    assert keys
     pool.add_node("empty")
 meta = pool.names("meta")[0]
 port = pool.address.rpartition(":")[2]
@@ -40,7 +43,6 @@ while (result := client.put(f"new-{time.monotonic()}", b"bytes").value) != "stor
         break
     time.sleep(0.5)
 if "beside" in sys.argv:
-    keys = [f"old-0-{n}" for n in range(100)]
     if any(again.value == "stored" for again in client.publish(keys, [b"other"] * len(keys), timeout=5)):
         verdict(True, "a saved key was stored again")
 print(pool.status()["problems"])
