@@ -16,6 +16,7 @@
 namespace kvtarn::meta {
 
 class Archive;
+class Fleet;
 class Index;
 class Namespaces;
 class NodeRegister;
@@ -42,8 +43,6 @@ class Shards : public Replicated {
   // For tests, whose Removes are few.
   void SetBarsPerPack(uint32_t count);
   void SetMostBars(uint64_t count);
-  // What RecoveryFloor() gave when the server started.
-  void SetRecoveryFloor(uint64_t floor);
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.
@@ -64,15 +63,8 @@ class Shards : public Replicated {
 
   // The clients that have been deferred for want of a leader here, since the last call.
   absl::btree_set<Address> TakeMisdirected();
-  uint32_t nodes_heard() const;
-  // Whether some node is kept waiting, because its objects are from a history that etcd has lost.
-  bool SeesLostHistory(Instant now) const;
-  Generation newest_generation_held_up() const;  // As in SharedState.
-  // Whether the nodes have had a rebuild's time to tell this server what they hold, and etcd accounts for it.
-  bool NodesHaveReported(Instant now);
   Namespaces& namespaces();
-  // Stops reporting a node that has died. Returns false if it is still heard.
-  bool RetireNode(const std::string& name);
+  Fleet& fleet();
   // The restart gate is about to let these servers go, at any time up to `until`.
   void NoteLeave(const wire::Leave& leave, Instant until);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.
@@ -108,8 +100,6 @@ class Shards : public Replicated {
   uint64_t record_version_ = 0;  // That quotas last followed.
   uint32_t last_chores_ = 0;     // The shard whose turn it last was.
   Instant next_news_of_nodes_ = Instant::min();
-  Instant first_asked_at_ = kNever;  // For NodesHaveReported.
-  bool has_led_outside_rebuild_ = false;
   TimeBudget chore_budget_;
 };
 

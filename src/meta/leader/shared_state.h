@@ -36,9 +36,6 @@ struct SharedState {
   // server that repeated its questions while the answers stood in its own queue would never catch up.
   Instant heard_until() const { return now - unread; }
 
-  // A node has offered an object that etcd cannot account for. It is asked again and again.
-  void NoteLostHistory() { lost_history_until = now + 2 * timing.node_absent; }
-
   // Greater than any before. Ids follow the clock, because a count of one shard's tickets would show each
   // writer on which shards the keys of others lie.
   ObjectId NextObjectId() {
@@ -72,7 +69,6 @@ struct SharedState {
   uint64_t most_bars = 8'000'000;           // Of all the shards together.
   uint32_t bars_per_pack = 512;
   Instant next_rewrite_of_bars = Instant::min();
-  uint64_t recovery_floor = 0;  // Any recovery from now on passes the epochs below this.
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   HolderLoads holder_loads{};
@@ -85,10 +81,6 @@ struct SharedState {
   Instant repairs_lacked_room_at = Instant::min();
   Instant overwhelmed_until{};
   Duration unread{};
-  Instant lost_history_until{};
-  // Of the objects in inventories that wait for a recovery. It must pass this, which may be beyond every
-  // node's map: a ticket can reach a node before the map does.
-  Generation newest_generation_held_up{};
   Instant now{};  // Of the event being handled.
 };
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMostWaitingChecks = 4096;
 constexpr int kMostChecks = 2;  // At once.
+constexpr int64_t kNotebookBytesPerSecond = 64 << 10;
 
 }  // namespace
 
@@ -140,6 +141,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
   if (!contents.ok()) return Fail(contents.status());
   state_ = State::kRestoring;
   if (contents->entries.empty()) MakeHorizonsFinal();
+  found_notebook_ = std::move(contents->notebook);
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
@@ -339,6 +341,16 @@ Instant SsdStore::Poll(Instant now) {
   if (storing_horizons_ == Storing::kWanted) StoreHorizons(kSpareHorizonsEntry);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   return scrubber_.doubting() ? now : scrubber_.due();
+}
+
+void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string>& notebook) {
+  if (!notebook || notebook == stored_notebook_ || now < next_notebook_ || !usable()) return;
+  next_notebook_ = kNever;
+  disk_.StoreNotebook(*notebook, [this, notebook](Instant then, const absl::Status& status) {
+    if (status.ok()) stored_notebook_ = notebook;
+    next_notebook_ = then + (status.ok() ? timing_.node_heartbeat : timing_.node_absent) +
+                     Duration(1s) * std::ssize(*notebook) / kNotebookBytesPerSecond;
+  });
 }
 
 void SsdStore::Tick(Instant now) {

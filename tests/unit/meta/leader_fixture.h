@@ -56,7 +56,6 @@ class LeaderTest : public testing::Test, private ShardLog {
   void ClearNamespace();
   void ClearPrefix(const std::string& pattern);
   // The record forgets the last Clear.
-  void RollBackEtcd() { --generation_; }
 
   // These return what the sender has heard once all is quiet again.
   wire::Message Send(const Address& client, const wire::Message& message);
@@ -113,7 +112,6 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool Stuck(ShardId) const override { return stuck_; }
   Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
   bool IsCleared(NamespaceId, Generation generation) const override { return Raw(generation) < generation_; }
-  bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > generation_; }
   bool IsHeld(Epoch) const override { return held_; }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
   uint64_t generations_version() const override { return generation_ + prefixes_.size(); }

@@ -98,15 +98,5 @@ TEST_F(RemoveTest, SparesALaterPutThatIsGivenUpAndReturns) {
   EXPECT_EQ(Readable(1), std::set<std::string>{holder});
 }
 
-TEST_F(RemoveTest, TakesAnObjectFromBeforeARecoveryThatSetTheEpochsBack) {
-  for (const wire::Target& target : Put(1))
-    nodes_[target.node()].published[target.replica()].mutable_object()->set_epoch(1 << 24);
-  Rebuild();
-  Pass(timing_.grace + 1s);
-  ASSERT_EQ(Readable(1).size(), 2);
-  EXPECT_TRUE(Remove(1));
-  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::MISS);
-}
-
 }  // namespace
 }  // namespace kvtarn::meta

@@ -70,7 +70,8 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return refuse(counters.claims_refused_invalid);
   }
   std::optional<Record> record = removals_.Find(key);
-  if (record && !IsFragment(*record) && !KVTARN_MUTANT("two_winners"))
+  const bool exists = record && !(KVTARN_MUTANT("held_object_exists") ? IsFragment(*record) : leadership_.Hides(*record));
+  if (exists && !KVTARN_MUTANT("two_winners"))
     return AnswerFromRecord(*record, writer.caller);
   if (closed_) {
     KVTARN_REACHED("claim_left_to_the_heir");
@@ -80,10 +81,7 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   }
   const Rebuild::Vacancy vacancy = rebuild_.VacancyOf(key);
   if (vacancy == Rebuild::Vacancy::kAsked) return void(Answer(writer.caller, wire::ClaimAnswer::WAIT));
-
-  // While etcd is behind, so are the epochs, and a new object might rank below an earlier one of its key.
-  if (vacancy == Rebuild::Vacancy::kUnknown ||
-      leadership_.now() < leadership_.shared_state().lost_history_until) {
+  if (vacancy == Rebuild::Vacancy::kUnknown) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }
