@@ -97,25 +97,30 @@ struct Session {
   SessionId id{};
   Incarnation incarnation{};
   std::string node;
+  uint32_t withheld = 0;  // Replicas that its inventory offered, and that await a release.
 
   bool operator==(const Session&) const = default;
 };
 
 // A replica that has left the index, and so gets no new lease, but may still be under an old one (R8).
+// Copies of one drive hold replicas with the same ids. So it may be condemned on several nodes, and listed on
+// another.
 struct Tombstone {
-  // The last two condemn it: its node is to free it, and meanwhile it cannot be adopted.
+  // The last two condemn it: its nodes are to free it.
   enum class Until : uint8_t {
     kLeaseEnds,
     kFreedOrNodeGone,
-    kFreed,  // It was removed or found damaged, which a node that returns must not undo.
+    kFreed,  // It was found damaged, which a node that returns must not undo.
   };
 
   bool condemned() const { return stays != Until::kLeaseEnds; }
+  bool IsCondemnedOn(const std::string& node) const { return std::ranges::count(nodes, node) > 0; }
 
   Key key;
   Instant leased_until = kLongAgo;
   Until stays = Until::kLeaseEnds;
-  std::string node;
+  absl::InlinedVector<std::string, 1>
+      nodes;  // Empty unless it is condemned. No more than a record's replicas.
 
   bool operator==(const Tombstone&) const = default;
 };
