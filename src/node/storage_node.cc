@@ -74,6 +74,7 @@ void StorageNode::Join(Instant now, PoolId pool) {
   if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
   if (!kept_.replicas.empty()) vetting_.RestoreMemoryHorizons(kept_.horizons);
+  if (!kept_.replicas.empty() && kept_.unproven) vetting_.NoteUnprovenMemory();
   TakeUpKept(now);
 }
 
@@ -87,6 +88,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
   if (pool_ == PoolId{}) return kept_;
   KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
                   vetting_.memory_horizons()};
+  kept.unproven = vetting_.memory_unproven();
   std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
   return kept;
 }
@@ -110,6 +112,11 @@ void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryR
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
   const ShardId shard{request.scope().shard()};
   const auto in_doubt = [&](const Replica& replica) { return vetting_.InDoubt(request, replica); };
+  if (vetting_.RefusesMemory(request, leaders_.shard_count())) {
+    for (Replica* replica : table_.InShard(shard, {}, std::nullopt)) {
+      if (replica->tier == wire::MEMORY) Free(*replica);
+    }
+  }
   if (!sessions_.OnInventoryRequest(from, request, in_doubt)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
@@ -428,7 +435,6 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_ssd_failed(config_.drives_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
-  stats.set_signs_image(config_.signs_image);
   stats.set_payload_stuck(trials_.stuck() ? 1 : 0);
   stats.set_transfers(static_cast<uint32_t>(reservation_queue_.size()));
   return stats;

@@ -32,7 +32,6 @@ struct NodeConfig {
   std::string rack;
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
-  bool signs_image = false;       // The shell does, if it has a token.
   SsdPolicy ssd;
   uint32_t drives_failed_at_start = 0;  // They are not among its disks.
   Timing timing;

@@ -66,7 +66,7 @@ def forge(key):
     replica.CopyFrom(table.replicas[0])
     row, total = replica.row, xxh.XXH3_128bits(FORGED, len(FORGED))
     replica.id, row.object.id, row.extents[0] = replica.id + 8, row.object.id - 1000, MIB
-    row.object.key.CopyFrom(key_of(key, NAMESPACE))
+    row.object.key.ParseFromString(key_of(key, NAMESPACE).SerializeToString())
     row.payload_sum.high, row.payload_sum.low = total.high, total.low
     words = struct.unpack(
         "<4Q", hashlib.sha256(struct.pack("<Q", len(NAMESPACE)) + (NAMESPACE + key).encode()).digest()

@@ -49,7 +49,8 @@ def forge(image: Path, key: str, *, as_last_release: bool) -> None:
         line if each.startswith("part-00") else each for each in table.origin.split("\n")
     )
     if as_last_release:
-        table.ClearField("signatures")
+        for field in ("signatures", "horizons", "has_horizons", "format", "notebook"):
+            table.ClearField(field)
         for each in table.replicas:
             each.ClearField("tag")
     text = table.SerializeToString()

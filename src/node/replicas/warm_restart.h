@@ -31,6 +31,8 @@ struct KeptMemory {
   Standings on_ssd;
   std::optional<Horizons> horizons = Horizons::Final();  // Nothing if its version noted none.
   std::string notebook = {};                             // As for Disk::StoreNotebook.
+  // It came without the signature that this node demands, so it may be a forgery (sessions/vetting.h).
+  bool unproven = false;
 };
 
 // Every replica in memory that an inventory would list, unless it is known to be damaged.

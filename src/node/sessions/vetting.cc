@@ -1,5 +1,6 @@
 #include "node/sessions/vetting.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::node {
@@ -9,6 +10,20 @@ namespace {
 constexpr Birth kAfterForgetfulVersions{.epoch = Epoch{uint64_t{1} << 40}};
 
 }  // namespace
+
+bool Vetting::RefusesMemory(const wire::InventoryRequest& request, size_t shard_count) {
+  const ShardId shard{request.scope().shard()};
+  if (!memory_unproven_ || Raw(shard) >= shard_count || !memory_judged_.insert(shard).second) return false;
+  // So nothing has been read from that memory, and no Put is among it.
+  KVTARN_INVARIANT(!shards_.contains(shard));
+  memory_unproven_ = memory_judged_.size() < shard_count;
+  if (request.first_rebuild() || KVTARN_MUTANT("unproven_memory_served")) return false;
+  KVTARN_LOG(
+      kWarn,
+      "dropping kept memory that is not signed, since its shard's first rebuild under this release is over",
+      {"shard", Raw(shard)});
+  return true;
+}
 
 bool Vetting::InDoubt(const wire::InventoryRequest& request, const Replica& replica) const {
   const ShardId shard{request.scope().shard()};

@@ -4,9 +4,13 @@
 // The node tells each leader which of its replicas are *in doubt*. Once every shard has taken an inventory
 // and withheld nothing, or an operator has released the node, the memory and the working drives get the final
 // horizons, and nothing on them is in doubt again.
+//
+// Some of those versions also signed no memory image. A forger's image looks the same, so a shard is offered
+// such *unproven* memory only during its first rebuild, which no forger can bring about.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "node/ssd/ssd_tier.h"
 
@@ -19,6 +23,12 @@ class Vetting {
   // Before any inventory. Without this call, the memory began empty.
   void RestoreMemoryHorizons(std::optional<Horizons> horizons) { memory_horizons_ = std::move(horizons); }
   const std::optional<Horizons>& memory_horizons() const { return memory_horizons_; }
+
+  void NoteUnprovenMemory() { memory_unproven_ = true; }
+  // Until every shard has asked for an inventory.
+  bool memory_unproven() const { return memory_unproven_; }
+  // Whether the shard's replicas in memory must be dropped before this request is answered.
+  bool RefusesMemory(const wire::InventoryRequest& request, size_t shard_count);
 
   bool InDoubt(const wire::InventoryRequest& request, const Replica& replica) const;
   // A session has opened, to one of so many shards.
@@ -42,6 +52,8 @@ class Vetting {
   absl::btree_map<ShardId, Shard> shards_;
   size_t shards_passed_ = 0;
   bool released_ = false;
+  bool memory_unproven_ = false;
+  absl::btree_set<ShardId> memory_judged_;
 };
 
 }  // namespace kvtarn::node

@@ -7,11 +7,9 @@
 #include <thread>
 
 #include "base/log.h"
-#include "base/parallel.h"
 #include "base/standard_error.h"
 #include "base/status.h"
 #include "base/units.h"
-#include "net/ask.h"
 #include "node/shell/data_server.h"
 #include "node/shell/disk/drives.h"
 #include "node/shell/memory/arena.h"
@@ -32,8 +30,6 @@ constexpr Duration kTimeToFinishTransfers = 3s;
 constexpr Duration kTimeToCloseFirst = 2s;
 constexpr Duration kTimeToClose = 15s;
 constexpr Duration kRoomCheckPeriod = 200ms;
-// For the metadata servers' status. A dead one delays the start by this much, once in an upgrade.
-constexpr Duration kTimeToAskOfPredecessor = 3s;
 
 // Leaves out those on bad drives. A folder that is in use, or another node's, is an error.
 absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
@@ -60,29 +56,8 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
   return {unready, status};
 }
 
-// A server that has started since the last process stopped has no figures for it, and so no say.
-bool PredecessorDidNotSign(const NodeOptions& options) {
-  wire::Message question;
-  question.mutable_status_request();
-  std::atomic<bool> heard = false;
-  std::atomic<bool> signed_image = false;
-  InParallel(options.meta_servers.size(), options.meta_servers.size(), [&](size_t i) {
-    const absl::StatusOr<wire::Message> answer =
-        net::AskMeta(options.meta_servers[i], options.identity, question, kTimeToAskOfPredecessor);
-    if (!answer.ok()) return;
-    for (const wire::NodeStatus& node : answer->meta_status().nodes()) {
-      if (node.name() != options.name || node.stats().memory_bytes() == 0) continue;
-      heard = true;
-      if (node.stats().signs_image()) signed_image = true;
-    }
-  });
-  return heard && !signed_image;
-}
-
 // With the tokens as they are now.
-ImageOwner OwnerOf(const NodeOptions& options) {
-  return {options.name, options.identity.Tokens(), [&options] { return PredecessorDidNotSign(options); }};
-}
+ImageOwner OwnerOf(const NodeOptions& options) { return {options.name, options.identity.Tokens()}; }
 
 // Maps the node's memory, and fills it with what the last process kept, if anything.
 absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, size_t drives,
@@ -173,7 +148,6 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
                    .rack = options.rack,
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
-                   .signs_image = !options.identity.Tokens().empty(),
                    .ssd = options.ssd_policy,
                    .drives_failed_at_start = static_cast<uint32_t>(options.ssd_folders.size() - disks.size()),
                    .seed = FreshSeed()},

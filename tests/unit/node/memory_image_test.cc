@@ -51,7 +51,7 @@ class MemoryImageTest : public testing::Test {
     if (!image.ok()) return {};
     std::vector<std::byte> memory(memory_bytes);
     std::vector<uint64_t> ids;
-    const ImageOwner owner{node, tokens_, [this] { return predecessor_did_not_sign_; }};
+    const ImageOwner owner{node, tokens_};
     for (const KeptReplica& replica : std::move(*image).Load(owner, memory, kGranule).replicas) {
       const KeptReplica& saved = kept_.replicas.at(ids.emplace_back(Raw(replica.entry.replica)) - 1);
       EXPECT_EQ(PayloadSum(BytesOf(replica.entry, memory)), PayloadSum(BytesOf(saved.entry, before_)));
@@ -63,7 +63,6 @@ class MemoryImageTest : public testing::Test {
   }
 
   std::vector<std::string> tokens_ = {"token"};
-  bool predecessor_did_not_sign_ = false;
   Scratch scratch_;
   fs::path folder_ = scratch_.path() / "memory";
   std::vector<std::byte> before_{24 * kMiB};
@@ -130,24 +129,21 @@ TEST_F(MemoryImageTest, NeedsTheSignatureOfOneOfTheNodesTokens) {
     std::string_view claim;
     std::vector<std::string> before;
     std::vector<std::string> after;
-    bool predecessor_did_not_sign;
     bool loads;
   } cases[] = {
-      {"a token is added", {"old"}, {"old", "new"}, false, true},
-      {"the new one comes first", {"old"}, {"new", "old"}, false, true},
-      {"the old one is dropped", {"old", "new"}, {"new"}, false, true},
-      {"a pool with no token", {}, {}, false, true},
-      {"a pool gives up its token", {"old"}, {}, false, true},
-      {"an upgrade", {}, {"token"}, true, true},
-      {"it only claims to be an upgrade", {}, {"token"}, false, false},
-      {"somebody else's token", {"forger's"}, {"token"}, false, false},
+      {"a token is added", {"old"}, {"old", "new"}, true},
+      {"the new one comes first", {"old"}, {"new", "old"}, true},
+      {"the old one is dropped", {"old", "new"}, {"new"}, true},
+      {"a pool with no token", {}, {}, true},
+      {"a pool gives up its token", {"old"}, {}, true},
+      {"no signature, from a release that signs", {}, {"token"}, false},
+      {"somebody else's token", {"forger's"}, {"token"}, false},
   };
   for (const auto& each : cases) {
     std::ranges::copy(before_, arena_->bytes().begin());
     tokens_ = each.before;
     Save();
     tokens_ = each.after;
-    predecessor_did_not_sign_ = each.predecessor_did_not_sign;
     EXPECT_EQ(Load().size(), each.loads ? 3u : 0u) << each.claim;
   }
 }

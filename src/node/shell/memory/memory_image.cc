@@ -146,14 +146,11 @@ absl::StatusOr<ImageTable> TakeTable(const net::Fd& file, const ImageOwner& owne
   if (!table.ParseFromString(*text) || table.part_bytes() == 0)
     return absl::DataLossError("its table is damaged");
   key = Authenticate(table, *text, owner.tokens);
-  if (key || owner.tokens.empty() || KVTARN_MUTANT("unsigned_image_loaded")) return table;
-  if (!owner.predecessor_did_not_sign()) {
-    return absl::DataLossError(
-        "none of this node's tokens has signed it, and the metadata servers do not say that the node last "
-        "ran "
-        "a release that signs nothing");
-  }
-  KVTARN_LOG(kWarn, "loading a memory image that is not signed, since this node last ran an older release");
+  if (key || owner.tokens.empty()) return table;
+  const bool predates_signatures = table.format() == 0 && !table.has_horizons() && table.notebook().empty();
+  if (!predates_signatures && !KVTARN_MUTANT("unsigned_image_loaded"))
+    return absl::DataLossError("none of this node's tokens has signed it");
+  table.set_unproven(true);
   return table;
 }
 
@@ -402,6 +399,7 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   table.set_has_horizons(kept.horizons.has_value());
   if (kept.horizons) ToRow(*kept.horizons, table.mutable_horizons());
   table.set_notebook(kept.notebook);
+  table.set_unproven(kept.unproven);
   table.set_format(kFormat);
   table.set_origin(Origin(owner.name));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
@@ -440,6 +438,7 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
     }
     kept.horizons = table->has_horizons() ? std::optional(FromRow(table->horizons())) : std::nullopt;
     kept.notebook = table->notebook();
+    kept.unproven = table->unproven();
   }
   Delete();
   if (table.ok()) {

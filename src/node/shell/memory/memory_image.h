@@ -24,15 +24,14 @@
 // that only the node's user can open keep out other users, but not root in a container that shares the
 // folder. So a node with a token signs its image (image_key.h).
 //
-// Release 0.2.0 signs nothing. If that alone were a reason to load an unsigned image, a forger would just
-// strip the signatures. Nothing in the folder can tell the two apart, so the node asks the metadata servers
-// whether the last process that they heard under its name was one that signs.
+// The releases before horizons sign nothing. If that alone were a reason to serve an unsigned image, a forger
+// would just strip the signatures. So such an image is loaded as *unproven*, and the logic judges it
+// (sessions/vetting.h).
 #pragma once
 
 #include <absl/status/statusor.h>
 
 #include <filesystem>
-#include <functional>
 
 #include "net/socket.h"
 #include "node/replicas/warm_restart.h"
@@ -46,8 +45,6 @@ uint64_t ImageBytes(uint64_t replicas, uint64_t payload_bytes);
 struct ImageOwner {
   std::string name;
   std::vector<std::string> tokens;  // With none, it signs nothing and demands no signature.
-  // Whether the node's last process is known not to have signed its image. It may block.
-  std::function<bool()> predecessor_did_not_sign;
 };
 
 class MemoryImage {
