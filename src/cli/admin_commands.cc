@@ -157,10 +157,12 @@ absl::Status Order(const AdminFlags& flags, const Survey& survey, wire::NodeOrde
 absl::StatusOr<wire::NodeStatus> AskNodeItself(const AdminFlags& flags, const Address& address) {
   wire::NodeMessage question;
   question.mutable_status_request();
-  const absl::StatusOr<wire::NodeMessage> answer = net::AskNode(address, flags.pool.identity(), question, kAskPatience);
+  const absl::StatusOr<wire::NodeMessage> answer =
+      net::AskNode(address, flags.pool.identity(), question, kAskPatience);
   KVTARN_TRY(answer.status());
   if (const std::string& name = answer->node_status().name(); name != flags.name) {
-    return absl::FailedPreconditionError(absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
+    return absl::FailedPreconditionError(
+        absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
                      "'. If it is gone for good, use `kvtarn retire --dead`"));
   }
   return answer->node_status();
@@ -170,11 +172,17 @@ absl::StatusOr<wire::NodeStatus> AskNodeItself(const AdminFlags& flags, const Ad
 absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, const Address& address) {
   KVTARN_TRY(Order(flags, survey, wire::NodeOrder::CANCEL));
   const Instant deadline = Now() + kAskPatience;
-  const auto drains = [&](const wire::NodeStatus& node) { return node.name() == flags.name && node.draining(); };
-  const auto avoids_it = [&](const Survey::Meta& server) { return std::ranges::any_of(server.status.nodes(), drains); };
-  while (Now() < deadline &&
-         (drains(AskNodeItself(flags, address).value_or(wire::NodeStatus())) ||
-          std::ranges::any_of(launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey()).meta, avoids_it)))
+  const auto drains = [&](const wire::NodeStatus& node) {
+    return node.name() == flags.name && node.draining();
+  };
+  const auto avoids_it = [&](const Survey::Meta& server) {
+    return std::ranges::any_of(server.status.nodes(), drains);
+  };
+  while (
+      Now() < deadline &&
+      (drains(AskNodeItself(flags, address).value_or(wire::NodeStatus())) ||
+       std::ranges::any_of(
+           launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey()).meta, avoids_it)))
     std::this_thread::sleep_for(kPollInterval);
   return absl::OkStatus();
 }

@@ -49,7 +49,8 @@ Json ToJson(const wire::Usage& usage) {
            {{"unknown", usage.misses_unknown()},
             {"writing", usage.misses_writing()},
             {"absent", usage.misses_absent()},
-            {"rebuilding", usage.misses_rebuilding()}, {"held", usage.misses_held()}}},
+            {"rebuilding", usage.misses_rebuilding()},
+            {"held", usage.misses_held()}}},
           {"evictions", usage.evictions()},
           {"mean_eviction_age_s", age}};
 }
@@ -59,7 +60,8 @@ std::vector<std::string> ToRow(const std::string& name, const wire::Usage& usage
   // The usual miss is of a key that was never put, or has been evicted.
   for (const auto& [reason, count] : {std::pair("being written", usage.misses_writing()),
                                       {"node absent", usage.misses_absent()},
-                                      {"rebuilding", usage.misses_rebuilding()}, {"held", usage.misses_held()}}) {
+                                      {"rebuilding", usage.misses_rebuilding()},
+                                      {"held", usage.misses_held()}}) {
     if (count > 0) absl::StrAppend(&misses, " (", count, " ", reason, ")");
   }
   const auto age =

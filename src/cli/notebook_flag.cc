@@ -7,7 +7,8 @@
 namespace kvtarn::cli {
 
 void AddFromSsdFlag(Command& command, std::string& dir) {
-  command.Add("--from-ssd", dir, "If etcd is empty: a stopped node's --dir, to recover the pool from").Shown("DIR");
+  command.Add("--from-ssd", dir, "If etcd is empty: a stopped node's --dir, to recover the pool from")
+      .Shown("DIR");
 }
 
 absl::StatusOr<std::optional<meta::PoolRecord>> RecordOnSsd(const std::string& dir) {

@@ -48,20 +48,23 @@ absl::Status ReleasePool(const ReleaseFlags& flags, const Survey& survey) {
   return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");
 }
 
-// The node counts a replica as withheld until a leader has taken it. The request is repeated until then, in case
-// the node restarts.
+// The node counts a replica as withheld until a leader has taken it. The request is repeated until then, in
+// case the node restarts.
 absl::Status ReleaseNode(const ReleaseFlags& flags, const Survey& survey) {
   const auto node = std::ranges::find(survey.nodes, flags.node, &wire::NodeStatus::name);
   if (node == survey.nodes.end())
-    return absl::InvalidArgumentError(absl::StrCat("the pool has no node '", flags.node, "'; see `kvtarn status`"));
+    return absl::InvalidArgumentError(
+        absl::StrCat("the pool has no node '", flags.node, "'; see `kvtarn status`"));
   if (!node->up()) return absl::UnavailableError(flags.node + " is absent; start it first");
   wire::NodeMessage request;
   request.set_release_node(flags.node);
-  for (const Instant deadline = Now() + flags.timeout; Now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+  for (const Instant deadline = Now() + flags.timeout; Now() < deadline;
+       std::this_thread::sleep_for(kPollInterval)) {
     const auto answer = net::AskNode(node->address(), flags.pool.identity(), request, kServerPatience);
     if (!answer.ok()) continue;
     const wire::NodeStatus& status = answer->node_status();
-    if (status.name() != flags.node || status.unattached_shards() + status.stats().withheld_replicas() > 0) continue;
+    if (status.name() != flags.node || status.unattached_shards() + status.stats().withheld_replicas() > 0)
+      continue;
     absl::PrintF("%s withholds nothing now.\n", flags.node);
     return absl::OkStatus();
   }

@@ -114,7 +114,8 @@ absl::StatusOr<Json> ReadEveryKey(Launcher& launcher, const Process& member) {
 // to the last commit that was flushed, and its database may be ahead of that. New members would replay the
 // log, and silently come to hold other values than it does.
 absl::Status Salvage(Launcher& launcher, Process& member) {
-  launcher.Say("Only the disk of " + member.name + " is left, and it may lack etcd's latest writes. Recovering.");
+  launcher.Say("Only the disk of " + member.name +
+               " is left, and it may lack etcd's latest writes. Recovering.");
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
   KVTARN_TRY(Start(launcher, member, {"--force-new-cluster"}));
   const absl::StatusOr<Json> all = ReadEveryKey(launcher, member);
@@ -151,7 +152,9 @@ absl::Status Bootstrap(Launcher& launcher) {
     }));
   }
   if (!fs::exists(SalvageFile(launcher))) return absl::OkStatus();
-  KVTARN_TRY(meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped, launcher.options().notebook).status());
+  KVTARN_TRY(
+      meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped, launcher.options().notebook)
+          .status());
   fs::remove(SalvageFile(launcher));
   launcher.Say("Every object is now held. Repeat any recent Remove or Clear, and then run `kvtarn release`.");
   return absl::OkStatus();
@@ -185,16 +188,19 @@ absl::Status StartWithoutDisks(Launcher& launcher) {
     return Bootstrap(launcher);
   }
   const std::string& dir = launcher.pool().dir;
-  return absl::FailedPreconditionError(absl::StrCat(
-      "every etcd disk is empty, but the nodes may hold objects. Nothing was erased. Put ", dir,
-      "/etcd-*/data back; or stop a node that has an SSD, and name its folder with --from-ssd; or, to start afresh, run `kvtarn down` and delete ", dir));
+  return absl::FailedPreconditionError(
+      absl::StrCat("every etcd disk is empty, but the nodes may hold objects. Nothing was erased. Put ", dir,
+                   "/etcd-*/data back; or stop a node that has an SSD, and name its folder with --from-ssd; "
+                   "or, to start afresh, run `kvtarn down` and delete ",
+                   dir));
 }
 
 // Leaves a quorum running. The metadata servers stay if they can, since they write back what etcd has lost.
 absl::Status RestoreQuorum(Launcher& launcher) {
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kEtcd), 0s));
   // A recovery from a notebook was cut short.
-  if (ReadFile(SalvageFile(launcher), sizeof(kNoKeys)).value_or("") == kNoKeys) return StartWithoutDisks(launcher);
+  if (ReadFile(SalvageFile(launcher), sizeof(kNoKeys)).value_or("") == kNoKeys)
+    return StartWithoutDisks(launcher);
   if (!launcher.pool().was_ever_ready || fs::exists(SalvageFile(launcher))) return Bootstrap(launcher);
   const absl::StatusOr<std::vector<Process*>> ranked = RankDisks(launcher);
   KVTARN_TRY(ranked.status());

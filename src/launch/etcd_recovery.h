@@ -9,9 +9,9 @@
 
 namespace kvtarn::launch::etcd {
 
-// Leaves every member running. If those that run now are no quorum, it starts etcd from its newest disk. If no
-// second disk can be used, it also stops the metadata servers and recovers the pool, which holds every object.
-// With no disk at all it fails, unless the nodes are empty too.
+// Leaves every member running. If those that run now are no quorum, it starts etcd from its newest disk. If
+// no second disk can be used, it also stops the metadata servers and recovers the pool, which holds every
+// object. With no disk at all it fails, unless the nodes are empty too.
 absl::Status BringUp(Launcher& launcher);
 
 }  // namespace kvtarn::launch::etcd

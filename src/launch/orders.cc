@@ -32,7 +32,8 @@ void AwaitVersion(const wire::ShardMap& map, const net::Identity& identity, uint
 
 }  // namespace
 
-absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node, wire::NodeOrder::Kind kind) {
+absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node,
+                       wire::NodeOrder::Kind kind) {
   wire::Message request;
   request.mutable_node_order()->set_node(node);
   request.mutable_node_order()->set_kind(kind);

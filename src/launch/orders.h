@@ -10,6 +10,7 @@ namespace kvtarn::launch {
 
 // Asks the map's servers in turn, until etcd has the order or one of them refuses it (InvalidArgument). Then
 // waits until each server that answers has learned of it. Blocks.
-absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node, wire::NodeOrder::Kind kind);
+absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node,
+                       wire::NodeOrder::Kind kind);
 
 }  // namespace kvtarn::launch

@@ -135,7 +135,8 @@ std::vector<std::string> Problems(const Survey& survey) {
        "out of reach of some machines, which go through another metadata server. Check the network.");
   if (survey.hold != 0) {
     problems.push_back(absl::StrCat(
-        "etcd may have lost writes, so what was stored before then is held, and misses: ", Count(survey.held_objects, "object"),
+        "etcd may have lost writes, so what was stored before then is held, and misses: ",
+        Count(survey.held_objects, "object"),
         ". Repeat any recent Remove, Clear or change of a quota, and then run `kvtarn release`."));
   }
   note(survey.attaching_shards, "shard", "still learning what a node holds. Reads and Puts go on meanwhile.");

@@ -163,7 +163,8 @@ void operator+=(wire::Usage& total, const wire::Usage& more) {
 }
 
 uint64_t MissesOf(const wire::Usage& usage) {
-  return usage.misses_unknown() + usage.misses_writing() + usage.misses_absent() + usage.misses_rebuilding() + usage.misses_held();
+  return usage.misses_unknown() + usage.misses_writing() + usage.misses_absent() + usage.misses_rebuilding() +
+         usage.misses_held();
 }
 
 }  // namespace kvtarn::launch

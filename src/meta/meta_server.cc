@@ -112,7 +112,8 @@ void MetaServer::Retire(const Address& from, const wire::Retire& request) {
 void MetaServer::Order(const Address& from, const wire::NodeOrder& request) {
   if (request.kind() != wire::NodeOrder::RETIRE || !shards_->fleet().Reaches(request.node()))
     return replicator_.Order(from, request);
-  outbox().To(from).mutable_order_answer()->set_refusal(request.node() + " is not dead: its heartbeats still arrive");
+  outbox().To(from).mutable_order_answer()->set_refusal(request.node() +
+                                                        " is not dead: its heartbeats still arrive");
 }
 
 void MetaServer::Greeted(const Address& peer, NamespaceId id, const std::string& name) {

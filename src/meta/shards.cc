@@ -309,7 +309,6 @@ Instant Shards::DoChores(Instant now) {
   return now;
 }
 
-
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
 Fleet& Shards::fleet() { return shared_state_->fleet; }

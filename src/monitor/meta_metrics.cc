@@ -161,7 +161,8 @@ void AddTenants(const wire::MetaStatus& status, Exposition& out) {
   for (const auto& [reason, count] : {std::pair("unknown", &Usage::misses_unknown),
                                       {"writing", &Usage::misses_writing},
                                       {"absent", &Usage::misses_absent},
-                                      {"rebuilding", &Usage::misses_rebuilding}, {"held", &Usage::misses_held}}) {
+                                      {"rebuilding", &Usage::misses_rebuilding},
+                                      {"held", &Usage::misses_held}}) {
     for (const Exposition::Case& tenant : each(count))
       misses.push_back({tenant.label_value, tenant.value, reason});
   }

@@ -40,7 +40,8 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
             status.unattached_shards());
   out.Gauge("payload_stuck", "1 while other nodes cannot read and write a sample of payload here.",
             stats.payload_stuck());
-  out.Gauge("withheld_replicas", "Replicas that miss until `kvtarn release NODE`.", status.stats().withheld_replicas());
+  out.Gauge("withheld_replicas", "Replicas that miss until `kvtarn release NODE`.",
+            status.stats().withheld_replicas());
   out.Gauge("draining", "1 while it is handing its replicas to other nodes.", status.draining());
   out.Counter("relayed_reads", "Reads of its fan-out copies from other servers.", stats.relayed_reads());
   out.Counter("relay_sources_failed",

@@ -115,7 +115,8 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
   return false;
 }
 
-void StorageNode::OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request) {
+void StorageNode::OnInventoryRequest(Instant now, const Address& from,
+                                     const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
   TendNotebooks(now);
   if (!notebooks_.all_checked() && !KVTARN_MUTANT("inventory_taken_unchecked")) return;

@@ -91,7 +91,11 @@ class BackedUpPool:
 
     def release(self) -> None:
         """Ends the hold, once the pool has no other problem."""
-        wait_until(lambda: ["kvtarn release" in each for each in self.problems()] == [True], "only a hold", timeout=120)
+        wait_until(
+            lambda: ["kvtarn release" in each for each in self.problems()] == [True],
+            "only a hold",
+            timeout=120,
+        )
         run("release", f"--address={ADDRESS}")
 
     def signal_nodes(self, number):

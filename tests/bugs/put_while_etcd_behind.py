@@ -86,4 +86,6 @@ wait_until(lambda: serves(4), "the whole pool")
 run("release", f"--address={META}")
 with kvtarn.Client(META, timeout=20) as client:
     lost = sum(client.get(key) != b"later" for key in stored)
-verdict(lost or len(stored) < len(keys), f"{lost} of {len(stored)} confirmed Puts gave way to earlier objects")
+verdict(
+    lost or len(stored) < len(keys), f"{lost} of {len(stored)} confirmed Puts gave way to earlier objects"
+)

@@ -91,7 +91,7 @@ def test_a_rebuild_reads_more_from_etcd_than_one_answer_holds(make_pool):
 
     # These sort before the Remove's own key, and each is a record of no Remove, padded by an unknown field.
     keys = etcd("range", {"key": b"kvtarn/", "range_end": b"kvtarn0", "keys_only": True})["kvs"]
-    (bar,) = [key for each in keys if b"/bars/" in (key := base64.b64decode(each["key"]))]
+    bar = max(key for each in keys if b"/bars/" in (key := base64.b64decode(each["key"])))
     folder, padding = bar[: bar.rindex(b"/") + 1], b"\x7a\x80\x20" + bytes(4096)
     for at in range(0, 2500, 100):
         puts = [{"request_put": {"key": folder + b"!%d" % i, "value": padding}} for i in range(at, at + 100)]

@@ -73,7 +73,9 @@ def test_up_on_three_old_disks_holds_the_objects_and_keeps_a_lost_quota(make_poo
     objects = save(pool.client(), "key", 10, KIB)
     with pool.paused(*pool.names("etcd")):
         for member in pool.servers("etcd"):
-            subprocess.run(["cp", "-a", "--sparse=always", member.dir / "data", member.dir / "old"], check=True)
+            subprocess.run(
+                ["cp", "-a", "--sparse=always", member.dir / "data", member.dir / "old"], check=True
+            )
     pool.run("quota", "chat/*", "1MiB", "--timeout=30s")
     pool.kill(*pool.names("etcd"))
     for member in pool.servers("etcd"):

@@ -9,8 +9,8 @@ from types import SimpleNamespace
 import pytest
 from harness import wait_until
 from harness.chart import render
-from harness.etcd import call
 from harness.chart_pool import new_cluster
+from harness.etcd import call
 from harness.kubernetes import Cluster, Processes
 
 MEMBERS = FIRST, SECOND, THIRD = [f"pool-etcd-{number}" for number in range(3)]
@@ -22,7 +22,9 @@ class Etcd:
         self.cluster = cluster
 
     def call(self, member: str, path: str, **request: str) -> dict:
-        return call(SimpleNamespace(name=member, listen=f"{self.cluster.pods[member].ip}:2379"), path, **request)
+        return call(
+            SimpleNamespace(name=member, listen=f"{self.cluster.pods[member].ip}:2379"), path, **request
+        )
 
     def has_the_write(self, member: str) -> bool:
         return "kvs" in self.call(member, "kv/range", key=KEY)
@@ -52,7 +54,9 @@ class Etcd:
 @pytest.fixture
 def etcd(tmp_path: Path) -> Iterator[Etcd]:
     with new_cluster(tmp_path, Processes()) as cluster:
-        cluster.apply([each for each in render({}, cluster.namespace) if each["metadata"]["name"] == "pool-etcd"])
+        cluster.apply(
+            [each for each in render({}, cluster.namespace) if each["metadata"]["name"] == "pool-etcd"]
+        )
         etcd = Etcd(cluster)
         etcd.voters()
         etcd.call(FIRST, "kv/put", key=KEY, value=KEY)
@@ -83,7 +87,9 @@ def test_two_empty_members_do_not_outvote_the_one_that_is_away(etcd: Etcd) -> No
     shutil.rmtree(etcd.disk(FIRST))
     aside = etcd.disk(SECOND).rename(etcd.disk(SECOND).with_name("aside"))
     etcd.start(FIRST, SECOND)
-    wait_until(lambda: all("so it waits" in etcd.cluster.log(each) for each in (FIRST, SECOND)), "both to wait")
+    wait_until(
+        lambda: all("so it waits" in etcd.cluster.log(each) for each in (FIRST, SECOND)), "both to wait"
+    )
 
     etcd.kill(SECOND)
     aside.rename(etcd.disk(SECOND))

@@ -176,10 +176,14 @@ void NodeHost::SetDraining(bool draining) {
 void NodeHost::RepeatDrainOrder(uint64_t command, uint64_t orders_changed_in) {
   const meta::PoolRecord& record = stage_.etcd.record();
   const bool ordered = std::ranges::count(meta::MapOf(record).draining(), name()) > 0;
-  if (command != drain_commands_ || (ordered == drain_wanted_ && record.orders_changed_in != orders_changed_in)) return;
+  if (command != drain_commands_ ||
+      (ordered == drain_wanted_ && record.orders_changed_in != orders_changed_in))
+    return;
   const std::vector<Address> servers = stage_.MetaAddresses();
-  Order(drain_wanted_ ? wire::NodeOrder::DRAIN : wire::NodeOrder::CANCEL, servers[scheduler_.random().Below(servers.size())]);
-  scheduler_.After(stage_.settings.timing.resend, [=, this] { RepeatDrainOrder(command, orders_changed_in); });
+  Order(drain_wanted_ ? wire::NodeOrder::DRAIN : wire::NodeOrder::CANCEL,
+        servers[scheduler_.random().Below(servers.size())]);
+  scheduler_.After(stage_.settings.timing.resend,
+                   [=, this] { RepeatDrainOrder(command, orders_changed_in); });
 }
 
 void NodeHost::Order(wire::NodeOrder::Kind kind, const Address& through) {

@@ -64,7 +64,7 @@ class NodeHost final : public Process {
   std::vector<ReplicaFacts*> owed_;
   bool terminating_ = false;
   bool drain_wanted_ = false;
-  uint64_t drain_commands_ = 0;  // Only the latest goes on asking.
+  uint64_t drain_commands_ = 0;      // Only the latest goes on asking.
   std::vector<ReplicaFacts*> held_;  // Sealed or published, as of the last turn.
 };
 

@@ -16,7 +16,8 @@ bool AccountsFor(const PoolRecord& record, uint64_t version);
 void HoldBefore(uint64_t era_base, PoolRecord& next);
 // Holds every object from before the restore that lost this version, unless that has been done before.
 void NoteLoss(uint64_t version, PoolRecord& next);
-// Also adds the eras, Clears, quotas and retirements of nodes of a lost record. What has been done since the restore stands.
+// Also adds the eras, Clears, quotas and retirements of nodes of a lost record. What has been done since the
+// restore stands.
 void GiveBack(const PoolRecord& lost, PoolRecord& next);
 
 }  // namespace kvtarn::meta

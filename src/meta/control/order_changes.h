@@ -8,9 +8,9 @@
 
 namespace kvtarn::meta {
 
-// A node has one order at most, and the latest wins. A request names the version of the record that its sender
-// last saw, and acts only if no order has been given or cancelled since. So one that is repeated, or was held
-// up in a paused server, cannot undo a later one.
+// A node has one order at most, and the latest wins. A request names the version of the record that its
+// sender last saw, and acts only if no order has been given or cancelled since. So one that is repeated, or
+// was held up in a paused server, cannot undo a later one.
 //
 // A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class OrderChanges {

@@ -191,7 +191,8 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
                               server.challenged_in(), server.sole()});
   }
   for (const auto& in : pool.orders())
-    record.orders[in.node()] = {in.retired() ? NodeOrder::Kind::kRetire : NodeOrder::Kind::kDrain, in.given_in()};
+    record.orders[in.node()] = {in.retired() ? NodeOrder::Kind::kRetire : NodeOrder::Kind::kDrain,
+                                in.given_in()};
   record.orders_changed_in = pool.orders_changed_in();
   for (const auto& in : pool.shards()) {
     ShardRecord shard{

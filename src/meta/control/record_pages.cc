@@ -21,9 +21,7 @@ std::map<std::string, std::string> SplitRecord(std::string_view bytes) {
     return {{"", std::string(bytes)}};
 
   std::map<uint64_t, stored::Pool> pages;
-  const auto page_of = [&](const std::string& name) {
-    return &pages[Raw(HashNamespace(name)) % kPages];
-  };
+  const auto page_of = [&](const std::string& name) { return &pages[Raw(HashNamespace(name)) % kPages]; };
   for (const auto& entry : head.namespaces()) *pages[entry.id() % kPages].add_namespaces() = entry;
   for (const auto& entry : head.prefixes()) *page_of(entry.pattern())->add_prefixes() = entry;
   for (const auto& entry : head.quotas()) *page_of(entry.pattern())->add_quotas() = entry;

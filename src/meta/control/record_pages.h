@@ -1,5 +1,5 @@
-// How a large record lies in etcd. Its Clears, quotas, orders and eras are in pages, each a key of its own, and the
-// rest is its head. A swap compares the head, and writes only the pages that have changed, in one
+// How a large record lies in etcd. Its Clears, quotas, orders and eras are in pages, each a key of its own,
+// and the rest is its head. A swap compares the head, and writes only the pages that have changed, in one
 // transaction. etcd keeps each request for a long time, so the cost of Clears would otherwise grow with their
 // square.
 #pragma once

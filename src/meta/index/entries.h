@@ -78,8 +78,7 @@ struct EraseBar {
 struct SetBarState {
   Birth horizon;        // An earlier version forgot the Removes up to here.
   uint64_t stored = 0;  // The size of the packs, in bars, including those that have been covered since.
-  bool format_unsaved =
-      false;  // A rebuild has found no pack of this version's, and none has been written since.
+  bool format_unsaved = false;  // It has no pack of this version's.
 };
 
 using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,

@@ -11,7 +11,8 @@ namespace {
 std::string SummariseRecord(const Leader& leader, const Record& record) {
   const Object& object = record.object;
   if (leader.leadership.IsHeld(object) && !IsFragment(record)) {
-    return "It is held, since etcd may have lost a Remove or a Clear that took it. It misses until it is put again, or "
+    return "It is held, since etcd may have lost a Remove or a Clear that took it. It misses until it is put "
+           "again, or "
            "an operator runs `kvtarn release`.";
   }
   const uint32_t holders =
@@ -47,7 +48,8 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
 uint64_t HeldRecords(const Leadership& leadership) {
   uint64_t records = 0;
   leadership.index().records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
-    if (leadership.shared_state().log.IsHeld(name.epoch) && !leadership.IsCleared(name.name_space, name.generation, name.epoch))
+    if (leadership.shared_state().log.IsHeld(name.epoch) &&
+        !leadership.IsCleared(name.name_space, name.generation, name.epoch))
       records += holdings.objects;
   });
   return records;

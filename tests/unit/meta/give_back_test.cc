@@ -67,7 +67,8 @@ TEST_F(GiveBackTest, AChangeOfAQuotaSinceTheRestoreStands) {
   for (const char* pattern : {"b/*", "c/*", "d/*", "e/*"}) lost = WithQuota(lost, pattern, 2);
   const PoolRecord restored = WithQuota(WithQuota(WithQuota(backup, "b/*", 3), "c/*", 0), "d/x", 3);
   using testing::Pair;
-  EXPECT_THAT(Given(restored, lost).quotas, testing::ElementsAre(Pair("b/*", 3), Pair("d/x", 3), Pair("e/*", 2)));
+  EXPECT_THAT(Given(restored, lost).quotas,
+              testing::ElementsAre(Pair("b/*", 3), Pair("d/x", 3), Pair("e/*", 2)));
 }
 
 TEST_F(GiveBackTest, ErasTakeBoundedRoomAndForgottenOnesRaiseNoAlarm) {

@@ -193,7 +193,13 @@ TEST_F(BarsTest, AClearLiftsNoLaterBar) {
   ExpectItStaysRemoved();
 }
 
+TEST_F(BarsTest, ANewPoolHasNoFirstRebuild) {
+  RebuildWholly();
+  EXPECT_FALSE(nodes_["a"].asked_in_first_rebuild);
+}
+
 TEST_F(BarsTest, OnlyARebuildThatHasEndedUsesUpTheFirst) {
+  etcd_.values.clear();  // As a version without bars leaves it.
   for (const bool first : {true, false}) {
     Rebuild();
     Pass(1s);

@@ -56,7 +56,7 @@ struct alignas(64) Node {
   Presence presence = Presence::kAbsent;
   bool connected = false;
   bool draining = false;  // That is its order, or it has yet to learn that the order is cancelled.
-  bool emptied = false;  // Its drain is known to have left no replica on it, so it is meant to leave.
+  bool emptied = false;   // Its drain is known to have left no replica on it, so it is meant to leave.
   bool has_failed_drive = false;
   bool retired = false;          // An operator has called it dead, and it has not spoken since.
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.

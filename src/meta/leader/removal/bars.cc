@@ -16,7 +16,8 @@ constexpr size_t kBarsPerSweepStep = 256;
 Bars::Bars(Leadership& leadership, Removals& removals, Succession succession)
     : leadership_(leadership), removals_(removals) {
   const bool has_none = succession == Succession::kFirst || leadership.shared_state().archive == nullptr;
-  if (!known() && (has_none || KVTARN_MUTANT("bars_lost_in_rebuild"))) leadership.Commit(SetBarState{});
+  if (!known() && (has_none || KVTARN_MUTANT("bars_lost_in_rebuild")))
+    leadership.Commit(SetBarState{.format_unsaved = true});
   must_read_ = !known();
 }
 

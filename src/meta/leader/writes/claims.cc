@@ -70,9 +70,9 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return refuse(counters.claims_refused_invalid);
   }
   std::optional<Record> record = removals_.Find(key);
-  const bool exists = record && !(KVTARN_MUTANT("held_object_exists") ? IsFragment(*record) : leadership_.Hides(*record));
-  if (exists && !KVTARN_MUTANT("two_winners"))
-    return AnswerFromRecord(*record, writer.caller);
+  const bool exists =
+      record && !(KVTARN_MUTANT("held_object_exists") ? IsFragment(*record) : leadership_.Hides(*record));
+  if (exists && !KVTARN_MUTANT("two_winners")) return AnswerFromRecord(*record, writer.caller);
   if (closed_) {
     KVTARN_REACHED("claim_left_to_the_heir");
     leadership_.shared_state().misdirected.insert(writer.caller.peer);

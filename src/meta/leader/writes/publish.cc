@@ -73,8 +73,10 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   //   2. The hold ends. That object is read, and other writers are told that it exists.
   //   3. The writer's publish arrives, and would replace it.
   std::optional<Record> earlier = leader.removals.Find(key);
-  const bool taken = earlier && !leader.leadership.Hides(*earlier) && !KVTARN_MUTANT("put_displaces_released_object");
-  if (!replicas || object != claimed || taken || leader.leadership.IsCleared(object) || leader.leadership.IsHeld(object)) {
+  const bool taken =
+      earlier && !leader.leadership.Hides(*earlier) && !KVTARN_MUTANT("put_displaces_released_object");
+  if (!replicas || object != claimed || taken || leader.leadership.IsCleared(object) ||
+      leader.leadership.IsHeld(object)) {
     leader.claims.EndUnpublished(key);
     return Reject(leader, caller, /*never_published=*/true);
   }

@@ -12,7 +12,9 @@ TEST(Failover, PoolsOfEverySizeStartInOneEpoch) {
   for (const int servers : {1, 2, 3, 5, 9}) {
     SCOPED_TRACE(servers);
     TestPool pool(servers, 64);
-    const auto first_epoch = [&] { return pool.etcd_value.empty() ? Epoch{} : pool.record().shards[0].epoch; };
+    const auto first_epoch = [&] {
+      return pool.etcd_value.empty() ? Epoch{} : pool.record().shards[0].epoch;
+    };
     const Duration until_led = pool.RunUntil([&] { return first_epoch() != Epoch{}; });
     const Epoch first = first_epoch();
     EXPECT_LT(pool.RunUntilServing(), 600ms - until_led);
