@@ -43,7 +43,8 @@ while (result := client.put(f"new-{time.monotonic()}", b"bytes").value) != "stor
         break
     time.sleep(0.5)
 if "beside" in sys.argv:
-    if any(again.value == "stored" for again in client.publish(keys, [b"other"] * len(keys), timeout=5)):
+    again = client.publish(keys, [b"other"] * len(keys), timeout=5)
+    if any(each.value == "stored" for each in again):
         verdict(True, "a saved key was stored again")
 print(pool.status()["problems"])
 verdict(result != "stored", f"{time.monotonic() - began:.0f} s after the restart, a Put is {result}")

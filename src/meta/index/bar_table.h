@@ -53,8 +53,8 @@ class BarTable {
   struct KeyOrder {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
 
-    const Key& KeyOf(uint32_t row) const { return (*rows)[row].key; }
-    static const Key& KeyOf(const Key& key) { return key; }
+    Key KeyOf(uint32_t row) const { return (*rows)[row].key; }
+    static Key KeyOf(const Key& key) { return key; }
     bool operator()(const auto& a, const auto& b) const { return KeyOf(a) < KeyOf(b); }
 
     const std::deque<Bar>* rows;

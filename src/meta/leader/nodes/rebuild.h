@@ -1,13 +1,13 @@
 // When the grace period of a rebuild ends (R10). It must not while leases from before it may run, nor while
 // nodes are still telling what they hold: saved keys would be misses, and could be put again. But Puts are
 // held up meanwhile, so no node may keep it open either. It ends when both of these hold:
-//   - The shard's leaders have listened for Timing::grace.
+//   - The shard's leaders have listened for Timing::grace, and have read its bars.
 //   - No node *owes* its inventory, or none that does has got any further for as long as a silent node's
 //     replicas are kept. A node owes it until it has given one whole, or has been given up. What it does
 //     after that, such as restarting, counts for nothing, and nor does a page that it has given before.
 //
-// Time counts only while a leader could take an inventory: not while it is paused, its rounds are stuck, it
-// has yet to read its bars, or the shard has none. So the end is an entry in the log, and a successor goes on
+// Time counts only while a leader could take an inventory: not while it is paused, its rounds are stuck,
+// or the shard has none. So the end is an entry in the log, and a successor goes on
 // with what was left.
 //
 // A rebuild in which only the first holds is *overdue*. The old leases have then ended, so space may be
