@@ -36,12 +36,15 @@ def test_a_forged_image_is_refused(make_pool, as_last_release):
     assert client.get("never-put") is None
 
 
-def test_so_is_one_that_no_metadata_server_can_speak_for(make_pool):
+def test_so_is_one_that_is_offered_to_a_later_rebuild(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, token=TOKEN)
     save(pool.client(), "genuine", 1, 64 * KIB)
     forge(stop(pool), "never-put", as_last_release=True)
-    pool.restart("meta-a")
+    pool.kill("meta-a")
     pool.restart(NODE)
+    pool.restart("meta-a")
+    pool.wait_healthy()
+    assert pool.client().get("never-put") is None
     assert pool.total("replicas") == 0
 
 
@@ -52,7 +55,7 @@ def test_with_no_token_only_the_files_permissions_stand_in_the_way(make_pool):
     save(client, "genuine", 1, 64 * KIB)
     image = stop(pool)
     assert {path.stat().st_mode & 0o777 for path in image.iterdir()} == {0o600}
-    forge(image, "never-put", as_last_release=True)
+    forge(image, "never-put", as_last_release=False)
     start(pool)
     assert client.get("never-put") == b"F" * 64 * KIB
 
