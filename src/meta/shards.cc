@@ -49,8 +49,6 @@ void Shards::SetBarsPerPack(uint32_t count) { shared_state_->bars_per_pack = cou
 
 void Shards::SetMostBars(uint64_t count) { shared_state_->most_bars = count; }
 
-void Shards::SetRecoveryFloor(uint64_t floor) { shared_state_->recovery_floor = floor; }
-
 void Shards::ApplyBackupsWith(Executor executor) {
   shared_state_->unapplied.set_executor(std::move(executor));
 }
@@ -220,10 +218,6 @@ void Shards::Hear(const Address& from, const wire::Message& message) {
   const std::optional<Fleet::Heard> heard = shared_state_->fleet.Hear(from, heartbeat);
   if (!heard) return;
   shared_state_->fleet[heard->node].host = message.sender_host();
-  if (heartbeat.drain_unknown() && shared_state_->fleet[heard->node].draining) {
-    KVTARN_REACHED("drain_resumed");
-    shared_state_->outbox.To(from).set_resume_drain(true);
-  }
   shared_state_->placement.Hear(heard->node);
   for (const auto& [shard, replica] : shared_state_->fleet[heard->node].frees_due)
     PrefetchTombstone(Raw(shard), Raw(replica));
@@ -312,24 +306,9 @@ Instant Shards::DoChores(Instant now) {
   return now;
 }
 
-uint32_t Shards::nodes_heard() const { return shared_state_->fleet.heard(); }
-
-bool Shards::SeesLostHistory(Instant now) const { return now < shared_state_->lost_history_until; }
-
-Generation Shards::newest_generation_held_up() const { return shared_state_->newest_generation_held_up; }
-
-bool Shards::NodesHaveReported(Instant now) {
-  first_asked_at_ = std::min(first_asked_at_, now);
-  const auto is_rebuilt = [](const auto& leader) { return leader && !leader->leadership.rebuilding(); };
-  has_led_outside_rebuild_ = has_led_outside_rebuild_ || std::ranges::any_of(leaders_, is_rebuilt);
-  const bool has_looked_on =
-      shared_state_->shards_led == 0 && now - first_asked_at_ > shared_state_->timing.grace;
-  return (has_led_outside_rebuild_ || has_looked_on) && !SeesLostHistory(now);
-}
-
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
-bool Shards::RetireNode(const std::string& name) { return shared_state_->fleet.Retire(name); }
+Fleet& Shards::fleet() { return shared_state_->fleet; }
 
 void Shards::NoteLeave(const wire::Leave& leave, Instant until) {
   Fleet& fleet = shared_state_->fleet;

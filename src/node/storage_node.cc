@@ -44,12 +44,16 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
     if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for sessions.
     leaders_.Learn(message.map());
     sessions_.Learn(leaders_.map());
+    if (message.map().version() == leaders_.map().version())
+      SetDraining(std::ranges::count(message.map().draining(), config_.name) > 0);
   }
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
-  if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
-  for (const auto& request : message.inventory_requests()) OnInventoryRequest(from, request);
+  for (const auto& answer : message.notebook_answers()) {
+    if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
+  }
+  for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
     if (sessions_.OnAttached(from, attached)) vetting_.Attached(attached, leaders_.shard_count());
   }
@@ -71,6 +75,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
 
 void StorageNode::Join(Instant now, PoolId pool) {
   pool_ = pool;
+  if (kept_.pool == pool) notebooks_.Found(kept_.notebook);
   if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
   if (!kept_.replicas.empty()) vetting_.RestoreMemoryHorizons(kept_.horizons);
@@ -90,6 +95,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
                   vetting_.memory_horizons()};
   kept.unproven = vetting_.memory_unproven();
   std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
+  kept.notebook = notebooks_.ToKeep();
   return kept;
 }
 
@@ -108,8 +114,11 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
   return false;
 }
 
-void StorageNode::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request) {
+void StorageNode::OnInventoryRequest(Instant now, const Address& from,
+                                     const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
+  TendNotebooks(now);
+  if (!notebooks_.all_checked() && !KVTARN_MUTANT("inventory_taken_unchecked")) return;
   const ShardId shard{request.scope().shard()};
   const auto in_doubt = [&](const Replica& replica) { return vetting_.InDoubt(request, replica); };
   if (vetting_.RefusesMemory(request, leaders_.shard_count())) {
@@ -225,6 +234,14 @@ void StorageNode::OfferNewInventories() {
   next_heartbeat_ = {};
 }
 
+void StorageNode::TendNotebooks(Instant now) {
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+    SsdStore& store = ssd_.store(static_cast<DriveId>(i));
+    if (notebooks_.Found(store.TakeNotebook())) next_heartbeat_ = {};
+    store.KeepNotebook(now, notebooks_.to_store());
+  }
+}
+
 void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
   if (!sound && !std::exchange(replica.damaged, true)) {
     KVTARN_REACHED("replica_found_damaged");
@@ -263,6 +280,7 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 
 Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
+  TendNotebooks(now);
   reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
@@ -390,7 +408,6 @@ bool StorageNode::MustStay() {
 }
 
 void StorageNode::SetDraining(bool draining) {
-  if (std::exchange(drain_unknown_, false)) next_heartbeat_ = {};
   if (draining == drainer_.draining()) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
   drainer_.SetDraining(draining);
@@ -406,10 +423,10 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_rack(config_.rack);
   heartbeat.set_pool(Raw(pool_));
   heartbeat.set_map_version(leaders_.map().version());
-  heartbeat.set_newest_generation(Raw(table_.newest_restored()));
+  heartbeat.set_newest_epoch(Raw(sessions_.newest_epoch()));
+  notebooks_.Show(heartbeat);
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
-  heartbeat.set_drain_unknown(drain_unknown_);
   heartbeat.set_back_within_us(ToMicros(back_within_));
   heartbeat.set_unhurried(Unhurried(now));
   heartbeat.set_stamp(tickets_.Stamp(now));

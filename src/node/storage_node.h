@@ -15,6 +15,7 @@
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
+#include "node/sessions/notebooks.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
 #include "node/sessions/vetting.h"
@@ -93,7 +94,6 @@ class StorageNode final : public Actor {
   void BeginStop(Duration back_within);
   bool MustStay();
 
-  void SetDraining(bool draining);
   // An operator accepts that the withheld replicas may have been removed (sessions/vetting.h).
   void ReleaseWithheld();
   // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
@@ -119,7 +119,7 @@ class StorageNode final : public Actor {
   void Join(Instant now, PoolId pool);
   bool taking_up() const { return pool_ != PoolId{} && !kept_.replicas.empty(); }
   void TakeUpKept(Instant now);
-  void OnInventoryRequest(const Address& from, const wire::InventoryRequest& request);
+  void OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
   void Free(Replica& replica);
@@ -128,6 +128,7 @@ class StorageNode final : public Actor {
   void ReportFreed();
   void DriveFailed(DriveId drive);
   void OfferNewInventories();
+  void TendNotebooks(Instant now);
   ReservationQueue& ReservationQueueOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.reservation_queue(replica.drive) : reservation_queue_;
   }
@@ -135,6 +136,7 @@ class StorageNode final : public Actor {
     return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
   }
   bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
+  void SetDraining(bool draining);
   bool Hears(Instant now, const Address& server) const;
   std::vector<Address> ServersInTouch(Instant now) const;
   void SendHeartbeats(Instant now);
@@ -148,6 +150,7 @@ class StorageNode final : public Actor {
   KeptMemory kept_;                             // Until the node knows its pool, and has taken it up.
   absl::btree_map<Address, Instant> heard_at_;  // Of each metadata server.
   Leaders leaders_;
+  Notebooks notebooks_;
   Routes routes_{config_.timing, random_};
 
   ReplicaTable table_;
@@ -170,7 +173,6 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
-  bool drain_unknown_ = true;  // Until it has had an order.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

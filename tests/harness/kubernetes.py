@@ -86,7 +86,8 @@ class Cluster:
         self.hosts: dict[str, str] = {}
         self.deletions: list[str] = []  # The machine of each pod that was deleted through the API.
         self._replacers: list[threading.Thread] = []
-        subnet = f"127.{random.randrange(64, 255)}.{random.randrange(255)}"
+        unseeded = random.SystemRandom()  # Tests that run side by side have one seed, and need two subnets.
+        subnet = f"127.{unseeded.randrange(64, 255)}.{unseeded.randrange(255)}"
         self._addresses = (f"{subnet}.{number}" for number in itertools.count(1))
         self._machine_ips = {machine: next(self._addresses) for machine in racks}
         self._api = _serve_api(self)
@@ -175,7 +176,7 @@ class Cluster:
         volumes = {
             ACCOUNT: make(own / "account", account | {"ca.crt": (self.folder / "api.crt").read_text()})
         }
-        volumes["data"] = make(own / "claim", {})
+        volumes["data"] = make(self.claim(pod.name), {})
         for volume in spec.get("volumes", []):
             folder, files, mode = own / volume["name"], {}, 0o777
             if "secret" in volume:
@@ -188,6 +189,10 @@ class Cluster:
                 folder, mode = self.folder / "machines" / pod.machine / volume["hostPath"]["path"][1:], 0o755
             volumes[volume["name"]] = make(folder, files, mode)
         return volumes
+
+    def claim(self, pod: str) -> Path:
+        """The volume that a StatefulSet keeps for the pod of that name."""
+        return self.folder / "volumes" / f"claim-{pod}"
 
     @property
     def shared_memory(self) -> Path:
