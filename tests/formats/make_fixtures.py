@@ -14,6 +14,7 @@ from stored_pool import ABSENT_NODE, Item, StoredPool
 
 SMALL, LARGE = 40 * KIB + 1, 600 * KIB + 1  # The large are cut into pieces.
 REMOVES_THAT_MOVE_A_HORIZON = 4400
+NO_HORIZON = b"\x0a\x00"  # An empty first field.
 
 
 def put(fleet: Fleet, item: Item, replicas: int | None = 1) -> Item:
@@ -116,11 +117,14 @@ def make_absent(name: str) -> None:
         objects = fleet.status()["objects"]
         fleet.stop(ABSENT_NODE)
         wait_until(lambda: fleet.status()["objects"] < objects, "the node to be given up")
+        fleet.run("retire", ABSENT_NODE, "--dead")  # Or the horizon would wait for four times as many.
 
         remove(fleet, sorted(pool.items, key=lambda item: item.on_absent_node)[::2])
         with ThreadPoolExecutor(32) as threads:
             keys = (f"none-{i}" for i in range(REMOVES_THAT_MOVE_A_HORIZON))
             assert all(threads.map(fleet.client("chat/model").remove, keys))
+        bars = [value for key, value in fleet.dump_etcd().items() if b"/bars/" in key]
+        assert not bars or not all(value.startswith(NO_HORIZON) for value in bars)
         pool.items += [put(fleet, Item("chat/model", f"memory-{i}", SMALL)) for i in range(12)]
         fleet.stop(*(node for node in NODES if node != ABSENT_NODE), number=signal.SIGTERM)
         fleet.stop(*fleet.metas, number=signal.SIGTERM)
