@@ -1,4 +1,4 @@
-"""After a recovery of etcd, older objects miss until an operator releases them. After a power cut they do not."""
+"""After a recovery of etcd, but not after a power cut, objects miss until an operator releases them."""
 
 import shutil
 import subprocess
