@@ -38,7 +38,7 @@ So we read every path on which a node deletes, truncates or overwrites.
 - XFS wants free space for the whole range given to `fallocate`, even if it is allocated. So a node that used over half of its drive lost it at the first restart.
 - We thought that this was all. The test then showed that a full XFS cannot create even an empty file, and SQLite deletes its log at a clean
   close and cannot read without one. The log now stays.
-- btrfs puts each overwrite in new space. New segments get the flag that turns this off. It cannot be set on a file that has bytes.
+- btrfs puts each overwrite in new space, so a node that had taken all of its drive got "No space left on device" from its own segments. New segments get the flag that turns this off. It cannot be set on a file that has bytes.
 
 ## Kept memory
 
