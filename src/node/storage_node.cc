@@ -50,6 +50,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
 
+  for (const auto& question : message.key_questions()) sessions_.OnKeyQuestion(from, question);
   for (const auto& answer : message.notebook_answers()) {
     if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
   }

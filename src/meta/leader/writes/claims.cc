@@ -79,7 +79,9 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
     return Defer(leadership_.shared_state().outbox, writer.caller.peer, writer.caller.tag,
                  wire::Deferral::NOT_LEADER);
   }
-  if (leadership_.rebuilding()) {
+  const Rebuild::Vacancy vacancy = rebuild_.VacancyOf(key);
+  if (vacancy == Rebuild::Vacancy::kAsked) return void(Answer(writer.caller, wire::ClaimAnswer::WAIT));
+  if (vacancy == Rebuild::Vacancy::kUnknown) {
     KVTARN_REACHED("claim_refused_while_rebuilding");
     return refuse(counters.claims_refused_rebuilding);
   }
