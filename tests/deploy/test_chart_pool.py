@@ -50,7 +50,8 @@ def test_a_call_that_kubernetes_drops_is_not_taken_for_an_answer(tmp_path):
 
 def test_an_upgrade_to_another_protocol_fails_before_it_changes_anything(tmp_path):
     with new_cluster(tmp_path, Processes()) as cluster:
-        cluster.apply(first := render({"node": NODE}, cluster.namespace))
+        cluster.apply(render({"node": NODE}, cluster.namespace))
+        first = cluster.objects
         wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
         with contextlib.ExitStack() as valves:
             for host in [host for host in cluster.hosts if "-meta-" in host]:
