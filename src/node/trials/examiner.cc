@@ -42,7 +42,7 @@ void Examiner::WriteBack(const wire::TrialOrder& order) {
 void Examiner::Tick(Instant now) {
   for (auto& [id, trial] : trials_) {
     if (now < trial.give_up_at) continue;
-    trial.give_up_at = kNever;
+    trial.give_up_at = now + kPatience;  // A read may end well in spite of this, and a write follow.
     mover_.Cancel(trial.transfer);
   }
 }
