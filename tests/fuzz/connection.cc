@@ -2,6 +2,7 @@
 // matches its sum, sends only the bytes of the replica that was named, and keeps nothing for a peer that has
 // gone.
 #include "node/shell/connection.h"
+#include "node/trials/sample.h"
 
 #include <sys/socket.h>
 
@@ -63,7 +64,12 @@ void Judge(std::string_view requests, std::string_view answers) {
   for (wire::NodeMessage request, answer; Take(answers, answer);) {
     do KVTARN_CHECK(Take(requests, request));
     while (request.has_receipt());
-    if (request.has_write()) {
+    if (request.write().trial() != 0) {
+      const std::string_view sample = Take(requests, node::kSampleBytes);
+      wire::NodeMessage end;
+      KVTARN_CHECK(Take(requests, end) && end.has_write_end() && answer.has_write_answer());
+      KVTARN_CHECK(answer.write_answer().status() != wire::OK || SumOf(sample) == node::SampleSum());
+    } else if (request.has_write()) {
       const wire::Write& write = request.write();
       if (write.in_steps()) {
         uint64_t asked_bytes = 0;
@@ -89,6 +95,11 @@ void Judge(std::string_view requests, std::string_view answers) {
       KVTARN_CHECK(answer.has_read_answer());
       if (answer.read_answer().status() != wire::OK) continue;
       const wire::Read& read = request.read();
+      if (read.trial()) {
+        const std::string_view sample = Take(answers, read.length());
+        KVTARN_CHECK(sample.size() < read.length() || SumOf(sample) == node::SampleSum());
+        continue;
+      }
       const std::string_view whole = held.at({FromWire(read.key()), read.replica()});
       KVTARN_CHECK(uint64_t{read.offset()} + read.length() <= whole.size());
       KVTARN_CHECK(whole.substr(read.offset()).starts_with(Take(answers, read.length())));
