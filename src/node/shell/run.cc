@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include <condition_variable>
 #include <csignal>
 #include <thread>
 
@@ -30,6 +31,7 @@ constexpr Duration kTimeToFinishTransfers = 3s;
 // For the drives to close: before the memory is saved, which must not depend on them, and then after it.
 constexpr Duration kTimeToCloseFirst = 2s;
 constexpr Duration kTimeToClose = 15s;
+constexpr Duration kRoomCheckPeriod = 200ms;
 // For the metadata servers' status. A dead one delays the start by this much, once in an upgrade.
 constexpr Duration kTimeToAskOfPredecessor = 3s;
 
@@ -108,6 +110,31 @@ absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, si
   return arena;
 }
 
+// How many bytes --memory-dir would lack if the node stopped now.
+uint64_t MeasureRoomLacking(const NodeOptions& options, size_t drives, SharedNode& node) {
+  const uint64_t needed = node.With([&](StorageNode& logic, Instant) {
+    const ReplicaTable& table = logic.table();
+    uint64_t replicas = table.size();
+    for (size_t i = 0; i < drives; ++i) replicas -= table.drive(static_cast<DriveId>(i)).replicas;
+    const uint64_t used = table.memory().capacity_bytes() - table.memory().free_bytes();
+    return used > 0 ? ImageBytes(replicas, used) : 0;
+  });
+  return needed - std::min(needed, RoomForImage(options.memory_folder).value_or(0));
+}
+
+// Other programs fill /dev/shm too, so the restart gate needs a recent figure.
+void WatchRoomForImage(const std::stop_token& stop, const NodeOptions& options, size_t drives,
+                       SharedNode& node) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any sleeper;
+  while (options.keep_memory > 0s && !stop.stop_requested()) {
+    const uint64_t lacking = MeasureRoomLacking(options, drives, node);
+    node.With([&](StorageNode& logic, Instant) { logic.NoteMemoryDirLacks(lacking); });
+    sleeper.wait_for(lock, stop, kRoomCheckPeriod, [] { return false; });
+  }
+}
+
 // Takes no more Puts, and waits for the verdicts on those that it has taken. Reads go on meanwhile.
 void FinishPuts(SharedNode& node, Duration back_within) {
   const Instant deadline = Now() + kTimeToFinishPuts;
@@ -118,9 +145,9 @@ void FinishPuts(SharedNode& node, Duration back_within) {
 
 // Serves until `wait_for_stop` returns how soon the node is to be back, or zero. `kept` is what `memory`
 // holds at the start, and then at the end.
-absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
-                   std::span<std::byte> memory, KeptMemory& kept, net::Fd listener,
-                   net::Window<wire::NodeStatus>& window, const std::function<Duration()>& wait_for_stop) {
+void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
+           std::span<std::byte> memory, KeptMemory& kept, net::Fd listener,
+           net::Window<wire::NodeStatus>& window, const std::function<Duration()>& wait_for_stop) {
   // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
   // link needs the kernel's own tuning more.
   if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
@@ -137,15 +164,8 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
       shared->With([&](StorageNode&, Instant now) { event(now); });
     });
   };
-  absl::Status refusal;
-  const auto refused = [&](absl::Status why) {
-    post([&refusal, why](Instant) {
-      refusal = why;
-      kill(getpid(), SIGTERM);
-    });
-  };
-  drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1), post,
-                refused);
+  drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1),
+                post);
   const std::vector<Disk*> disks = drives.disks();
   SocketMover mover(loop, workers, link, options.identity, kConnectionsToOtherNodes);
   SharedNode node({.name = options.name,
@@ -170,6 +190,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
 
   Duration back_within{};
   {
+    const std::jthread room_watcher(WatchRoomForImage, std::cref(options), disks.size(), std::ref(node));
     const auto open = window.Open(loop, ViewOf(node));
     back_within = wait_for_stop();
   }
@@ -186,7 +207,6 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
     }
     kept = logic.KeepMemory(now);
   });
-  return refusal;
 }
 
 }  // namespace
@@ -211,11 +231,11 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
     } else {
       KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
     }
-    return image || !options.ssd_folders.empty() ? options.keep_memory : Duration::zero();
+    return image || !options.ssd_folders.empty() ? options.back_within : Duration::zero();
   };
   Drives drives;
-  const absl::Status status = Serve(options, *std::move(folders), drives, (*arena)->bytes(), kept,
-                                    std::move(listener), window, wait_for_stop);
+  Serve(options, *std::move(folders), drives, (*arena)->bytes(), kept, std::move(listener), window,
+        wait_for_stop);
   drives.BeginClosing();
   drives.AwaitClosed(kTimeToCloseFirst);
   // Only now, with every connection closed, so that no peer waits for the node while it copies.
@@ -223,10 +243,10 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   if (image)
     std::move(*image).Save(OwnerOf(options), std::move(kept), (*arena)->bytes(), options.keep_memory);
   image.reset();
-  if (drives.AwaitClosed(kTimeToClose)) return status;
+  if (drives.AwaitClosed(kTimeToClose)) return absl::OkStatus();
   KVTARN_LOG(kError, "an SSD does not answer; stopping without closing it");
   FlushStandardError();
-  std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+  std::_Exit(EXIT_SUCCESS);
 }
 
 }  // namespace kvtarn::node
