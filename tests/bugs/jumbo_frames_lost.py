@@ -21,6 +21,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+from typing import Any
 
 import kvtarn
 from harness import BINARY, MIB, missing, run, save, start, wait_until
@@ -30,7 +31,7 @@ FAULT = sys.argv[1] if sys.argv[1:] else "port"
 NODES = [f"gpu{number}" for number in range(4)]
 ADDRESS, TOKEN = "10.77.0.1:7001", "the-pool-token-of-this-script"
 POOL = [f"--address={ADDRESS}", f"--token={TOKEN}"]
-QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+QUIET: dict[str, Any] = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 SYSTEM_CALLS = {"x86_64": {"splice": 275, "vmsplice": 278}, "aarch64": {"splice": 76, "vmsplice": 75}}
 SECCOMP = {"x86_64": 317, "aarch64": 277}
 
@@ -55,7 +56,7 @@ def filter_system_call() -> None:
 
 def start_node(name: str, *, filtered: bool = False) -> subprocess.Popen:
     flags = [f"--name={name}", f"--listen=10.77.0.1{name[-1]}:7101", "--memory=128MiB", *POOL]
-    command = ["ip", "netns", "exec", name, BINARY, "node", *flags]
+    command = ["ip", "netns", "exec", name, str(BINARY), "node", *flags]
     return subprocess.Popen(
         command, preexec_fn=filter_system_call if filtered else None, close_fds=False, **QUIET
     )

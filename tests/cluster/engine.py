@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 
 import kvtarn
@@ -71,7 +72,7 @@ def write() -> None:
     time.sleep(0.05)
 
 
-def repeat(step) -> None:
+def repeat(step: Callable[[], None]) -> None:
     try:
         while not stopping.is_set():
             step()

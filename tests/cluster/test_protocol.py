@@ -1,7 +1,7 @@
 """docs/upgrades.md: a pool speaks one protocol. A valve makes a real server seem to speak another."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import kvtarn
@@ -17,7 +17,7 @@ def etcd_flag(pool: Pool) -> str:
 
 
 @pytest.fixture
-def pool(make_pool) -> Pool:
+def pool(make_pool: Callable[..., Pool]) -> Pool:
     return make_pool(meta=1, nodes=1, replicas=1)
 
 
@@ -45,7 +45,9 @@ def test_an_offer_of_a_range_is_refused_too(pool: Pool) -> None:
         assert "protocol version" in line.get().rejection
 
 
-def test_a_client_misses_until_the_pool_matches(pool: Pool, valve: Valve, capfd, caplog) -> None:
+def test_a_client_misses_until_the_pool_matches(
+    pool: Pool, valve: Valve, capfd: pytest.CaptureFixture[str]
+) -> None:
     objects = save(pool.client(), "key", 3, KIB)
     with kvtarn.Client(valve.address, timeout=30) as client:
         assert client.restore(["key-0"], [bytearray(KIB)]).stopped_by == "unavailable"
@@ -53,7 +55,7 @@ def test_a_client_misses_until_the_pool_matches(pool: Pool, valve: Valve, capfd,
         assert client.lookup(["key-0"]) == 0
         assert client.put("new", b"x") is kvtarn.PutResult.REFUSED
         assert not client.remove("key-0")
-        assert BOTH_NAMED in capfd.readouterr().err + caplog.text
+        assert BOTH_NAMED in capfd.readouterr().err
 
         valve.protocols_behind = 0
         wait_until(lambda: not missing(client, objects), "the client to be let in")
@@ -73,7 +75,7 @@ def test_commands_say_why_and_change_nothing(pool: Pool, valve: Valve, tmp_path:
         (3, "remove", "key-0"),
         (5, "clear", "default"),
     ]:
-        assert BOTH_NAMED in run(*words, "--address", valve.address, code=code).stderr
+        assert BOTH_NAMED in run(*words, "--address", valve.address, code=int(code)).stderr
     assert not (tmp_path / "restarted").exists()
     assert not missing(client, objects)
 
@@ -82,7 +84,7 @@ def test_a_node_waits_until_the_pool_matches(pool: Pool, valve: Valve) -> None:
     flags = [f"--listen={free_address()}", f"--address={valve.address}", "--memory=16MiB"]
     with start("node", "--name=early", *flags) as node:
         try:
-            assert any(BOTH_NAMED in line for line in node.stderr)
+            assert any(BOTH_NAMED in line for line in node.stderr or [])
             assert len(pool.status()["nodes"]) == 1
             valve.protocols_behind = 0
             wait_until(lambda: len(pool.status()["nodes"]) == 2, "the node to join")

@@ -6,6 +6,7 @@ import random
 import subprocess
 import sys
 from collections import Counter
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -44,7 +45,7 @@ class Engine:
 
 
 @contextlib.contextmanager
-def two_engines(pool: Pool, folder: Path):
+def two_engines(pool: Pool, folder: Path) -> Iterator[list[Engine]]:
     engines = [Engine(pool, folder, name) for name in ("one", "other")]
     try:
         yield engines
@@ -57,7 +58,7 @@ def two_engines(pool: Pool, folder: Path):
 
 
 @pytest.mark.parametrize("order", ["metadata first", "nodes first", "shuffled"])
-def test_two_rolls_fail_no_call(make_pool, tmp_path, order):
+def test_two_rolls_fail_no_call(make_pool: Callable[..., Pool], tmp_path: Path, order: str) -> None:
     pool = make_pool(token="the-pool's-own-token", nodes=6, memory="128MiB", ssd="512MiB")
     names = pool.names("meta") + pool.names("node")
     with two_engines(pool, tmp_path) as engines:

@@ -3,13 +3,15 @@
 import os
 import re
 import subprocess
+from collections.abc import Callable
 
+from harness import Pool
 from harness.program import BINARY, TREE
 
 
-def test_the_charts_stop_hook_asks_the_gate_once(make_pool):
+def test_the_charts_stop_hook_asks_the_gate_once(make_pool: Callable[..., Pool]) -> None:
     chart = (TREE / "deploy/helm/kvtarn/templates/_helpers.tpl").read_text()
-    hook = re.search(r"preStop:\s+exec:\s+command: \[sh, -c, '(.*)'\]", chart)[1]
+    (hook,) = re.findall(r"preStop:\s+exec:\s+command: \[sh, -c, '(.*)'\]", chart)
     pool = make_pool(meta=3, nodes=2)
     pool.wait_healthy()
     path = f"{BINARY.parent}:{os.environ['PATH']}"
