@@ -280,3 +280,10 @@ def test_with_no_etcd_disk_and_empty_nodes_it_is_a_new_pool(make_pool):
     outsider.wait()
     shutil.rmtree(folder)
     pool.add_node("outsider", "--ssd=16MiB", folder=folder)
+
+
+def test_a_drain_is_not_confirmed_without_etcd(make_pool):
+    pool = make_pool(nodes=3)
+    pool.kill(*pool.names("etcd"))
+    assert "etcd did not confirm" in pool.run("drain", "store-a", code=3).stderr
+    assert not pool.node_status("store-a")["draining"]
