@@ -36,3 +36,5 @@ A drain that an earlier version noted in the list of nodes does not become an or
 
 A request acts only if no order has changed since its sender looked. The simulator's operator sent each retirement once, so of two at the same moment one was lost, and
 `Restarts.AFragmentWhoseNodesWereRetiredDoesNotShutTheGate` failed. It now asks again, as the command does.
+
+With the news of retirements, the line went that took a drain's end from the first report of a node. `Fleet.ARetirementOutlivesEveryServerThatHeardTheNode` caught that.

@@ -205,8 +205,8 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   if (!id && report.back_within_us() > 0 && by_name_.size() < kMaxNodes) id = Add(report.name());
   if (!id && report.remembered_for_us() > 0 && by_name_.size() < kMaxNodes) {
     KVTARN_REACHED("loss_heard_of_through_a_peer");
-    Node& node = (*this)[Add(report.name())];
-    node.rack = report.rack();
+    id = Add(report.name());
+    Node& node = (*this)[*id];
     node.presence = Node::Presence::kGone;
     node.gone_by_hearsay = true;
     node.silence =
