@@ -161,7 +161,8 @@ std::vector<std::string> Problems(const Survey& survey) {
            [](const auto& n) { return n.up() && (n.stats().ssd_drives_ailing() || n.stats().ssd_failed()); }),
        "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_full() > 0; }),
-       "its SSD's file system is full, so objects are evicted and Removes may fail. Free some space there.");
+       "its SSD's file system is full, so it takes few new replicas and Removes may fail. Free some space "
+       "there.");
   const auto attaching = [&](const auto& n) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };

@@ -23,14 +23,12 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       reservation_queue_(table_, wire::MEMORY, config_.timing),
       verdict_poller_(table_, sessions_, config_.timing),
       relays_(table_, sessions_, reservation_queue_, unlisted_, mover, outbox(), config_.timing),
-      evictor_(table_, sessions_, config_.timing,
-               [this](Replica& replica, Instant now) {
-                 return ssd_.DemotionOf(replica, now, reservation_queue_.ClientsWait());
-               }),
+      evictor_(table_, sessions_, config_.timing, std::bind_front(&EvictionRule::WishFor, &eviction_rule_)),
       ssd_(table_, sessions_, evictor_, disks, config_.drives_failed_at_start, config_.ssd, config_.timing,
            {.checked = std::bind_front(&StorageNode::Rechecked, this),
             .lost = std::bind_front(&StorageNode::Free, this),
-            .failed = std::bind_front(&StorageNode::DriveFailed, this)}),
+            .failed = std::bind_front(&StorageNode::DriveFailed, this)},
+           std::bind_front(&EvictionRule::WishFor, &eviction_rule_)),
       drainer_(table_, sessions_, config_.timing),
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
@@ -264,15 +262,19 @@ Instant StorageNode::Poll(Instant now) {
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
+  const bool may_evict = eviction_rule_.MayMakeRoom(now);
   const Instant ssd_due =
-      ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.NewReplicasWait());
+      ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.NewReplicasWait(), may_evict);
+  // Until they hear of its drives, the leaders take the node for much smaller than it is.
+  if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
   relays_.Poll(now, drainer_.draining());
   const bool drives_have_work = withdrawals_.Poll();
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
-  Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
+  Instant next =
+      std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
   if (rechecker_.Step(now) || taking_up() || drives_have_work) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   next = std::min({next, next_heartbeat_, leaders_.Poll(now, outbox())});
@@ -332,6 +334,7 @@ std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Wr
                                               /*held_back=*/ticket == Tickets::Standing::kInDoubt);
   if (reservation) {
     reservation->replica().depth = request.depth();
+    reservation_queue_.NoteTicket(request.target().into_room(), now);
     ssd_.PutArrives();
     // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
     verdict_poller_.Add(now, id);

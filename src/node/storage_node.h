@@ -11,6 +11,7 @@
 #include "node/copies/copier.h"
 #include "node/copies/relays.h"
 #include "node/eviction/drainer.h"
+#include "node/eviction/eviction_rule.h"
 #include "node/eviction/evictor.h"
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
@@ -145,6 +146,7 @@ class StorageNode final : public Actor {
   Relays relays_;
   Evictor evictor_;
   SsdTier ssd_;
+  EvictionRule eviction_rule_{reservation_queue_, ssd_};
   Drainer drainer_;
   Headroom headroom_;
   Rechecker rechecker_;
@@ -155,7 +157,8 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
-  bool drain_unknown_ = true;  // Until it has had an order.
+  bool drain_unknown_ = true;    // Until it has had an order.
+  bool drives_opening_ = false;  // As of the last Poll.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

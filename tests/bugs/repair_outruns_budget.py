@@ -5,7 +5,7 @@ Every object was still readable from its parity. But repair goes at the speed of
 land in memory, from which only an eighth of an SSD's size may pass on to that SSD before the budget is spent.
 After that, each piece that arrives has a whole object evicted. The six SSDs are 78% full. They are filled
 with no budget, to save hours, and the nodes then restart with the default, so every bucket is full.
-Passes if at most 1% is lost by the time that the work ends, or has gone on for 40 s. With the argument
+Passes if nothing is lost by the time that the work ends, or has gone on for 40 s. With the argument
 `drain`, the node is drained and not killed. With `control`, there is no budget.
 """
 
@@ -46,7 +46,7 @@ lost = before - len(pool.listed(keys))
 ending = f"the drain exited with {drain.poll()}; " if "drain" in sys.argv else ""
 said = "control" in sys.argv or any("write budget" in line for line in pool.status().get("remarks", []))
 verdict(
-    lost > before / 100 or not said,
+    lost or not said,
     f"{ending}{lost} of {before} objects are gone, and the fullest SSD is {fullest:.0%} full"
     + ("" if said else "; `status` says nothing of the budget"),
 )

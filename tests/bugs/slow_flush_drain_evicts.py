@@ -6,8 +6,8 @@ lags, its node drops pieces to make room for the drain's, and an object's second
 object with it. The drain exits with 0.
 Passes if the drain ends while the drives are still slow, and nothing is lost. With `control` the drives are
 quick. With `kill` the node dies and is repaired.
-With `puts`, one caller puts 30 objects, five a second, during the drain. That is still open. Such Puts may cost a
-few objects by themselves, so it passes if at most 15 are lost. Add `alone` for the same Puts with no drain.
+With `puts`, one caller puts 30 objects, five a second, during the drain. They may wait or be refused. Add
+`alone` for the same Puts with no drain.
 """
 
 import os
@@ -54,7 +54,8 @@ time.sleep(3)  # For that lookup's leases to end.
 def put_slowly(count):
     time.sleep(1)
     for i in range(count):
-        pool.client.put(f"new{i}", bytes(MIB))
+        if pool.client.put(f"new{i}", bytes(MIB)).value == "stored":
+            keys.append(f"new{i}")
         time.sleep(0.2)
 
 
@@ -72,7 +73,4 @@ writer.join()
 wait_until(lambda: not pool.status()["under_replicated"], "the repairs", timeout=200)
 fullest = max(node["ssd_used_bytes"] / node["ssd_bytes"] for node in pool.status()["nodes"] if node["up"])
 lost = len(keys) - len(pool.listed(keys))
-verdict(
-    lost > 15 * ("puts" in sys.argv),
-    f"{lost} of {len(keys)} objects are gone, and the fullest SSD is {fullest:.0%} full",
-)
+verdict(lost, f"{lost} of {len(keys)} objects are gone, and the fullest SSD is {fullest:.0%} full")

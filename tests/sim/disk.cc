@@ -53,7 +53,8 @@ class SimDisk::Stream final : public node::DiskRead {
 void SimDisk::Step(std::function<void(Instant, bool)> step) {
   const bool fails = stage_.scheduler.Chance(sickness_);
   if (fails && hangs_) return;
-  owner_.PostAfter(stage_.scheduler.Spread(20us, stage_.settings.disk_latency),
+  const Duration lag = std::max<Duration>(lags_until_ - stage_.scheduler.now(), 0s);
+  owner_.PostAfter(lag + stage_.scheduler.Spread(20us, stage_.settings.disk_latency),
                    [fails, step = std::move(step)](Instant now) { step(now, fails); });
 }
 
@@ -87,6 +88,7 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
   Step([=, this](Instant now, bool write_fails) {
     CopyInto(At(entry.extents, entry.object.piece_bytes()), 0, Gather(payload));
     if (write_fails) return done(now, DiskError());
+    if (full_) return done(now, absl::ResourceExhaustedError("no space left on device"));
     if (PayloadSum(payload) != entry.payload_sum) return done(now, absl::DataLossError("wrong sum"));
     Step([=, this](Instant then, bool fails) {
       if (!fails || stage_.scheduler.Chance(0.5)) now_.catalogue.push_back(entry);
@@ -175,6 +177,16 @@ void SimDisk::Damage(ReplicaId replica) {
   if (entry == now_.catalogue.end()) return;
   const uint64_t offset = stage_.scheduler.random().Below(entry->object.piece_bytes());
   Slice(At(entry->extents, entry->object.piece_bytes()), offset, 1).front()[0] ^= std::byte{0x10};
+}
+
+void SimDisk::SetFull(bool full) {
+  stage_.scheduler.Trace(owner_.name(), full ? "'s file system fills" : "'s file system has room again");
+  full_ = full;
+}
+
+void SimDisk::Lag(Duration length) {
+  lags_until_ = stage_.scheduler.now() + length;
+  stage_.scheduler.Trace(owner_.name(), "'s disk lags until ", ToSeconds(lags_until_));
 }
 
 void SimDisk::Sicken(double share, bool hangs) {

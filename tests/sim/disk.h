@@ -45,6 +45,10 @@ class SimDisk final : public node::Disk {
   void Sicken(double share, bool hangs);
   void Cure() { sickness_ = 0; }
   bool sick() const { return sickness_ > 0; }
+  // Another program has filled its file system, so no replica can be stored.
+  void SetFull(bool full);
+  // No step begins for this long.
+  void Lag(Duration length);
 
  private:
   class Stream;
@@ -65,6 +69,8 @@ class SimDisk final : public node::Disk {
   Contents old_;
   double sickness_ = 0;
   bool hangs_ = false;
+  bool full_ = false;
+  Time lags_until_{};
   bool clean_ = false;
 };
 

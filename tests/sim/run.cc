@@ -1,5 +1,6 @@
 #include "sim/run.h"
 
+#include "sim/ailing_drives.h"
 #include "sim/nemesis.h"
 #include "sim/operator.h"
 #include "sim/workload.h"
@@ -7,6 +8,8 @@
 
 namespace kvtarn::sim {
 namespace {
+
+constexpr uint64_t kAilingEvery = 8;  // Seeds, of which one has a second run.
 
 // The slowest ways back, end to end: a server that is shunned for the longest time, a challenge that goes
 // unanswered, a node that is given up and a shard that is rebuilt. Stragglers take up to 3 s to die out.
@@ -202,6 +205,11 @@ RunResult Run(uint64_t seed, const RunOptions& options) {
 
   CheckRecovery(world, workload.items());
   if (world.metas.size() > 1 && scheduler.Chance(0.1)) CheckPartialPartition(world);
+  if (seed % kAilingEvery == 0 && scheduler.failure().empty()) {
+    const RunResult second = RunWithAilingDrives(seed, options);
+    if (!second.failure.empty()) return second;
+    scheduler.Digest(second.digest);
+  }
   return {scheduler.failure(), scheduler.digest(), scheduler.events(), scheduler.now()};
 }
 

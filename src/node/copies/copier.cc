@@ -24,6 +24,9 @@ const wire::Location& SourceOf(const wire::CopyOrder& order, size_t index) {
 void Copier::Begin(Instant now, const wire::CopyOrder& order) {
   const ReplicaId id{order.replica()};
   if (copies_.contains(id) || table_.Find(id) != nullptr) return;  // A repeat.
+  if (order.purpose() != wire::CopyOrder::CHANGE_TIER &&
+      !ssd_.TakesRepair(order, reservation_queue_.waiting_bytes(), now))
+    return Report(order, wire::CopyProgress::NO_ROOM);
   std::unique_ptr<Reservation> reservation = copies_.size() < kMostCopies ? Reserve(now, order) : nullptr;
   if (!reservation) return Decline(order);
   copies_[id] = {.order = order,
@@ -38,12 +41,12 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
     if (order.tier() != wire::MEMORY) return nullptr;
     const size_t sources = 1 + order.xor_with().size();
     if (sources > 1 && sources != order.object().data_pieces()) return nullptr;
-    if (!ssd_.TakesRepair(PieceBytesOf(order.object()))) return nullptr;
     auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()), Urgency::kRepair, {});
     if (!reservation) return nullptr;
     reservation->replica().cold = order.source().tier() == wire::SSD;
     table_.owners().Learn(reservation->replica().object.key.name_space, order.name_space());
-    ssd_.RepairArrives(PieceBytesOf(order.object()), now);
+    reservation_queue_.NoteTicket(order.into_room(), now);
+    ssd_.RepairArrives(order, now);
     return reservation;
   }
 

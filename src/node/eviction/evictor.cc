@@ -64,7 +64,7 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
     const auto proposal = proposals_.find(id);
     if (proposal == proposals_.end()) continue;
     Replica& spare = *table_.Find(id);
-    if (sessions_.IsOpen(spare.object.key)) Send(spare, proposal->second, now);
+    if (sessions_.IsOpen(spare.object.key) && !Send(spare, proposal->second, now)) Retract(spare, now);
   }
 
   for (const ReplicaId id : std::exchange(offered_, {})) {
@@ -116,6 +116,7 @@ void Evictor::Tick(Instant now, bool await_demotions) {
   // repeated theirs, and proposed others too, it would never catch up. So a node that can afford to, waits.
   const bool can_wait = !writers_wait_ && Age(now) >= timing_.unhurried_age;
   const Duration patience = can_wait ? timing_.claim_term : timing_.resend;
+  std::vector<const Replica*> staying;
   for (auto& [id, proposal] : proposals_) {
     Replica& replica = *table_.Find(id);
     if (BeingCopied(replica)) {  // That was the leader's answer.
@@ -133,8 +134,9 @@ void Evictor::Tick(Instant now, bool await_demotions) {
     silent_.insert(sessions_.LeaderOf(replica.object.key));
     if (!due) continue;
     KVTARN_REACHED("eviction_repeated");
-    Send(replica, proposal, now);
+    if (!Send(replica, proposal, now)) staying.push_back(&replica);
   }
+  for (const Replica* replica : staying) Retract(*replica, now);
 }
 
 uint64_t Evictor::ReportedAge(Instant now, uint64_t used_bytes, uint64_t capacity_bytes) const {
@@ -159,22 +161,31 @@ bool Evictor::CanAskAbout(const Replica& replica) const {
 
 void Evictor::Propose(Replica& replica, Instant now) {
   expected_bytes_ += FootprintOf(replica);
-  Send(replica, proposals_[replica.id] = {.expected_bytes = FootprintOf(replica)}, now);
+  if (!Send(replica, proposals_[replica.id] = {.expected_bytes = FootprintOf(replica)}, now))
+    Retract(replica, now);
 }
 
-void Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
-  if (OutlivesCounterpart(replica)) return;
+void Evictor::Retract(const Replica& replica, Instant now) {
+  EndProposal(replica.id);
+  SetAside(replica, now + timing_.resend);
+}
+
+bool Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
+  if (OutlivesCounterpart(replica)) return true;
+  const Replica* counterpart = table_.Find(replica.counterpart);
+  const std::optional<wire::Eviction::Demotion> wish =
+      counterpart != nullptr ? wire::Eviction::NONE : wish_for_(replica, now);
+  if (!wish) return false;
   proposal.sent = now;
   auto& eviction = sessions_.Tell(replica.object.key, &wire::Message::add_evictions);
   eviction.set_replica(Raw(replica.id));
-  const Replica* counterpart = table_.Find(replica.counterpart);
+  eviction.set_demotion(*wish);
   eviction.set_spare(counterpart != nullptr && !counterpart->damaged);
   // Lookups of a promoted object are for its replica in memory, and no reason to keep the one on SSD.
   if (!eviction.spare() || replica.tier == wire::MEMORY)
     eviction.set_idle_us(ToMicros(now - replica.last_used));
-  SetDemoting(proposal, 0);
-  if (counterpart == nullptr && demotion_of_) eviction.set_demotion(demotion_of_(replica, now));
-  if (eviction.demotion() == wire::Eviction::WANTED) SetDemoting(proposal, FootprintOf(replica));
+  SetDemoting(proposal, wish == wire::Eviction::WANTED ? FootprintOf(replica) : 0);
+  return true;
 }
 
 }  // namespace kvtarn::node

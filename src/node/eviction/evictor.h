@@ -33,10 +33,11 @@ inline bool CountsAsFull(uint64_t used_bytes, uint64_t capacity_bytes) {
 // So a replica that cannot go, because it is leased or its leader is silent, never holds up the next.
 class Evictor {
  public:
-  using DemotionOf = std::function<wire::Eviction::Demotion(Replica& replica, Instant now)>;
+  // As EvictionRule::WishFor.
+  using WishFor = std::function<std::optional<wire::Eviction::Demotion>(Replica& replica, Instant now)>;
 
-  Evictor(ReplicaTable& table, Sessions& sessions, const Timing& timing, DemotionOf demotion_of = {})
-      : table_(table), sessions_(sessions), timing_(timing), demotion_of_(std::move(demotion_of)) {}
+  Evictor(ReplicaTable& table, Sessions& sessions, const Timing& timing, WishFor wish_for)
+      : table_(table), sessions_(sessions), timing_(timing), wish_for_(std::move(wish_for)) {}
 
   // The replica counts as used at `when`.
   void Published(Replica& replica, Instant when);
@@ -81,7 +82,9 @@ class Evictor {
   };
 
   void Propose(Replica& replica, Instant now);
-  void Send(Replica& replica, Proposal& proposal, Instant now);
+  // Returns false, having sent nothing, if the replica must stay. Its proposal is then to be retracted.
+  [[nodiscard]] bool Send(Replica& replica, Proposal& proposal, Instant now);
+  void Retract(const Replica& replica, Instant now);
   void SetDemoting(Proposal& proposal, uint64_t bytes);
   void SetAside(const Replica& replica, Instant until) { aside_.emplace(until, replica.id); }
   uint64_t FootprintOf(const Replica& replica) const {
@@ -96,7 +99,7 @@ class Evictor {
   ReplicaTable& table_;
   Sessions& sessions_;
   Timing timing_;
-  DemotionOf demotion_of_;
+  WishFor wish_for_;
   Recency recency_;
   absl::btree_map<ReplicaId, Proposal> proposals_;
   std::vector<ReplicaId> demoted_;

@@ -8,7 +8,7 @@ constexpr size_t kMostDemotions = 256;
 }  // namespace
 
 uint64_t Headroom::WantedBytes() const {
-  if (drainer_.draining() || ssd_.stalled()) return 0;
+  if (drainer_.draining()) return 0;
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
   const uint64_t for_demotions = ssd_.usable() ? DemotionHeadroom(capacity) : 0;
@@ -19,10 +19,10 @@ bool Headroom::IsAmple() const {
   return writers_.waiting_bytes() == 0 && memory_.free_bytes() >= WantedBytes() / 4 * 3;
 }
 
-Shortfall Headroom::Measure(bool only_needed) {
+Shortfall Headroom::Measure(bool only_needed, bool may_evict) {
   free_bytes_ = memory_.free_bytes();
   waiting_bytes_ = writers_.waiting_bytes();
-  if (ssd_.stalled() && !writers_.ClientsWait()) return {};
+  if (!may_evict && !ssd_.takes_writes()) return {};
   Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, only_needed ? 0 : WantedBytes());
   if (!ssd_.takes_writes()) return shortfall;
   shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());

@@ -82,6 +82,11 @@ void ReservationQueue::Tick(Instant now) {
   }
 }
 
+void ReservationQueue::NoteTicket(bool into_room, Instant now) {
+  last_overfilled_ = !into_room;
+  if (last_overfilled_) overfilled_until_ = now + timing_.claim_term;
+}
+
 bool ReservationQueue::IsCrowded(size_t lone_puts) const {
   size_t puts = 0;
   return std::ranges::any_of(

@@ -71,6 +71,11 @@ class ReservationQueue {
   // Cancels what has waited or stalled for too long.
   void Tick(Instant now);
 
+  // A Put or a repair has come. Unless `into_room`, its leader has found no room for it, here or elsewhere.
+  void NoteTicket(bool into_room, Instant now);
+  // Whether that is so of the last one, or of any that may still be waiting.
+  bool overfilled(Instant now) const { return last_overfilled_ || now < overfilled_until_; }
+
   // Whether more than `lone_puts` Puts wait for space.
   bool IsCrowded(size_t lone_puts) const;
   // Whether a Put or a fan-out copy waits for space. The pool's own copies can be made later.
@@ -97,6 +102,8 @@ class ReservationQueue {
   absl::btree_map<std::pair<Urgency, uint64_t>, Reservation*> line_;
   uint64_t arrivals_ = 0;
   uint64_t waiting_bytes_ = 0;
+  bool last_overfilled_ = false;
+  Instant overfilled_until_{};
 };
 
 }  // namespace kvtarn::node

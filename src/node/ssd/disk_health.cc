@@ -7,8 +7,8 @@ namespace kvtarn::node {
 namespace {
 
 constexpr int kFatalErrors = 8;
-// In claim terms, which is how long a Put waits for space. One hiccup should cost refusals and not replicas,
-// but a disk that has lagged once is not waited for again for a while.
+// In claim terms, which is how long a Put waits for space. A disk that has lagged once is passed over
+// much sooner for a while.
 constexpr int kLagTerms = 3;
 constexpr int kWaryTerms = 60;
 constexpr int kHungTerms = 30;
@@ -30,7 +30,7 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
   }
   const bool full = absl::IsResourceExhausted(status);
   const bool resting = awake_ < rest_until_;
-  KVTARN_LOG(kError, full ? "SSD is full; replicas leave memory without being kept" : "SSD operation failed",
+  KVTARN_LOG(kError, full ? "SSD is full; the node takes only what its memory holds" : "SSD operation failed",
              {"error", std::string(status.message())});
   if (kind != Kind::kRead) {
     rest_until_ = awake_ + timing_.claim_term;
@@ -51,7 +51,7 @@ void DiskHealth::Tick(Instant now) {
   lagging_ = waited > (wary ? timing_.claim_term / 4 : kLagTerms * timing_.claim_term);
   if (!lagging_ || wary) return;
   KVTARN_REACHED("disk_lags");
-  KVTARN_LOG(kWarn, "SSD is slow; while it lags, replicas leave memory without being kept",
+  KVTARN_LOG(kWarn, "SSD is slow; while it lags, new replicas go elsewhere or wait",
              {"waited_ms", waited / 1ms});
   wary_until_ = awake_ + kWaryTerms * timing_.claim_term;
 }

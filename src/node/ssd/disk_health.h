@@ -29,7 +29,7 @@ class DiskHealth {
   // Call at least once in each Timing::resend.
   void Tick(Instant now);
 
-  // False while the disk lags, and for a moment after an error. Then Puts must not wait for it.
+  // False while the disk lags, and for a moment after an error.
   bool takes_writes() const { return failure_.ok() && !lagging_ && awake_ >= rest_until_; }
   // Whether that is the fault of the device, and not for want of room on it.
   bool ailing() const { return !takes_writes() && (lagging_ || !full_); }

@@ -1,6 +1,7 @@
 #include "node/ssd/ssd_tier.h"
 
 #include "base/probe.h"
+#include "wire/room.h"
 
 namespace kvtarn::node {
 namespace {
@@ -22,15 +23,16 @@ SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
 }  // namespace
 
 SsdTier::Drive::Drive(ReplicaTable& table, Sessions& sessions, DriveId drive_id, Disk& disk,
-                      const SsdPolicy& policy, const Timing& timing, SsdStore::Events events)
+                      const SsdPolicy& policy, const Timing& timing, SsdStore::Events events,
+                      const Evictor::WishFor& wish_for)
     : id(drive_id),
       reservation_queue(table, wire::SSD, timing, id),
-      evictor(table, sessions, timing),
+      evictor(table, sessions, timing, wish_for),
       store(table, id, disk, timing, policy.scrub_period, RestoringInto(evictor, std::move(events))) {}
 
 SsdTier::SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor,
                  std::span<Disk* const> disks, uint32_t dead_drives, SsdPolicy policy, const Timing& timing,
-                 const SsdStore::Events& events)
+                 const SsdStore::Events& events, const Evictor::WishFor& wish_for)
     : table_(table),
       memory_evictor_(memory_evictor),
       dead_drives_(dead_drives),
@@ -40,8 +42,8 @@ SsdTier::SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evicto
       inflow_(DemotionHeadroom(table.memory().capacity_bytes()), timing),
       pace_(timing) {
   for (Disk* disk : disks) {
-    drives_.emplace_back(table, sessions, static_cast<DriveId>(drives_.size()), *disk, policy, timing,
-                         events);
+    drives_.emplace_back(table, sessions, static_cast<DriveId>(drives_.size()), *disk, policy, timing, events,
+                         wish_for);
   }
 }
 
@@ -54,10 +56,11 @@ bool SsdTier::Any(bool (SsdStore::*is)() const) const {
   return std::ranges::any_of(drives_, is, &Drive::store);
 }
 
-// A file system that another program has filled is this node's trouble too, and no sign that the pool is
-// full.
+// A drive whose file system is full is tried again each second, which must not pass for a recovery.
 bool SsdTier::Ailing() const {
-  return (dead_drives_ > 0 || Any(&SsdStore::ailing) || Any(&SsdStore::full)) && !takes_writes();
+  const auto works = [](const Drive& drive) { return drive.store.takes_writes() && !drive.store.full(); };
+  return (dead_drives_ > 0 || Any(&SsdStore::ailing) || Any(&SsdStore::full)) &&
+         std::ranges::none_of(drives_, works);
 }
 
 bool SsdTier::prompt() const {
@@ -82,36 +85,43 @@ std::optional<DriveId> SsdTier::DriveFor(const Object& object) const {
   }
   if (able.empty()) return std::nullopt;
   // A small drive has no room for it until it has evicted, while a spare may have left some on another.
-  for (size_t i = 0; i < able.size(); ++i) {
-    const DriveId drive = able[(object.key.low % able.size() + i) % able.size()];
-    const uint64_t wanted = table_.drive(drive).space.Footprint(object.piece_bytes()) +
-                            drives_[Raw(drive)].reservation_queue.waiting_bytes();
-    if (RoomOn(drive) >= wanted + table_.CapacityOf(drive) / kFreeShare / 2) return drive;
+  for (const bool keeps_headroom : {true, false}) {
+    for (size_t i = 0; i < able.size(); ++i) {
+      const DriveId drive = able[(object.key.low % able.size() + i) % able.size()];
+      const uint64_t wanted = table_.drive(drive).space.Footprint(object.piece_bytes()) +
+                              drives_[Raw(drive)].reservation_queue.waiting_bytes();
+      if (RoomOn(drive) >= wanted + (keeps_headroom ? table_.CapacityOf(drive) / kFreeShare / 2 : 0))
+        return drive;
+    }
   }
   return able[object.key.low % able.size()];
 }
 
-wire::Eviction::Demotion SsdTier::DemotionOf(Replica& replica, Instant now, bool clients_wait) {
-  if (!replica.displaced && (repaired_bytes_ > 0 || now < only_repairs_until_)) {
+SsdTier::Admission SsdTier::Admit(Replica& replica, Instant now) {
+  // What leaves memory is not exactly what came. So while only repairs arrive they answer for all of it, and
+  // until a Put does, for all that the budget would refuse.
+  const auto for_repairs = [&] {
+    if (repaired_bytes_ > 0 || !last_repair_) return repaired_bytes_ > 0;
+    return now < *last_repair_ + 2 * timing_.claim_term ||
+           (Affordable(replica, now) != Admission::kAdmitted && !KVTARN_MUTANT("loan_ends_by_the_clock"));
+  };
+  if (!replica.displaced && for_repairs()) {
     replica.displaced = true;
     repaired_bytes_ -= std::min(repaired_bytes_, table_.memory().Footprint(replica.object.piece_bytes()));
   }
-  const wire::Eviction::Demotion wish = Affordable(replica, now);
-  // A proposal from before the stall is being repeated. Its demotion is declined until the drive recovers.
-  if (wish == wire::Eviction::UNABLE && stalled() && !clients_wait && !replica.damaged)
-    return wire::Eviction::WANTED;
-  const wire::Eviction::Demotion demotion = behind() ? InTime(replica, wish) : wish;
-  replica.demotion_skipped = demotion != wish;
-  return demotion;
+  const Admission affordable = Affordable(replica, now);
+  const Admission admission = behind() ? InTime(replica, affordable) : affordable;
+  replica.demotion_skipped = admission != affordable;
+  return admission;
 }
 
 // Following another node comes before the node's own choices, since a no wastes that node's write.
-wire::Eviction::Demotion SsdTier::InTime(const Replica& replica, wire::Eviction::Demotion wish) const {
-  if (wish != wire::Eviction::WANTED && wish != wire::Eviction::TO_MATCH) return wish;
-  if (Busy(2)) return wire::Eviction::NONE;
-  if (replica.displaced) return wish;
+SsdTier::Admission SsdTier::InTime(const Replica& replica, Admission affordable) const {
+  if (affordable != Admission::kAdmitted && affordable != Admission::kOnlyToMatch) return affordable;
+  if (Busy(2)) return Admission::kNotWorthAWrite;
+  if (replica.displaced) return affordable;
   const bool likely = IsLikely(replica.depth, replica.was_read, pace_.level());
-  return likely && !Busy(1) ? wish : wire::Eviction::TO_MATCH;
+  return likely && !Busy(1) ? affordable : Admission::kOnlyToMatch;
 }
 
 bool SsdTier::Busy(int times) const {
@@ -158,19 +168,20 @@ bool SsdTier::AdmitsAll(Instant now) const {
   });
 }
 
-wire::Eviction::Demotion SsdTier::Affordable(const Replica& replica, Instant now) const {
-  if (replica.withdrawn) return wire::Eviction::NONE;
-  if (Ailing() || replica.damaged) return wire::Eviction::UNABLE;
+SsdTier::Admission SsdTier::Affordable(const Replica& replica, Instant now) const {
+  if (replica.withdrawn) return Admission::kNotWorthAWrite;
+  if (replica.damaged) return Admission::kDamaged;
+  if (!takes_writes() && Ailing()) return Admission::kNoWorkingDrive;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
-  if (replica.found_no_ssd_space) return wire::Eviction::NONE;
+  if (replica.found_no_ssd_space) return Admission::kNoRoom;
   const std::optional<DriveId> drive = DriveFor(replica.object);
-  if (!drive) return wire::Eviction::NONE;
+  if (!drive) return Admission::kNoRoom;
   const WriteBudget budget = Budget(*drive, now);
   const uint64_t tenant = table_.OwnerOf(replica).tenant;
   if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now, tenant))
-    return wire::Eviction::WANTED;
+    return Admission::kAdmitted;
   KVTARN_REACHED("demotion_not_admitted");
-  return budget.CanFollow(now, tenant) ? wire::Eviction::TO_MATCH : wire::Eviction::NONE;
+  return budget.CanFollow(now, tenant) ? Admission::kOnlyToMatch : Admission::kNotWorthAWrite;
 }
 
 std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const Replica& source) {
@@ -189,15 +200,23 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   return reservation;
 }
 
-bool SsdTier::TakesRepair(uint64_t size_bytes) const {
+bool SsdTier::TakesRepair(const wire::CopyOrder& order, uint64_t waiting_bytes, Instant now) const {
   const ExtentAllocator& memory = table_.memory();
-  return !Ailing() || memory.free_bytes() >= memory.Footprint(size_bytes) + memory.capacity_bytes() / 16;
+  wire::NodeStats stats;
+  stats.set_memory_bytes(memory.capacity_bytes());
+  stats.set_memory_used_bytes(memory.capacity_bytes() - memory.free_bytes());
+  stats.set_replicas(table_.size());
+  FillStats(now, stats);
+  const uint64_t bytes = waiting_bytes + PieceBytesOf(order.object());
+  return !IsBlockedFor(stats, bytes) && (!order.into_room() || HasRoomFor(stats, bytes));
 }
 
-void SsdTier::RepairArrives(uint64_t size_bytes, Instant now) {
+void SsdTier::RepairArrives(const wire::CopyOrder& order, Instant now) {
   const ExtentAllocator& memory = table_.memory();
-  repaired_bytes_ = std::min(repaired_bytes_ + memory.Footprint(size_bytes), memory.capacity_bytes());
-  only_repairs_until_ = now + 2 * timing_.claim_term;
+  repaired_bytes_ =
+      std::min(repaired_bytes_ + memory.Footprint(PieceBytesOf(order.object())), memory.capacity_bytes());
+  last_repair_ = now;
+  if (order.into_room()) pace_.Excuse();
 }
 
 void SsdTier::RepairFailed(uint64_t size_bytes) {
@@ -285,7 +304,7 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Reader reade
   return !sibling && store(replica.drive).Sheds(FromMicros(read.waited_us()), reader);
 }
 
-Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool writers_wait) {
+Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool writers_wait, bool may_evict) {
   if (writers_wait) inflow_.Press(now);
   inflow_.Poll(now);
   admits_all_ = AdmitsAll(now);
@@ -299,8 +318,9 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
     const uint64_t room = RoomOn(drive.id);
     const uint64_t headroom =
         draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
-    next = std::min(
-        next, drive.evictor.Poll(now, ShortfallOf(room, drive.reservation_queue.waiting_bytes(), headroom)));
+    const uint64_t waiting = drive.reservation_queue.waiting_bytes();
+    next = std::min(next,
+                    drive.evictor.Poll(now, may_evict ? ShortfallOf(room, waiting, headroom) : Shortfall{}));
   }
   promoter_.Poll(now, usable() && !draining && !routine_waits, RoomForPromotions());
   return next;
@@ -308,7 +328,7 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
 
 void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
   const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
-  pace_.Tick(now, crowded, Busy(1));
+  stalled() ? pace_.Excuse() : pace_.Tick(now, crowded, Busy(1));
   for (Drive& drive : drives_) {
     drive.store.Tick(now);
     drive.reservation_queue.Tick(now);
@@ -329,7 +349,7 @@ uint32_t SsdTier::CountProbing() const {
 uint64_t SsdTier::ReportedAge(Instant now) const {
   uint64_t used_bytes = 0, capacity_bytes = 0, ages_us = 0, full_drives = 0;
   for (const Drive& drive : drives_) {
-    if (!drive.store.takes_writes()) continue;
+    if (!drive.HasItsSpace()) continue;
     const uint64_t used = table_.drive(drive.id).bytes, capacity = table_.CapacityOf(drive.id);
     const uint64_t age_us = drive.evictor.ReportedAge(now, used, capacity);
     used_bytes += used;
@@ -357,6 +377,8 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + in_doubt);
     if (!store.usable()) continue;
     stats.set_ssd_drives_full(stats.ssd_drives_full() + store.full());
+    if (store.full())
+      stats.set_ssd_denied_bytes(stats.ssd_denied_bytes() + held.space.capacity_bytes() - held.bytes);
     stats.set_ssd_loan_bytes(stats.ssd_loan_bytes() + Budget(drive.id, now).LoanBytes(now));
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
     stats.set_ssd_bytes(stats.ssd_bytes() + held.space.capacity_bytes());
@@ -364,9 +386,8 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_unchecked_replicas(stats.unchecked_replicas() + store.unchecked_replicas());
     stats.set_unchecked_bytes(stats.unchecked_bytes() + held.unchecked_bytes);
   }
-  // An object leaves the node from an SSD, unless all of them lag: then it should be sent no more than it
-  // must.
-  if (takes_writes()) stats.set_eviction_age_us(ReportedAge(now));
+  // A drive that lags has its room all the same, so it must not make the pool seem full.
+  if (std::ranges::any_of(drives_, &Drive::HasItsSpace)) stats.set_eviction_age_us(ReportedAge(now));
 }
 
 WriteBudget SsdTier::Budget(DriveId drive, Instant now) const {

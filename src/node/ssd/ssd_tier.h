@@ -24,9 +24,13 @@ namespace kvtarn::node {
 // With no drive, or none that has not failed, it holds nothing and admits nothing.
 class SsdTier {
  public:
+  // Whether a replica that leaves memory would be written to a drive, and if not, why.
+  enum class Admission { kAdmitted, kOnlyToMatch, kNotWorthAWrite, kDamaged, kNoRoom, kNoWorkingDrive };
+
   // The tier fills in `events.restored`. `dead_drives` had failed before they could become disks.
   SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor, std::span<Disk* const> disks,
-          uint32_t dead_drives, SsdPolicy policy, const Timing& timing, const SsdStore::Events& events);
+          uint32_t dead_drives, SsdPolicy policy, const Timing& timing, const SsdStore::Events& events,
+          const Evictor::WishFor& wish_for);
 
   void Open(PoolId pool, Standings standings);
   // Whether that is so of any drive.
@@ -35,8 +39,9 @@ class SsdTier {
   bool takes_writes() const { return Any(&SsdStore::takes_writes); }
   // Whether the demotions under way can be expected to end soon: no drive in use is lagging or resting.
   bool prompt() const;
-  // Whether no drive takes writes just now, but one that lags or has given an error may yet recover. What
-  // left memory meanwhile would be lost, so nothing leaves unless a client waits for its space.
+  // Whether, besides, no file system is full.
+  bool sound() const { return prompt() && !Any(&SsdStore::full); }
+  // Whether no drive takes writes just now, but one that lags or has given an error may yet recover.
   bool stalled() const;
 
   size_t drive_count() const { return drives_.size(); }
@@ -46,7 +51,7 @@ class SsdTier {
   Evictor& evictor(DriveId drive) { return drives_[Raw(drive)].evictor; }
 
   // For a replica in memory that is being proposed for eviction.
-  wire::Eviction::Demotion DemotionOf(Replica& replica, Instant now, bool clients_wait);
+  Admission Admit(Replica& replica, Instant now);
   // Space for a demotion, charged to the budget. Null if the SSD cannot take it.
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
   // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.
@@ -59,13 +64,12 @@ class SsdTier {
   // Whether Puts must not wait for demotions (write_pace.h).
   bool behind() const { return pace_.behind(); }
 
-  // With an ailing disk, what leaves memory is a loss to be repaired. So a repair must not push anything out,
-  // or repairs would never end.
-  bool TakesRepair(uint64_t size_bytes) const;
+  // Whether the node can take a repair, after those who wait for `waiting_bytes` of its memory.
+  bool TakesRepair(const wire::CopyOrder& order, uint64_t waiting_bytes, Instant now) const;
   // What enters memory decides who pays for what has to leave it: the budget's bucket, or a loan.
-  void RepairArrives(uint64_t size_bytes, Instant now);
+  void RepairArrives(const wire::CopyOrder& order, Instant now);
   void RepairFailed(uint64_t size_bytes);
-  void PutArrives() { only_repairs_until_ = {}; }
+  void PutArrives() { last_repair_.reset(); }
 
   // These take replicas of either tier. The first is called in place of Evictor::Published.
   void Published(Replica& replica, Instant now);
@@ -78,7 +82,7 @@ class SsdTier {
 
   // Returns when to call again.
   // While `routine_waits` it asks for no promotion, and lets its headroom shrink a little.
-  Instant Poll(Instant now, bool draining, bool routine_waits, bool writers_wait);
+  Instant Poll(Instant now, bool draining, bool routine_waits, bool writers_wait, bool may_evict);
   // `writers` is the queue for space in memory.
   void Tick(Instant now, const ReservationQueue& writers);
 
@@ -91,7 +95,9 @@ class SsdTier {
  private:
   struct Drive {
     Drive(ReplicaTable& table, Sessions& sessions, DriveId drive_id, Disk& disk, const SsdPolicy& policy,
-          const Timing& timing, SsdStore::Events events);
+          const Timing& timing, SsdStore::Events events, const Evictor::WishFor& wish_for);
+
+    bool HasItsSpace() const { return store.usable() && !store.full(); }
 
     const DriveId id;
     ReservationQueue reservation_queue;
@@ -116,8 +122,8 @@ class SsdTier {
   std::optional<DriveId> DriveFor(const Object& object) const;
   // Whether the demotions under way come to this many times what the disk can do promptly.
   bool Busy(int times) const;
-  wire::Eviction::Demotion Affordable(const Replica& replica, Instant now) const;
-  wire::Eviction::Demotion InTime(const Replica& replica, wire::Eviction::Demotion wish) const;
+  Admission Affordable(const Replica& replica, Instant now) const;
+  Admission InTime(const Replica& replica, Admission affordable) const;
   // For NodeStats::eviction_age_us.
   uint64_t ReportedAge(Instant now) const;
   WriteBudget Budget(DriveId drive, Instant now) const;
@@ -133,8 +139,7 @@ class SsdTier {
   WritePace pace_;
   bool admits_all_ = true;       // As of the last Poll.
   uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
-  // Eviction is not exact, so while only repairs arrive they answer for all of it.
-  Instant only_repairs_until_{};
+  std::optional<Instant> last_repair_;  // When it arrived, unless a Put has since.
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };

@@ -14,6 +14,12 @@ constexpr double kCaughtUpLevel = 2.5;
 
 }  // namespace
 
+void WritePace::Excuse() {
+  crowded_for_ = {};
+  if (std::exchange(behind_, false))
+    KVTARN_LOG(kInfo, "Puts wait for the SSD again, while it lags or takes repairs");
+}
+
 void WritePace::Tick(Instant now, bool crowded, bool busy) {
   const Duration passed = clock_.Step(now);
   since_write_ += passed;

@@ -20,6 +20,9 @@ class WritePace {
   // `crowded`: a queue of writers waits for demotions. `busy`: the disk has all that it can do promptly.
   void Tick(Instant now, bool crowded, bool busy);
 
+  // The Puts are not what holds the disk up: it lags, or is busy with repairs. So they wait for it again.
+  void Excuse();
+
   bool behind() const { return behind_; }
   // While behind: how generously to admit, as the level of a write budget.
   double level() const { return level_; }

@@ -24,7 +24,7 @@ CopyTickets::~CopyTickets() {
 }
 
 void CopyTickets::Order(const Object& object, const Replicas& sources, Slot target, Tier tier,
-                        Purpose purpose, bool protects) {
+                        Purpose purpose, bool protects, bool into_room) {
   KVTARN_CHECK(sources.size() == 1 || sources.size() == object.data_pieces);
   uint32_t piece = object.PieceOf(sources.front().id);
   if (sources.size() > 1) {
@@ -39,6 +39,7 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
                     .tier = tier,
                     .purpose = purpose,
                     .protects = protects,
+                    .into_room = into_room,
                     .ordered_at = leadership_.now()};
   for (const Replica& source : sources) ticket.sources.push_back({source, sessions_.NodeIdOf(source.slot)});
   std::vector<CopyTicket>& tickets = tickets_[object.key];
@@ -109,6 +110,10 @@ bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
     case wire::CopyProgress::SEALED:
       JudgeTarget(*ticket, /*sealed=*/true);
       return Publish(name, End(name), from);
+    case wire::CopyProgress::NO_ROOM:
+      KVTARN_REACHED("repair_declined_for_lack_of_room");
+      leadership_.fleet()[End(name).target_node].lacked_room = true;
+      return true;
     default:
       Fail(name, End(name));
       return true;
@@ -162,6 +167,7 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_tier(ToWire(ticket.tier));
   order.set_purpose(ticket.purpose);
   order.set_protects(ticket.protects);
+  order.set_into_room(ticket.into_room);
   Namespaces& namespaces = leadership_.namespaces();
   if (ticket.purpose == wire::CopyOrder::REPAIR && namespaces.QuotaOf(object.key.name_space) != nullptr)
     order.set_name_space(std::string(namespaces.NameOf(object.key.name_space)));

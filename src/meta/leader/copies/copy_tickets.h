@@ -24,7 +24,7 @@ class CopyTickets {
   // Of one source, a copy. Of several, which are all of an object's pieces but one, that one, rebuilt. Every
   // session must be open.
   void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose,
-             bool protects = false);
+             bool protects = false, bool into_room = false);
 
   // Has the source's node copy it to its other tier, or repeats that order. False if too much is being
   // copied.
@@ -63,6 +63,7 @@ class CopyTickets {
     Tier tier;
     Purpose purpose;
     bool protects;
+    bool into_room = false;
     Instant ordered_at;
     Instant lapses_at;
 

@@ -13,11 +13,8 @@ constexpr size_t kMaxQueued = 4'096;
 constexpr uint32_t kRowsPerStep = 512;
 constexpr size_t kJobsPerStep = 16;
 
-// A node hands out its space in sectors.
-uint64_t SpaceFor(const Object& object) { return (uint64_t{object.piece_bytes()} + 4'095) / 4'096 * 4'096; }
-
 bool HasRoom(const Node& node, const Object& object) {
-  return node.room_bytes() >= object.piece_bytes() || node.stats.replicas() == 0;
+  return !node.lacked_room && HasRoomFor(node.stats, object.piece_bytes());
 }
 
 }  // namespace
@@ -207,11 +204,9 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
   const auto suits = [&](NodeId node) {
     const auto holds = [&](const Replica& replica) { return sessions_.NodeIdOf(replica.slot) == node; };
     const auto beside = [&](NodeId holder) { return placement.ShareRack(holder, node); };
-    const wire::NodeStats& stats = fleet[node].stats;
-    const bool declines =
-        stats.ssd_ailing() && stats.memory_used_bytes() + object.piece_bytes() > stats.memory_bytes() / 8 * 7;
+    if (IsBlockedFor(fleet[node].stats, object.piece_bytes())) return false;
     if (must_have_room && !HasRoom(fleet[node], object)) return false;
-    return sessions_.OpenOf(node) && !declines && std::ranges::none_of(record.replicas, holds) &&
+    return sessions_.OpenOf(node) && std::ranges::none_of(record.replicas, holds) &&
            !(must_be_apart && std::ranges::any_of(staying, beside));
   };
   bool passed_over = false;
@@ -224,14 +219,14 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
   return chosen || !passed_over ? chosen : placement.Choose(object, object.group, staying, suits);
 }
 
-// In a full pool, evictions leave a little room now on this node and now on that, which must not count.
-bool Repairs::PoolHasRoomFor(const Record& record, const Node& target) const {
-  const auto roomy = [&](const Replica& replica) {
-    if (!IsCountedOn(replica)) return true;
-    const Node& holder = sessions_.NodeOf(replica.slot);
-    return holder.draining || static_cast<double>(holder.room_bytes()) >= target.capacity_bytes() / 8;
-  };
-  return leadership_.fleet().half_have_room() && std::ranges::all_of(record.replicas, roomy);
+bool Repairs::MayEvictOn(const Node& node, const Object& object, bool precaution) const {
+  if (KVTARN_MUTANT("repair_evicts_beside_room")) return true;
+  if (precaution || node.stats.ssd_ailing()) return false;
+  // The nodes that are up may be full only because the others have yet to return.
+  if (!leadership_.fleet().half_have_room() && !leadership_.fleet().may_be_starting()) return true;
+  // Puts that cannot do without this node evict only objects that have a piece on it. One that has none would
+  // stay short for ever.
+  return node.overflow_bytes >= object.piece_bytes();
 }
 
 bool Repairs::Start(const Key& key, ReplicaId leaving) {
@@ -271,14 +266,9 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   }
   SharedState& shared_state = leadership_.shared_state();
   const bool protects = IsShort(*record) || leadership_.racks().Crowded(*record) != nullptr;
-  // The nodes that are up may be full only because the others have yet to return.
   const bool precaution = moving == nullptr && CountPieces(*record) >= object.wanted_replicas;
-  const bool pool_has_room = precaution || shared_state.fleet.may_be_starting() ||
-                             PoolHasRoomFor(*record, shared_state.fleet[*target]);
-  const auto may_evict_on = [&](const Node& node) {
-    return !pool_has_room || (!precaution && node.overflow_bytes >= object.piece_bytes());
-  };
-  if (const Node& first = shared_state.fleet[*target]; !HasRoom(first, object) && !may_evict_on(first)) {
+  if (const Node& first = shared_state.fleet[*target];
+      !HasRoom(first, object) && !MayEvictOn(first, object, precaution)) {
     // Only a piece that is lost gains by going into a shared rack.
     target = ChooseTarget(*record, spreading ? nullptr : moving, /*must_be_apart=*/moving != nullptr,
                           /*must_have_room=*/true);
@@ -290,19 +280,14 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   }
   Node& node = shared_state.fleet[*target];
   if (node.repairs >= kMaxRepairsPerNode) return false;
-  // The other servers are filling the same room, and its heartbeats tell of that only later.
-  const uint64_t unreported = node.repair_bytes[0] + node.repair_bytes[1];
-  const uint64_t share = node.room_bytes() / shared_state.shard_count * shared_state.shards_led;
-  if (!HasRoom(node, object) || (unreported > 0 && unreported + SpaceFor(object) > share)) {
-    if (!may_evict_on(node)) return false;
+  const bool into_room = !MayEvictOn(node, object, precaution);
+  if (!HasRoom(node, object))
     node.overflow_bytes -= std::min<uint64_t>(node.overflow_bytes, object.piece_bytes());
-  }
-  node.repair_bytes[0] += SpaceFor(object);
   if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
   if (precaution) KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.
-  copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR,
-                protects);
+  copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR, protects,
+                into_room);
   return true;
 }
 

@@ -5,11 +5,8 @@
 // on any one node.
 //
 // A repair into a full node evicts a whole object, and so trades a saved object for another's spare piece.
-// That is right in a pool that is full. In one that has room, the piece goes to a node with room, even in a
-// shared rack, or else waits. But an object that has no piece on the full node is never evicted, and would
-// wait for ever. So repairs may evict there as much as Puts have had to
-// (journal/bugs/repair-evicts-beside-room.md). The same holds while the pool may be full only for want of
-// nodes that have yet to start. A repair that stands in for a restarting node never evicts.
+// That is right only in a pool that is full (MayEvictOn). In any other, the piece goes to a node with room,
+// even in a shared rack, or else waits. The order says so, and the node declines it if the room has gone.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -82,8 +79,9 @@ class Repairs {
   // the racks of the holders that stay. The node of `replaced`, if any, does not stay.
   std::optional<NodeId> ChooseTarget(const Record& record, const Replica* replaced, bool must_be_apart,
                                      bool must_have_room = false);
-  // Whether half of the nodes have room, and each of the object's holders has an eighth of `target`'s size.
-  bool PoolHasRoomFor(const Record& record, const Node& target) const;
+  // Whether a copy of the object may evict there. It is a `precaution` if it only stands in for a node that
+  // is restarting.
+  bool MayEvictOn(const Node& node, const Object& object, bool precaution) const;
   // A holder whose piece another node has too.
   std::optional<Slot> FindDuplicate(const Record& record) const;
   // Frees that holder for another piece, once the other node has verified its own.

@@ -96,8 +96,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   }
   const bool arrived = incarnation != node.incarnation || !node.present();
   // It is forgotten once the node may have become smaller, or is half empty.
-  node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, node.room_bytes());
-  if (incarnation != node.incarnation || 2 * static_cast<double>(node.room_bytes()) > node.capacity_bytes())
+  node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, RoomOf(node.stats));
+  if (incarnation != node.incarnation || 2 * static_cast<double>(RoomOf(node.stats)) > node.capacity_bytes())
     node.overflow_bytes = 0;
   if (incarnation != node.incarnation) {
     node.former_incarnation = std::exchange(node.incarnation, incarnation);
@@ -125,8 +125,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.draining = heartbeat.draining() || resumed;
   node.retired = node.gone_by_hearsay = false;
   node.published_bytes = 0;
-  // A repair that is under way may still be waiting for its space.
-  node.repair_bytes = {0, node.repair_bytes[0] + (node.repairs > 0 ? node.repair_bytes[1] : 0)};
+  node.lacked_room = false;
   node.unhurried = heartbeat.unhurried();
   node.stamp = heartbeat.stamp();
   ++node.heartbeats;
@@ -283,13 +282,13 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   ++version_;
 
   size_t expected = 0;
-  ptrdiff_t roomy_less_full = 0;
+  double roomy_less_full = 0;
   capacity_bytes_ = 0;
   without_full_drives_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
     if (!node.takes_replicas()) continue;
-    roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
+    roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     without_full_drives_ += node.stats.ssd_drives_full() == 0;
     capacity_bytes_ += node.capacity_bytes();
   }

@@ -4,7 +4,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +11,7 @@
 #include "base/ids.h"
 #include "base/timing.h"
 #include "wire/actor.h"
+#include "wire/room.h"
 
 namespace kvtarn::meta {
 
@@ -35,19 +35,8 @@ struct alignas(64) Node {
     return restarting() || (now < leave_until && incarnation == incarnation_on_leave);
   }
   bool takes_replicas() const { return reachable() && !draining && !restarting(); }
-  double capacity_bytes() const {
-    return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
-  }
-  // What it could take, as of its last heartbeat, and be sure not to evict. That leaves out twice what a node
-  // keeps free (node/eviction/headroom.cc and node/ssd/ssd_tier.cc), and more on a small drive.
-  uint64_t room_bytes() const {
-    const uint64_t memory = stats.memory_bytes(), ssd = stats.ssd_bytes();
-    const uint64_t kept_free = ssd == 0 ? memory / 32
-                                        : std::min(memory / 4, uint64_t{4} << 30) +
-                                              std::max(ssd / 128, std::min(ssd / 32, uint64_t{256} << 20));
-    const uint64_t usable = stats.memory_bytes() + stats.ssd_bytes() - kept_free;
-    return usable - std::min(usable, stats.memory_used_bytes() + stats.ssd_used_bytes());
-  }
+  double capacity_bytes() const { return static_cast<double>(CapacityOf(stats)); }
+  bool full() const { return stats.eviction_age_us() > 0 || RoomOf(stats) == 0; }
 
   // What is on a failed drive is in no count, but comes back if the drive works again.
   bool keeps_nothing() const { return emptied && !has_failed_drive; }
@@ -78,9 +67,7 @@ struct alignas(64) Node {
   // heartbeat. These belong to Claims.
   uint64_t claimed_bytes = 0;
   uint64_t published_bytes = 0;
-  // Of this server's repairs into it: those ordered since its last heartbeat, and earlier ones that the
-  // heartbeat may have missed.
-  std::array<uint64_t, 2> repair_bytes{};
+  bool lacked_room = false;  // For a repair, since its last heartbeat.
   // How much of this server's Puts it has had no room for, less what repairs have since evicted on the
   // strength of that (copies/repairs.h).
   uint64_t overflow_bytes = 0;
@@ -181,7 +168,7 @@ class Fleet {
   // Whether any node is to be replaced now.
   bool hurried() const { return hurried_; }
 
-  // As of the last tick, over half of the nodes that take replicas were not yet evicting.
+  // As of the last tick, over half of capacity_bytes was on nodes that were not full.
   bool most_have_room() const { return most_have_room_; }
   // Likewise, but half will do.
   bool half_have_room() const { return half_have_room_; }

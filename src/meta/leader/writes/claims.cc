@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
+#include "meta/leader/writes/put_room.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -11,9 +12,6 @@ constexpr size_t kMaxWaitersPerClaim = 4'096;
 constexpr size_t kMaxWaiters = 32'768;
 constexpr int kMaxAvoidedNodes = 32;
 constexpr size_t kDeadTicketsRemembered = 256;
-// A node calls itself full when less than one part in so many is free (node/eviction/evictor.cc), which is
-// before it has to evict.
-constexpr uint64_t kRoomShare = 8;
 // A writer in doubt asks again within a failover's time. Few shards are sent this many Removes in a second.
 constexpr size_t kCutoffsRemembered = 256;
 
@@ -101,26 +99,43 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
   const auto any_group = [&] { return static_cast<GroupId>(leadership_.shared_state().random.Next() | 1); };
   GroupId group = writer.group != GroupId{} ? writer.group : any_group();
 
+  const auto place_for = [&](const Writer& who) {
+    return std::bind_front(&Claims::Place, this, std::cref(who), group);
+  };
+  std::optional<Placement::Layout> layout =
+      PlaceWhereRoomIs(leadership_.shared_state(), writer.size_bytes, place_for(writer));
+  // A writer rules out the nodes that have kept it waiting, as a lagging drive does. That is no cause to
+  // evict from a far smaller one. Once refused, the writer tries them again.
+  const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
+  if (layout && rules_out && !KVTARN_MUTANT("impatient_put_evicts")) {
+    Writer patient = writer;
+    patient.avoid_nodes.clear();
+    patient.unreachable_nodes.clear();
+    if (EvictsBesideAmpleRoom(leadership_.shared_state(), *layout, writer.size_bytes, place_for(patient)))
+      return refuse(counters.claims_refused_placement);
+  }
+
   // A quota is for the whole pool, but it is a node that evicts. A long prompt goes to one group, and a
   // writer can name nodes to avoid, so a tenant could fill a few nodes at others' cost and still be within
   // its quota. So while the pool has room, its Puts go where the room is. When it has none, they go
   // where the tenant has less than its share. If neither is to be had, only a writer that has ruled out no
   // node may evict.
-  std::optional<Placement::Layout> layout = Place(writer, group, [](NodeId) { return true; });
   const auto has_room = [&](NodeId node) {
-    return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/false);
+    return HasRoomForPut(leadership_.shared_state(), node, writer.size_bytes);
   };
   const auto as_good_among = [&](Placement::Filter nodes, GroupId in) {
     std::optional<Placement::Layout> other = Place(writer, in, nodes);
     return other && other->data_pieces >= layout->data_pieces ? other : std::nullopt;
   };
-  const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
   if (layout && quota != nullptr && leadership_.fleet().most_have_room() &&
       !std::ranges::all_of(layout->nodes, has_room) && !KVTARN_MUTANT("quota_fills_one_group")) {
     if (std::optional<Placement::Layout> roomy = as_good_among(has_room, group)) {
       layout = std::move(roomy);
     } else if (as_good_among(
-                   [&](NodeId node) { return HasRoom(node, writer.size_bytes, /*after_heartbeat=*/true); },
+                   [&](NodeId node) {
+                     return HasRoomForPut(leadership_.shared_state(), node, writer.size_bytes,
+                                          /*after_heartbeat=*/true);
+                   },
                    group)) {
       Answer(writer.caller, wire::ClaimAnswer::WAIT);  // The next heartbeats will tell.
       return;
@@ -244,23 +259,9 @@ void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
 
 bool Claims::MayTake(NodeId id, const Writer& writer, const Quota& quota) const {
   const Node& node = leadership_.fleet()[id];
-  return HasRoom(id, writer.size_bytes, /*after_heartbeat=*/false) ||
+  return HasRoomForPut(leadership_.shared_state(), id, writer.size_bytes) ||
          leadership_.quotas().IsWithinShareOf(quota, node.name, node.capacity_bytes(),
                                               leadership_.fleet().capacity_bytes());
-}
-
-// Whether the node could take so much without evicting, on top of what its last heartbeat does not show. The
-// other servers hand out its room too, so this one supposes that their shards do as its own. With
-// `after_heartbeat`, whether it might once the next one has said what became of the objects that were
-// published since.
-bool Claims::HasRoom(NodeId id, uint64_t bytes, bool after_heartbeat) const {
-  const Node& node = leadership_.fleet()[id];
-  const SharedState& shared_state = leadership_.shared_state();
-  const uint64_t unreported = (node.claimed_bytes + (after_heartbeat ? 0 : node.published_bytes)) *
-                              shared_state.shard_count / std::max<uint64_t>(shared_state.shards_led, 1);
-  const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
-  const auto capacity = static_cast<uint64_t>(node.capacity_bytes());
-  return used + unreported + bytes <= capacity - capacity / kRoomShare;
 }
 
 std::optional<Placement::Layout> Claims::Place(const Writer& writer, GroupId group,
@@ -300,8 +301,10 @@ Ticket Claims::Issue(const Key& key, const Writer& writer, GroupId group, const 
                            .data_pieces = layout.data_pieces,
                            .group = group}};
   for (uint32_t i = 0; i < layout.nodes.size(); ++i) {
-    ticket.targets.push_back({layout.nodes[i], ticket.object.NewReplicaId(i % ticket.object.piece_count(),
-                                                                          shared_state.random.Next())});
+    ticket.targets.push_back(
+        {layout.nodes[i],
+         ticket.object.NewReplicaId(i % ticket.object.piece_count(), shared_state.random.Next()),
+         HasRoomForPut(shared_state, layout.nodes[i], ticket.object.piece_bytes())});
   }
   return ticket;
 }
@@ -322,6 +325,7 @@ void Claims::Grant(LiveClaim& claim, const Caller& caller) {
     out.set_node(leadership_.fleet()[target.node].address);
     out.set_replica(Raw(target.replica));
     out.set_stamp(leadership_.fleet()[target.node].stamp);
+    out.set_into_room(target.into_room);
   }
 }
 

@@ -21,6 +21,7 @@ struct Ticket {
   struct Target {
     NodeId node;
     ReplicaId replica;
+    bool into_room = false;
   };
 
   Object object;
@@ -103,7 +104,6 @@ class Claims {
   void Wait(LiveClaim& claim, Writer writer);
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
   Ticket Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout);
-  bool HasRoom(NodeId node, uint64_t bytes, bool after_heartbeat) const;
   // Whether the writer's replica would evict nothing there, or no more than its quota entitles it to.
   bool MayTake(NodeId node, const Writer& writer, const Quota& quota) const;
   // Adds the claim's replicas to its nodes' claimed_bytes and its quota's spread, or takes them off.

@@ -29,7 +29,7 @@ constexpr double kNeverEvicts = std::numeric_limits<double>::infinity();
 constexpr size_t kWidest = 8;
 
 // As a share of the tier that evicts for good.
-double RoomOf(const wire::NodeStats& stats) {
+double FreeShareOf(const wire::NodeStats& stats) {
   const bool on_ssd = stats.ssd_bytes() > 0;
   return 1 -
          static_cast<double>(on_ssd ? stats.ssd_used_bytes() : stats.memory_used_bytes()) /
@@ -66,7 +66,7 @@ void Placement::Hear(NodeId id) {
   const uint64_t age_us = node.stats.eviction_age_us();
   member.age = age_us == 0 ? kNeverEvicts : static_cast<double>(age_us) / 1e6;
   member.eagerness =
-      age_us == 0 ? 1 : std::exp(kTurnsForRoom * std::clamp(RoomOf(node.stats), 0.0, kMostRoom));
+      age_us == 0 ? 1 : std::exp(kTurnsForRoom * std::clamp(FreeShareOf(node.stats), 0.0, kMostRoom));
 }
 
 void Placement::Forget(NodeId id) {
@@ -89,10 +89,11 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
 
     size_t replicas = most;
     if (copies == 0) {
-      size_t nodes = 0;
+      size_t nodes = 0;  // That could take a piece, now or in a repair.
       for (auto id = ranking.nodes.begin(); id != ranking.nodes.end() && nodes <= most; ++id)
-        nodes += fleet_[*id].takes_replicas();
-      layout.data_pieces = DataPiecesFor(static_cast<uint32_t>(most - 1), nodes, racks);
+        nodes += fleet_[*id].takes_replicas() && !IsBlockedFor(fleet_[*id].stats, size_bytes);
+      layout.data_pieces =
+          DataPiecesFor(static_cast<uint32_t>(most - 1), std::max(nodes, members.size()), racks);
       replicas = layout.data_pieces + 1;
     }
     layout.nodes = TakeTurns(ranking, members, replicas, PieceBytes(size_bytes, layout.data_pieces));

@@ -456,7 +456,7 @@ TEST_F(ScrubTest, RotThatNobodyReadsIsFoundWithinAWeek) {
   EXPECT_EQ(Stats().damaged_replicas(), 1);
 }
 
-TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
+TEST_F(SsdTest, ADiskThatHangsIsWaitedForAndThenGivenUp) {
   PutOnSsd(9);
   FillNode();
   OrderCopyOf(1, wire::SSD);
@@ -469,7 +469,7 @@ TEST_F(SsdTest, ADiskThatHangsIsBypassedAndThenGivenUp) {
   TakeSent();
   const auto waiting = Begin(5);
   Pass(timing_.resend);
-  EXPECT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::UNABLE);
+  EXPECT_THAT(TakeSent().evictions(), IsEmpty());
 
   Pass(30s);
   EXPECT_EQ(Stats().ssd_bytes(), 0);
@@ -513,14 +513,15 @@ class StallTest : public SsdTest {
   }
 };
 
-TEST_F(StallTest, ARepairThatWaitsForSpaceLosesNoReplicaButAPutMay) {
+TEST_F(StallTest, NeitherARepairNorAPutThatWaitsForSpaceLosesAReplica) {
   Pass(2800ms);
   OrderRepair(6);
   EXPECT_THAT(WishesWithin(5s),
               testing::AllOf(testing::Not(IsEmpty()), testing::Each(wire::Eviction::WANTED)));
   ASSERT_TRUE(Stats().ssd_ailing());
   const auto waiting = Begin(5);
-  EXPECT_THAT(WishesWithin(2 * timing_.resend), testing::Contains(wire::Eviction::UNABLE));
+  EXPECT_THAT(WishesWithin(2 * timing_.claim_term), IsEmpty());
+  EXPECT_EQ(waiting->state(), Reservation::State::kEnded);
 }
 
 TEST_F(StallTest, TheHeadroomIsRestoredOnlyOnceTheDiskHasRecovered) {
@@ -609,15 +610,15 @@ class SpentBudgetTest : public SsdTest {
     TakeSent();
   }
 
-  // A Put follows at once, so the repair cannot answer for more than its own bytes.
-  void OrderRepair(uint64_t n) {
+  // With a Put after it, the repair cannot answer for more than its own bytes.
+  void OrderRepair(uint64_t n, bool put_follows = true) {
     wire::Message message;
     auto& order = *message.add_copy_orders();
     *order.mutable_scope() = ScopeOf(n);
     *order.mutable_object() = ObjectOf(n, kQuarter);
     order.set_replica(n);
     node_.Receive(now_, Leader(n), message);
-    Begin(n + 50, 1);
+    if (put_follows) Begin(n + 50, 1);
     Poll();
   }
 };
@@ -642,6 +643,19 @@ TEST_F(SpentBudgetTest, RepairsBorrowHoweverMuchIsOwedAlready) {
     Crank();
     TakeSent();
   }
+}
+
+// On a starved machine. The node proposes other replicas in place of those that its leaders are slow to
+// answer.
+TEST_F(SpentBudgetTest, ARepairAnswersForAllThatLeavesMemoryHoweverLate) {
+  OrderRepair(5, /*put_follows=*/false);
+  now_ += 3 * timing_.claim_term;
+  ASSERT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::WANTED);
+  Pass(2 * timing_.resend);
+  const wire::Message sent = TakeSent();
+  EXPECT_THAT(sent.evictions(), testing::Contains(testing::Property(&wire::Eviction::replica, 3)));
+  EXPECT_THAT(sent.evictions(),
+              testing::Each(testing::Property(&wire::Eviction::demotion, wire::Eviction::WANTED)));
 }
 
 // Writers of small objects, and a disk that takes up to 200 ms over each.

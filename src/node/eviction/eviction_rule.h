@@ -1,0 +1,28 @@
+// What may cause an eviction (docs/pieces.md#what-may-cause-an-eviction).
+//
+// A leader evicts only for a quota, or on a node's proposal, and every such proposal comes from WishFor. That
+// a node is short of space is no cause by itself, since the pool may have room elsewhere, which only the
+// leaders know. So each ticket says whether its replica was meant to fit (ReservationQueue::overfilled).
+#pragma once
+
+#include "node/ssd/ssd_tier.h"
+
+namespace kvtarn::node {
+
+class EvictionRule {
+ public:
+  // `arrivals` is the queue for space in memory.
+  EvictionRule(const ReservationQueue& arrivals, SsdTier& ssd) : arrivals_(arrivals), ssd_(ssd) {}
+
+  // What to propose for a replica, of either tier, whose space is wanted. Nothing, if it must stay.
+  std::optional<wire::Eviction::Demotion> WishFor(Replica& replica, Instant now);
+
+  // Whether a lack of space is a cause just now.
+  bool MayMakeRoom(Instant now) const;
+
+ private:
+  const ReservationQueue& arrivals_;
+  SsdTier& ssd_;
+};
+
+}  // namespace kvtarn::node

@@ -1,0 +1,13 @@
+// A run in which nothing may be evicted (docs/pieces.md#what-may-cause-an-eviction).
+//
+// Two nodes, in different racks, could each hold all that is put, and their drives at worst lag. The others'
+// drives fill, lag, fail or are missing, while nodes are drained, paused and lost, and Puts go on.
+#pragma once
+
+#include "sim/run.h"
+
+namespace kvtarn::sim {
+
+RunResult RunWithAilingDrives(uint64_t seed, const RunOptions& options);
+
+}  // namespace kvtarn::sim
