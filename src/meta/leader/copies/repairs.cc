@@ -267,22 +267,23 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   SharedState& shared_state = leadership_.shared_state();
   const bool protects = IsShort(*record) || leadership_.racks().Crowded(*record) != nullptr;
   const bool precaution = moving == nullptr && CountPieces(*record) >= object.wanted_replicas;
-  if (const Node& first = shared_state.fleet[*target];
-      !HasRoom(first, object) && !MayEvictOn(first, object, precaution)) {
-    // Only a piece that is lost gains by going into a shared rack.
-    target = ChooseTarget(*record, spreading ? nullptr : moving, /*must_be_apart=*/moving != nullptr,
-                          /*must_have_room=*/true);
-    if (!target) {
+  if (const Node& first = shared_state.fleet[*target]; !HasRoom(first, object)) {
+    const bool may_evict = MayEvictOn(first, object, precaution);
+    // Only a piece that is lost, and would otherwise wait, gains by going into a shared rack.
+    const std::optional<NodeId> roomy =
+        ChooseTarget(*record, spreading ? nullptr : moving,
+                     /*must_be_apart=*/moving != nullptr || may_evict, /*must_have_room=*/true);
+    if (!roomy && !may_evict) {
       KVTARN_REACHED("repair_waits_for_room");
       if (protects || drain) shared_state.repairs_lacked_room_at = leadership_.now();
       return true;
     }
+    if (roomy) target = roomy;
   }
   Node& node = shared_state.fleet[*target];
   if (node.repairs >= kMaxRepairsPerNode) return false;
-  const bool into_room = !MayEvictOn(node, object, precaution);
-  if (!HasRoom(node, object))
-    node.overflow_bytes -= std::min<uint64_t>(node.overflow_bytes, object.piece_bytes());
+  const bool into_room = HasRoom(node, object);
+  if (!into_room) node.overflow_bytes -= std::min<uint64_t>(node.overflow_bytes, object.piece_bytes());
   if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
   if (precaution) KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.

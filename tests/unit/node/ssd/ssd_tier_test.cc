@@ -645,13 +645,15 @@ TEST_F(SpentBudgetTest, RepairsBorrowHoweverMuchIsOwedAlready) {
   }
 }
 
-// On a starved machine. The node proposes other replicas in place of those that its leaders are slow to
-// answer.
+// On a starved machine a repair ends late, and the node proposes other replicas in place of those that its
+// leaders are slow to answer.
 TEST_F(SpentBudgetTest, ARepairAnswersForAllThatLeavesMemoryHoweverLate) {
   OrderRepair(5, /*put_follows=*/false);
   now_ += 3 * timing_.claim_term;
-  ASSERT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::WANTED);
-  Pass(2 * timing_.resend);
+  const Checksum sum = Fill(mover_.started.at(0).transfer.reads.at(0).into, 5);
+  mover_.started.at(0).done(now_, {{.status = wire::OK, .bytes = kQuarter, .sum = sum, .stored_sum = sum}});
+  Rule(5, wire::Verdict::PUBLISHED);
+  Pass(3 * timing_.resend);
   const wire::Message sent = TakeSent();
   EXPECT_THAT(sent.evictions(), testing::Contains(testing::Property(&wire::Eviction::replica, 3)));
   EXPECT_THAT(sent.evictions(),
