@@ -8,8 +8,10 @@
 #include <cstdio>
 
 #include "base/release.h"
+#include "base/standard_error.h"
 #include "cli/settings.h"
 #include "kvtarn/client.h"
+#include "net/refusal.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -18,6 +20,7 @@ int ExitCodeOf(const absl::Status& status) {
   if (status.ok()) return 0;
   if (absl::IsNotFound(status)) return 1;
   if (absl::IsInvalidArgument(status)) return 2;
+  if (net::IsOtherProtocol(status)) return 5;
   return absl::IsPermissionDenied(status) ? 4 : 3;
 }
 
@@ -86,8 +89,7 @@ class Parser {
     if (status.ok()) status = Fill(command, *app);
     if (status.ok()) status = RunCatching(command.body_);
     std::fflush(stdout);
-    if (!status.message().empty())
-      std::fputs(absl::StrCat(title, ": ", status.message(), "\n").c_str(), stderr);
+    if (!status.message().empty()) WriteToStandardError(absl::StrCat(title, ": ", status.message(), "\n"));
     return ExitCodeOf(status);
   }
 
