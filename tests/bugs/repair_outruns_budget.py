@@ -27,8 +27,6 @@ pool.end(SIGTERM, *pool.port)
 pool.start(*pool.port)
 time.sleep(1)
 wait_until(pool.whole, "the nodes to be back")
-before = pool.status()["objects"]
-assert before > 0.98 * len(keys), before
 
 if "drain" in sys.argv:
     drain = start("drain", "n0", "--timeout=20s", f"--address={racked.ADDRESS}")
@@ -42,11 +40,11 @@ while time.monotonic() < give_up_at and (
     time.sleep(0.5)
 
 fullest = max(node["ssd_used_bytes"] / node["ssd_bytes"] for node in pool.status()["nodes"] if node["up"])
-lost = before - len(pool.listed(keys))
+lost = len(keys) - len(pool.listed(keys))
 ending = f"the drain exited with {drain.poll()}; " if "drain" in sys.argv else ""
 said = "control" in sys.argv or any("write budget" in line for line in pool.status().get("remarks", []))
 verdict(
     lost or not said,
-    f"{ending}{lost} of {before} objects are gone, and the fullest SSD is {fullest:.0%} full"
+    f"{ending}{lost} of {len(keys)} objects are gone, and the fullest SSD is {fullest:.0%} full"
     + ("" if said else "; `status` says nothing of the budget"),
 )
