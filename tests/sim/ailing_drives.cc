@@ -50,6 +50,9 @@ class AilingDrives {
     world_.RunFor(std::max<Duration>(over_at_ - dice_.now(), 0s) + UntilGivenUp());
     AwaitReady();
     if (!world_.Await(10s, [&] { return Put(); })) dice_.Fail("liveness", "a pool with room takes no Put");
+    if (!world_.Await(10 * world_.settings.timing.claim_term,
+                      [&] { return std::ranges::none_of(world_.nodes, IsShunnedForNothing); }))
+      dice_.Fail("liveness", "a node does not notice that its file system has room again");
     for (const Item& item : items_) {
       if (!world_.Await(3s, [&] { return world_.Get(world_.clients.front(), item) == StopReason::kNone; }))
         return dice_.Fail("kept", "key ", item.key.key.high, " has been lost");
@@ -63,6 +66,12 @@ class AilingDrives {
         scheduler.Fail("evicted", message.node(), " would drop replica ", proposal.replica(),
                        " from a pool with room");
     }
+  }
+
+  static bool IsShunnedForNothing(NodeHost& node) {
+    const auto ails = [](const SimDisk& disk) { return disk.full() || disk.sick(); };
+    return node.Stats().ssd_ailing() && node.Stats().memory_used_bytes() > 0 &&
+           std::ranges::none_of(node.disks(), ails);
   }
 
   bool Put() {

@@ -48,6 +48,7 @@ class SimDisk final : public node::Disk {
   bool sick() const { return sickness_ > 0; }
   // Another program has filled its file system, so no replica can be stored.
   void SetFull(bool full);
+  bool full() const { return full_; }
   // No step begins for this long.
   void Lag(Duration length);
 

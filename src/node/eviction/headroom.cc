@@ -1,5 +1,7 @@
 #include "node/eviction/headroom.h"
 
+#include "base/probe.h"
+
 namespace kvtarn::node {
 namespace {
 
@@ -25,6 +27,12 @@ Shortfall Headroom::Measure(bool only_needed, bool may_evict) {
   if (!may_evict && !ssd_.takes_writes()) return {};
   Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, only_needed ? 0 : WantedBytes());
   if (!ssd_.takes_writes()) return shortfall;
+  if (!may_evict && ssd_.wants_retry()) {
+    // The node is passed over, so only a demotion of its own can show that the file system has room again.
+    KVTARN_REACHED("full_drive_tried_again");
+    shortfall.ahead_bytes = 1;
+    shortfall.ahead_limit = UINT64_MAX;
+  }
   shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
   shortfall.ahead_room = ssd_.RoomForDemotions();
   shortfall.await_demotions = !ssd_.behind();

@@ -43,6 +43,8 @@ class SsdTier {
   bool sound() const { return prompt() && !Any(&SsdStore::full); }
   // Whether no drive takes writes just now, but one that lags or has given an error may yet recover.
   bool stalled() const;
+  // Whether its only drives that take writes were full at the last try, and the budget can afford another.
+  bool wants_retry() const { return admits_all_ && takes_writes() && Ailing(); }
 
   size_t drive_count() const { return drives_.size(); }
   SsdStore& store(DriveId drive) { return drives_[Raw(drive)].store; }
