@@ -96,7 +96,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   }
   const bool arrived = incarnation != node.incarnation || !node.present();
   // It is forgotten once the node may have become smaller, or is half empty.
-  node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, RoomOf(node.stats));
+  if (node.overfilled)
+    node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, RoomOf(node.stats));
   if (incarnation != node.incarnation || 2 * static_cast<double>(RoomOf(node.stats)) > node.capacity_bytes())
     node.overflow_bytes = 0;
   if (incarnation != node.incarnation) {
@@ -130,7 +131,10 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.stamp = heartbeat.stamp();
   ++node.heartbeats;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
-  node.stats = heartbeat.stats();
+  // One from before the node's drives were open may be overtaken, and would make it seem small and full.
+  const bool overtaken = !arrived && heartbeat.stats().ssd_bytes() < node.stats.ssd_bytes() &&
+                         heartbeat.stats().ssd_failed() <= node.stats.ssd_failed();
+  if (!overtaken) node.stats = heartbeat.stats();
   // A node that has just started counts nothing. It has read its drives by the time that it is attached.
   const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
   node.emptied = node.draining && (attached || node.emptied) && node.stats.replicas() == 0;

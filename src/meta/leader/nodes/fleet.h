@@ -71,7 +71,8 @@ struct alignas(64) Node {
   // How much of this server's Puts it has had no room for, less what repairs have since evicted on the
   // strength of that (copies/repairs.h).
   uint64_t overflow_bytes = 0;
-  Address connection;  // Where it hears this server.
+  bool overfilled = false;  // This server's last Put on it was not into room.
+  Address connection;       // Where it hears this server.
   std::string name;
   std::string rack;
   // Equal for the nodes that share a label. A node that has none is a rack of its own. Zero until this server

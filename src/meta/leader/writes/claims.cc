@@ -305,6 +305,7 @@ Ticket Claims::Issue(const Key& key, const Writer& writer, GroupId group, const 
         {layout.nodes[i],
          ticket.object.NewReplicaId(i % ticket.object.piece_count(), shared_state.random.Next()),
          HasRoomForPut(shared_state, layout.nodes[i], ticket.object.piece_bytes())});
+    shared_state.fleet[layout.nodes[i]].overfilled = !ticket.targets.back().into_room;
   }
   return ticket;
 }
