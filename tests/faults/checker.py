@@ -43,10 +43,18 @@ def check(history: History, *, skew: float = 0, full: bool = True) -> tuple[list
         violations += _kept(key, history, outages, tally, skew)
         violations += checks[name].violations()
     violations += gate.violations(history, list(keys.values()), tally)
+    violations += [] if full else _evictions(history, outages)
     violations += _deadlines(history, tally)
     violations += _replicas(history, outages, tally, skew)
     violations += [("liveness", f"no {a['audit']}: {a['trouble']}") for a in history.audits if a["trouble"]]
     return violations, tally
+
+
+def _evictions(history: History, outages: Outages) -> Iterator[Violation]:
+    """In a pool that has room, whether or not anybody missed the object."""
+    for drop in history.drops:
+        if not drop.node and drop.reason == "evicted" and not outages.ssd_behind(drop.time):
+            yield "saved", f"{drop.digest}: evicted at {drop.time:.3f}, from a pool that has room"
 
 
 def _deadlines(history: History, tally: Counter) -> Iterator[Violation]:

@@ -1,5 +1,6 @@
 """A pool and its clients, each started by itself as docs/operations.md describes, on a host of its own."""
 
+import contextlib
 import json
 import os
 import secrets
@@ -8,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -32,6 +34,7 @@ class Shape:
     prompts_per_s: float
     full: bool = True
     has_budget: bool = False  # Its SSDs have the default write budget. So it evicts long before it is full.
+    has_ailing_drives: bool = False  # They lag, fill and fail, and the nodes of one rack have none.
     nodes_in_a_rack: int = 1  # There are five racks, which are labelled only if this is more than 1.
     threads: int = 2  # That move bytes, in each node and client. 0 leaves that to them.
     acts: tuple[str, ...] = ()  # What an operator does to it, in place of the nemesis. The first comes first.
@@ -99,6 +102,9 @@ SPACIOUS = {
     # Its memory overflows to SSD, and nothing may be evicted, whatever becomes of the drives.
     "shelved": Shape(memory="48MiB", ssd="512MiB", prompts_per_s=2, full=False),
     "budget": Shape(memory="32MiB", ssd="256MiB", prompts_per_s=8, has_budget=True),
+    "ailing": Shape(
+        memory="16MiB", ssd="384MiB", prompts_per_s=2, full=False, nodes_in_a_rack=2, has_ailing_drives=True
+    ),
 }
 
 # It is run only when it is named.
@@ -126,6 +132,11 @@ class Cluster:
         self._running: dict[str, subprocess.Popen] = {}
         self.address = ",".join(f"{network.hosts[name]}:7001" for name in METAS)
         os.environ["KVTARN_TOKEN"] = network.token or secrets.token_hex(16)
+        self._ailing_drive = self._disks / "ailing_drive.so"
+        if shape.has_ailing_drives:
+            self._disks.mkdir(mode=0o700, parents=True, exist_ok=True)
+            flags = ["-std=c++20", "-shared", "-fPIC", "-o", self._ailing_drive]
+            subprocess.run(["c++", *flags, _HERE / "ailing_drive.cc"], check=True)
 
     def disk(self, name: str) -> Path:
         return self._disks / name
@@ -134,6 +145,16 @@ class Cluster:
         """A node's SSDs. Some nodes have one, and some two."""
         return [self.disk(name) / f"drive-{i}" for i in range(1 + self.shape.nodes.index(name) % 2)]
 
+    @contextlib.contextmanager
+    def ailing(self, ailment: str, names: list[str]) -> Iterator[None]:
+        """Meanwhile, those nodes' drives "lag", "fill" or "fail"."""
+        switches = [self.disk(name).with_suffix(f".{ailment}") for name in names]
+        for switch in switches:
+            switch.touch()
+        yield
+        for switch in switches:
+            switch.unlink()
+
     def kept_memory(self, name: str) -> Path:
         return self.disk(name).with_suffix(".memory")
 
@@ -141,6 +162,9 @@ class Cluster:
         for name in names:
             self.disk(name).mkdir(mode=0o700, parents=True, exist_ok=True)
             command = ["setpriv", "--pdeathsig=KILL"] * (not self.network.can_cut) + self.network.enter(name)
+            if self.shape.has_ailing_drives and name in self.shape.nodes:
+                command += ["env", f"LD_PRELOAD={self._ailing_drive}", f"AILMENTS={self.disk(name)}"]
+                command += [f"ASAN_OPTIONS=verify_asan_link_order=0:{os.environ.get('ASAN_OPTIONS', '')}"]
             with open(self.folder / f"{name}.log", "a") as log:
                 words = map(str, [*command, *self._command(name), *flags])
                 self._running[name] = subprocess.Popen(list(words), stdout=log, stderr=log)
@@ -256,7 +280,7 @@ class Cluster:
             settings |= {"memory-dir": self.kept_memory(name), "threads": self.shape.threads}
             if name in self.labels:
                 settings["rack"] = self.labels[name]
-            if self.shape.ssd:
+            if self.shape.ssd and not (self.shape.has_ailing_drives and name in self.shape.racks[0]):
                 drives = ",".join(map(str, self.drives(name)))
                 settings |= {"ssd": self.shape.ssd, "dir": drives}
             if self.shape.ssd and not self.shape.has_budget:

@@ -294,6 +294,8 @@ class KeyCheck:
             return "out of time under several faults"
         if self._outages.slowed(begin, end):
             return "slow links"
+        if self._outages.nodes_hit({"lag"}, begin, end):
+            return "lagging drives"
         if any(e.begin <= end and begin <= e.end for e in self._key.removes + self._key.clears):
             return "removed or cleared meanwhile"
         return None

@@ -16,7 +16,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from cluster import CLIENTS, ETCDS, METAS, Cluster
 
 # Mean seconds of peace between one role's faults.
-_PEACE_S = {"meta": 5, "store": 6, "etcd": 10, "client": 6, "links": 4}
+_PEACE_S = {"meta": 5, "store": 6, "etcd": 10, "client": 6, "links": 4, "drives": 2}
 _CRAWL_MBIT_PER_S = (50, 100, 200)
 _CONGESTED_MBIT_PER_S = 200
 
@@ -26,7 +26,8 @@ class Nemesis:
         self._cluster = cluster
         # A process on loopback dies with its parent thread.
         self._threads = ThreadPoolExecutor(len(_PEACE_S))
-        roles = [role for role in _PEACE_S if slow_links or role != "links"]
+        optional = {"links": slow_links, "drives": cluster.shape.has_ailing_drives}
+        roles = [role for role in _PEACE_S if optional.get(role, True)]
         self._lanes = [_Lane(cluster, random.Random(f"{seed}/{role}"), role) for role in roles]
         self._dice = random.Random(seed)
 
@@ -53,7 +54,7 @@ class _Lane:
     def __init__(self, cluster: Cluster, dice: random.Random, role: str) -> None:
         self._cluster, self._network, self._dice, self._role = cluster, cluster.network, dice, role
         self._nodes = nodes = cluster.shape.nodes
-        self._names = {"meta": METAS, "store": nodes, "etcd": ETCDS, "client": CLIENTS, "links": nodes}[role]
+        self._names = {"meta": METAS, "etcd": ETCDS, "client": CLIENTS}.get(role, nodes)
         self._noise = random.Random(dice.random())  # For draws that depend on what one machine's files hold.
         self._is_alone = self._network.here(list(self._network.hosts)) == list(self._network.hosts)
         self._born = time.time()
@@ -68,7 +69,9 @@ class _Lane:
             self._kinds.append(self._replace)
         if role == "store":
             self._kinds += [self._stop, self._spoil]
-        if role == "store" and cluster.shape.ssd:
+        if role == "store" and cluster.shape.has_ailing_drives:
+            self._kinds += [self._fail] * 4
+        elif role == "store" and cluster.shape.ssd:
             self._kinds += [self._wipe, self._rewind, self._tear, self._rot]
         # Where etcd shares the metadata servers' machines, it shares their partitions.
         if self._network.can_cut and (role != "etcd" or self._is_alone):
@@ -79,6 +82,8 @@ class _Lane:
             self._kinds.append(self._split)
         if role == "links":
             self._kinds = [self._crawl, self._crawl, self._congest]
+        if role == "drives":
+            self._kinds = [self._lag, self._fill]
         self._deck = []
 
     @property
@@ -227,6 +232,27 @@ class _Lane:
         with self._fault("wipe", names[:1]):
             self._cluster.end(SIGKILL, names[0])
             self._cluster.replace_etcd(names[0])
+
+    def _lag(self, names: list[str]) -> None:
+        """For long enough to count as slow, and not to be given up."""
+        here = self._here(self._dice.choice([names, self._nodes]))
+        with self._fault("lag", here), self._cluster.ailing("lag", here):
+            self._sleep(self._dice.uniform(5, 12))
+
+    def _fill(self, _: list[str]) -> None:
+        here = self._here(self._dice.sample(self._nodes, 2))
+        with self._fault("fill", here), self._cluster.ailing("fill", here):
+            self._sleep(self._dice.uniform(8, 16))
+
+    def _fail(self, names: list[str]) -> None:
+        """The node's drives give errors for a while, and are then replaced."""
+        with self._fault("wipe", here := self._here(names[:1])):
+            with self._cluster.ailing("fail", here):
+                self._sleep(self._dice.uniform(10, 14))
+                self._cluster.end(SIGKILL, *here)
+            for name in here:
+                shutil.rmtree(self._cluster.disk(name))
+            self._cluster.start(*here)
 
     def _drive(self, node: str) -> Path:
         drive = self._noise.choice(self._cluster.drives(node))

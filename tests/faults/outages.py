@@ -19,7 +19,7 @@ BEHIND_S = 10  # An SSD that a busy machine has held up takes everything again w
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
 LOSES_SSD = {"power", "wipe", "rewind"}  # A machine that loses power may be given new disks.
 # With these, the metadata servers go on hearing every process.
-HEARD = {"rot", "torn", "slow", "strand", "split"}
+HEARD = {"rot", "torn", "lag", "fill", "slow", "strand", "split"}
 _METAS = {"meta-a", "meta-b", "meta-c"}
 
 Span = tuple[float, float]

@@ -616,6 +616,12 @@ def test_exists_needs_another_put():
     assert story.broken() == {"exists"}
 
 
+@pytest.mark.parametrize(("kind", "refusal"), [("lag", set()), ("fill", {"refused"})])
+def test_an_ailing_drive_explains_no_eviction_even_of_what_nobody_reads(kind: str, refusal: set[str]) -> None:
+    assert Story().fault(kind, 1, 9, "store-a").evict(2).broken(full=False) == {"saved"}
+    assert Story().fault(kind, 1, 9, "store-a").put(2, 2, "refused").broken(full=False) == refusal
+
+
 def test_a_pool_with_room_may_not_evict():
     assert Story().evict(1).miss(2).broken(full=False) == {"saved"}
 
