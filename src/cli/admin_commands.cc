@@ -13,10 +13,10 @@
 #include "cli/pool_flags.h"
 #include "cli/table.h"
 #include "launch/local_pool.h"
+#include "launch/orders.h"
 #include "launch/survey.h"
 #include "launch/usage.h"
 #include "meta/control/gateway.h"
-#include "meta/control/recovery.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "wire/convert.h"
@@ -127,7 +127,7 @@ absl::Status Explain(AdminFlags& flags) {
   }
   absl::PrintF("%s\n%s", found.summary(), FormatTable(rows));
   if (found.replicas().empty()) absl::PrintF("%s", Hint(flags, identity));
-  return pieces_up.size() >= object.data_pieces ? absl::OkStatus() : absl::NotFoundError("");
+  return pieces_up.size() >= object.data_pieces && !found.held() ? absl::OkStatus() : absl::NotFoundError("");
 }
 
 // Whether the metadata servers agree with a node that says that it is empty. Its heartbeats must have told
@@ -137,7 +137,7 @@ bool IsEmptyInTheIndex(const AdminFlags& flags) {
   if (!survey.ok() || survey->shards == 0 || survey->unserved_shards() + survey->rebuilding_shards > 0)
     return false;
   const auto unaware = [&](const wire::NodeStatus& node) {
-    return node.name() == flags.name && node.up() && (!node.draining() || node.stats().replicas() > 0);
+    return node.name() == flags.name && node.up() && !node.emptied();
   };
   const auto lists_it = [&](const wire::MetaStatus::Shard& shard) {
     return std::ranges::count(shard.draining_holders(), flags.name) > 0;
@@ -149,20 +149,34 @@ bool IsEmptyInTheIndex(const AdminFlags& flags) {
          });
 }
 
-// Another node may have taken its address. That one only answers.
-absl::StatusOr<wire::NodeStatus> OrderDrain(const AdminFlags& flags, const Address& address) {
-  wire::NodeMessage order;
-  order.mutable_drain()->set_node(flags.name);
-  order.mutable_drain()->set_cancel(flags.cancel);
-  const absl::StatusOr<wire::NodeMessage> answer =
-      net::AskNode(address, flags.pool.identity(), order, kAskPatience);
+absl::Status Order(const AdminFlags& flags, const Survey& survey, wire::NodeOrder::Kind kind) {
+  return launch::GiveOrder(survey.map, flags.pool.identity(), flags.name, kind);
+}
+
+// Fails if another node has taken its address.
+absl::StatusOr<wire::NodeStatus> AskNodeItself(const AdminFlags& flags, const Address& address) {
+  wire::NodeMessage question;
+  question.mutable_status_request();
+  const absl::StatusOr<wire::NodeMessage> answer = net::AskNode(address, flags.pool.identity(), question, kAskPatience);
   KVTARN_TRY(answer.status());
   if (const std::string& name = answer->node_status().name(); name != flags.name) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
+    return absl::FailedPreconditionError(absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
                      "'. If it is gone for good, use `kvtarn retire --dead`"));
   }
   return answer->node_status();
+}
+
+// A node that is running learns of it with its next heartbeat, and until then refuses Puts.
+absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, const Address& address) {
+  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::CANCEL));
+  const Instant deadline = Now() + kAskPatience;
+  const auto drains = [&](const wire::NodeStatus& node) { return node.name() == flags.name && node.draining(); };
+  const auto avoids_it = [&](const Survey::Meta& server) { return std::ranges::any_of(server.status.nodes(), drains); };
+  while (Now() < deadline &&
+         (drains(AskNodeItself(flags, address).value_or(wire::NodeStatus())) ||
+          std::ranges::any_of(launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey()).meta, avoids_it)))
+    std::this_thread::sleep_for(kPollInterval);
+  return absl::OkStatus();
 }
 
 absl::Status Drain(AdminFlags& flags, const Survey& survey) {
@@ -172,14 +186,15 @@ absl::Status Drain(AdminFlags& flags, const Survey& survey) {
         absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
   }
   Address address = node->address();
-  if (const absl::Status status = OrderDrain(flags, address).status(); !status.ok()) {
-    return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be told: ", status.message()));
+  if (flags.cancel) return CancelDrain(flags, survey, address);
+  if (const absl::Status status = AskNodeItself(flags, address).status(); !status.ok()) {
+    return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be drained: ", status.message()));
   }
-  if (flags.cancel) return absl::OkStatus();
+  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN));
 
-  // The order is repeated, and its answer gives the count. A node that restarts may have another address.
+  // The node may restart meanwhile, at another address.
   KVTARN_TRY(CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
-    const absl::StatusOr<wire::NodeStatus> answer = OrderDrain(flags, address);
+    const absl::StatusOr<wire::NodeStatus> answer = AskNodeItself(flags, address);
     if (!answer.ok()) {
       const Survey latest = launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey());
       const auto moved = std::ranges::find(latest.nodes, flags.name, &wire::NodeStatus::name);
@@ -245,13 +260,12 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   return absl::OkStatus();
 }
 
-absl::Status TellNodeIsDead(const AdminFlags& flags, const Address& server) {
-  wire::Message order;
-  order.mutable_retire()->set_dead_node(flags.name);
-  const absl::StatusOr<wire::Message> answer = OrderRetirement(flags, server, order);
-  KVTARN_TRY(answer.status());
-  const std::string& refusal = answer->meta_status().refusal();
-  return refusal.empty() ? absl::OkStatus() : absl::InvalidArgumentError(refusal);
+// As for a metadata server, a refusal is not final at once.
+absl::Status CallNodeDead(const AdminFlags& flags, const Survey& survey) {
+  for (const Instant until = Now() + 2 * Timing().node_absent;; std::this_thread::sleep_for(kPollInterval)) {
+    absl::Status status = Order(flags, survey, wire::NodeOrder::RETIRE);
+    if (!absl::IsInvalidArgument(status) || Now() >= until) return status;
+  }
 }
 
 // Whoever mistyped the name of a metadata server must not be left to believe that it is fenced.
@@ -259,9 +273,7 @@ absl::Status RetireDeadNode(const AdminFlags& flags, const Survey& survey) {
   if (const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
       node != survey.nodes.end()) {
     if (node->up()) return NotDead(flags.name);
-    for (const Survey::Meta& server : survey.meta) {
-      if (server.up) KVTARN_TRY(TellNodeIsDead(flags, server.address));
-    }
+    KVTARN_TRY(CallNodeDead(flags, survey));
     absl::PrintF("%s is retired. What it held is copied again from the other nodes, if they have it.\n",
                  flags.name);
     return absl::OkStatus();
@@ -296,20 +308,6 @@ absl::Status Retire(AdminFlags& flags) {
   if (flags.pool.dir.empty()) return absl::OkStatus();
   KVTARN_TRY(launch::RemoveServer(flags.pool.dir, flags.name));
   absl::PrintF("%s is stopped, and no longer in %s\n", flags.name, flags.pool.dir);
-  return absl::OkStatus();
-}
-
-absl::Status Recover(const meta::EtcdAccess& etcd) {
-  KVTARN_TRY(CheckEtcd(etcd));
-  const absl::StatusOr<bool> found = meta::RecoverPool(etcd, meta::Servers::kMayBeRunning);
-  KVTARN_TRY(found.status());
-  if (!*found) {
-    return absl::FailedPreconditionError(
-        "this etcd holds no pool; a metadata server that is started on it makes a new, empty one");
-  }
-  absl::PrintF(
-      "Every epoch is raised. Now start the metadata servers.\nThen repeat any recent `clear` or change of a "
-      "quota.\n");
   return absl::OkStatus();
 }
 
@@ -353,24 +351,13 @@ void AddRetire(Command& kvtarn) {
   retire.Run([&flags] { return Retire(flags); });
 }
 
-void AddRecover(Command& kvtarn) {
-  Command& recover =
-      kvtarn.Subcommand("recover", "Make a pool safe to start on an etcd that has been restored");
-  recover.Footer(
-      "Stop every metadata server first, and start them afterwards. This raises every epoch, and has\n"
-      "every shard rebuilt from the nodes. For a local pool, `kvtarn up` does all of that.");
-  auto& etcd = recover.Keep<meta::EtcdAccess>();
-  AddEtcdFlags(recover, etcd);
-  recover.Run([&etcd] { return Recover(etcd); });
-}
-
 }  // namespace
 
 void AddAdminCommands(Command& kvtarn) {
   AddExplain(kvtarn);
   AddDrain(kvtarn);
   AddRetire(kvtarn);
-  AddRecover(kvtarn);
+  AddRecoverCommand(kvtarn);
 }
 
 }  // namespace kvtarn::cli

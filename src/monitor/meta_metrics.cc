@@ -34,12 +34,13 @@ class Counters {
 };
 
 void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& out) {
-  double stalled = 0, rebuilding = 0, short_of_copies = 0, objects = 0, under_replicated = 0;
+  double stalled = 0, rebuilding = 0, short_of_copies = 0, objects = 0, held = 0, under_replicated = 0;
   for (const wire::MetaStatus::Shard& shard : status.leads()) {
     stalled += shard.stalled();
     rebuilding += shard.rebuilding();
     short_of_copies += static_cast<uint32_t>(shard.in_sync_size()) < shard.wanted_copies();
     objects += shard.objects();
+    held += shard.held_objects();
     under_replicated += shard.under_replicated();
   }
   out.Gauge("pool_shards", "Shards in the pool.", status.map().shards_size());
@@ -50,10 +51,11 @@ void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& o
   out.Gauge("short_shards", "Led shards that are short of an in-sync copy.", short_of_copies);
   out.Gauge("objects", "Objects in the shards that it leads.", objects);
   out.Gauge("under_replicated_objects", "Those of them that are short of a replica.", under_replicated);
+  out.Gauge("held_objects", "Those of them that miss until `kvtarn release`.", held);
+  out.Gauge("hold", "1 from a loss of etcd's history until `kvtarn release`.", status.hold() != 0);
   out.Gauge("records", "Index records in all its copies, led or not.", counters.Take("records_held"));
   out.Counter("failovers", "Shards taken over from a leader that failed.", counters.Take("failovers"));
   out.Gauge("etcd_reachable", "1 if etcd answers.", status.etcd_reachable());
-  out.Gauge("etcd_behind", "1 if the nodes have seen more than etcd holds.", counters.Take("etcd_behind"));
   out.Counter("etcd_failed_calls", "Calls to etcd that failed.", counters.Take("etcd_failed_calls"));
   out.Counter("deferred_requests", "Requests turned away: shed under overload, or sent to the wrong server.",
               "reason", counters.TakeAll("requests_"));
@@ -70,6 +72,8 @@ void AddLookups(const wire::MetaStatus& status, Counters& counters, Exposition& 
   out.Histogram("lookup_seconds",
                 "From deciding a lookup until the backups have confirmed it, and it is answered.",
                 status.lookup_latency(), 25us, 10s);
+  out.Gauge("bars", "Removed keys that are remembered.", counters.Take("bars"));
+  out.Counter("refused_removes", "Removes that found no room for a bar.", counters.Take("removes_refused"));
   out.Gauge("leases", "Objects under a read lease.", counters.Take("live_leases"));
   out.Counter("complaints", "Readers' reports of a missing or damaged replica.", counters.Take("complaints"));
   out.Counter("complaints_under_lease", "Those about a replica that was listed and leased: a guard fired.",
@@ -157,7 +161,7 @@ void AddTenants(const wire::MetaStatus& status, Exposition& out) {
   for (const auto& [reason, count] : {std::pair("unknown", &Usage::misses_unknown),
                                       {"writing", &Usage::misses_writing},
                                       {"absent", &Usage::misses_absent},
-                                      {"rebuilding", &Usage::misses_rebuilding}}) {
+                                      {"rebuilding", &Usage::misses_rebuilding}, {"held", &Usage::misses_held}}) {
     for (const Exposition::Case& tenant : each(count))
       misses.push_back({tenant.label_value, tenant.value, reason});
   }

@@ -33,7 +33,6 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
       copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing),
-      withdrawals_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_),
       examiner_(mover) {}
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
@@ -43,15 +42,18 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
     if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for sessions.
     leaders_.Learn(message.map());
     sessions_.Learn(leaders_.map());
+    if (message.map().version() == leaders_.map().version())
+      SetDraining(std::ranges::count(message.map().draining(), config_.name) > 0);
   }
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
-  if (message.resume_drain() && drain_unknown_) SetDraining(true);
 
+  for (const auto& answer : message.notebook_answers()) {
+    if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
+  }
   for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
   for (const auto& attached : message.attacheds()) {
-    if (const std::optional<Birth> horizon = sessions_.OnAttached(from, attached))
-      withdrawals_.Attached(attached, *horizon);
+    if (sessions_.OnAttached(from, attached)) vetting_.Attached(attached, leaders_.shard_count());
   }
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
@@ -67,14 +69,14 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   for (const auto& verdict : message.verdicts()) {
     if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
   }
-  for (const auto& request : message.withdrawals()) withdrawals_.Begin(now, from, request);
 }
 
 void StorageNode::Join(Instant now, PoolId pool) {
   pool_ = pool;
+  if (kept_.pool == pool) notebooks_.Found(kept_.notebook);
   if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
-  if (kept_.pool == pool) withdrawals_.RestoreMemoryHorizons(kept_.horizons);
+  if (!kept_.replicas.empty()) vetting_.RestoreMemoryHorizons(kept_.horizons);
   TakeUpKept(now);
 }
 
@@ -87,8 +89,9 @@ void StorageNode::TakeUpKept(Instant now) {
 KeptMemory StorageNode::KeepMemory(Instant now) const {
   if (pool_ == PoolId{}) return kept_;
   KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
-                  withdrawals_.memory_horizons()};
+                  vetting_.memory_horizons()};
   std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
+  kept.notebook = notebooks_.ToKeep();
   return kept;
 }
 
@@ -107,14 +110,13 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
   return false;
 }
 
-void StorageNode::OnInventoryRequest(Instant now, const Address& from,
-                                     const wire::InventoryRequest& request) {
+void StorageNode::OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
+  TendNotebooks(now);
+  if (!notebooks_.all_checked() && !KVTARN_MUTANT("inventory_taken_unchecked")) return;
   const ShardId shard{request.scope().shard()};
-  const auto review = [&](Replica& replica) {
-    return withdrawals_.Review(now, shard, FromWire(request.horizon()), replica);
-  };
-  if (!sessions_.OnInventoryRequest(from, request, review)) return;
+  const auto in_doubt = [&](const Replica& replica) { return vetting_.InDoubt(request, replica); };
+  if (!sessions_.OnInventoryRequest(from, request, in_doubt)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
   const auto end_writes = [&](ReservationQueue& queue) {
@@ -153,7 +155,6 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
-    if (replica != nullptr) withdrawals_.Listed(ShardId{verdict.scope().shard()}, *replica);
     const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
     if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {
@@ -200,7 +201,7 @@ void StorageNode::Free(Replica& replica) {
   table_.Drop(replica);
 }
 
-// A new incarnation makes every leader take a new inventory, and so forget what is no longer in it.
+// The leaders forget what is not in the new inventories.
 void StorageNode::DriveFailed(DriveId drive) {
   if (KVTARN_MUTANT("one_drive_takes_all")) {
     for (Replica* replica = table_.FirstAfter({}); replica != nullptr;) {
@@ -209,8 +210,26 @@ void StorageNode::DriveFailed(DriveId drive) {
       replica = table_.FirstAfter(id);
     }
   }
+  OfferNewInventories();
+}
+
+void StorageNode::ReleaseWithheld() {
+  KVTARN_LOG(kInfo, "an operator has released this node", {"withheld_replicas", vetting_.withheld()});
+  if (vetting_.Release()) OfferNewInventories();
+}
+
+// A new incarnation makes every leader ask for one.
+void StorageNode::OfferNewInventories() {
   incarnation_ = random_.NewId<Incarnation>();
   next_heartbeat_ = {};
+}
+
+void StorageNode::TendNotebooks(Instant now) {
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+    SsdStore& store = ssd_.store(static_cast<DriveId>(i));
+    if (notebooks_.Found(store.TakeNotebook())) next_heartbeat_ = {};
+    store.KeepNotebook(now, notebooks_.to_store());
+  }
 }
 
 void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
@@ -226,7 +245,7 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
 
 void StorageNode::ReportOn(const Key& key, ReplicaId id, bool just_verified) {
   if (!sessions_.IsOpen(key)) return;
-  // On MISSING a leader forgets that it removed the replica, and would adopt it again. It will ask anew.
+  // On MISSING a leader forgets that it condemned the replica, and would adopt it again. It will ask anew.
   if (table_.Lingers(id)) return;
   const Replica* replica = table_.Find(key, id);
   if (replica == nullptr || replica->state < ReplicaState::kSealed) {
@@ -251,12 +270,12 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 
 Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
+  TendNotebooks(now);
   reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
     verdict_poller_.Tick(now);
-    withdrawals_.Tick();
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, ssd_.prompt());
     relays_.Tick(now, counters_.link().sent_bytes_per_s());
@@ -271,13 +290,12 @@ Instant StorageNode::Poll(Instant now) {
   if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
   relays_.Poll(now, drainer_.draining());
-  const bool drives_have_work = withdrawals_.Poll();
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
   Instant next =
       std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
-  if (rechecker_.Step(now) || taking_up() || drives_have_work) next = now;
+  if (rechecker_.Step(now) || taking_up()) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   trials_.Poll(
       now, [&] { return ServersInTouch(now); }, outbox());
@@ -385,7 +403,6 @@ bool StorageNode::MustStay() {
 }
 
 void StorageNode::SetDraining(bool draining) {
-  if (std::exchange(drain_unknown_, false)) next_heartbeat_ = {};
   if (draining == drainer_.draining()) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
   drainer_.SetDraining(draining);
@@ -401,11 +418,10 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_rack(config_.rack);
   heartbeat.set_pool(Raw(pool_));
   heartbeat.set_map_version(leaders_.map().version());
-  heartbeat.set_newest_generation(Raw(table_.newest_restored()));
+  heartbeat.set_newest_epoch(Raw(sessions_.newest_epoch()));
+  notebooks_.Show(heartbeat);
   *heartbeat.mutable_stats() = Stats(now);
   heartbeat.set_draining(drainer_.draining());
-  heartbeat.set_drain_unknown(drain_unknown_);
-  heartbeat.set_undated(withdrawals_.undated());
   heartbeat.set_back_within_us(ToMicros(back_within_));
   heartbeat.set_unhurried(Unhurried(now));
   heartbeat.set_stamp(tickets_.Stamp(now));
@@ -425,6 +441,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received() +
                                    relays_.bytes_received());
   stats.set_replicas(table_.size());
+  stats.set_withheld_replicas(vetting_.withheld());
   stats.set_unconfirmed_repairs(copier_.unconfirmed_repairs());
   stats.set_eviction_age_us(evictor_.ReportedAge(now, stats.memory_used_bytes(), stats.memory_bytes()));
   stats.set_ssd_failed(config_.drives_failed_at_start);

@@ -16,9 +16,10 @@
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
+#include "node/sessions/notebooks.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
-#include "node/sessions/withdrawals.h"
+#include "node/sessions/vetting.h"
 #include "node/trials/examiner.h"
 #include "node/trials/trials.h"
 #include "peer/leaders.h"
@@ -95,7 +96,8 @@ class StorageNode final : public Actor {
   void BeginStop(Duration back_within);
   bool MustStay();
 
-  void SetDraining(bool draining);
+  // An operator accepts that the withheld replicas may have been removed (sessions/vetting.h).
+  void ReleaseWithheld();
   // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
   // answer.
   void ProbeDrives() { ssd_.Probe(); }
@@ -127,6 +129,8 @@ class StorageNode final : public Actor {
   void ReportOn(const Key& key, ReplicaId id, bool just_verified = false);
   void ReportFreed();
   void DriveFailed(DriveId drive);
+  void OfferNewInventories();
+  void TendNotebooks(Instant now);
   ReservationQueue& ReservationQueueOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.reservation_queue(replica.drive) : reservation_queue_;
   }
@@ -134,6 +138,7 @@ class StorageNode final : public Actor {
     return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
   }
   bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
+  void SetDraining(bool draining);
   bool Hears(Instant now, const Address& server) const;
   std::vector<Address> ServersInTouch(Instant now) const;
   void SendHeartbeats(Instant now);
@@ -147,6 +152,7 @@ class StorageNode final : public Actor {
   KeptMemory kept_;                             // Until the node knows its pool, and has taken it up.
   absl::btree_map<Address, Instant> heard_at_;  // Of each metadata server.
   Leaders leaders_;
+  Notebooks notebooks_;
   Routes routes_{config_.timing, random_};
 
   ReplicaTable table_;
@@ -162,7 +168,7 @@ class StorageNode final : public Actor {
   Headroom headroom_;
   Rechecker rechecker_;
   Copier copier_;
-  Withdrawals withdrawals_;
+  Vetting vetting_{ssd_};
   Tickets tickets_{sessions_, config_.timing, incarnation_};
   Trials trials_{incarnation_};
   Examiner examiner_;
@@ -170,7 +176,6 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
-  bool drain_unknown_ = true;    // Until it has had an order.
   bool drives_opening_ = false;  // As of the last Poll.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;

@@ -15,6 +15,7 @@ namespace kvtarn::meta {
   X(lookup_misses_writing)    /* Claimed, but not yet published. */                               \
   X(lookup_misses_absent)     /* Every replica is on an absent node. */                           \
   X(lookup_misses_rebuilding) /* Not yet adopted. */                                              \
+  X(lookup_misses_held)       /* Until `kvtarn release`. */                                       \
   X(claims_granted)                                                                               \
   X(claims_exists)                                                                                \
   X(claims_waited)                                                                                \
@@ -31,7 +32,8 @@ namespace kvtarn::meta {
   X(publishes)                                                                                    \
   X(publishes_rejected)                                                                           \
   X(publishes_unconfirmed)                                                                        \
-  X(evictions) /* Objects. */                                                                     \
+  X(removes_refused) /* For lack of room for their bars. */                                       \
+  X(evictions)       /* Objects. */                                                               \
   X(evictions_declined_leased)                                                                    \
   X(evictions_declined_used)                                                                      \
   X(evictions_declined_busy)                                                                      \
@@ -63,8 +65,7 @@ namespace kvtarn::meta {
   X(received_publishes)                                                                           \
   X(received_reports)                                                                             \
   X(received_evictions)                                                                           \
-  X(received_copy_items)                                                                          \
-  X(received_withdrawals)
+  X(received_copy_items)
 
 struct Counters {
 #define KVTARN_DECLARE(name) uint64_t name = 0;

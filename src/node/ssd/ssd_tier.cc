@@ -169,7 +169,6 @@ bool SsdTier::AdmitsAll(Instant now) const {
 }
 
 SsdTier::Admission SsdTier::Affordable(const Replica& replica, Instant now) const {
-  if (replica.withdrawn) return Admission::kNotWorthAWrite;
   if (replica.damaged) return Admission::kDamaged;
   if (!takes_writes() && Ailing()) return Admission::kNoWorkingDrive;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.

@@ -33,12 +33,12 @@ class LeaderTest : public testing::Test, private ShardLog {
 
     uint64_t session = 0;
     bool attached = false;
+    bool asked_in_first_rebuild = false;  // For its latest inventory.
     std::map<uint64_t, wire::Inventory::Replica> sealed;
     std::map<uint64_t, wire::Inventory::Replica> published;
     std::vector<wire::Inventory::Replica> listed;
     std::vector<wire::CopyOrder> orders;
     std::vector<wire::Verdict> verdicts;
-    int withdrawals = 0;  // It answers them, and does nothing.
   };
 
   explicit LeaderTest(uint32_t default_replicas = 2, Archive* archive = nullptr);
@@ -54,8 +54,8 @@ class LeaderTest : public testing::Test, private ShardLog {
   // Changes the backup's copy alone.
   void TellBackup(const Entry& entry);
   void ClearNamespace();
+  void ClearPrefix(const std::string& pattern);
   // The record forgets the last Clear.
-  void RollBackEtcd() { --generation_; }
 
   // These return what the sender has heard once all is quiet again.
   wire::Message Send(const Address& client, const wire::Message& message);
@@ -100,8 +100,8 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool rounds_finish_ = true;
   bool congested_ = false;
   bool stuck_ = false;
-  Archive* archive_;            // Of the next leader.
-  uint32_t bars_kept_ = 4'096;  // Likewise.
+  Archive* archive_;                // Of the next leader.
+  uint64_t most_bars_ = 1'000'000;  // Likewise.
   std::unique_ptr<Shards> leader_;
 
  private:
@@ -111,9 +111,8 @@ class LeaderTest : public testing::Test, private ShardLog {
   bool Stuck(ShardId) const override { return stuck_; }
   Generation CurrentGeneration(NamespaceId) const override { return Generation{generation_}; }
   bool IsCleared(NamespaceId, Generation generation) const override { return Raw(generation) < generation_; }
-  bool IsBeyondRecord(Generation generation) const override { return Raw(generation) > generation_; }
   const ClearedPrefixes& cleared_prefixes() const override { return prefixes_; }
-  uint64_t generations_version() const override { return generation_; }
+  uint64_t generations_version() const override { return generation_ + prefixes_.size(); }
 
   std::unique_ptr<Shards> NewServer();
   void Lead(Succession succession);
