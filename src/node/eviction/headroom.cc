@@ -1,5 +1,7 @@
 #include "node/eviction/headroom.h"
 
+#include "base/probe.h"
+
 namespace kvtarn::node {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr size_t kMostDemotions = 256;
 }  // namespace
 
 uint64_t Headroom::WantedBytes() const {
-  if (drainer_.draining() || ssd_.stalled()) return 0;
+  if (drainer_.draining()) return 0;
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
   const uint64_t for_demotions = ssd_.usable() ? DemotionHeadroom(capacity) : 0;
@@ -19,12 +21,18 @@ bool Headroom::IsAmple() const {
   return writers_.waiting_bytes() == 0 && memory_.free_bytes() >= WantedBytes() / 4 * 3;
 }
 
-Shortfall Headroom::Measure(bool only_needed) {
+Shortfall Headroom::Measure(bool only_needed, bool may_evict) {
   free_bytes_ = memory_.free_bytes();
   waiting_bytes_ = writers_.waiting_bytes();
-  if (ssd_.stalled() && !writers_.ClientsWait()) return {};
+  if (!may_evict && !ssd_.takes_writes()) return {};
   Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, only_needed ? 0 : WantedBytes());
   if (!ssd_.takes_writes()) return shortfall;
+  if (!may_evict && ssd_.wants_retry()) {
+    // The node is passed over, so only a demotion of its own can show that the file system has room again.
+    KVTARN_REACHED("full_drive_tried_again");
+    shortfall.ahead_bytes = 1;
+    shortfall.ahead_limit = UINT64_MAX;
+  }
   shortfall.ahead_bytes = std::min(shortfall.ahead_bytes, ssd_.DemotionWindow());
   shortfall.ahead_room = ssd_.RoomForDemotions();
   shortfall.await_demotions = !ssd_.behind();
