@@ -23,14 +23,12 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       reservation_queue_(table_, wire::MEMORY, config_.timing),
       verdict_poller_(table_, sessions_, config_.timing),
       relays_(table_, sessions_, reservation_queue_, unlisted_, mover, outbox(), config_.timing),
-      evictor_(table_, sessions_, config_.timing,
-               [this](Replica& replica, Instant now) {
-                 return ssd_.DemotionOf(replica, now, reservation_queue_.ClientsWait());
-               }),
+      evictor_(table_, sessions_, config_.timing, std::bind_front(&EvictionRule::WishFor, &eviction_rule_)),
       ssd_(table_, sessions_, evictor_, disks, config_.drives_failed_at_start, config_.ssd, config_.timing,
            {.checked = std::bind_front(&StorageNode::Rechecked, this),
             .lost = std::bind_front(&StorageNode::Free, this),
-            .failed = std::bind_front(&StorageNode::DriveFailed, this)}),
+            .failed = std::bind_front(&StorageNode::DriveFailed, this)},
+           std::bind_front(&EvictionRule::WishFor, &eviction_rule_)),
       drainer_(table_, sessions_, config_.timing),
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
@@ -50,6 +48,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
 
+  for (const auto& question : message.key_questions()) sessions_.OnKeyQuestion(from, question);
   for (const auto& answer : message.notebook_answers()) {
     if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
   }
@@ -79,6 +78,7 @@ void StorageNode::Join(Instant now, PoolId pool) {
   if (kept_.pool != pool && !std::exchange(kept_.replicas, {}).empty())
     KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; discarding it");
   if (!kept_.replicas.empty()) vetting_.RestoreMemoryHorizons(kept_.horizons);
+  if (!kept_.replicas.empty() && kept_.unproven) vetting_.NoteUnprovenMemory();
   TakeUpKept(now);
 }
 
@@ -92,6 +92,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
   if (pool_ == PoolId{}) return kept_;
   KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
                   vetting_.memory_horizons()};
+  kept.unproven = vetting_.memory_unproven();
   std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
   kept.notebook = notebooks_.ToKeep();
   return kept;
@@ -119,6 +120,11 @@ void StorageNode::OnInventoryRequest(Instant now, const Address& from,
   if (!notebooks_.all_checked() && !KVTARN_MUTANT("inventory_taken_unchecked")) return;
   const ShardId shard{request.scope().shard()};
   const auto in_doubt = [&](const Replica& replica) { return vetting_.InDoubt(request, replica); };
+  if (vetting_.RefusesMemory(request, leaders_.shard_count())) {
+    for (Replica* replica : table_.InShard(shard, {}, std::nullopt)) {
+      if (replica->tier == wire::MEMORY) Free(*replica);
+    }
+  }
   if (!sessions_.OnInventoryRequest(from, request, in_doubt)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
@@ -286,14 +292,18 @@ Instant StorageNode::Poll(Instant now) {
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
+  const bool may_evict = eviction_rule_.MayMakeRoom(now);
   const Instant ssd_due =
-      ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.NewReplicasWait());
+      ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.NewReplicasWait(), may_evict);
+  // Until they hear of its drives, the leaders take the node for much smaller than it is.
+  if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
   relays_.Poll(now, drainer_.draining());
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
-  Instant next = std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits))});
+  Instant next =
+      std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
   if (rechecker_.Step(now) || taking_up()) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   trials_.Poll(
@@ -356,6 +366,7 @@ std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Wr
                                               /*held_back=*/ticket == Tickets::Standing::kInDoubt);
   if (reservation) {
     reservation->replica().depth = request.depth();
+    reservation_queue_.NoteTicket(request.target().into_room(), now);
     ssd_.PutArrives();
     // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
     verdict_poller_.Add(now, id);
@@ -445,7 +456,6 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_ssd_failed(config_.drives_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
-  stats.set_signs_image(config_.signs_image);
   stats.set_payload_stuck(trials_.stuck() ? 1 : 0);
   stats.set_transfers(static_cast<uint32_t>(reservation_queue_.size()));
   return stats;

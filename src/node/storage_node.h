@@ -11,6 +11,7 @@
 #include "node/copies/copier.h"
 #include "node/copies/relays.h"
 #include "node/eviction/drainer.h"
+#include "node/eviction/eviction_rule.h"
 #include "node/eviction/evictor.h"
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
@@ -33,7 +34,6 @@ struct NodeConfig {
   std::string rack;
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
-  bool signs_image = false;       // The shell does, if it has a token.
   SsdPolicy ssd;
   uint32_t drives_failed_at_start = 0;  // They are not among its disks.
   Timing timing;
@@ -162,6 +162,7 @@ class StorageNode final : public Actor {
   Relays relays_;
   Evictor evictor_;
   SsdTier ssd_;
+  EvictionRule eviction_rule_{reservation_queue_, ssd_};
   Drainer drainer_;
   Headroom headroom_;
   Rechecker rechecker_;
@@ -174,6 +175,7 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
+  bool drives_opening_ = false;  // As of the last Poll.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

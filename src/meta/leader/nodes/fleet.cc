@@ -97,8 +97,9 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   }
   const bool arrived = incarnation != node.incarnation || !node.present();
   // It is forgotten once the node may have become smaller, or is half empty.
-  node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, node.room_bytes());
-  if (incarnation != node.incarnation || 2 * static_cast<double>(node.room_bytes()) > node.capacity_bytes())
+  if (node.overfilled)
+    node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, RoomOf(node.stats));
+  if (incarnation != node.incarnation || 2 * static_cast<double>(RoomOf(node.stats)) > node.capacity_bytes())
     node.overflow_bytes = 0;
   if (incarnation != node.incarnation) {
     node.former_incarnation = std::exchange(node.incarnation, incarnation);
@@ -130,13 +131,15 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.draining |= heartbeat.draining();
   node.gone_by_hearsay = false;
   node.published_bytes = 0;
-  // A repair that is under way may still be waiting for its space.
-  node.repair_bytes = {0, node.repair_bytes[0] + (node.repairs > 0 ? node.repair_bytes[1] : 0)};
+  node.lacked_room = false;
   node.unhurried = heartbeat.unhurried();
   node.stamp = heartbeat.stamp();
   ++node.heartbeats;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
-  node.stats = heartbeat.stats();
+  // One from before the node's drives were open may be overtaken, and would make it seem small and full.
+  const bool overtaken = !arrived && heartbeat.stats().ssd_bytes() < node.stats.ssd_bytes() &&
+                         heartbeat.stats().ssd_failed() <= node.stats.ssd_failed();
+  if (!overtaken) node.stats = heartbeat.stats();
   // A node that has just started counts nothing. It has read its drives by the time that it is attached.
   const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
@@ -205,8 +208,8 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   if (!id && report.back_within_us() > 0 && by_name_.size() < kMaxNodes) id = Add(report.name());
   if (!id && report.remembered_for_us() > 0 && by_name_.size() < kMaxNodes) {
     KVTARN_REACHED("loss_heard_of_through_a_peer");
-    Node& node = (*this)[Add(report.name())];
-    node.rack = report.rack();
+    id = Add(report.name());
+    Node& node = (*this)[*id];
     node.presence = Node::Presence::kGone;
     node.gone_by_hearsay = true;
     node.silence =
@@ -301,13 +304,13 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   ++version_;
 
   size_t expected = 0;
-  ptrdiff_t roomy_less_full = 0;
+  double roomy_less_full = 0;
   capacity_bytes_ = 0;
   without_full_drives_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
     if (!node.takes_replicas()) continue;
-    roomy_less_full += node.stats.eviction_age_us() == 0 ? 1 : -1;
+    roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     without_full_drives_ += node.stats.ssd_drives_full() == 0;
     capacity_bytes_ += node.capacity_bytes();
   }

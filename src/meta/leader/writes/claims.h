@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "meta/leader/nodes/rebuild.h"
 #include "meta/leader/removal/removals.h"
 #include "meta/leader/shares.h"
 #include "meta/leader/timers.h"
@@ -21,6 +22,7 @@ struct Ticket {
   struct Target {
     NodeId node;
     ReplicaId replica;
+    bool into_room = false;
   };
 
   Object object;
@@ -29,8 +31,8 @@ struct Ticket {
 
 class Claims {
  public:
-  Claims(Leadership& leadership, Sessions& sessions, Removals& removals)
-      : leadership_(leadership), sessions_(sessions), removals_(removals) {}
+  Claims(Leadership& leadership, Sessions& sessions, Removals& removals, Rebuild& rebuild)
+      : leadership_(leadership), sessions_(sessions), removals_(removals), rebuild_(rebuild) {}
 
   ~Claims();
 
@@ -103,7 +105,6 @@ class Claims {
   void Wait(LiveClaim& claim, Writer writer);
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
   Ticket Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout);
-  bool HasRoom(NodeId node, uint64_t bytes, bool after_heartbeat) const;
   // Whether the writer's replica would evict nothing there, or no more than its quota entitles it to.
   bool MayTake(NodeId node, const Writer& writer, const Quota& quota) const;
   // Adds the claim's replicas to its nodes' claimed_bytes and its quota's spread, or takes them off.
@@ -116,6 +117,7 @@ class Claims {
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
+  Rebuild& rebuild_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
   // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
   // tenants, so a claim needs a place in both.
