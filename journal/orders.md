@@ -30,7 +30,7 @@ An operator replaces or cancels it; or its node has been away for an hour; or a 
 The first idea was that any heartbeat ends a retirement. But a server that was paused reads the dead node's last heartbeats afterwards, and would erase the order for everyone.
 So the heartbeat must name a map at least as new as the order. The mutant `old_heartbeat_ends_retirement` is that first idea.
 
-A drain that an earlier version noted in the list of nodes does not become an order. Converting it would have kept a second owner for the fact, so the upgrade's steps say to repeat it.
+A drain that an earlier version noted in the list of nodes becomes an order, but only while the pool has never had an order or a hold. So that note cannot undo anything later.
 
 ## What failed
 

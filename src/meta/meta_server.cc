@@ -149,7 +149,8 @@ Instant MetaServer::Poll(Instant now) {
   FollowWrites(now);
   if (shards_) replicator_.set_nodes_heard(shards_->fleet().heard());
   if (shards_) shards_->fleet().Follow(record().orders, record().version);
-  if (shards_) replicator_.set_lapsed_orders(shards_->fleet().lapsed_orders());
+  if (shards_) replicator_.order_changes().set_lapsed(shards_->fleet().lapsed_orders());
+  if (shards_) replicator_.order_changes().Inherit(shards_->TakeEarlierDrains());
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);

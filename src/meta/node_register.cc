@@ -32,6 +32,7 @@ void NodeRegister::Take(const std::vector<std::string>& values) {
   for (const std::string& value : values) {
     stored::Node node;
     if (!node.ParseFromString(value)) continue;
+    if (node.draining() && !archived_) earlier_drains_.push_back(node.name());
     entries[node.name()] = node.rack();
     if (!archived_ || !archived_->contains(node.name())) news_[node.name()] = node.rack();
   }

@@ -21,6 +21,8 @@ class NodeRegister {
 
   // Call it at each of the fleet's ticks.
   void Tick(Instant now);
+  // The nodes that a version without orders had noted as draining, if they have just been read.
+  std::vector<std::string> TakeEarlierDrains() { return std::exchange(earlier_drains_, {}); }
 
  private:
   using Entries = absl::btree_map<std::string, std::string>;  // Each node's rack, by its name.
@@ -36,6 +38,7 @@ class NodeRegister {
   Fleet& fleet_;
   std::optional<Entries> archived_;  // As far as this server knows.
   Entries news_;                     // Those that the fleet is yet to be told of.
+  std::vector<std::string> earlier_drains_;
   Instant next_read_ = Instant::min();
   size_t calls_ = 0;  // In progress.
 };

@@ -40,7 +40,7 @@ class Replicator {
     review_due_ = true;
     order_changes_.Receive(from, request);
   }
-  void set_lapsed_orders(const NodeOrders& lapsed) { order_changes_.set_lapsed(lapsed); }
+  OrderChanges& order_changes() { return order_changes_; }
   // Returns why not, or nothing if the request is taken.
   std::string Retire(const Address& from, const wire::Retire& request) {
     review_due_ = true;

@@ -308,6 +308,10 @@ Instant Shards::DoChores(Instant now) {
 
 Namespaces& Shards::namespaces() { return shared_state_->namespaces; }
 
+std::vector<std::string> Shards::TakeEarlierDrains() {
+  return node_register_ ? node_register_->TakeEarlierDrains() : std::vector<std::string>();
+}
+
 Fleet& Shards::fleet() { return shared_state_->fleet; }
 
 void Shards::NoteLeave(const wire::Leave& leave, Instant until) {

@@ -65,6 +65,7 @@ class Shards : public Replicated {
   absl::btree_set<Address> TakeMisdirected();
   Namespaces& namespaces();
   Fleet& fleet();
+  std::vector<std::string> TakeEarlierDrains();  // As in NodeRegister.
   // The restart gate is about to let these servers go, at any time up to `until`.
   void NoteLeave(const wire::Leave& leave, Instant until);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.

@@ -41,6 +41,11 @@ void OrderChanges::Receive(const Address& from, const wire::NodeOrder& request) 
 // Even a request that changes nothing makes a swap. That proves that this server's record was not out of
 // date.
 void OrderChanges::Plan(PoolRecord& next) {
+  if (next.orders_changed_in != 0 || next.held_before != 0) inherited_.clear();
+  for (const std::string& node : inherited_) {
+    next.orders_changed_in = next.version + 1;
+    next.orders[node] = {Kind::kDrain, next.orders_changed_in};
+  }
   for (const auto& [node, order] : lapsed_) {
     const auto latest = next.orders.find(node);
     if (latest != next.orders.end() && latest->second == order) next.orders.erase(latest);

@@ -21,6 +21,10 @@ class OrderChanges {
   void Receive(const Address& from, const wire::NodeOrder& request);
   // These have ended without a request (Fleet::lapsed_orders), and are erased if they are still the latest.
   void set_lapsed(const NodeOrders& lapsed) { lapsed_ = lapsed; }
+  // These drains, from before there were orders, become the pool's first. A loss of history cancels them too.
+  void Inherit(const std::vector<std::string>& drains) {
+    inherited_.insert(inherited_.end(), drains.begin(), drains.end());
+  }
   // Edits the record that is about to be proposed.
   void Plan(PoolRecord& next);
   void Answer();
@@ -40,6 +44,7 @@ class OrderChanges {
   Outbox& outbox_;
   std::vector<Request> waiting_;
   NodeOrders lapsed_;
+  std::vector<std::string> inherited_;
 };
 
 }  // namespace kvtarn::meta

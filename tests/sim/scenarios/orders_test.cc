@@ -1,4 +1,5 @@
 // Drains and retirements of nodes are orders in etcd.
+#include "meta/control/stored.pb.h"
 #include "sim/scenarios/scenario.h"
 
 namespace kvtarn::sim {
@@ -61,6 +62,27 @@ TEST_F(Orders, AServerThatWasPausedLearnsOfARetirement) {
   node().Kill();
   RunFor(2 * kTiming.node_absent);
   EXPECT_TRUE(IsListed()) << "a node that has returned is missed again";
+}
+
+TEST_F(Orders, ADrainThatAnEarlierVersionNotedBecomesAnOrderOnce) {
+  Boot({});
+  RunFor(2s);
+  EtcdCluster::Backup contents = world().etcd.BackUp();
+  stored::Node noted;
+  noted.set_draining(true);
+  for (auto& [key, value] : contents.archive) {
+    if (key.ends_with("/nodes/" + node().name())) value += noted.SerializeAsString();
+  }
+  world().etcd.Restore(contents);
+  Restart(Metas());
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_TRUE(Drains());
+
+  node().Order(wire::NodeOrder::CANCEL, leader().name());
+  ASSERT_TRUE(RunUntil([&] { return !HasOrder(); }));
+  Restart(Metas());
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_FALSE(Drains());
 }
 
 TEST_F(Orders, ADrainEndsAnHourAfterItsNodeHasLeft) {
