@@ -1,4 +1,4 @@
-"""The pool's record in a real etcd: its pages, what may not pass for a loss of it, and records that are refused."""
+"""The pool's record in a real etcd: its pages, faults that lose none of it, and records that are refused."""
 
 import base64
 import subprocess

@@ -8,8 +8,8 @@ namespace {
 
 class Restore : public Scenario {
  protected:
-  void Boot(const Settings& settings) {
-    Scenario::Boot(settings);
+  void BootForHolds(const Settings& settings) {
+    Boot(settings);
     // These know nothing of holds. Each test says what must miss and what must not.
     world().scheduler.excuses = [](std::string_view check) {
       return check == "saved" || check == "revived" || check == "winners";
@@ -43,7 +43,7 @@ class Restore : public Scenario {
 };
 
 TEST_F(Restore, AnObjectAloneShowsTheLoss) {
-  Boot({});
+  BootForHolds({});
   RunFor(2s);
   const EtcdCluster::Backup backup = world().etcd.BackUp();
   const Item cleared = Saved();
@@ -60,7 +60,7 @@ TEST_F(Restore, AnObjectAloneShowsTheLoss) {
 }
 
 TEST_F(Restore, ADriveAloneGivesBackAClearThoughAnotherNodeReportsFirst) {
-  Boot({.nodes = 2, .replicas = 1, .ssd_bytes = 1 << 20});
+  BootForHolds({.nodes = 2, .replicas = 1, .ssd_bytes = 1 << 20});
   const Item item = Saved();
   auto& holder = static_cast<NodeHost&>(*HoldersOf(item).front());
   NodeHost& witness = world().nodes[&holder == &world().nodes[0] ? 1 : 0];
@@ -80,7 +80,7 @@ TEST_F(Restore, ADriveAloneGivesBackAClearThoughAnotherNodeReportsFirst) {
 }
 
 TEST_F(Restore, AClientThatAloneSawTheLostHistoryStillFindsNewLeaders) {
-  Boot({});
+  BootForHolds({});
   const Item item = Saved();
   RunFor(2s);
   const EtcdCluster::Backup backup = world().etcd.BackUp();
@@ -100,7 +100,7 @@ TEST_F(Restore, AClientThatAloneSawTheLostHistoryStillFindsNewLeaders) {
 }
 
 TEST_F(Restore, ALateReleaseLeavesALaterHold) {
-  Boot({});
+  BootForHolds({});
   const Item item = Saved();
   PutBack(world().etcd.BackUp(), /*recover=*/true);
   const uint64_t first = record().hold();
