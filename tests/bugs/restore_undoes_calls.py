@@ -1,11 +1,12 @@
 """A confirmed Clear, confirmed Removes and a quota are undone when etcd is restored from an earlier backup.
 
-Passes if nothing that they took can be read, before `kvtarn release` or after, and a third namespace is whole after it.
-By default the only node is stopped while the calls are made, so nothing knows of them: the operator runs
-`kvtarn recover`, and repeats them before the release.
+Passes if nothing that they took can be read, before `kvtarn release` or after, and a third namespace is then
+whole. By default the only node is stopped while the calls are made, so nothing knows of them: the operator
+runs `kvtarn recover`, and repeats them before the release.
 With `silent` the node hears of them, and nobody runs `recover`. Only the Removes are repeated.
 With `running` the metadata server runs through the restore. Nothing is repeated.
-With `empty` etcd loses everything, and `recover` takes the pool from the node's SSD. Only the Removes are repeated.
+With `empty` etcd loses everything, and `recover` takes the pool from the node's SSD. Only the Removes are
+repeated.
 With `control` etcd keeps its disk, and the pool must open whole with no command.
 """
 
@@ -102,6 +103,7 @@ cleared, removed, kept = readable()
 limited = "limited/*" in run("quota", ADDRESS).stdout
 verdict(
     early or cleared or removed or kept < 20 or not limited,
-    f"{early} of 40 cleared or removed objects can be read before the release, and {cleared + removed} after it; "
-    f"{20 - kept} others are lost, and the quota is {'kept' if limited else 'lost'}",
+    f"{early} of 40 cleared or removed objects can be read before the release, "
+    f"and {cleared + removed} after it; {20 - kept} others are lost, "
+    f"and the quota is {'kept' if limited else 'lost'}",
 )

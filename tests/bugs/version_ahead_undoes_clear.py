@@ -1,7 +1,7 @@
 """A Clear is undone, though every server's clock is right, if the record's version is ahead of the clock.
 
-Two recoveries by release 0.2.0 leave it 36 hours ahead. etcd then comes back with an older disk while the nodes are
-paused, and a Clear is confirmed before the recovery.
+Two recoveries by release 0.2.0 leave it 36 hours ahead. etcd then comes back with an older disk
+while the nodes are paused, and a Clear is confirmed before the recovery.
 Passes if, after the release, nothing that it cleared can be read, and another tenant has lost nothing.
 """
 
