@@ -54,12 +54,6 @@ class StandInNodes : public Actor {
     for (const auto& attached : message.attacheds()) Attach(node, attached.scope());
     for (const auto& order : message.copy_orders()) BeginCopy(now, node, order);
     for (const auto& verdict : message.verdicts()) Obey(now, node, verdict);
-    for (const auto& withdrawal : message.withdrawals()) {
-      if (!Accepts(node, withdrawal.scope())) continue;
-      wire::Withdrawal& answer = *FrameTo(node, from).add_withdrawn();
-      *answer.mutable_scope() = withdrawal.scope();
-      answer.set_id(withdrawal.id());
-    }
     // A node waits for its heartbeat only until a quarter of its headroom has gone
     // (node/eviction/headroom.cc).
     const auto slack_bytes =
@@ -105,6 +99,7 @@ class StandInNodes : public Actor {
  private:
   struct Shard {
     uint64_t epoch = 0;
+    uint64_t session_began_in = 0;
     uint64_t session = 0;
     bool attached = false;
     std::vector<ObjectNumber> listed;  // For an inventory. It may name some that have been freed.
@@ -299,8 +294,10 @@ class StandInNodes : public Actor {
 
   void List(Node& node, const Address& line, const wire::InventoryRequest& request) {
     Shard* shard = Heed(node, request.scope());
-    if (shard == nullptr || request.scope().session() < shard->session) return;
-    if (request.scope().session() > shard->session) {
+    const std::pair asked(request.scope().epoch(), request.scope().session());
+    if (shard == nullptr || asked < std::pair(shard->session_began_in, shard->session)) return;
+    if (asked > std::pair(shard->session_began_in, shard->session)) {
+      shard->session_began_in = asked.first;
       const ShardId id{request.scope().shard()};
       ledger_.Session(node.number, id) = 0;
       shard->session = request.scope().session();

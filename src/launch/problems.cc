@@ -27,11 +27,6 @@ std::string Naming(const std::vector<Server>& servers, const Test& test) {
   return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
 }
 
-bool FindsEtcdBehind(const Survey::Meta& server) {
-  const auto found = server.status.counters().find("etcd_behind");
-  return found != server.status.counters().end() && found->second > 0;
-}
-
 bool WaitsForRoom(const Survey::Meta& server) {
   const auto found = server.status.counters().find("waits_for_room");
   return found != server.status.counters().end() && found->second > 0;
@@ -120,9 +115,6 @@ std::vector<std::string> Problems(const Survey& survey) {
     if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
   };
   if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
-  name(Naming(survey.meta, FindsEtcdBehind),
-       "etcd has lost writes that the nodes have seen, so reads and Puts may fail. Stop every metadata "
-       "server, and run `kvtarn recover`.");
   note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
   note(survey.stalled_shards, "shard",
        "stalled, waiting for etcd or for a metadata server that does not answer: reads there miss, and Puts "
@@ -141,6 +133,11 @@ std::vector<std::string> Problems(const Survey& survey) {
        "run `etcdctl alarm disarm`.");
   name(Naming(survey.meta, NeedsDetours),
        "out of reach of some machines, which go through another metadata server. Check the network.");
+  if (survey.hold != 0) {
+    problems.push_back(absl::StrCat(
+        "etcd may have lost writes, so what was stored before then is held, and misses: ", Count(survey.held_objects, "object"),
+        ". Repeat any recent Remove, Clear or change of a quota, and then run `kvtarn release`."));
+  }
   note(survey.attaching_shards, "shard", "still learning what a node holds. Reads and Puts go on meanwhile.");
   note(survey.short_shards, "shard", "short of an in-sync copy.");
   if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");
@@ -166,7 +163,11 @@ std::vector<std::string> Problems(const Survey& survey) {
            [](const auto& n) { return n.up() && (n.stats().ssd_drives_ailing() || n.stats().ssd_failed()); }),
        "its SSD is slow or has failed; see its log.");
   name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_full() > 0; }),
-       "its SSD's file system is full, so objects are evicted and Removes may fail. Free some space there.");
+       "its SSD's file system is full, so objects are evicted. Free some space there.");
+  name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().withheld_replicas() > 0; }),
+       "it holds objects from before the upgrade that may have been removed while it was away. They miss "
+       "until "
+       "you run `kvtarn release NODE`.");
   const auto attaching = [&](const auto& n) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };

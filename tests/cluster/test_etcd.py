@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from harness import KIB, missing, run, save, scrape, start, wait_until, wire
 from harness.etcd import call
+from harness.holds import release_hold
 
 KEY = base64.b64encode(b"a write that was acknowledged").decode()
 POOL_KEY = base64.b64encode(b"kvtarn/pool").decode()
@@ -179,7 +180,7 @@ def test_recovery_by_hand_raises_every_epoch_and_keeps_the_objects(make_pool):
     assert "start the metadata servers" in run("recover", "--etcd", f"http://{etcd.listen}").stdout
     for name in pool.names("meta"):
         pool.restart(name)
-    pool.wait_healthy()
+    release_hold(pool.address)
     assert min(epochs()) > max(before) + 1_000_000
     assert not missing(client, objects | save(client, "after", 100, KIB))
 
@@ -233,15 +234,32 @@ def test_recovery_from_the_one_disk_that_is_left(make_pool):
             call(member, "kv/range", key="AA==", range_end="AA==")["kvs"] for member in pool.servers("etcd")
         ]
     assert contents == [contents[0]] * 3
+    assert missing(client, objects) == list(objects)
+    pool.release()
     assert not missing(client, objects)
 
 
-def test_with_no_disk_left_it_is_a_new_pool(make_pool):
-    pool = make_pool(nodes=2, ssd="16MiB")
+def test_with_no_etcd_disk_up_refuses_and_the_nodes_keep_what_they_hold(make_pool):
+    pool = make_pool(meta=1, nodes=2, ssd="16MiB")
+    client = pool.client()
+    objects = save(client, "key", 10, KIB)
+    pool.kill(*pool.names("etcd"), "meta-a")
+    for member in pool.servers("etcd"):
+        (member.dir / "data").rename(member.dir / "aside")
+    assert "Nothing was erased" in pool.run("up", "--detach", code=3).stderr
+
+    for member in pool.servers("etcd"):
+        (member.dir / "aside").rename(member.dir / "data")
+    pool.up()
+    assert not missing(client, objects)
+
+
+def test_with_no_etcd_disk_and_empty_nodes_it_is_a_new_pool(make_pool):
+    pool = make_pool(nodes=2)
     outsider = pool.add_node("outsider", "--ssd=16MiB", folder=(folder := pool.dir / "outsider" / "data"))
     client = pool.client()
     objects = save(client, "key", 10, KIB)
-    pool.kill(*pool.names("etcd"))
+    pool.down()
     for member in pool.servers("etcd"):
         shutil.rmtree(member.dir / "data")
     assert "new pool" in pool.run("up", "--detach").stderr

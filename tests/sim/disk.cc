@@ -68,7 +68,7 @@ void SimDisk::Open(PoolId, Opened opened) {
   Step([this, opened](Instant now, bool fails) {
     if (fails) return opened(now, DiskError());
     opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false),
-                                   !HasHorizons(), now_.notebook});
+                                   now_.notebook});
   });
 }
 
@@ -128,17 +128,12 @@ void SimDisk::LoseAll() {
   for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).lost = true;
 }
 
-void SimDisk::MarkStale() {
-  for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).on_stale_disk = true;
-}
-
 void SimDisk::RollBack(bool bytes_too) {
   stage_.scheduler.Trace(owner_.name(), bytes_too ? " gets an old disk" : " gets an old catalogue");
   LoseAll();
   clean_ = false;
   now_.catalogue = old_.catalogue;
   now_.notebook = old_.notebook;
-  MarkStale();
   if (bytes_too) return void(now_.bytes = old_.bytes);
   LoseAll();
   for (const auto& entry : now_.catalogue) stage_.ledger.object(Raw(entry.object.id)).garbled = true;
@@ -171,12 +166,12 @@ void SimDisk::Wipe() {
   now_.notebook.clear();
 }
 
-void SimDisk::EraseHorizons() {
+void SimDisk::SetHorizons(const std::optional<node::Horizons>& horizons) {
+  LoseAll();  // They may be withheld.
   std::erase_if(now_.catalogue, [](const auto& entry) { return node::HoldsHorizons(entry.replica); });
-}
-
-bool SimDisk::HasHorizons() const {
-  return std::ranges::any_of(now_.catalogue, node::HoldsHorizons, &node::CatalogueEntry::replica);
+  if (horizons)
+    now_.catalogue.push_back(
+        {.replica = node::kHorizonsEntry, .payload_sum = PayloadSum({}), .horizons = *horizons});
 }
 
 void SimDisk::Damage(ReplicaId replica) {
