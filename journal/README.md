@@ -14,6 +14,14 @@ If you read only three, read the first of each of the first three tables.
 | [metadata-replication](metadata-replication.md) | How does the index survive a server's death, and why is it neither in etcd nor under Raft? |
 | [etcd-reads](etcd-reads.md) | What can a leader with no backup prove, when etcd's reads may be stale? |
 | [remove](remove.md) | How is a Remove made final, when the index cannot know every copy of the key? |
+| [keeping-every-bar](keeping-every-bar.md) | Why is every Remove kept, and what bounds that? |
+| [eras-and-notebooks](eras-and-notebooks.md) | How does a pool notice that etcd has lost writes, with no clock? |
+| [held-objects](held-objects.md) | What do leaders and tools do about such a loss? |
+| [orders](orders.md) | Who owns the fact that a node is to be drained or retired? |
+| [eviction-causes](eviction-causes.md) | What may cause an eviction? |
+| [stored-formats](stored-formats.md) | What may a node erase, and how do old formats stay readable? |
+| [trials](trials.md) | How is it known that a node can move payload? |
+| [one-protocol](one-protocol.md) | Why does a pool speak only one protocol? |
 | [index-layout](index-layout.md) | How do 30 million objects fit in 100 bytes each, with no operation that walks them all? |
 | [warm-restart](warm-restart.md) | How does a node's memory outlive its process, and why is it not a mapped file? |
 | [operators](operators.md) | How is a pool kept from calling a loss safe when it is not, and from repairing a rack that is only restarting? |
@@ -47,6 +55,7 @@ If you read only three, read the first of each of the first three tables.
 | [slow-links](slow-links.md) | Why did one read starve on a slow link, and how is its order kept? |
 | [scaling](scaling.md) | Do waits grow with the pool? |
 | [real-machines](real-machines.md) | What did real machines show that one could not, and was the yardstick sound? |
+| [standard-runs](standard-runs.md) | What did each corner measure before the data path and the metadata were redesigned? |
 | [measuring-the-wait](measuring-the-wait.md) | How is a restore timed, and a peer driven, fairly? |
 
 ## Knowing that it is right
@@ -70,6 +79,7 @@ If you read only three, read the first of each of the first three tables.
 |---|---|
 | [flaky-tests](flaky-tests.md) | Which tests failed by chance, and why? |
 | [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
+| [media-names](media-names.md) | Which images may share state? |
 | [engines-first-token](engines-first-token.md) | How does state get from the pool into a GPU's blocks without holding the engine up, and when is it better recomputed? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
 | [packaging](packaging.md) | How does one wheel fit every engine's Python, and keep out of the way of its libraries? |

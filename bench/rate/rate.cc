@@ -27,8 +27,8 @@ std::vector<Way> PayloadWays(const RateOptions& options, uint32_t count, uint32_
 
 double GbitPerS(double bytes, double seconds) { return Ratio(bytes * 8 / kGB, seconds); }
 
-absl::StatusOr<Report> MeasureStreams(const RateOptions& options, const Fleet& fleet, const Tape& tape) {
-  const auto streams = Streams::Start(fleet, PayloadWays(options, kFloorStreams, 0, options.nodes), tape);
+absl::StatusOr<Report> MeasureStreams(const RateOptions& options, const Fleet& fleet) {
+  const auto streams = Streams::Start(fleet, PayloadWays(options, kFloorStreams, 0, options.nodes));
   KVTARN_TRY(streams.status());
   std::this_thread::sleep_for(options.length / 3);
   const Instant began = Now();
@@ -81,8 +81,7 @@ absl::StatusOr<Report> MeasureRate(const RateOptions& options, const Fleet& flee
   KVTARN_TRY(delay.status());
   absl::StatusOr<std::unique_ptr<Streams>> foreign = nullptr;
   if (options.foreign_streams > 0)
-    foreign =
-        Streams::Start(fleet, PayloadWays(options, options.foreign_streams, options.nodes + 1, 2), tape);
+    foreign = Streams::Start(fleet, PayloadWays(options, options.foreign_streams, options.nodes + 1, 2));
   KVTARN_TRY(foreign.status());
 
   callers.Start(Now());
@@ -93,7 +92,7 @@ absl::StatusOr<Report> MeasureRate(const RateOptions& options, const Fleet& flee
     if (!result) return absl::AbortedError("a client process failed, or its call did not end");
     all.Add(nlohmann::json::parse(*result).get<CallerTally>());
   }
-  const absl::StatusOr<Report> streams = MeasureStreams(options, fleet, tape);
+  const absl::StatusOr<Report> streams = MeasureStreams(options, fleet);
   KVTARN_TRY(streams.status());
   return Summarize(options, fleet.link(), all, *streams);
 }

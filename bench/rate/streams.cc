@@ -1,13 +1,13 @@
 #include "bench/rate/streams.h"
 
 #include <absl/strings/str_cat.h>
-
-#include <thread>
+#include <poll.h>
 
 #include "base/checksum.h"
 #include "base/status.h"
 #include "base/stream_copy.h"
 #include "bench/blocking_io.h"
+#include "bench/memory.h"
 #include "net/clock.h"
 #include "net/lender.h"
 
@@ -17,16 +17,15 @@ namespace {
 constexpr int kPort = 9001;
 constexpr size_t kSendBytes = 1 << 20;
 constexpr size_t kReceiveBytes = 256 << 10;
-constexpr size_t kTargetBytes = 128 << 20;
+constexpr size_t kMemoryBytes = 128 << 20;
 
-void Send(int socket, const Tape& tape, uint64_t draw) {
+void Send(int socket, std::span<const std::byte> source) {
   net::Lender lender;
-  const size_t places = tape.bytes().size() / kSendBytes;
-  while (true) {
-    draw = Mix(draw);
-    for (auto left = tape.bytes().subspan(draw % places * kSendBytes, kSendBytes); !left.empty();) {
+  for (size_t at = 0;; at = (at + kSendBytes) % source.size()) {
+    for (auto left = source.subspan(at, kSendBytes); !left.empty();) {
       const ssize_t sent = lender.SendSome(socket, left, /*more=*/true);
       if (sent < 0 && sent != -EAGAIN) return;
+      if (pollfd writable{.fd = socket, .events = POLLOUT}; sent < 0) poll(&writable, 1, -1);
       left = left.subspan(std::max<ssize_t>(sent, 0));
     }
   }
@@ -43,8 +42,7 @@ void Receive(int socket, std::span<std::byte> target, std::atomic<uint64_t>& rec
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Streams>> Streams::Start(const Fleet& fleet, const std::vector<Way>& ways,
-                                                        const Tape& tape) {
+absl::StatusOr<std::unique_ptr<Streams>> Streams::Start(const Fleet& fleet, const std::vector<Way>& ways) {
   std::vector<net::Fd> senders;
   std::vector<net::Fd> receivers;
   for (const Way& way : ways) {
@@ -58,21 +56,27 @@ absl::StatusOr<std::unique_ptr<Streams>> Streams::Start(const Fleet& fleet, cons
   }
 
   std::unique_ptr<Streams> streams(new Streams);
-  streams->crew_ = std::make_unique<Crew>(1, [&](const Member& member) {
-    const Prefaulted targets(ways.size() * kTargetBytes);
+  const size_t count = ways.size();
+  streams->crew_ = std::make_unique<Crew>(2 * count, [&](const Member& member) {
+    const size_t end = member.index();
+    const Prefaulted memory(kMemoryBytes);
     member.AwaitStart();
-    std::vector<std::jthread> threads;
-    for (size_t i = 0; i < ways.size(); ++i) {
-      threads.emplace_back(Send, senders[i].get(), std::cref(tape), i);
-      threads.emplace_back(Receive, receivers[i].get(),
-                           targets.bytes().subspan(i * kTargetBytes, kTargetBytes),
-                           std::ref(*streams->received_bytes_));
+    if (end < count) {
+      Send(senders[end].get(), memory.bytes());
+    } else {
+      Receive(receivers[end - count].get(), memory.bytes(), *streams->received_bytes_);
     }
     return std::string();
   });
   KVTARN_TRY(streams->crew_->AwaitReady(1min));
   streams->crew_->Start(Now());
   return streams;
+}
+
+double Streams::cpu_seconds() const {
+  double seconds = 0;
+  for (int end = 0; end < crew_->size(); ++end) seconds += CpuSeconds(crew_->pid(end)).value_or(0);
+  return seconds;
 }
 
 }  // namespace kvtarn::bench

@@ -10,7 +10,6 @@
 
 #include "bench/crew.h"
 #include "bench/rate/delay_line.h"
-#include "bench/tape.h"
 #include "bench/usage.h"
 
 namespace kvtarn::bench {
@@ -18,12 +17,11 @@ namespace kvtarn::bench {
 // They flow until this is destroyed.
 class Streams {
  public:
-  // One for each of `ways`.
-  static absl::StatusOr<std::unique_ptr<Streams>> Start(const Fleet& fleet, const std::vector<Way>& ways,
-                                                        const Tape& tape);
+  // One for each of `ways`. Each end is a process, since threads would contend for their pages.
+  static absl::StatusOr<std::unique_ptr<Streams>> Start(const Fleet& fleet, const std::vector<Way>& ways);
 
   uint64_t received_bytes() const { return *received_bytes_; }
-  double cpu_seconds() const { return CpuSeconds(crew_->pid(0)).value_or(0); }
+  double cpu_seconds() const;
 
  private:
   Streams() = default;

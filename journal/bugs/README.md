@@ -1,13 +1,15 @@
 # Bugs, one by one
 
-Those that were fixed for release 0.3.0, and a few that are open. Earlier ones are in [bugs](early.md).
+Those that were fixed for release 0.3.0 and since, and a few that are open. Earlier ones are in [bugs](early.md).
 
+- [Some accepted models, and SGLang's server, had never been run](accepted-never-run.md)
 - [`kvtarn add` returned before the server had joined](add-returns-early.md)
 - [Adding a drive erased part of the first](added-drive-drops-replicas.md)
 - [No alert fired with every node gone](alerts-silent.md)
 - [One reader's overlapping buffers made the pool drop objects for everybody](alias.md)
 - [An exception from a signal's handler could leave coroutines waiting for ever](async-wake-interrupted.md)
 - [A test's attack began only by chance](attack-never-began.md)
+- [A leader could lack some of its shard's Removes, or wait for etcd without need](bars-half-read.md)
 - [Many large calls at once ended long after their timeout](big-batches-end-late.md)
 - [A publish of 16,384 keys collapsed under its own claims](big-publish-lapses.md)
 - [A transfer that ended just after a cancel overflowed the time left](cancel-overflows-deadline.md)
@@ -25,6 +27,9 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A Get of an object that did not fit in memory aborted the process](client-no-memory.md)
 - [A client that could start only some of its threads hung](client-no-threads.md)
 - [A client's own threads aborted a process that had no memory left](client-thread-no-memory.md)
+- [A copy of another node's SSD leaves space taken](cloned-drive-leaks.md)
+- [A comment in the token file was a pool token](comment-is-a-token.md)
+- [A crowd at times has a healthy node marked as slow (one cause mended)](crowd-marks-healthy-node.md)
 - [A fix for quotas cost honest tenants their objects, and was undone](crowded-name-loses-objects.md)
 - [An interrupted call went on using its buffers](ctrl-c-call-lives-on.md)
 - [A node that started with a dead drive had most of the pool evicted](dead-drive-empties-pool.md)
@@ -36,20 +41,24 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A copy of a hot chunk kept a drain from ending](drain-hot-copy.md)
 - [A drain evicted objects beside an empty node](drain-ignores-room.md)
 - [Retiring a node that was gone emptied the one that had its address](drain-wrong-node.md)
+- [A drained node with a failed SSD made the next restart evict a full pool](drained-bad-ssd-ends-wait.md)
 - [A node that had been drained and stopped made the next roll evict a full pool](drained-ends-wait.md)
 - [A drive that changed nodes put two pieces on one](drive-changes-node.md)
-- [An etcd at its quota was taken for a healthy one](etcd-full.md)
 - [A failover that a full etcd refused left its shards down](etcd-full-at-swap.md)
+- [An etcd at its quota was taken for a healthy one](etcd-full.md)
+- [Each Clear stays in etcd's memory](etcd-growth.md)
 - [The metadata servers did not trust etcd's new authority](etcd-new-authority.md)
 - [An older etcd disk had the nodes free every newer object](etcd-rollback.md)
 - [A program that exited just after making a client could crash](exit-after-new-client.md)
 - [Python crashed at exit while a daemon thread handed tensors to a call](exit-while-borrowing.md)
 - [A C++ program with a client in a global crashed at exit](exit-with-global-client.md)
 - [Under torchrun, the ranks fell out of step](external-launcher.md)
+- [A replica that had failed a step went on to the next](failed-replica-goes-on.md)
 - [When one stage failed a step, the next saved nonsense](failed-stage-is-saved.md)
 - [A step that failed was saved all the same](failed-step-is-saved.md)
-- [A fast clock spoils etcd's recovery, and can undo a Clear (open only before the recovery)](fast-clock-undoes-clear.md)
-- [After a rollback, a recovery of etcd freed every object stored since a Clear](rollback-then-recover.md)
+- [A failover just after an upgrade let a drive of 0.2.0 bring removed objects back](failover-retrusts-old-drive.md)
+- [A fast clock spoils etcd's recovery, and can undo a Clear](fast-clock-undoes-clear.md)
+- [A drive that was out for 300 Removes lost its objects](few-removes-cost-a-drive.md)
 - [A forked child could hang on a lock of OpenSSL's](fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](fork-waits-for-hung-file.md)
@@ -57,6 +66,7 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [An object was lost although every node returned intact](fragments-evicted.md)
 - [A repeated FREE could leave a node with only an unconfirmed copy](free-overtakes-publish.md)
 - [One full file system stopped every Remove of a shard](full-drive-blocks-removes.md)
+- [One node's full file system had objects evicted from a nearly empty pool](full-drive-empties-pool.md)
 - [A full file system failed its SSD at the first start after an upgrade](full-drive-fails-upgrade.md)
 - [A node with a full SSD never joined again](full-ssd-never-attaches.md)
 - [The gate said yes just after another node had failed](gate-at-once.md)
@@ -69,19 +79,24 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [The restart gate said yes too early](gate-retire-dead.md)
 - [Two askers were both told yes for different racks](gate-two-askers.md)
 - [`GetAsync` aborted the process if `allocate` threw an exception of its own kind](get-allocate-throws.md)
-- [A node that was given up loses its objects to Removes of other keys (open)](given-up-node-loses.md)
+- [A node that was given up loses its objects to Removes of other keys](given-up-node-loses.md)
 - [A tenant could test guesses at another's prompt](guess-anothers-prompt.md)
 - [A tenant could test guesses at a prompt that was being read](guess-by-demand.md)
 - [A tenant could count others' reads by what a shard forgot](guess-by-forgetting.md)
 - [A node whose drain had only begun was taken for empty, and removed objects came back](half-drained-counts-as-empty.md)
 - [A graceful handover could make a Put end as `unknown`](handover-unknown.md)
 - [The pool was called healthy before a leader had heard a node that was back](healthy-before-leader-hears.md)
+- [Honest tenants that overloaded a link had every Put refused](honest-puts-all-refused.md)
 - [Most of 900 readers of one prompt failed](hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](hung-ssd-never-stops.md)
 - [An idle client lost the pool when its metadata servers were replaced](idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](image-outlives-upgrade.md)
+- [An image's `uuid` is trusted across the fleet (open)](image-uuid.md)
 - [A drive's read error was reported as "corrupt"](io-error-called-corrupt.md)
+- [The gate said yes beside a node that could not move payload](jumbo-frames-lost.md)
 - [The chart's example engine could read and forge a node's memory image](kept-memory.md)
+- [One flipped bit in a drive's label wiped the drive](label-bit-wipes-drive.md)
+- [A late repeat of a proposal leaked its replica's space](late-proposal-leaks.md)
 - [A Clear's leap hid a rollback of etcd from a paused server](leap-hides-rollback.md)
 - [A restart of the metadata servers forgot a reserved yes](leave-forgotten.md)
 - [A node with thousands of reads waiting delivered next to nothing](line-quadratic.md)
@@ -92,44 +107,37 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Behind LMCache, a load that failed made other requests answer wrongly](lmcache-failed-load.md)
 - [Behind LMCache, a step that failed was saved](lmcache-failed-step.md)
 - [Behind LMCache, a client that hung up in mid-load killed vLLM](lmcache-hang-up.md)
+- [A lookup that died with LMCache's server held its request for five minutes](lmcache-lookup-lost.md)
 - [Behind LMCache, a request got a LoRA adapter's state](lmcache-lora.md)
+- [Behind LMCache and inside MultiConnector, a failed load failed its request](lmcache-multi-connector.md)
 - [Behind LMCache, an empty block was saved as a recurrent state](lmcache-null-state.md)
+- [Behind LMCache, a model with only recurrent layers saved empty states](lmcache-only-recurrent.md)
 - [Behind LMCache, a prefix LM got another question's state](lmcache-prefix-lm.md)
 - [A restart of LMCache's server hung vLLM](lmcache-restart.md)
 - [LMCache servers that pack state differently read each other's bytes](lmcache-serde.md)
+- [Behind LMCache, a recurrent state from inside a block was saved as that of its end](lmcache-state-mid-block.md)
 - [Behind LMCache, a sliding window's empty blocks were saved as a prompt's head](lmcache-stores-null-block.md)
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](lmcache-stores-too-soon.md)
-- [Behind LMCache, a recurrent state from inside a block was saved as that of its end](lmcache-state-mid-block.md)
-- [Behind LMCache, a model with only recurrent layers saved empty states](lmcache-only-recurrent.md)
-- [Behind LMCache and inside MultiConnector, a failed load failed its request](lmcache-multi-connector.md)
-- [A lookup that died with LMCache's server held its request for five minutes](lmcache-lookup-lost.md)
-- [A false recurrent state in vLLM's own cache spread to the pool](vllm-caches-false-state.md)
+- [A stalled reader of the log hung every server and client](log-reader-stalls.md)
 - [A local pool whose token file had gone was started open](lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](meta-audit.md)
-- [After a power cut, a repair evicted objects that were wholly on SSD](power-cut-evicts.md)
-- [Reading alone still evicted, if the write budget began full](reading-evicts-after-restart.md)
-- [Two tests asked for `/readyz` too soon](readyz-after-up.md)
-- [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](rebuild-cannot-read-bars.md)
-- [A Remove could free a replica that was under a lease](remove-frees-leased-demotion.md)
-- [Repairs and drains stopped at seven eighths of a node](repair-stops-short.md)
-- [Every metadata server could be retired at once](retire-every-server.md)
-- [Metadata servers that had all restarted missed no node](status-forgets-nodes.md)
+- [Metadata servers that fell behind did not recover](metadata-overload.md)
 - [A quick restart of all the metadata servers forgot that a rack was restarting](metas-forget-restart.md)
 - [A node with a metadata server's name could not restart while another such server was down](namesake-node-meta-down.md)
 - [An array of Python objects was taken for plain memory](object-array-buffer.md)
 - [vLLM's own flags for LMCache silently took the guard away](offloading-flags-drop-guard.md)
+- [A drive that hung on one key held up the Removes of others](one-key-holds-batch.md)
 - [A server of one rank shared nothing with one of two](one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](only-meta-shares-name.md)
 - [A node's overhead at times passes its bound (open)](overhead-at-its-limit.md)
 - [After a pause, a client said "overloaded" in an idle pool](overloaded-after-pause.md)
+- [An id below a leader's own was first taken for lost history, and then overlooked](own-epoch-low-id.md)
 - [A pause failed while a loaded request waited for room in a step](pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](pause-during-load.md)
-- [vLLM could not reset its running requests while a hit was being loaded](reset-during-load.md)
-- [A replica that had failed a step went on to the next](failed-replica-goes-on.md)
-- [Some accepted models, and SGLang's server, had never been run](accepted-never-run.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](planted-pool-file.md)
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](port-squatter.md)
+- [After a power cut, a repair evicted objects that were wholly on SSD](power-cut-evicts.md)
 - [A server that scheduled by priority saved state that it had never computed](priority-poisons-pool.md)
 - [One tenant could hold every inbound turn of a link](put-turn-starve.md)
 - [A Put that was confirmed while etcd was behind lost to an earlier object](put-while-etcd-behind.md)
@@ -141,30 +149,39 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [One rack's loss took up to 35% of a healthy pool's objects](rack-exposure.md)
 - [A token that may only read killed the engine](read-only-token-kills-engine.md)
 - [A read-only token took a metadata server's memory](reader-takes-memory.md)
+- [Reading alone still evicted, if the write budget began full](reading-evicts-after-restart.md)
 - [With the write budget spent, reading alone evicted saved objects](reading-evicts-on-tight-budget.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](reading-evicts.md)
+- [Two tests asked for `/readyz` too soon](readyz-after-up.md)
 - [A node with no metadata server stayed ready](readyz-stale.md)
-- [A recovery brings back a smaller quota, which evicts at once](recovery-restores-small-quota.md)
+- [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](rebuild-cannot-read-bars.md)
 - [A rebuild ended while its leader was paused](rebuild-cut-short.md)
 - [A node in a restart loop kept a rebuild open](rebuild-endless.md)
+- [A rebuild, and so a lease, has no fixed bound (open)](rebuild-has-no-bound.md)
+- [A recovery brings back a smaller quota, which evicts at once](recovery-restores-small-quota.md)
+- [A recovery of etcd resumes a cancelled drain](recovery-resumes-drain.md)
 - [A server that reloaded its weights kept using the pool](reload-weights.md)
-- [Removed objects came back with an absent node](removed-returns.md)
+- [A Remove could free a replica that was under a lease](remove-frees-leased-demotion.md)
 - [Removed objects came back after a rebuild or from a failed SSD, and a dead node blocked Removes](removed-returns-for-good.md)
+- [Removed objects came back with an absent node](removed-returns.md)
 - [Removes of other keys freed objects whose nodes came back](removes-destroy-returning.md)
 - [A node that could reach no other drew every repair](repair-cut-off.md)
 - [Repairs into one small node evicted most of a pool that had room](repair-evicts-beside-room.md)
 - [A repair or a drain evicted a fifth of an idle pool](repair-outruns-budget.md)
-- [A drain or a repair evicted from an idle pool whose drives lagged (open with Puts)](slow-flush-drain-evicts.md)
-- [A copy of another node's SSD leaves space taken (open)](cloned-drive-leaks.md)
-- [A recovery of etcd resumes a cancelled drain (open)](recovery-resumes-drain.md)
-- [A node's retirement can be missed (open)](retirement-missed.md)
 - [Repair made no progress while Puts were refused](repair-overload.md)
+- [Repairs and drains stopped at seven eighths of a node](repair-stops-short.md)
+- [vLLM could not reset its running requests while a hit was being loaded](reset-during-load.md)
+- [A node that restarted in mid-drain was taken for empty, and removed objects came back](restarted-drain-counts-as-empty.md)
 - [Restarts used up the room for the catalogue](restarts-fill-disk.md)
+- [A restore that outlasted two steps of a roll failed](restore-spans-two-restarts.md)
+- [Restoring etcd undid confirmed Removes and Clears](restore-undoes-calls.md)
+- [Every metadata server could be retired at once](retire-every-server.md)
 - [`up` waited for a server that had exited, and `retire` believed an empty map](retire-interrupted.md)
+- [A metadata server that had been retired was reported as stuck](retire-loses-its-witness.md)
 - [A dead node could not be retired while a metadata server had its name](retire-namesake-node.md)
 - [`kvtarn retire --dead` could refuse a metadata server that had just died](retire-too-soon.md)
 - [A retired node came back in a roll, and made it evict a full pool](retired-node-returns.md)
-- [A restore that outlasted two steps of a roll failed](restore-spans-two-restarts.md)
+- [A node's retirement can be missed](retirement-missed.md)
 - [The pool's token could outlive its replacement](revoked-pool-token-holds-on.md)
 - [A revoked token stayed in force](revoked-token-holds-on.md)
 - [A roll of a full pool evicted 1.8% of it](roll-evicts.md)
@@ -172,11 +189,14 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Each try of a roll took down another rack](roll-retried.md)
 - [A node's name could run a command on the operator's machine](roll-runs-node-name.md)
 - [A roll took a metadata server for the node of the same name](roll-shared-name.md)
+- [After a rollback, a recovery of etcd freed every object stored since a Clear](rollback-then-recover.md)
 - [Damage on one node's SSD evicted whole objects](rot-evicts-object.md)
 - [Keys that shared a hash froze every node](same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](same-hash-stalls-metadata.md)
 - [An engine in its caller's process could not sleep after a save](sleep-after-save.md)
+- [A drain or a repair evicted from an idle pool whose drives lagged](slow-flush-drain-evicts.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](slow-link-starves.md)
+- [Readers time out on their own node's copy of a hot chunk, if that node is slow (open)](slow-own-relay.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](slow-roll.md)
 - [A wrong exit status, and a URL taken for an address](small-refusals.md)
 - [A pool with one metadata server stops when etcd loses its quorum (open)](sole-server-needs-etcd.md)
@@ -184,21 +204,20 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [A login could still be passed on within one machine](squatter-one-machine.md)
 - [A reader that took no answers held all of an SSD's buffers](ssd-buffer-hog-unread.md)
 - [An unfinished request held an SSD's buffer for ever](ssd-buffer-hog.md)
+- [An SSD's folder took all but 2% of the system's disk](ssd-fills-system-disk.md)
 - [One flush without space left an SSD full until a restart](ssd-full-for-good.md)
 - [Readers in line for an SSD gave up](ssd-line-taken-for-death.md)
 - [Readers of one SSD blocked each other](ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](stall-memory.md)
-- [Metadata servers that fell behind did not recover](metadata-overload.md)
-- [Each Clear stays in etcd's memory (open)](etcd-growth.md)
 - [An idle client called every restore "overloaded" for ten seconds](stalled-peers-measured.md)
 - [A server gave up on an etcd member that had just started](start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](start-without-quorum.md)
-- [A stop hook gave up while etcd was down, and so stopped the pool](stop-hook-gives-up.md)
+- [Metadata servers that had all restarted missed no node](status-forgets-nodes.md)
 - [A stop hook took a silent server for the end of the pool](stop-hook-after-blip.md)
+- [A stop hook gave up while etcd was down, and so stopped the pool](stop-hook-gives-up.md)
 - [A metadata server that missed a rack's stop repaired it](stop-unheard.md)
 - [One failing node made every miss "unavailable"](straggler-hides-misses.md)
 - [In a surge, links carry restores that do not end (open)](surge-wasted.md)
-- [A crowd at times has a healthy node marked as slow (one cause mended)](crowd-marks-healthy-node.md)
 - [A tenant's false complaints kept the restart gate at no](tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](token-file-blocks-calls.md)
@@ -210,26 +229,13 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [One token for two tenants could hold every turn of a link](turn-starve-wide-token.md)
 - [A read-only token stopped another tenant's restores](turn-starve.md)
 - [Two nodes of one server could leave their link idle](turn-two-nodes-idle.md)
+- [A drive of release 0.2.0 that was put back brought removed objects back](undated-drive.md)
 - [Two engines that were refused a seal shared state in one LMCache server](unsealed-engines-share.md)
 - [After many Removes, `kvtarn up` could not recover etcd from its last disk](up-after-removes.md)
 - [Interrupted commands left a local pool that `up` did not mend](up-interrupted.md)
 - [A node that was upgraded from 0.2.0 discarded all that it held](upgrade-after-removes.md)
-- [A leader could lack some of its shard's Removes, or wait for etcd without need](bars-half-read.md)
-- [A drained node with a failed SSD made the next restart evict a full pool](drained-bad-ssd-ends-wait.md)
-- [A failover just after an upgrade let a drive of 0.2.0 bring removed objects back](failover-retrusts-old-drive.md)
-- [A drive that was out for 300 Removes lost its objects](few-removes-cost-a-drive.md)
-- [One node's full file system had objects evicted from a nearly empty pool](full-drive-empties-pool.md)
-- [Honest tenants that overloaded a link had every Put refused](honest-puts-all-refused.md)
-- [An image's `uuid` is trusted across the fleet (open)](image-uuid.md)
-- [A drive of release 0.2.0 that was put back brought removed objects back](undated-drive.md)
 - [An upgrade from 0.2.0 forgets a node that was given up (the loss is open)](upgrade-forgets-down-node.md)
-- [An id below a leader's own was first taken for lost history, and then overlooked](own-epoch-low-id.md)
-- [A late repeat of a proposal leaked its replica's space](late-proposal-leaks.md)
-- [A drive that hung on one key held up the Removes of others](one-key-holds-batch.md)
-- [A rebuild, and so a lease, has no fixed bound (open)](rebuild-has-no-bound.md)
-- [A node that restarted in mid-drain was taken for empty, and removed objects came back](restarted-drain-counts-as-empty.md)
-- [A metadata server that had been retired was reported as stuck](retire-loses-its-witness.md)
-- [Readers time out on their own node's copy of a hot chunk, if that node is slow (open)](slow-own-relay.md)
+- [A false recurrent state in vLLM's own cache spread to the pool](vllm-caches-false-state.md)
 - [One user got the answer about another's image](vllm-counted-images.md)
 - [An embedding server with mean pooling died at its first hit](vllm-mean-pooling.md)
 - [Under MultiConnector the first request killed the server](vllm-multi-connector.md)
@@ -238,4 +244,5 @@ Those that were fixed for release 0.3.0, and a few that are open. Earlier ones a
 - [Waking vLLM 0.36 killed it](wake-up.md)
 - [Restarting all the nodes, seconds apart, evicted a quarter of the pool](whole-restart-evicts.md)
 - [Ranks with different heads were taken for copies](window-heads.md)
+- [On XFS, a restarted node lost its SSD](xfs-restart-loses-ssd.md)
 - [A key's earlier object won over the saved one](younger-freed.md)
