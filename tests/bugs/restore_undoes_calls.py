@@ -16,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from typing import Any
 
 import kvtarn
 from harness import KIB, missing, run, save, start, wait_until
@@ -23,7 +24,7 @@ from verdict import verdict
 
 ETCD, META = "--etcd=http://127.0.0.1:2379", "127.0.0.1:7001"
 ADDRESS = f"--address={META}"
-QUIET = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+QUIET: dict[str, Any] = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 way = sys.argv[1] if sys.argv[1:] else "recovered"
 folder = tempfile.mkdtemp()
 

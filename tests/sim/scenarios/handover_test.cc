@@ -112,7 +112,7 @@ TEST_F(Handover, LoneLeaderWakesReplacedAndEtcdShowsItThePast) {
   ASSERT_TRUE(RunUntil([&] { return shard().backups.empty(); }));
   ASSERT_EQ(Lookup(item), StopReason::kNone);
 
-  lone.Pause();
+  lone.Freeze();  // After a pause that its clock showed, it would stop to renew its epoch.
   Separate(others, {&lone, &client()});
   for (Process* other : others) other->Start();
   ASSERT_TRUE(RunUntil([&] { return world().LeaderOf(ShardId{}) != &lone; }));
@@ -147,7 +147,7 @@ TEST_F(Handover, NewcomerLeavesASoleServersShardsAloneUntilItIsGone) {
   ASSERT_TRUE(RunUntil([&] { return world().etcd.record().servers.front().sole; }));
   ASSERT_EQ(Lookup(item), StopReason::kNone);
 
-  sole.Pause();
+  sole.Freeze();  // After a pause that its clock showed, it would stop to renew its epoch.
   Separate({&newcomer}, {&sole, &client()});
   newcomer.Start();
   RunFor(10s);
