@@ -37,7 +37,8 @@ void RecentWrites::NoteMark(uint64_t count, uint64_t version) {
 
 void RecentWrites::WriteBack(const PoolRecord& record) {
   if (!record.Contains(forgotten_marked_in_))
-    KVTARN_LOG(kError, "etcd has lost more Removes than this server remembers; repeat them before any release");
+    KVTARN_LOG(kError,
+               "etcd has lost more Removes than this server remembers; repeat them before any release");
   const auto first = std::ranges::partition_point(
       puts_, [&](const Put& put) { return put.marked_in != 0 && record.Contains(put.marked_in); });
   if (first == puts_.end() || KVTARN_MUTANT("removes_not_written_back")) return;

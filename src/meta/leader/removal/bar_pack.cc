@@ -22,7 +22,7 @@ std::string EncodePack(const BarTable& table, const std::vector<Key>& keys, Birt
   for (const Key& key : keys) {
     if (const Bar* bar = table.Find(key)) bars.push_back(*bar);
   }
-  std::ranges::stable_sort(bars, {}, GroupOf);
+  std::ranges::sort(bars, {}, GroupOf);
 
   stored::BarPack pack;
   pack.set_format(kFormat);
