@@ -48,9 +48,25 @@ One ordinary seed in 2,000 showed a repair that waited for ever. The node had ro
 The first run of its pool `ailing` evicted nothing, but was not healthy 45 s after the faults. A node whose file system had been full was passed over, so
 it wrote nothing, and never learnt that it had room again. Such a node now tries to demote one replica each second.
 
+`full_drives_strip_copies` failed in one of its first two runs. A piece that a full file system could not take still went alone if, by the last heartbeats, enough
+other nodes had space. That exception is gone: such a node drops nothing unless Puts cannot do without it, and then there is nowhere to repair.
+
 ## Numbers
 
-NUMBERS
+Objects lost, in one run of 7bf192d and in one or more of this design:
+
+| Script | 7bf192d | Now |
+|---|--:|--:|
+| `repairs_into_full_drive`, of 220 | 164 | 0 |
+| With `drain` | 164 | 0 |
+| With `pause` | 144 | 0 |
+| With `racks` | 143 | 0 |
+| With `rack` | 20 | 0 |
+| With `failed` | 10 | 0 |
+| With `missing` | 65 | 0 |
+| `slow_flush_drain_evicts puts`, of 330 | 33 | 0 |
+
+Four parts of the design have a mutant that leaves that part out, and the simulator caught each within 170 seeds.
 
 ## What it costs
 

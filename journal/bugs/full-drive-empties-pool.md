@@ -13,4 +13,4 @@ it is an ordinary eviction, as before.
 
 **Tests.** `tests/bugs/full_drive_empties_pool.py` and `full_drives_strip_copies.py`.
 
-**Cost.** Repairs, for as long as the file system is full.
+**Cost.** Repairs, for as long as the file system is full. Those evicted in their turn, so [one rule for all evictions](../eviction-causes.md) has replaced this fix.

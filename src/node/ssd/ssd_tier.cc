@@ -170,7 +170,7 @@ bool SsdTier::AdmitsAll(Instant now) const {
 
 SsdTier::Admission SsdTier::Affordable(const Replica& replica, Instant now) const {
   if (replica.damaged) return Admission::kDamaged;
-  if (!takes_writes() && Ailing()) return Admission::kNoWorkingDrive;
+  if (Ailing() && !Any(&SsdStore::full)) return Admission::kNoWorkingDrive;
   // The SSD's own evictions may be waiting for this very replica to move, here or through another node.
   if (replica.found_no_ssd_space) return Admission::kNoRoom;
   const std::optional<DriveId> drive = DriveFor(replica.object);

@@ -306,12 +306,10 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   size_t expected = 0;
   double roomy_less_full = 0;
   capacity_bytes_ = 0;
-  without_full_drives_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
-    without_full_drives_ += node.stats.ssd_drives_full() == 0;
     capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;

@@ -172,8 +172,6 @@ class Fleet {
   bool most_have_room() const { return most_have_room_; }
   // Likewise, but half will do.
   bool half_have_room() const { return half_have_room_; }
-  // How many of those nodes had no full file system.
-  size_t without_full_drives() const { return without_full_drives_; }
   // Whether this server is young, and knows of a node that has yet to say what it holds, as after a power
   // cut.
   bool may_be_starting() const { return may_be_starting_; }
@@ -230,7 +228,6 @@ class Fleet {
   bool hurried_ = false;
   bool most_have_room_ = true;
   bool half_have_room_ = true;
-  size_t without_full_drives_ = 0;
   bool may_be_starting_ = false;
 };
 

@@ -156,11 +156,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     // As if it had just been used, or such replicas would gather at the cold end and hide every other victim.
     return proposal.Keep(now, now + leader.leadership.timing().resend);
   }
-  // Where too few file systems have room for all its pieces, a repair would only push out another's.
-  const bool no_room = leader.sessions.NodeOf(proposal.from).stats.ssd_drives_full() > 0 &&
-                       leader.leadership.fleet().without_full_drives() < record.object.wanted_replicas;
-  const bool lost =
-      unable && (awaited || (!no_room && CountPieces(record, other) >= record.object.data_pieces));
+  const bool lost = unable && (awaited || CountPieces(record, other) >= record.object.data_pieces);
   const auto goes = [&](const Replica& replica) { return !(alone || lost) || !other(replica); };
   const bool needed = std::ranges::any_of(record.replicas, [&](const Replica& replica) {
     return goes(replica) && leader.copies.IsSource(proposal.key, replica.id);
