@@ -44,18 +44,19 @@ def main(suites: list[str], options: list[str]) -> int:
         options.remove("--failed")
         options += ["-R", "^(" + "|".join(map(re.escape, last_failed())) + ")$"]
 
-    tests, machine = all_tests(suites), plan.this_machine()
+    jobs = plan.jobs_of(all_tests(suites))
+    machine = plan.split_machine(jobs)
     for folder in (GRAPH, LOGS):
         folder.mkdir(exist_ok=True)
-    (LOGS / "names").write_text("".join(f"{test.name}\n" for test in tests))
-    plan.write_tests(GRAPH / "CTestTestfile.cmake", tests, machine)
+    (LOGS / "names").write_text("".join(f"{job.test.name}\n" for job in jobs))
+    plan.write_tests(GRAPH / "CTestTestfile.cmake", jobs, machine)
     plan.write_resources(GRAPH / "resources.json", machine)
     ctest = [
         "ctest",
         "--resource-spec-file",
         "resources.json",
         "--no-tests=error",
-        f"-j{len(tests)}",
+        f"-j{len(jobs)}",
         *options,
     ]
     if "-N" in options:

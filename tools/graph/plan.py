@@ -17,7 +17,7 @@ from suites import Test
 from weights import TREE, UNKNOWN, Usage, lines_of, read_weights
 
 CORES_IN_A_BLOCK = 4
-CORES_FOR_EACH_BLOCK = 12  # So at least eight are shared, at which the servers start all their threads.
+LEAST_SHARED_CORES = 8  # With fewer, the servers do not start all their threads.
 SLOTS_IN_A_CORE = 20
 # Tests work in bursts, and a server that waits for a core is taken for dead. So a test reserves more than its
 # mean, and the background tests run in what it leaves.
@@ -48,50 +48,69 @@ def memory_bytes() -> int:
     return min([installed, *(int(limit) for limit in limits if limit.isdigit())])
 
 
-def this_machine() -> Machine:
-    cores = sorted(os.sched_getaffinity(0))
-    blocks = [
-        [cores.pop() for _ in range(CORES_IN_A_BLOCK)] for _ in range(len(cores) // CORES_FOR_EACH_BLOCK)
+@dataclass(frozen=True)
+class Job:
+    test: Test
+    usage: Usage
+    own_cores: bool
+
+    @property
+    def cores(self) -> float:
+        """What it reserves, if it shares."""
+        return BACKGROUND_CORES if self.test.background else CORES_TO_WAIT + HEADROOM * self.usage.cores
+
+    @property
+    def urgency(self) -> tuple[bool, float]:
+        """Long jobs start first. The others go by their work, or narrow ones would keep wide ones waiting."""
+        if self.test.background or self.usage.wall_s >= LONG_S:
+            return True, self.usage.wall_s
+        return False, self.cores * self.usage.wall_s
+
+
+def jobs_of(tests: list[Test]) -> list[Job]:
+    """The most urgent comes first."""
+    weights = read_weights()
+    patterns = [pattern for pattern, *_ in lines_of(TREE / "tests/own-cores.txt")]
+    jobs = [
+        Job(test, weights.get(test.name, UNKNOWN), any(fnmatchcase(test.name, one) for one in patterns))
+        for test in tests
     ]
+    return sorted(jobs, key=lambda job: job.urgency, reverse=True)
+
+
+def split_machine(jobs: list[Job]) -> Machine:
+    """Makes as many blocks as let all the jobs end soonest."""
+    cores = sorted(os.sched_getaffinity(0))
+    block_s = sum(job.usage.wall_s for job in jobs if job.own_cores)
+    core_s = sum(job.cores * job.usage.wall_s for job in jobs if not job.own_cores)
+    counts = range(1, (len(cores) - LEAST_SHARED_CORES) // CORES_IN_A_BLOCK + 1)
+    best = min(
+        counts, key=lambda n: max(block_s / n, core_s / (len(cores) - n * CORES_IN_A_BLOCK)), default=0
+    )
+    blocks = [[cores.pop() for _ in range(CORES_IN_A_BLOCK)] for _ in range(best)]
     return Machine(cores, blocks, int(memory_bytes() * USABLE_MEMORY) >> 20)
 
 
-def reserved_slots(test: Test, usage: Usage, machine: Machine) -> int:
-    cores = BACKGROUND_CORES if test.background else CORES_TO_WAIT + HEADROOM * usage.cores
-    return min(math.ceil(cores * SLOTS_IN_A_CORE), machine.slots)
+def reserved_cores(job: Job, machine: Machine) -> str:
+    if job.own_cores:
+        return "block:1" if machine.blocks else f"shared:{machine.slots}"
+    return f"shared:{min(math.ceil(job.cores * SLOTS_IN_A_CORE), machine.slots)}"
 
 
-def reserved_mib(test: Test, usage: Usage, machine: Machine) -> int:
+def reserved_mib(job: Job, machine: Machine) -> int:
     # A build that was measured with a warm cache runs a compiler on every core when the cache is cold.
-    compiles = test.name == "lint" or test.name in ("build.check", "build.fuzz")
+    compiles = job.test.name in ("lint.tidy", "build.check", "build.fuzz")
     least = MIB_FOR_A_COMPILER * len(machine.shared) if compiles else 1
-    return min(max(math.ceil(usage.memory_mib), least), machine.memory_mib)
+    return min(max(math.ceil(job.usage.memory_mib), least), machine.memory_mib)
 
 
-def urgency(test: Test, usage: Usage) -> tuple[bool, float]:
-    """Long tests start first. The others go by their work, or narrow ones would keep wide ones waiting."""
-    if test.background or usage.wall_s >= LONG_S:
-        return True, usage.wall_s
-    return False, CORES_TO_WAIT * usage.wall_s + HEADROOM * usage.cpu_s
-
-
-def resources(test: Test, usage: Usage, machine: Machine, own_cores: bool) -> str:
-    if not own_cores:
-        cores = f"shared:{reserved_slots(test, usage, machine)}"
-    else:
-        cores = "block:1" if machine.blocks else f"shared:{machine.slots}"
-    return f"{cores},memory:{reserved_mib(test, usage, machine)}"
-
-
-def write_tests(file: Path, tests: list[Test], machine: Machine) -> None:
-    weights = {test.name: UNKNOWN for test in tests} | read_weights()
-    patterns = [pattern for pattern, *_ in lines_of(TREE / "tests/own-cores.txt")]
+def write_tests(file: Path, jobs: list[Job], machine: Machine) -> None:
     lines = []
-    for rank, test in enumerate(sorted(tests, key=lambda one: urgency(one, weights[one.name]), reverse=True)):
-        own_cores = any(fnmatchcase(test.name, pattern) for pattern in patterns)
+    for rank, job in enumerate(jobs):
+        test = job.test
         properties = {
-            "COST": len(tests) - rank,
-            "RESOURCE_GROUPS": resources(test, weights[test.name], machine, own_cores),
+            "COST": len(jobs) - rank,
+            "RESOURCE_GROUPS": f"{reserved_cores(job, machine)},memory:{reserved_mib(job, machine)}",
             "WORKING_DIRECTORY": TREE,
             "ENVIRONMENT": "ALREADY_BUILT=" + " ".join(["release", *test.needs]),
             "FIXTURES_REQUIRED": ";".join(f"build.{need}" for need in test.needs),

@@ -89,5 +89,6 @@ def all_tests(suites: list[str]) -> list[Test]:
         Test(f"build.{name}", [*shell, f"source tools/common.sh; {line}"], background=True)
         for name, line in BUILDS.items()
     ]
-    lint = Test("lint", ["tools/lint"], ("check",), background=True)
-    return [*builds, lint, *(test for suite in suites for test in tests_of(suite))]
+    lint = Test("lint.quick", ["tools/lint", "--quick"], background=True)
+    tidy = Test("lint.tidy", [".venv/bin/python", "tools/tidy.py"], ("check",), background=True)
+    return [*builds, lint, tidy, *(test for suite in suites for test in tests_of(suite))]
