@@ -18,8 +18,40 @@ checked that it left the test as strict as before.
 
 The four cluster and fault tests that were changed passed 20 runs of 20 each on busy cores. The tiny pool's first round was added after that.
 
-Two single failures of fault campaigns have no known cause: a restore that ended after 1.054 s, and a saved object that was unavailable
-with seed 285028105.
-
 `test_a_standing_queue_of_writers_skips_demotions_until_the_disk_has_caught_up` took it for granted that the disk is slower than the processor. On busy cores it is not, so no queue stood,
 and it failed 7 of 8 runs. Its flushes are now slowed, and its assertions are the same. Somebody who wrote neither the test nor the code under it found that cause, and tried that cure.
+
+## Two failures of the fault campaigns
+
+Each was seen once, on 32 cores at a load of 120 or 260, and its evidence is gone. So what follows are causes that fit all that was written down and
+that give the same failure when forced. That they were the causes on those days is an inference. Both were forced on 7bf192d's code.
+
+**A restore ended 1.054 s late, and its process noted no stall.** Two of the client's four workers began no call in that second.
+
+A call may not end while a transfer can still write to its buffers, so it waits for the thread that moves its bytes. The recorder's watcher is another
+thread, and sees only stalls that hit it too. One of a client's three native threads was held for 1.1 s with `ptrace`, while four workers restored with a timeout of 26 ms:
+
+| Thread held | Runs | Workers that were late | By | The watcher's longest gap |
+|---|--:|---|---|---|
+| One of the two that move bytes | 4 | All four in three runs; one in the other | 0.79 to 1.08 s | 11 ms |
+| The one that runs the logic | 2 | All four | 1.06 to 1.07 s | 32 ms |
+
+The watcher notes a gap from 50 ms. So one mover that gets no core explains the lateness, the silent watcher, and that only some workers stopped. The earlier guess,
+a slow write of the record, fits less well: all four workers append to one file, and would all have waited.
+
+**A saved object was "unavailable" after 1.8 s,** with seed 285028105. A metadata server was stopping, and etcd took up to 0.5 s for a request.
+
+A client gives up on a shard once its leader has been unreachable or stalled for `Timing::Failover()`, which is 1.2 s, whatever its timeout. A failover needs answers from etcd.
+The busiest leader was killed, and 32 keys were restored at once with a timeout of 5 s, while every etcd member was paused over and over:
+
+| Each pause | The two restores |
+|---|---|
+| None | Whole, at once |
+| 0.5 s | Whole after 1.09 s; "unavailable" after 2.76 s |
+| 1 s | "unavailable" after 2.89 and 1.22 s |
+| 2 s | "unavailable" after 2.82 and 2.88 s |
+
+docs/promises.md allows that answer while a failover waits for etcd. The checker allows it only if the nemesis has harmed etcd, and it does not see an etcd that the machine has slowed.
+
+The checker is unchanged. Each pool now has [cores of its own](test-graph.md), which removes the load. Its etcd still shares a disk with the other tests, so
+slow flushes could bring the second failure back. The seed is in `tests/faults/failed-seeds`.

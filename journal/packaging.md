@@ -53,8 +53,8 @@ sees that, and it is too long for every change. Run it before a release.
 
 ## clang-tidy
 
-It comes from PyPI, at one version, so that Debian 12 and 13 find the same things. It runs beside the compiler in the preset `tidy`, so ninja
-knows which files a change can affect, and we keep no cache of our own. From nothing it takes ten minutes of processor time.
+It comes from PyPI, at one version, so that Debian 12 and 13 find the same things. At first it ran beside the compiler in a preset, so that ninja
+knew which files a change could affect. A fresh clone then checked every file, so [its passes are now cached](test-graph.md#clang-tidy).
 
 A wide set of checks was tried first, on `src/` and the Python module. It made 137 findings, and **none was a bug.**
 

@@ -74,7 +74,9 @@ def main(name: str, command: list[str]) -> int:
     os.sched_setaffinity(0, cores)
     # Servers that detach then stay descendants of this process, which counts them and ends them.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) != signal.SIG_IGN:
+            signal.signal(number, signal.default_int_handler)
 
     # In pytest's usual folder, later tests would delete what a failed one has left.
     scratch = tempfile.mkdtemp(prefix="kvtarn-test-")
@@ -83,7 +85,12 @@ def main(name: str, command: list[str]) -> int:
     began = time.time()
     with open(LOGS / f"{name}.log", "w") as log:
         print(f"$ {shlex.join(command)}", file=log, flush=True)
-        test = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        # In the caller's process group, a server that the test has paused gets SIGHUP if the caller's shell
+        # ends. Only root leaves that group, since sudo must be in it to ask for a password.
+        group = 0 if os.geteuid() == 0 else None
+        test = subprocess.Popen(
+            command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=group
+        )
     try:
         passed, usage = watch(test.pid)
     finally:
