@@ -13,7 +13,9 @@ void AddStatusCommand(Command& kvtarn);
 void AddObjectCommands(Command& kvtarn);
 void AddNamespaceCommands(Command& kvtarn);
 void AddQuotaCommand(Command& kvtarn);
+void AddRecoverCommand(Command& kvtarn);
 void AddAdminCommands(Command& kvtarn);
+void AddReleaseHeldCommand(Command& kvtarn);
 void AddRollCommand(Command& kvtarn);
 
 // The servers.

@@ -11,13 +11,15 @@
 #include "node/copies/copier.h"
 #include "node/copies/relays.h"
 #include "node/eviction/drainer.h"
+#include "node/eviction/eviction_rule.h"
 #include "node/eviction/evictor.h"
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
+#include "node/sessions/notebooks.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
-#include "node/sessions/withdrawals.h"
+#include "node/sessions/vetting.h"
 #include "node/trials/examiner.h"
 #include "node/trials/trials.h"
 #include "peer/leaders.h"
@@ -32,7 +34,6 @@ struct NodeConfig {
   std::string rack;
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
-  bool signs_image = false;       // The shell does, if it has a token.
   SsdPolicy ssd;
   uint32_t drives_failed_at_start = 0;  // They are not among its disks.
   Timing timing;
@@ -94,7 +95,8 @@ class StorageNode final : public Actor {
   void BeginStop(Duration back_within);
   bool MustStay();
 
-  void SetDraining(bool draining);
+  // An operator accepts that the withheld replicas may have been removed (sessions/vetting.h).
+  void ReleaseWithheld();
   // A drive that hangs is otherwise found only when something needs it. Status says how many have yet to
   // answer.
   void ProbeDrives() { ssd_.Probe(); }
@@ -126,6 +128,8 @@ class StorageNode final : public Actor {
   void ReportOn(const Key& key, ReplicaId id, bool just_verified = false);
   void ReportFreed();
   void DriveFailed(DriveId drive);
+  void OfferNewInventories();
+  void TendNotebooks(Instant now);
   ReservationQueue& ReservationQueueOf(const Replica& replica) {
     return replica.tier == wire::SSD ? ssd_.reservation_queue(replica.drive) : reservation_queue_;
   }
@@ -133,6 +137,7 @@ class StorageNode final : public Actor {
     return replica.tier == wire::SSD ? ssd_.evictor(replica.drive) : evictor_;
   }
   bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
+  void SetDraining(bool draining);
   bool Hears(Instant now, const Address& server) const;
   std::vector<Address> ServersInTouch(Instant now) const;
   void SendHeartbeats(Instant now);
@@ -146,6 +151,7 @@ class StorageNode final : public Actor {
   KeptMemory kept_;                             // Until the node knows its pool, and has taken it up.
   absl::btree_map<Address, Instant> heard_at_;  // Of each metadata server.
   Leaders leaders_;
+  Notebooks notebooks_;
   Routes routes_{config_.timing, random_};
 
   ReplicaTable table_;
@@ -156,11 +162,12 @@ class StorageNode final : public Actor {
   Relays relays_;
   Evictor evictor_;
   SsdTier ssd_;
+  EvictionRule eviction_rule_{reservation_queue_, ssd_};
   Drainer drainer_;
   Headroom headroom_;
   Rechecker rechecker_;
   Copier copier_;
-  Withdrawals withdrawals_;
+  Vetting vetting_{ssd_};
   Tickets tickets_{sessions_, config_.timing, incarnation_};
   Trials trials_{incarnation_};
   Examiner examiner_;
@@ -168,7 +175,7 @@ class StorageNode final : public Actor {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
-  bool drain_unknown_ = true;  // Until it has had an order.
+  bool drives_opening_ = false;  // As of the last Poll.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.

@@ -150,8 +150,12 @@ SERVERS_ONLY = [
     f"replica_reports {{ {VICTIM} }}",
     f"evictions {{ {VICTIM} }}",
     "inventories {}",
+    "notebook { version: 1 }",
+    "heartbeat { notebooks { version: 1 } }",
+    "release_hold {}",
     "replication {}",
     'retire { server: "meta-a" dead: true }',
+    'node_order { node: "store-a" kind: DRAIN }',
     "map { version: 1000000 }",
 ]
 
@@ -182,7 +186,7 @@ def test_a_request_beyond_the_scope_ends_the_connection(pool, scope, namespace, 
     for request in forbidden + SERVERS_ONLY:
         assert outcome(pool.address, "map_request {} " + request, **who) == b"", request
     for node in pool.servers("node"):
-        for request in ("drain {}", f"read {{ {VICTIM} trial: true }}", "write { trial: 1 }"):
+        for request in (f"read {{ {VICTIM} trial: true }}", "write { trial: 1 }"):
             assert outcome(node.listen, request, "NodeMessage", **who) == b""
 
 

@@ -19,7 +19,7 @@ BEHIND_S = 10  # An SSD that a busy machine has held up takes everything again w
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
 LOSES_SSD = {"power", "wipe", "rewind"}  # A machine that loses power may be given new disks.
 # With these, the metadata servers go on hearing every process.
-HEARD = {"rot", "torn", "slow", "strand", "split"}
+HEARD = {"rot", "torn", "lag", "fill", "slow", "strand", "split"}
 _METAS = {"meta-a", "meta-b", "meta-c"}
 
 Span = tuple[float, float]
@@ -105,9 +105,6 @@ class Outages:
         suspected = _lingering([(a, b) for a, b in starved if b - a > SUSPECT_S])
         suspected += _lingering([(f.begin, f.end) for f in brief if _METAS.intersection(f.targets)])
 
-        cuts = [f for f in history.faults if f.kind == "cut" and "meta" in " ".join(f.targets)]
-        self._deaf = _lingering([(f.begin, f.end) for f in cuts])
-
         no_copy = self._at_once("meta", 3)
         no_failover = _common(self._at_once("etcd", 2), self._at_once("meta", 1) + suspected)
         self._no_metadata = _lingering(no_copy) + _lingering(no_failover)
@@ -169,11 +166,6 @@ class Outages:
         """Whether a shard may have had no copy, and so have known only what the nodes had told it since."""
         return overlaps(self._rebuilds, begin, end)
 
-    def etcd_may_refuse(self, begin: float, end: float) -> bool:
-        """Whether some metadata server's write to etcd may have failed."""
-        members = [span for name, spans in self._out.items() if name.startswith("etcd") for span in spans]
-        return overlaps(members + self._deaf + self._frozen, begin, end)
-
     def first_rebuild(self, begin: float, end: float) -> float | None:
         return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)
 
@@ -213,12 +205,6 @@ class Outages:
             if fault.kind == kind and fault.begin <= time <= fault.end + NOTICED_S:
                 time = fault.begin
         return time
-
-    def may_be_absent(self, node: str | None, begin: float, end: float) -> bool:
-        """Whether a leader, at some moment of that time, may not have heard it for ABSENT_S. None is any."""
-        spans = self._deaf + [s for name in self._nodes if node in (name, None) for s in self._out[name]]
-        silent = [(first + ABSENT_S - HEARTBEAT_S, last) for first, last in spans]
-        return overlaps(silent, begin, end) or self.frozen(begin, end)
 
     def may_have_lost(self, node: str, time: float, kinds: set[str] = LOSES_MEMORY) -> bool:
         """Whether a leader had a reason, then, to give up a replica on the node."""

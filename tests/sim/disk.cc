@@ -53,7 +53,8 @@ class SimDisk::Stream final : public node::DiskRead {
 void SimDisk::Step(std::function<void(Instant, bool)> step) {
   const bool fails = stage_.scheduler.Chance(sickness_);
   if (fails && hangs_) return;
-  owner_.PostAfter(stage_.scheduler.Spread(20us, stage_.settings.disk_latency),
+  const Duration lag = std::max<Duration>(lags_until_ - stage_.scheduler.now(), 0s);
+  owner_.PostAfter(lag + stage_.scheduler.Spread(20us, stage_.settings.disk_latency),
                    [fails, step = std::move(step)](Instant now) { step(now, fails); });
 }
 
@@ -68,7 +69,7 @@ void SimDisk::Open(PoolId, Opened opened) {
   Step([this, opened](Instant now, bool fails) {
     if (fails) return opened(now, DiskError());
     opened(now, node::DiskContents{now_.bytes.size(), now_.catalogue, std::exchange(clean_, false),
-                                   !HasHorizons(), now_.notebook});
+                                   now_.notebook});
   });
 }
 
@@ -87,6 +88,7 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
   Step([=, this](Instant now, bool write_fails) {
     CopyInto(At(entry.extents, entry.object.piece_bytes()), 0, Gather(payload));
     if (write_fails) return done(now, DiskError());
+    if (full_) return done(now, absl::ResourceExhaustedError("no space left on device"));
     if (PayloadSum(payload) != entry.payload_sum) return done(now, absl::DataLossError("wrong sum"));
     Step([=, this](Instant then, bool fails) {
       if (!fails || stage_.scheduler.Chance(0.5)) now_.catalogue.push_back(entry);
@@ -128,17 +130,12 @@ void SimDisk::LoseAll() {
   for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).lost = true;
 }
 
-void SimDisk::MarkStale() {
-  for (const auto& entry : now_.catalogue) stage_.ledger.replica(Raw(entry.replica)).on_stale_disk = true;
-}
-
 void SimDisk::RollBack(bool bytes_too) {
   stage_.scheduler.Trace(owner_.name(), bytes_too ? " gets an old disk" : " gets an old catalogue");
   LoseAll();
   clean_ = false;
   now_.catalogue = old_.catalogue;
   now_.notebook = old_.notebook;
-  MarkStale();
   if (bytes_too) return void(now_.bytes = old_.bytes);
   LoseAll();
   for (const auto& entry : now_.catalogue) stage_.ledger.object(Raw(entry.object.id)).garbled = true;
@@ -171,12 +168,12 @@ void SimDisk::Wipe() {
   now_.notebook.clear();
 }
 
-void SimDisk::EraseHorizons() {
+void SimDisk::SetHorizons(const std::optional<node::Horizons>& horizons) {
+  LoseAll();  // They may be withheld.
   std::erase_if(now_.catalogue, [](const auto& entry) { return node::HoldsHorizons(entry.replica); });
-}
-
-bool SimDisk::HasHorizons() const {
-  return std::ranges::any_of(now_.catalogue, node::HoldsHorizons, &node::CatalogueEntry::replica);
+  if (horizons)
+    now_.catalogue.push_back(
+        {.replica = node::kHorizonsEntry, .payload_sum = PayloadSum({}), .horizons = *horizons});
 }
 
 void SimDisk::Damage(ReplicaId replica) {
@@ -184,6 +181,16 @@ void SimDisk::Damage(ReplicaId replica) {
   if (entry == now_.catalogue.end()) return;
   const uint64_t offset = stage_.scheduler.random().Below(entry->object.piece_bytes());
   Slice(At(entry->extents, entry->object.piece_bytes()), offset, 1).front()[0] ^= std::byte{0x10};
+}
+
+void SimDisk::SetFull(bool full) {
+  stage_.scheduler.Trace(owner_.name(), full ? "'s file system fills" : "'s file system has room again");
+  full_ = full;
+}
+
+void SimDisk::Lag(Duration length) {
+  lags_until_ = stage_.scheduler.now() + length;
+  stage_.scheduler.Trace(owner_.name(), "'s disk lags until ", ToSeconds(lags_until_));
 }
 
 void SimDisk::Sicken(double share, bool hangs) {

@@ -23,6 +23,7 @@ class Writer {
     ((std::memcpy(next, &values, sizeof values), next += sizeof values), ...);
     bytes_.append(fields, sizeof fields);
   }
+  void Flag(bool flag) { Fields(uint8_t{flag}); }
   void Deadline(Instant deadline) { Fields(Count<microseconds>(deadline - now_)); }
   void Past(Instant past) { Fields(Count<milliseconds>(now_ - past)); }
   template <typename Sequence>
@@ -55,6 +56,11 @@ class Reader {
     const char* next = Take((sizeof values + ...));
     if (next != nullptr) ((std::memcpy(&values, next, sizeof values), next += sizeof values), ...);
   }
+  void Flag(bool& flag) {
+    const auto byte = Next<uint8_t>();
+    ok_ &= byte <= 1;
+    flag = byte == 1;
+  }
   void Deadline(Instant& deadline) {
     const auto micros = Next<uint32_t>();
     deadline = micros == 0 ? kLongAgo : now_ + microseconds(micros);
@@ -63,10 +69,11 @@ class Reader {
     const auto millis = Next<uint32_t>();
     past = millis == kNoTime ? kLongAgo : now_ - milliseconds(millis);
   }
-  void Length(Replicas& replicas) {
+  template <typename Sequence>
+  void Length(Sequence& sequence) {
     const auto length = Next<uint16_t>();
     ok_ &= length <= kMaxReplicasPerRecord;
-    if (ok_) replicas.resize(length);
+    if (ok_) sequence.resize(length);
   }
   void Text(std::string& text) {
     const auto length = Next<uint16_t>();
@@ -108,20 +115,31 @@ void Layout(Io& io, Kind& entry) {
     io.Deadline(entry.record.leased_until);
     io.Length(entry.record.replicas);
     for (auto& replica : entry.record.replicas) io.Fields(replica.id, replica.slot, replica.tier);
-  } else if constexpr (std::is_same_v<Bare, EraseRecord>) {
+  } else if constexpr (std::is_same_v<Bare, EraseRecord> || std::is_same_v<Bare, EraseBar>) {
     io.Fields(entry.key);
   } else if constexpr (std::is_same_v<Bare, SetSession>) {
-    io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation);
+    io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation,
+              entry.session.withheld);
     io.Text(entry.session.node);
   } else if constexpr (std::is_same_v<Bare, SetTombstone>) {
     io.Fields(entry.replica, entry.tombstone.key);
     io.Deadline(entry.tombstone.leased_until);
     io.Fields(entry.tombstone.stays);
-    io.Text(entry.tombstone.node);
+    io.Length(entry.tombstone.nodes);
+    for (auto& node : entry.tombstone.nodes) io.Text(node);
   } else if constexpr (std::is_same_v<Bare, EraseTombstone>) {
     io.Fields(entry.replica);
   } else if constexpr (std::is_same_v<Bare, SetCutoff>) {
     io.Fields(entry.birth);
+  } else if constexpr (std::is_same_v<Bare, SetName>) {
+    io.Fields(entry.id);
+    io.Text(entry.name);
+  } else if constexpr (std::is_same_v<Bare, SetBar>) {
+    io.Fields(entry.bar.key, entry.bar.cutoff, entry.bar.generation);
+    io.Text(entry.name);
+  } else if constexpr (std::is_same_v<Bare, SetBarState>) {
+    io.Fields(entry.horizon, entry.stored);
+    io.Flag(entry.format_unsaved);
   } else {
     static_assert(std::is_same_v<Bare, SetGrace>);
     io.Deadline(entry.until);
@@ -141,6 +159,8 @@ bool IsValid(const SetSession& entry) {
 }
 
 bool IsValid(const SetTombstone& entry) { return entry.tombstone.stays <= Tombstone::Until::kFreed; }
+
+bool IsValid(const SetBar& entry) { return entry.bar.cutoff != Birth{}; }
 
 bool IsValid(const auto&) { return true; }
 

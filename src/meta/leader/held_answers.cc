@@ -18,13 +18,13 @@ void Add(wire::Message& to, wire::PublishAnswer* item) {
 void Add(wire::Message& to, wire::Cutoff* item) { to.mutable_cutoffs()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Done* item) { to.mutable_dones()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Verdict* item) { to.mutable_verdicts()->UnsafeArenaAddAllocated(item); }
-void Add(wire::Message& to, wire::Withdrawal* item) {
-  to.mutable_withdrawals()->UnsafeArenaAddAllocated(item);
-}
 void Add(wire::Message& to, wire::InventoryRequest* item) {
   to.mutable_inventory_requests()->UnsafeArenaAddAllocated(item);
 }
 void Add(wire::Message& to, wire::Attached* item) { to.mutable_attacheds()->UnsafeArenaAddAllocated(item); }
+void Add(wire::Message& to, wire::KeyQuestion* item) {
+  to.mutable_key_questions()->UnsafeArenaAddAllocated(item);
+}
 void Add(wire::Message& to, wire::CopyOrder* item) {
   to.mutable_copy_orders()->UnsafeArenaAddAllocated(item);
 }

@@ -13,11 +13,6 @@ constexpr int kMaxSnapshots = 2;
 }  // namespace
 
 void Copies::FollowRecord(Instant now) {
-  if (namespaces_ != record_.namespaces || prefixes_ != record_.prefixes) {
-    namespaces_ = record_.namespaces;
-    prefixes_ = record_.prefixes;
-    ++generations_version_;
-  }
   for (uint32_t i = 0; i < copies_.size(); ++i) {
     Copy& copy = copies_[i];
     const ShardRecord& record = record_.shards[i];
@@ -26,6 +21,9 @@ void Copies::FollowRecord(Instant now) {
       EnterEpoch(now, ShardId{i});
     } else if (copy.leader) {
       copy.leader->Adopt(record.backups);
+      const auto dropped = [&](Incarnation id) { return !record.HasBackup(id); };
+      if (std::ranges::any_of(copy.yet_to_vouch, dropped) && !KVTARN_MUTANT("doubted_epoch_kept"))
+        RenewEpoch(now, ShardId{i});
     } else if (copy.backup && copy.listed && !listed && !KVTARN_MUTANT("stale_backup_promoted")) {
       DropBackup(ShardId{i});
     } else if (copy.backup) {
@@ -69,9 +67,9 @@ void Copies::Lead(Instant now, ShardId shard, LogTail tail) {
   }
   // The first batch after a rebuild holds the grace period. A leader that lacks it must begin its own.
   const ShardRecord& record = record_.shards[Raw(shard)];
-  const Succession succession = tail.last() > 0                 ? Succession::kInherited
-                                : record.emptied_in == Epoch{1} ? Succession::kFirst
-                                                                : Succession::kRebuilt;
+  const Succession succession = tail.last() > 0                      ? Succession::kInherited
+                                : record.emptied_in == kNeverEmptied ? Succession::kFirst
+                                                                     : Succession::kRebuilt;
   Copy& copy = copies_[Raw(shard)];
   copy.leader = std::make_unique<LeaderLog>(shard, record, std::move(tail), peers_, timing_);
   copy.serving = true;
@@ -205,6 +203,33 @@ void Copies::BeginHandover(ShardId shard, Incarnation heir) {
   copies_[Raw(shard)].handover_began = copies_[Raw(shard)].wound_down = peers_.awake();
 }
 
+void Copies::RenewEpoch(Instant now, ShardId shard) {
+  if (!Serving(shard)) return;
+  StopServing(now, shard);
+  if (Heir(shard) == Incarnation{}) BeginHandover(shard, peers_.self());
+}
+
+void Copies::RenewEarlyEpochs(Instant now) {
+  if (record_.least_epoch() == Epoch{} || KVTARN_MUTANT("early_epoch_kept")) return;
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    if (copies_[i].epoch < record_.least_epoch()) RenewEpoch(now, ShardId{i});
+  }
+}
+
+void Copies::DoubtEpochs(Instant now) {
+  for (uint32_t i = 0; i < copies_.size(); ++i) {
+    if (!copies_[i].leader) continue;
+    copies_[i].yet_to_vouch = record_.shards[i].backups;
+    if (copies_[i].yet_to_vouch.empty() && !KVTARN_MUTANT("lone_epoch_kept")) RenewEpoch(now, ShardId{i});
+  }
+}
+
+void Copies::HearBackupsVouch() {
+  for (Copy& copy : copies_)
+    std::erase_if(copy.yet_to_vouch,
+                  [&](Incarnation id) { return peers_.Has(id, record_, record_.version); });
+}
+
 void Copies::CallOffHandovers(Instant now) {
   for (uint32_t i = 0; i < copies_.size(); ++i) {
     Copy& copy = copies_[i];
@@ -223,13 +248,13 @@ bool Copies::BetweenLeaders() const {
 }
 
 Generation Copies::CurrentGeneration(NamespaceId name_space) const {
-  const auto it = namespaces_.find(name_space);
-  return it == namespaces_.end() ? Generation{} : it->second.generation;
+  const auto it = record_.namespaces.find(name_space);
+  return it == record_.namespaces.end() ? Generation{} : it->second.generation;
 }
 
 bool Copies::IsCleared(NamespaceId name_space, Generation generation) const {
-  const auto it = namespaces_.find(name_space);
-  return it != namespaces_.end() && generation < it->second.cleared_before;
+  const auto it = record_.namespaces.find(name_space);
+  return it != record_.namespaces.end() && record_.eras.Before(generation, it->second.cleared_before);
 }
 
 }  // namespace kvtarn::meta

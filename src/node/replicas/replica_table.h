@@ -131,8 +131,8 @@ class ReplicaTable {
   Replica* FirstAfter(ReplicaId id) const;
   // From `from` to just before `to`, or to the end.
   std::vector<Replica*> InShard(ShardId shard, Position from, std::optional<Position> to) const;
-  // The key's replicas of objects born before `cutoff`, even those dropped and not yet gone.
-  std::vector<ReplicaId> BornBefore(const Key& key, Birth cutoff) const;
+  // Whether it has a replica of the key, in any state.
+  bool Holds(const Key& key) const;
   // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
   void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
     replace_ = std::move(replace);
@@ -149,8 +149,6 @@ class ReplicaTable {
   uint64_t CapacityOf(DriveId drive) const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   uint64_t size() const { return replicas_.size(); }
-  // Of all that Restore has taken.
-  Generation newest_restored() const { return newest_restored_; }
   Owners& owners() { return owners_; }
   const Owners::Owner& OwnerOf(const Replica& replica) const {
     return owners_.Of(replica.object.key.name_space);
@@ -180,7 +178,6 @@ class ReplicaTable {
   uint64_t reserved_bytes_ = 0;
   std::vector<Drive> drives_;
   uint64_t spare_ssd_replicas_;
-  Generation newest_restored_{};
 };
 
 }  // namespace kvtarn::node

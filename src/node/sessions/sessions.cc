@@ -36,27 +36,30 @@ Sessions::Shard* Sessions::HearFrom(const Address& leader, const wire::Scope& sc
   return &shard;
 }
 
-bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, Review review) {
+bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request,
+                                  InDoubt in_doubt) {
   Shard* shard = HearFrom(from, request.scope());
   const SessionId session{request.scope().session()};
-  if (shard == nullptr || session < shard->session || session == SessionId{}) return false;
+  if (shard == nullptr || session == SessionId{}) return false;
+  const auto order = std::pair(shard->epoch, session) <=> std::pair(shard->session_began_in, shard->session);
+  if (std::is_lt(order)) return false;
 
   const ShardId id{request.scope().shard()};
-  const bool begins = session > shard->session;
+  const bool begins = std::is_gt(order);
   if (begins) {
+    shard->session_began_in = shard->epoch;
     shard->session = session;
-    shard->horizon = FromWire(request.horizon());
     shard->open = false;
     shard->pages = {ReplicaTable::Position{}};
   }
-  if (!shard->open) SendPage(id, request.page(), review);
+  if (!shard->open) SendPage(id, request.page(), in_doubt);
   return begins;
 }
 
 // No replica of the shard is published until it is attached, so the table itself is the fixed list. A page
 // keeps the bounds that it first had, whatever is dropped meanwhile, since the leader may take any of its
 // repeats.
-void Sessions::SendPage(ShardId id, uint32_t page, Review review) {
+void Sessions::SendPage(ShardId id, uint32_t page, InDoubt in_doubt) {
   Shard& shard = shards_[Raw(id)];
   if (page >= shard.pages.size()) return;
   const std::optional<ReplicaTable::Position> begin = shard.pages[page];
@@ -69,27 +72,35 @@ void Sessions::SendPage(ShardId id, uint32_t page, Review review) {
   inventory.set_last(!end);
   absl::btree_set<NamespaceId> named;
   for (Replica* replica : table_.InShard(id, *begin, end)) {
-    const wire::Inventory::Dating dating = review(*replica);
-    if (replica->state != ReplicaState::kPublished || replica->withdrawn) continue;
+    if (replica->state != ReplicaState::kPublished) continue;
     const std::string& name = table_.OwnerOf(*replica).name;
     if (!name.empty() && named.insert(replica->object.key.name_space).second) inventory.add_names(name);
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);
-    listed.set_dating(dating);
+    listed.set_in_doubt(in_doubt(*replica));
     ToWire(replica->object, listed.mutable_object());
   }
 }
 
-std::optional<Birth> Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
+// A process that has not begun the session may have yet to read its drives.
+void Sessions::OnKeyQuestion(const Address& from, const wire::KeyQuestion& question) {
+  const Shard* shard = HearFrom(from, question.scope());
+  const SessionId session{question.scope().session()};
+  const Key key = FromWire(question.key());
+  if (shard == nullptr || shard != &ShardFor(key) || session != shard->session || session == SessionId{})
+    return;
+  Tell(key, &wire::Message::add_key_answers).set_held(table_.Holds(key));
+}
+
+bool Sessions::OnAttached(const Address& from, const wire::Attached& attached) {
   Shard* shard = HearFrom(from, attached.scope());
   const SessionId session{attached.scope().session()};
-  if (shard == nullptr || session != shard->session || session == SessionId{} || shard->open)
-    return std::nullopt;
+  if (shard == nullptr || session != shard->session || session == SessionId{} || shard->open) return false;
   shard->open = shard->ever_open = true;
   shard->pages.clear();
   shard->pages.shrink_to_fit();
-  return shard->horizon;
+  return true;
 }
 
 bool Sessions::Accept(const Address& from, const wire::Scope& scope, const Key& key) {
@@ -107,6 +118,10 @@ SessionId Sessions::OpenSession(const Key& key) const {
 }
 
 bool Sessions::ServesReads(const Key& key) const { return !shards_.empty() && ShardFor(key).ever_open; }
+
+Epoch Sessions::newest_epoch() const {
+  return shards_.empty() ? Epoch{} : std::ranges::max_element(shards_, {}, &Shard::epoch)->epoch;
+}
 
 std::vector<ShardId> Sessions::Unattached() const {
   std::vector<ShardId> unattached;

@@ -104,7 +104,8 @@ TEST_F(Quota, AFloodEvictsOnlyItsOwnObjectsAndTheOldestFirst) {
 TEST_F(Quota, WhatIsReadOutlastsWhatIsNewer) {
   BootWithLimit(20);
   const Items read = Save(5);
-  const Items unread = Save(15);
+  // Servers compare ages by clocks whose rates differ by up to 2%, which here comes to 50 ms.
+  const Items unread = Save(15, kLimitedNamespace, 100ms);
   for (const Item& item : read) ASSERT_EQ(Get(item), StopReason::kNone);
   RunFor(1s);
   Save(10);
@@ -164,7 +165,7 @@ TEST_F(Quota, ItHoldsAfterEveryServerHasRestarted) {
 class LostChange : public Quota, public testing::WithParamInterface<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Quota, LostChange, testing::Values(100, 0));
 
-TEST_P(LostChange, TheOldLimitIsNotHeldAgainstWhatWasStoredAfterIt) {
+TEST_P(LostChange, ItIsGivenBackBeforeTheOldLimitEvictsAnything) {
   BootWithLimit(10);
   const meta::PoolRecord backup = world().etcd.record();
   Limit(GetParam() * kStoredBytes);
@@ -176,11 +177,12 @@ TEST_P(LostChange, TheOldLimitIsNotHeldAgainstWhatWasStoredAfterIt) {
   Restart({&leader()});
   ASSERT_TRUE(AwaitReady());
 
-  // The tenant is neither refused nor let off.
+  EXPECT_EQ(world().QuotaLimit(), GetParam() * kStoredBytes);
+  ASSERT_TRUE(world().ReleaseHold(world().etcd.record().hold()));
   const Items after = Save(20);
   RunFor(1s);
   EXPECT_EQ(Held(saved), Picture(0, 60));
-  EXPECT_EQ(Held(after), Picture(10, 10));
+  EXPECT_EQ(Held(after), Picture(0, 20));
 
   Limit(10 * kStoredBytes);
   RunFor(20s);

@@ -24,15 +24,14 @@ class CopyTickets {
   // Of one source, a copy. Of several, which are all of an object's pieces but one, that one, rebuilt. Every
   // session must be open.
   void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose,
-             bool protects = false);
+             bool protects = false, bool into_room = false);
 
   // Has the source's node copy it to its other tier, or repeats that order. False if too much is being
   // copied.
   bool ChangeTier(const Object& object, const Replica& source);
   // A node asks to promote a replica.
   void Request(Slot from, const wire::CopyRequest& request);
-  // For a key that is being removed. An SSD copy is durable before it is published, so a crash could
-  // otherwise bring the key back.
+  // For a key that is being removed. Its copies to SSD are then freed without their nodes having to ask.
   void CondemnDemotions(const Key& key);
 
   // Returns false if the replica is left with neither a ticket nor a verdict.
@@ -63,6 +62,7 @@ class CopyTickets {
     Tier tier;
     Purpose purpose;
     bool protects;
+    bool into_room = false;
     Instant ordered_at;
     Instant lapses_at;
 

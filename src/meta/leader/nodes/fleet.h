@@ -4,14 +4,15 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/timing.h"
+#include "meta/control/node_order.h"
 #include "wire/actor.h"
+#include "wire/room.h"
 
 namespace kvtarn::meta {
 
@@ -35,27 +36,16 @@ struct alignas(64) Node {
     return restarting() || (now < leave_until && incarnation == incarnation_on_leave);
   }
   bool takes_replicas() const { return reachable() && !draining && !restarting(); }
-  double capacity_bytes() const {
-    return static_cast<double>(stats.memory_bytes()) + static_cast<double>(stats.ssd_bytes());
-  }
-  // What it could take, as of its last heartbeat, and be sure not to evict. That leaves out twice what a node
-  // keeps free (node/eviction/headroom.cc and node/ssd/ssd_tier.cc), and more on a small drive.
-  uint64_t room_bytes() const {
-    const uint64_t memory = stats.memory_bytes(), ssd = stats.ssd_bytes();
-    const uint64_t kept_free = ssd == 0 ? memory / 32
-                                        : std::min(memory / 4, uint64_t{4} << 30) +
-                                              std::max(ssd / 128, std::min(ssd / 32, uint64_t{256} << 20));
-    const uint64_t usable = stats.memory_bytes() + stats.ssd_bytes() - kept_free;
-    return usable - std::min(usable, stats.memory_used_bytes() + stats.ssd_used_bytes());
-  }
+  double capacity_bytes() const { return static_cast<double>(CapacityOf(stats)); }
+  bool full() const { return stats.eviction_age_us() > 0 || RoomOf(stats) == 0; }
 
   // What is on a failed drive is in no count, but comes back if the drive works again.
   bool keeps_nothing() const { return emptied && !has_failed_drive; }
 
   Presence presence = Presence::kAbsent;
   bool connected = false;
-  bool draining = false;
-  bool emptied = false;  // Its drain is known to have left no replica on it, so it is meant to leave.
+  bool draining = false;  // That is its order, or it has yet to learn that the order is cancelled.
+  bool emptied = false;   // Its drain is known to have left no replica on it, so it is meant to leave.
   bool has_failed_drive = false;
   bool retired = false;          // An operator has called it dead, and it has not spoken since.
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
@@ -78,13 +68,12 @@ struct alignas(64) Node {
   // heartbeat. These belong to Claims.
   uint64_t claimed_bytes = 0;
   uint64_t published_bytes = 0;
-  // Of this server's repairs into it: those ordered since its last heartbeat, and earlier ones that the
-  // heartbeat may have missed.
-  std::array<uint64_t, 2> repair_bytes{};
+  bool lacked_room = false;  // For a repair, since its last heartbeat.
   // How much of this server's Puts it has had no room for, less what repairs have since evicted on the
   // strength of that (copies/repairs.h).
   uint64_t overflow_bytes = 0;
-  Address connection;  // Where it hears this server.
+  bool overfilled = false;  // This server's last Put on it was not into room.
+  Address connection;       // Where it hears this server.
   std::string name;
   std::string rack;
   // Equal for the nodes that share a label. A node that has none is a rack of its own. Zero until this server
@@ -98,13 +87,9 @@ struct alignas(64) Node {
   Duration silence{};
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;
-  // For Bars: when it was last heard to run release 0.2.0, and whether it has been wholly dated since.
-  std::optional<Instant> ran_last_release_at;
-  bool upgraded = false;
   wire::NodeStats stats;
   // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;
-  bool drain_unknown = false;     // To the node itself, as of its last heartbeat.
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
 };
@@ -134,18 +119,21 @@ class Fleet {
   // Returns nothing for a heartbeat that is invalid or out of date.
   std::optional<Heard> Hear(const Address& from, const wire::Heartbeat& heartbeat);
   void Disconnected(const Address& connection);
-  // An operator calls the node dead, so it is no longer reported or waited for. Returns false if it is still
-  // heard.
-  bool Retire(const std::string& name);
+  bool Reaches(const std::string& name) const;
 
-  // A server that starts while nodes are restarting, lost, drained or retired has missed their last
+  // Takes the operator's orders from the pool's record, which has this version.
+  void Follow(const NodeOrders& orders, uint64_t record_version);
+  // Those of them that have ended: the node has been forgotten, or has lived on after its retirement.
+  const NodeOrders& lapsed_orders() const { return lapsed_orders_; }
+
+  // A server that starts while nodes are restarting, lost or emptied has missed their last
   // heartbeats, and so may one that was cut off. So the others tell it. It believes only the first report of
   // each node, so they cannot keep renewing each other's memories.
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
   // What the archive says of a node (meta/node_register.h). One that this server does not know is listed as
   // gone.
-  void Recall(const std::string& name, const std::string& rack, bool draining);
+  void Recall(const std::string& name, const std::string& rack);
 
   // Lets time pass for the silent. Returns the nodes that have just gone. The last `unread` of a silence does
   // not count, since a heartbeat from then may be waiting in this server's own queue.
@@ -180,7 +168,7 @@ class Fleet {
   // Whether any node is to be replaced now.
   bool hurried() const { return hurried_; }
 
-  // As of the last tick, over half of the nodes that take replicas were not yet evicting.
+  // As of the last tick, over half of capacity_bytes was on nodes that were not full.
   bool most_have_room() const { return most_have_room_; }
   // Likewise, but half will do.
   bool half_have_room() const { return half_have_room_; }
@@ -207,6 +195,8 @@ class Fleet {
 
  private:
   NodeId Add(const std::string& name);
+  void ApplyOrder(Node& node);
+  void LapseOrder(const std::string& name);
   void Connect(NodeId id, const Address& connection);
   void SetAddress(NodeId id, const std::string& address);
   void SetRack(Node& node, const std::string& rack);
@@ -223,6 +213,9 @@ class Fleet {
   absl::flat_hash_map<std::string, NodeId> by_address_;
   absl::flat_hash_map<Address, NodeId> by_connection_;
   absl::flat_hash_map<uint64_t, std::optional<NodeId>> by_host_;
+  NodeOrders orders_;  // Those in force.
+  NodeOrders lapsed_orders_;
+  uint64_t orders_version_ = 0;
   Instant last_tick_{};
   Duration listened_{};
   Duration reconnection_due_{};
