@@ -6,22 +6,25 @@ import shutil
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from harness import KIB, Pool, free_address, missing, save
 
 
-def test_a_drive_that_is_rolled_back_past_thousands_of_removes_loses_only_what_was_removed(make_pool):
+def test_a_drive_that_is_rolled_back_past_thousands_of_removes_loses_only_what_was_removed(
+    make_pool: Callable[..., Pool],
+) -> None:
     pool = make_pool(nodes=0, meta=1, replicas=1, memory="16MiB", meta_flag=["--shards=1"])
     listen = free_address()
 
-    def start():
+    def start() -> Any:
         return pool.add_node("only", "--ssd=256MiB", listen=listen)
 
-    def stop():
+    def stop() -> None:
         node.terminate()
         node.wait()
 
-    def rebuild():
+    def rebuild() -> None:
         meta = pool.names("meta")[0]
         pool.kill(meta)
         pool.restart(meta)
@@ -71,11 +74,11 @@ def test_a_remove_needs_etcd_and_no_node(make_pool: Callable[..., Pool]) -> None
     assert missing(client, objects) == ["key-0", "key-1"]
 
 
-def test_a_rebuild_reads_more_from_etcd_than_one_answer_holds(make_pool):
+def test_a_rebuild_reads_more_from_etcd_than_one_answer_holds(make_pool: Callable[..., Pool]) -> None:
     pool = make_pool(nodes=0, meta=1, replicas=1, memory="16MiB", meta_flag=["--shards=1"])
     listen = free_address()
 
-    def etcd(path, request):
+    def etcd(path: str, request: dict[str, Any]) -> Any:
         body = json.dumps(request, default=lambda raw: base64.b64encode(raw).decode()).encode()
         with urllib.request.urlopen(
             f"http://{pool['etcd-a'].listen}/v3/kv/{path}", body, timeout=60
