@@ -77,6 +77,7 @@ If you read only three, read the first of each of the first three tables.
 
 | File | The question |
 |---|---|
+| [test-graph](test-graph.md) | How do all the suites share one machine? |
 | [flaky-tests](flaky-tests.md) | Which tests failed by chance, and why? |
 | [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
 | [media-names](media-names.md) | Which images may share state? |
