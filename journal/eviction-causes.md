@@ -68,6 +68,16 @@ Objects lost, in one run of 7bf192d and in one or more of this design:
 
 Four parts of the design have a mutant that leaves that part out, and the simulator caught each within 170 seeds.
 
+`kvtarn bench replay --scale 0.0625` ran in turns on four cores of a shared machine, with the pool 96% full. Each cell has 7bf192d, and then this design.
+
+| Seed | p50, ms | p99, ms | A miss's p99, ms | Hits | Puts refused |
+|--:|---|---|---|---|---|
+| 21 | 78, 77 | 1,003, 1,121 | 68, 128 | 49.0%, 49.1% | 0.3%, 1.1% |
+| 22 | 109, 106 | 1,343, 1,408 | 72, 120 | 56.0%, 55.5% | 0.5%, 0.3% |
+| 23 | 109, 108 | 1,534, 1,431 | 73, 98 | 55.9%, 55.7% | 0.7%, 1.0% |
+
+That cannot settle 5%. The cores were over 78% busy, and the new side was the `check` build, with other changes besides. Why its misses took longer is not known.
+
 ## What it costs
 
 - Beside a cramped node, objects get fewer pieces, and so take more space: 1.33 bytes a byte with one such node in six.
