@@ -12,6 +12,9 @@
 | `poll`, then write | It races between processes, and a file on a hung disk is always ready. It is used only where no thread can be had. |
 | spdlog's asynchronous logger | Its thread is joined at exit, which hangs there, and is missing in a forked child. |
 
+**What the first fix broke.** The fault pool `memory` reported two saved keys that missed for no logged reason, just after their leader was killed (seed 127275889391997). That leader's log ended 2 ms before the kill, among
+evictions, so the likely cause is that their lines were still queued. The checker is right to want every eviction on record, so a debug log that goes to a file is written at once, as before.
+
 **Test.** `tests/cluster/test_stalled_log.py`.
 
 **Cost.** A thread is started for each burst of lines. A process that is killed may lose the lines of its last moment.

@@ -36,7 +36,9 @@ class QueuedSink final : public spdlog::sinks::base_sink<spdlog::details::null_m
     formatter_->format(message, formatted);
     std::string line(formatted.data(), formatted.size());
     if (unread_ > 0) line.insert(line.size() - 1, absl::StrCat(" lost_lines=", unread_));
-    unread_ = WriteToStandardError(line) ? 0 : unread_ + 1;
+    // A debug log accounts for every object, so no effect may come before its line.
+    const auto write = ShouldLog(LogLevel::kDebug) ? RecordOnStandardError : WriteToStandardError;
+    unread_ = write(line) ? 0 : unread_ + 1;
   }
   void flush_() override {}
 

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <pthread.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -100,6 +101,13 @@ class Queue {
 }  // namespace
 
 bool WriteToStandardError(std::string_view lines) { return PerProcess<Queue>::Get().Add(lines); }
+
+bool RecordOnStandardError(std::string_view lines) {
+  struct stat file {};
+  if (fstat(STDERR_FILENO, &file) != 0 || !S_ISREG(file.st_mode)) return WriteToStandardError(lines);
+  while (!lines.empty()) lines = WriteFirstLine(lines);
+  return true;
+}
 
 [[gnu::destructor]] void FlushStandardError() {
   if (Queue* queue = PerProcess<Queue>::IfMade()) queue->Flush();
