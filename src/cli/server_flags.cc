@@ -1,6 +1,7 @@
 #include "cli/server_flags.h"
 
 #include <absl/strings/str_cat.h>
+#include <google/protobuf/stubs/logging.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -104,6 +105,10 @@ absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
   if (flags.name.empty()) flags.name = HostName();
   KVTARN_TRY(Check(flags));
   SetLogLevel(static_cast<LogLevel>(std::ranges::find(kLogLevels, flags.log_level) - kLogLevels.begin()));
+  // Protobuf's own handler writes to standard error, and so would wait for the log's reader.
+  google::protobuf::SetLogHandler([](google::protobuf::LogLevel, const char*, int, const std::string& text) {
+    KVTARN_LOG(kError, "protobuf reports an error", {"error", text});
+  });
   HoldStopSignals();
   std::signal(SIGPIPE, SIG_IGN);
   net::RaiseFileLimit();

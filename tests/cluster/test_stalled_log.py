@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 
 import pytest
 from harness import KIB, Pool, free_address, missing, save, start, wait_until
+from harness.wire import VERSION, Line, connect, field, frame
 
 REJECTED_CLIENT = """
 import kvtarn, sys
@@ -69,6 +70,18 @@ def test_a_metadata_server_leads(make_pool: Callable[..., Pool], full_pipe: tupl
             assert not missing(client, saved)
         finally:
             server.kill()
+
+
+def test_a_librarys_complaint_holds_up_no_server(
+    make_pool: Callable[..., Pool], full_pipe: tuple[int, int]
+) -> None:
+    """Protobuf itself logs a string that is not UTF-8."""
+    pool = make_pool(meta=1, nodes=1)
+    with second_node(pool, full_pipe[1]):
+        with Line.over(connect(pool.node_status("unread")["address"])) as line:
+            line.send_bytes(frame(VERSION + field(6, "é".encode("latin-1"))))
+            assert b"protocol" in line.receive_rest()
+        assert pool.node_status("unread")["up"]
 
 
 def test_a_reader_that_resumes_gets_the_lines(
