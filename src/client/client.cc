@@ -45,8 +45,10 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
 
 net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {
   Require(options.token.empty() || options.token_file.empty(), "give a token or a token file, not both");
-  const absl::Status tokens = ParseTokens(options.token).status();
-  Require(tokens.ok(), "token: ", tokens.message());
+  const auto tokens = ParseTokens(options.token);
+  Require(tokens.ok(), "token: ", tokens.status().message());
+  Require(!tokens->empty() || options.token.find('#') == std::string::npos,
+          "token: it has no token; a line that begins with # is a comment");
   const net::Identity identity{.token = options.token,
                                .name_space = options.name_space,
                                .token_file = options.token_file,

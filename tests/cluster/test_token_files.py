@@ -5,8 +5,9 @@ import hmac
 from collections.abc import Callable
 from pathlib import Path
 
+import kvtarn
 import pytest
-from harness import Pool, run, wait_until
+from harness import Pool, free_address, run, wait_until
 
 TOKEN, OTHER = "the-pool-token-of-these-tests", "a-token-that-has-been-retired"
 REFUSED = 4
@@ -54,3 +55,9 @@ def test_a_running_server_names_a_doubtful_line_and_does_not_take_it(make_pool: 
     (pool.dir / "token").write_text(f"{TOKEN}\nDo not edit\n")
     assert opens(pool, TOKEN) and not opens(pool, "Do not edit")
     wait_until(lambda: "line 2 does not look" in (pool["meta-a"].dir / "log").read_text(), "the complaint")
+
+
+def test_a_client_does_not_take_a_comment_for_no_token() -> None:
+    """With none, it would believe a server that cannot prove itself."""
+    with pytest.raises(ValueError, match="comment"):
+        kvtarn.Client(free_address(), token=f"#{TOKEN}")
