@@ -75,17 +75,23 @@ def _marking_identifiers(process: Callable[..., Any]) -> Callable[..., Any]:
         request = process(self, *args, **options)
         if request.mm_features and _applies(self.vllm_config):
             media = self.vllm_config.model_config.multimodal_config
+            in_shared_memory = media is not None and media.mm_processor_cache_type == "shm"
             for feature in request.mm_features:
-                _mark(feature, in_shared_memory=media is not None and media.mm_processor_cache_type == "shm")
+                _mark(feature, self.renderer.mm_processor_cache, in_shared_memory=in_shared_memory)
         return request
 
     return wrapped
 
 
-def _mark(feature: Any, *, in_shared_memory: bool) -> None:
+def _mark(feature: Any, processed: Any, *, in_shared_memory: bool) -> None:
     name = feature.mm_hash
     feature.identifier = (_BY_CONTENTS if isinstance(name, _Hashed) else _BY_CLIENT) + feature.identifier
-    # The engine would cache a client's own tensors under the hash that came with them. An item with an
-    # address has no tensors, but refers to what is in the cache.
-    has_tensors = feature.data is not None and not (in_shared_memory and "address" in feature.data)
-    feature.mm_hash = _GIVEN + name if has_tensors and not isinstance(name, _Rendered) else str(name)
+    # The engine would cache a client's own tensors under the hash that came with them, so they get another.
+    # An item with an address has no tensors, and neither has a bare hash. They refer to what is in the cache.
+    if isinstance(name, _Rendered):
+        is_ours = True
+    elif feature.data is None:
+        is_ours = processed is not None and processed.is_cached_item(name)
+    else:
+        is_ours = in_shared_memory and "address" in feature.data
+    feature.mm_hash = str(name) if is_ours else _GIVEN + name
