@@ -1,11 +1,12 @@
 """A confirmed Clear, confirmed Removes and a quota are undone when etcd is restored from an earlier backup.
 
-Passes if nothing that they took can be read, before `kvtarn release` or after, and a third namespace is whole after it.
-By default the only node is stopped while the calls are made, so nothing knows of them: the operator runs
-`kvtarn recover`, and repeats them before the release.
+Passes if nothing that they took can be read, before `kvtarn release` or after, and a third namespace is then
+whole. By default the only node is stopped while the calls are made, so nothing knows of them: the operator
+runs `kvtarn recover`, and repeats them before the release.
 With `silent` the node hears of them, and nobody runs `recover`. Only the Removes are repeated.
 With `running` the metadata server runs through the restore. Nothing is repeated.
-With `empty` etcd loses everything, and `recover` takes the pool from the node's SSD. Only the Removes are repeated.
+With `empty` etcd loses everything, and `recover` takes the pool from the node's SSD. Only the Removes are
+repeated.
 With `control` etcd keeps its disk, and the pool must open whole with no command.
 """
 
@@ -15,6 +16,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from typing import Any
 
 import kvtarn
 from harness import KIB, missing, run, save, start, wait_until
@@ -22,7 +24,7 @@ from verdict import verdict
 
 ETCD, META = "--etcd=http://127.0.0.1:2379", "127.0.0.1:7001"
 ADDRESS = f"--address={META}"
-QUIET = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+QUIET: dict[str, Any] = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 way = sys.argv[1] if sys.argv[1:] else "recovered"
 folder = tempfile.mkdtemp()
 
@@ -102,6 +104,7 @@ cleared, removed, kept = readable()
 limited = "limited/*" in run("quota", ADDRESS).stdout
 verdict(
     early or cleared or removed or kept < 20 or not limited,
-    f"{early} of 40 cleared or removed objects can be read before the release, and {cleared + removed} after it; "
-    f"{20 - kept} others are lost, and the quota is {'kept' if limited else 'lost'}",
+    f"{early} of 40 cleared or removed objects can be read before the release, "
+    f"and {cleared + removed} after it; {20 - kept} others are lost, "
+    f"and the quota is {'kept' if limited else 'lost'}",
 )
