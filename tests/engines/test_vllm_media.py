@@ -1,16 +1,13 @@
 """Media that reach vLLM already rendered: as tensors under a hash of the sender's, or as that hash alone."""
 
-import base64
-import io
 from collections.abc import Iterator
 from typing import Any
 
-import PIL.Image
 import pytest
 import requests
 import tiny_models
 from harness import Pool
-from vllm_server import CHUNK, Server, agree, connector, running
+from vllm_server import CHUNK, Server, about_image, agree, connector, running
 
 
 @pytest.fixture(scope="module")
@@ -28,15 +25,7 @@ def servers(tmp_path_factory: pytest.TempPathFactory, shared_pool: Pool) -> Iter
 
 
 def render(server: Server, colour: str) -> dict[str, Any]:
-    """The prompt of Server.see."""
-    PIL.Image.new("RGB", (336, 336), colour).save(png := io.BytesIO(), "PNG")
-    url = "data:image/png;base64," + base64.b64encode(png.getvalue()).decode()
-    content = [
-        {"type": "text", "text": "w5 w6 w7"},
-        {"type": "image_url", "image_url": {"url": url}},
-        {"type": "text", "text": " ".join(f"w{n}" for n in range(11, 205))},
-    ]
-    return server.post("/v1/chat/completions/render", messages=[{"role": "user", "content": content}]).json()
+    return server.post("/v1/chat/completions/render", messages=about_image(colour)).json()
 
 
 def generate(server: Server, rendered: dict[str, Any], **features: Any) -> list[int] | None:

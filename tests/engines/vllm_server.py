@@ -61,6 +61,19 @@ def connector(
     }
 
 
+def about_image(colour: str | None, uuid: str | None = None) -> list[dict]:
+    """The prompt has three whole chunks, and the image begins in the first."""
+    PIL.Image.new("RGB", (336, 336), colour or 0).save(png := io.BytesIO(), "PNG")
+    url = "data:image/png;base64," + base64.b64encode(png.getvalue()).decode()
+    content = [
+        {"type": "text", "text": "w5 w6 w7"},
+        {"type": "image_url", "image_url": {"url": url} if colour else None}
+        | ({"uuid": uuid} if uuid else {}),
+        {"type": "text", "text": " ".join(f"w{n}" for n in range(11, 205))},
+    ]
+    return [{"role": "user", "content": content}]
+
+
 class Server(contextlib.AbstractContextManager):
     def __init__(self, model: Path, log: Path, connector: dict | None, *flags: str, **variables: str):
         host, port = free_address().split(":")
@@ -103,16 +116,7 @@ class Server(contextlib.AbstractContextManager):
         return Answer(choice["token_ids"], choice["logprobs"]["token_logprobs"], details["cached_tokens"])
 
     def see(self, colour: str | None, uuid: str | None = None, **options) -> Answer:
-        """Asks about an image. The prompt has three whole chunks, and the image begins in the first."""
-        PIL.Image.new("RGB", (336, 336), colour or 0).save(png := io.BytesIO(), "PNG")
-        url = "data:image/png;base64," + base64.b64encode(png.getvalue()).decode()
-        content = [
-            {"type": "text", "text": "w5 w6 w7"},
-            {"type": "image_url", "image_url": {"url": url} if colour else None}
-            | ({"uuid": uuid} if uuid else {}),
-            {"type": "text", "text": " ".join(f"w{n}" for n in range(11, 205))},
-        ]
-        request = {"messages": [{"role": "user", "content": content}], "max_tokens": 6, "temperature": 0}
+        request = {"messages": about_image(colour, uuid), "max_tokens": 6, "temperature": 0}
         request |= {"ignore_eos": True, "logprobs": True, "return_token_ids": True, **options}
         reply = self.post("/v1/chat/completions", **request).json()
         choice, cached = reply["choices"][0], reply["usage"]["prompt_tokens_details"]["cached_tokens"]
