@@ -9,6 +9,9 @@ chosen again.
 **Fix.** After four repairs in a row into a node have failed or lapsed, a metadata server passes it over for 12 s, if any other
 can take the piece. One more failure renews that, and one success ends it.
 
+It came back when [repairs began to prefer room in a full pool too](../eviction-causes.md): as the only node with room, the failing one was never passed over, and 119 of 123
+objects stayed short. A repair that may evict now keeps its first target in that case.
+
 **Test.** In `tests/bugs/repair_cut_off.py` the repair ended after 7 s.
 
 **Cost.** If a source is at fault, sound targets may be passed over too, and a piece may share a rack until it is moved again. Not

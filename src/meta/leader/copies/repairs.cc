@@ -278,7 +278,8 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
       if (protects || drain) shared_state.repairs_lacked_room_at = leadership_.now();
       return true;
     }
-    if (roomy) target = roomy;
+    // A node into which repairs fail keeps its room for good, and must not draw them all.
+    if (roomy && !(may_evict && leadership_.now() < shared_state.fleet[*roomy].avoided_until)) target = roomy;
   }
   Node& node = shared_state.fleet[*target];
   if (node.repairs >= kMaxRepairsPerNode) return false;
