@@ -9,6 +9,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [One reader's overlapping buffers made the pool drop objects for everybody](alias.md)
 - [An exception from a signal's handler could leave coroutines waiting for ever](async-wake-interrupted.md)
 - [A test's attack began only by chance](attack-never-began.md)
+- [With the plug-in, vLLM forgot the tensors that a renderer had sent](bare-hash-fails.md)
 - [A leader could lack some of its shard's Removes, or wait for etcd without need](bars-half-read.md)
 - [Many large calls at once ended long after their timeout](big-batches-end-late.md)
 - [A publish of 16,384 keys collapsed under its own claims](big-publish-lapses.md)
@@ -28,6 +29,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A client that could start only some of its threads hung](client-no-threads.md)
 - [A client's own threads aborted a process that had no memory left](client-thread-no-memory.md)
 - [A copy of another node's SSD leaves space taken](cloned-drive-leaks.md)
+- [A client whose token began with `#` went on with none](comment-for-no-token.md)
 - [A comment in the token file was a pool token](comment-is-a-token.md)
 - [A crowd at times has a healthy node marked as slow (one cause mended)](crowd-marks-healthy-node.md)
 - [A fix for quotas cost honest tenants their objects, and was undone](crowded-name-loses-objects.md)
@@ -91,7 +93,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A node with a hung SSD lost its memory at a restart](hung-ssd-never-stops.md)
 - [An idle client lost the pool when its metadata servers were replaced](idle-client-stranded.md)
 - [After an upgrade, a stopped node's memory was never given back](image-outlives-upgrade.md)
-- [An image's `uuid` is trusted across the fleet (open)](image-uuid.md)
+- [An image's `uuid` was trusted across the fleet](image-uuid.md)
 - [A drive's read error was reported as "corrupt"](io-error-called-corrupt.md)
 - [The gate said yes beside a node that could not move payload](jumbo-frames-lost.md)
 - [The chart's example engine could read and forge a node's memory image](kept-memory.md)
@@ -139,6 +141,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A user who bound a server's port could take over its callers' logins](port-squatter.md)
 - [After a power cut, a repair evicted objects that were wholly on SSD](power-cut-evicts.md)
 - [A server that scheduled by priority saved state that it had never computed](priority-poisons-pool.md)
+- [Protobuf's own log lines still waited for a stalled reader](protobuf-log-stalls.md)
 - [One tenant could hold every inbound turn of a link](put-turn-starve.md)
 - [A Put that was confirmed while etcd was behind lost to an earlier object](put-while-etcd-behind.md)
 - [In a nearly full pool, a tenant could aim its whole quota at one node](quota-aimed-full.md)
