@@ -1,6 +1,8 @@
 #include "bench/rate/streams.h"
 
 #include <absl/strings/str_cat.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include "base/checksum.h"
@@ -20,6 +22,8 @@ constexpr size_t kReceiveBytes = 256 << 10;
 constexpr size_t kMemoryBytes = 128 << 20;
 
 void Send(int socket, std::span<const std::byte> source) {
+  const int off = 0;  // So that every packet is full.
+  setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &off, sizeof off);
   net::Lender lender;
   for (size_t at = 0;; at = (at + kSendBytes) % source.size()) {
     for (auto left = source.subspan(at, kSendBytes); !left.empty();) {
@@ -32,8 +36,10 @@ void Send(int socket, std::span<const std::byte> source) {
 }
 
 void Receive(int socket, std::span<std::byte> target, std::atomic<uint64_t>& received_bytes) {
-  std::vector<std::byte> in_cache(kReceiveBytes);
-  for (size_t at = 0; ReceiveAll(socket, in_cache); at = (at + kReceiveBytes) % target.size()) {
+  const Prefaulted aligned(kReceiveBytes);
+  const std::span<std::byte> in_cache = aligned.bytes().first(kReceiveBytes);
+  for (size_t at = 0; recv(socket, in_cache.data(), kReceiveBytes, MSG_WAITALL) == std::ssize(in_cache);
+       at = (at + kReceiveBytes) % target.size()) {
     PayloadSummer(0, kReceiveBytes).Add(in_cache);
     StreamCopy(in_cache, &target[at]);
     received_bytes += kReceiveBytes;
