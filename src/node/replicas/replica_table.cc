@@ -49,7 +49,7 @@ ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint
       memory_(memory),
       allocator_(memory.size(), limits.granule_bytes),
       drives_(limits.drives),
-      spare_ssd_replicas_(limits.ssd_replicas) {
+      spare_ssd_replicas_(static_cast<int64_t>(limits.ssd_replicas)) {
   KVTARN_CHECK(limits.drives <= kMaxDrives);
 }
 
@@ -69,7 +69,7 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, 
 
 bool ReplicaTable::Reserve(Replica& replica) {
   KVTARN_CHECK(replica.state == ReplicaState::kWaiting);
-  if (replica.tier == wire::SSD && spare_ssd_replicas_ == 0) return false;
+  if (replica.tier == wire::SSD && spare_ssd_replicas_ <= 0) return false;
   auto extents = SpaceOf(replica).Allocate(replica.object.piece_bytes());
   if (!extents) return false;
   CountOnSsd(replica, 1);
@@ -131,7 +131,7 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
   if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
-      (on_ssd && spare_ssd_replicas_ == 0) || replicas_.contains(id) || !space.Claim(extents)) {
+      replicas_.contains(id) || !space.Claim(extents)) {
     return nullptr;
   }
   Replica& replica = *Add(id, object, tier, drive);
@@ -177,7 +177,7 @@ void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
 // has the most gives way, until they are even.
 uint64_t ReplicaTable::CapacityOf(DriveId id) const {
   const Drive& of = drive(id);
-  const uint64_t most = of.replicas + spare_ssd_replicas_;
+  const uint64_t most = of.replicas + std::max<int64_t>(spare_ssd_replicas_, 0);
   if (of.replicas < most / 2 + 1) return of.space.capacity_bytes();
   return std::min(of.space.capacity_bytes(), std::max(of.bytes, of.bytes / of.replicas * most));
 }

@@ -88,7 +88,7 @@ class ReplicaTable {
   bool Reserve(Replica& replica);
   void Seal(Replica& replica, const Checksum& payload_sum);
   void Publish(Replica& replica);
-  // A published replica from before a restart. Null if it makes no sense, or there is no room for it.
+  // A published replica from before a restart. Null if it makes no sense, or its extents are not free.
   Replica* Restore(wire::Tier tier, ReplicaId id, const Object& object, const Checksum& payload_sum,
                    const Extents& extents, DriveId drive = {});
   // The record is gone at once, unless it is pinned or catalogued.
@@ -177,7 +177,8 @@ class ReplicaTable {
   Owners owners_;
   uint64_t reserved_bytes_ = 0;
   std::vector<Drive> drives_;
-  uint64_t spare_ssd_replicas_;
+  // Negative if the drives hold more than the limit, as after a start with less memory.
+  int64_t spare_ssd_replicas_;
 };
 
 }  // namespace kvtarn::node

@@ -190,8 +190,7 @@ void SsdStore::RestoreSome() {
 
   state_ = State::kOpen;
   if (const uint64_t rejected = std::exchange(restoring_, {}).rejected; rejected > 0) {
-    KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap, make no sense or are too many",
-               {"entries", rejected});
+    KVTARN_LOG(kWarn, "dropped SSD catalogue entries that overlap or make no sense", {"entries", rejected});
   }
   if (table_.drive(drive_).unchecked_replicas > 0) {
     KVTARN_LOG(kInfo, "SSD was not closed cleanly; checking its replicas in the background",

@@ -123,11 +123,18 @@ TEST(ReplicaTable, DrivesShareTheRecordsAndTheFullestGivesWay) {
     const Replica* restored =
         table.Restore(wire::SSD, ReplicaId{n + 1}, {.size_bytes = 1}, {}, {{n * kSectorBytes, kSectorBytes}},
                       n < 900 ? old_drive : new_drive);
-    EXPECT_EQ(restored != nullptr, n < 1000);
+    ASSERT_NE(restored, nullptr);
   }
+  // What the drives hold is kept beyond the limit, but nothing new is taken until they are below it.
+  Replica& fresh = *table.Add(ReplicaId{2000}, {.size_bytes = 1}, wire::SSD, new_drive);
+  EXPECT_FALSE(table.Reserve(fresh));
+  EXPECT_EQ(table.CapacityOf(new_drive), 101 * kSectorBytes);
+  table.Drop(*table.Find(ReplicaId{1001}));
+  EXPECT_FALSE(table.Reserve(fresh));
   table.Drop(*table.Find(ReplicaId{1}));
   EXPECT_EQ(table.CapacityOf(old_drive), 900 * kSectorBytes);
   EXPECT_EQ(table.CapacityOf(new_drive), 101 * kSectorBytes);
+  EXPECT_TRUE(table.Reserve(fresh));
 }
 
 }  // namespace
