@@ -80,6 +80,27 @@ def test_a_node_fills_its_drive_and_restarts(
         assert not missing(client, objects), (stop, full)
 
 
+def test_a_full_drive_opens_as_an_earlier_release_left_it(
+    drive: Path, make_pool: Callable[..., Pool]
+) -> None:
+    """Those deleted the catalogue's log at a clean stop."""
+    pool = make_pool(meta=1, nodes=0, replicas=1, memory="16MiB")
+    listen, folder = free_address(), drive / "kvtarn"
+    flags = ["--ssd=64MiB", f"--memory-dir={pool.dir / NODE / 'memory'}"]
+    node, client = pool.add_node(NODE, *flags, listen=listen, folder=folder), pool.client()
+    objects = save(client, "kept", 40, MIB)
+    node.terminate()
+    node.wait()
+    (folder / "catalogue.db-wal").unlink()
+    lines = (folder / "clean").read_text().splitlines(keepends=True)
+    (folder / "clean").write_text("".join(line for line in lines if "-wal" not in line))
+    for _ in range(2):  # XFS frees a deleted file's space only once it runs short.
+        fill_up(drive)
+    pool.add_node(NODE, *flags, listen=listen, folder=folder)
+    assert pool.node_status(NODE)["ssd_failed"] == 0
+    assert not missing(client, objects)
+
+
 def test_a_space_after_a_comma_is_no_part_of_a_folders_name(
     make_pool: Callable[..., Pool], tmp_path: Path
 ) -> None:

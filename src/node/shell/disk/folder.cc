@@ -102,6 +102,14 @@ absl::Status WriteDurably(const std::filesystem::path& file, const std::string& 
   return written ? absl::OkStatus() : FileError("write", file);
 }
 
+// Earlier releases delete the catalogue's log at a clean stop. SQLite reads nothing without one, and a full
+// XFS cannot make even an empty file. So `spare` is emptied, and becomes the log if there is none.
+bool ReuseAsLog(const std::filesystem::path& spare) {
+  const std::string log = (spare.parent_path() / kCatalogueFile).string() + "-wal";
+  if (access(log.c_str(), F_OK) == 0 || errno != ENOENT) return false;
+  return WriteDurably(spare, "").ok() && rename(spare.c_str(), log.c_str()) == 0;
+}
+
 // A node that has just been killed holds its lock until the kernel has finished its I/O.
 bool TakeLock(const net::Fd& folder) {
   for (int attempt = 0; attempt < 100; ++attempt) {
@@ -230,7 +238,7 @@ absl::StatusOr<bool> Folder::TakeCleanMark() const {
   const std::string expected = DataFingerprint(path_);
   std::string mark(expected.size() + 1, '\0');
   mark.resize(std::ifstream(file).read(mark.data(), std::ssize(mark)).gcount());
-  if (unlink(file.c_str()) != 0)
+  if (!ReuseAsLog(file) && unlink(file.c_str()) != 0)
     return errno == ENOENT ? absl::StatusOr<bool>(false) : FileError("remove", file);
   KVTARN_TRY(Sync());
   return mark == expected;
