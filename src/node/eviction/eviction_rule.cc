@@ -30,6 +30,8 @@ std::optional<wire::Eviction::Demotion> EvictionRule::WishFor(Replica& replica, 
 bool EvictionRule::MayMakeRoom(Instant now) const {
   // A drive that lags soon recovers, or is given up. Until then, whoever needs the space waits.
   if (ssd_.stalled() && !KVTARN_MUTANT("lagging_drive_evicts")) return false;
+  // The last ticket may be long past, and what memory lacks since then has gone to promotions.
+  if (ssd_.full_and_idle() && !arrivals_.NewReplicasWait()) return false;
   if (arrivals_.overfilled(now) || KVTARN_MUTANT("evicts_without_cause")) return true;
   // A leader adds up the room on all of a node's drives, but a replica lies on one. So with sound drives, a
   // client may need what none of them has.

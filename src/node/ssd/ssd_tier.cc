@@ -154,6 +154,9 @@ uint64_t SsdTier::RoomForPromotions() const {
   const auto has_room = [&](const Drive& drive) { return drive.store.takes_writes() && !IsFull(drive.id); };
   if (inflow_.flowing()) return UINT64_MAX;
   const ExtentAllocator& memory = table_.memory();
+  // No demotion could make way for it, or give back what it took of the headroom.
+  if (full_and_idle())
+    return memory.free_bytes() - std::min(memory.free_bytes(), DemotionHeadroom(memory.capacity_bytes()));
   // One that had to wait for its space would have it made by any means, should the budget run short
   // meanwhile.
   if (admits_all_ && std::ranges::any_of(drives_, has_room))

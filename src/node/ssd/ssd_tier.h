@@ -45,6 +45,8 @@ class SsdTier {
   bool stalled() const;
   // Whether its only drives that take writes were full at the last try, and the budget can afford another.
   bool wants_retry() const { return admits_all_ && takes_writes() && Ailing(); }
+  // Whether a full file system has left it no working drive, and no new replica is coming in.
+  bool full_and_idle() const { return !inflow_.flowing() && Ailing() && Any(&SsdStore::full); }
 
   size_t drive_count() const { return drives_.size(); }
   SsdStore& store(DriveId drive) { return drives_[Raw(drive)].store; }
