@@ -107,6 +107,45 @@ TEST_F(Publish, StormOfWritersWhoseCopiesOutlastAClaimTerm) {
   EXPECT_EQ(received_bytes, 2 * item.size_bytes);
 }
 
+TEST_F(Publish, WriterThatWaitedForTheWinnerIsToldThatItExists) {
+  Boot({});
+  const Item item = NewItem();
+  Hold([](const Packet& packet) { return !packet.message->publishes().empty(); });
+  const auto& first = BeginPut(item);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  const auto& second = BeginPut(item, 5s, 1);
+  RunFor(5ms);
+  ASSERT_FALSE(second.has_value());
+  Release();
+
+  ASSERT_TRUE(RunUntil([&] { return first && second; }));
+  EXPECT_EQ(first, PutResult::kStored);
+  EXPECT_EQ(second, PutResult::kExists);
+}
+
+TEST_F(Publish, ArrivesAfterItsClaimHasLapsedAndAnotherWriterHasWon) {
+  Boot({});
+  const Item item = NewItem();
+  const auto is_publish = [](const Packet& packet) { return !packet.message->publishes().empty(); };
+  Hold(is_publish);
+  const auto& late = BeginPut(item, 10s, 1);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  // The writer cannot renew its claim, and its nodes cannot learn that they may free what they have sealed.
+  Hold([&](const Packet& packet) {
+    return !packet.message->verdict_requests().empty() ||
+           (&packet.from == &client(1) && (is_publish(packet) || !packet.message->claims().empty()));
+  });
+  RunFor(2 * kTiming.claim_term);
+  const PutResult winner = Put(item);
+  Release();
+
+  ASSERT_EQ(winner, PutResult::kStored);
+  ASSERT_TRUE(RunUntil([&] { return late.has_value(); }));
+  EXPECT_TRUE(Reached("publish_rejected"));
+  EXPECT_EQ(late, PutResult::kExists);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
 TEST_F(Publish, TwoBatchesEachHoldAClaimThatTheOtherAwaits) {
   Boot({.shards = 2});
   Item first = NewItem();

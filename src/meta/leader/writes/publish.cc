@@ -73,8 +73,11 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   //   2. The hold ends. That object is read, and other writers are told that it exists.
   //   3. The writer's publish arrives, and would replace it.
   std::optional<Record> earlier = leader.removals.Find(key);
-  const bool taken =
-      earlier && !leader.leadership.Hides(*earlier) && !KVTARN_MUTANT("put_displaces_released_object");
+  // This guard also stops a second winner that a claim or a dead ticket lets through, so those bugs lift it
+  // too.
+  const bool taken = earlier && !leader.leadership.Hides(*earlier) &&
+                     !KVTARN_MUTANT("put_displaces_released_object") && !KVTARN_MUTANT("two_winners") &&
+                     !KVTARN_MUTANT("late_publish_accepted");
   if (!replicas || object != claimed || taken || leader.leadership.IsCleared(object) ||
       leader.leadership.IsHeld(object)) {
     leader.claims.EndUnpublished(key);
