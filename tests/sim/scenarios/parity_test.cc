@@ -29,6 +29,27 @@ class Parity : public Scenario {
     replica.payload_sum = PayloadSum(AsConst(pin.bytes(0, replica.object.piece_bytes())));
   }
 
+  // A node rebuilds the parity, and its report arrives only after the key has been put again. By then that
+  // node is draining.
+  void OvertakeRepair(const Item& item) {
+    Hold([](const Packet& packet) {
+      return std::ranges::count(packet.message->copy_progress(), wire::CopyProgress::SEALED,
+                                &wire::CopyProgress::state) > 0;
+    });
+    Restart({&HolderOf(item, kParity)});
+    ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+    NodeHost& repairer = HolderOf(item, kParity);
+
+    // Two more pieces go, which ends the object as an eviction would. Its successor keeps clear of the
+    // repairer.
+    Restart({&HolderOf(item, 0), &HolderOf(item, 1)});
+    repairer.SetDraining(true);
+    RunFor(100ms);
+    ASSERT_EQ(Put(item), PutResult::kStored);
+    HolderOf(item, kParity).Kill();
+    Release();
+  }
+
   bool AwaitRepair() {
     return RunUntil([&] { return world().UnderReplicated() > 0; }) &&
            world().Await(2 * kUntilGone, [&] { return world().UnderReplicated() == 0; });
@@ -94,23 +115,20 @@ TEST_F(Parity, PieceOfAnEarlierPutReturnsWhileItsPlaceIsEmpty) {
 TEST_F(Parity, RepairIsOvertakenByAnEvictionAndANewPut) {
   Boot({.nodes = 12, .racks = 0, .replicas = 0});
   const Item item = Saved();
-  Hold([](const Packet& packet) {
-    return std::ranges::count(packet.message->copy_progress(), wire::CopyProgress::SEALED,
-                              &wire::CopyProgress::state) > 0;
-  });
-  Restart({&HolderOf(item, kParity)});
-  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
-  NodeHost& repairer = HolderOf(item, kParity);
-
-  // Two more pieces go, which ends the object as an eviction would. Its successor keeps clear of the
-  // repairer.
-  Restart({&HolderOf(item, 0), &HolderOf(item, 1)});
-  repairer.SetDraining(true);
-  RunFor(100ms);
-  ASSERT_EQ(Put(item), PutResult::kStored);
-  HolderOf(item, kParity).Kill();
-  Release();
+  ASSERT_NO_FATAL_FAILURE(OvertakeRepair(item));
   RunFor(10ms);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+  EXPECT_TRUE(Reached("copy_of_unpublished_object"));
+}
+
+// Nobody reads until the repairer's drain has had time to move all that the index lists there.
+TEST_F(Parity, DrainDoesNotPassOnThePieceOfAnOvertakenRepair) {
+  Boot({.nodes = 12, .racks = 0, .replicas = 0});
+  const Item item = Saved();
+  ASSERT_NO_FATAL_FAILURE(OvertakeRepair(item));
+  RunFor(3s);
+  const ObjectFacts& earlier = *world().ledger.ObjectsOf(item.key.key).front();
+  EXPECT_TRUE(std::ranges::none_of(earlier.replicas, &ReplicaFacts::held));
   EXPECT_EQ(Get(item), StopReason::kNone);
   EXPECT_TRUE(Reached("copy_of_unpublished_object"));
 }
