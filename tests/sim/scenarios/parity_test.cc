@@ -164,7 +164,8 @@ TEST_F(Parity, WrongParityBecomesNeitherBytesNorAPiece) {
     RunFor(3s);
     EXPECT_EQ(PieceOf(item, 2), nullptr);
     EXPECT_EQ(Get(item), StopReason::kMiss);
-    EXPECT_EQ(Put(item), PutResult::kStored);
+    // A failed check stops the pool, and the next round would have no piece to falsify.
+    ASSERT_EQ(Put(item), PutResult::kStored);
   }
   EXPECT_TRUE(Reached("rebuilt_piece_does_not_add_up"));
 }
