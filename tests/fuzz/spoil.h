@@ -3,7 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "meta/control/stored.pb.h"
+#include "meta/control/record.pb.h"
 #include "wire/message.pb.h"
 
 namespace kvtarn::fuzz {
