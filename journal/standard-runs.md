@@ -9,8 +9,9 @@ nine scripts in `tools/` measured other things. `./dev measure` now makes all of
   The mean over a perfect link's still came out alike: 1.35 here, and 1.40 in the rig.
 - **`kvtarn bench rate` checks bytes between calls, with the clock stopped.** A checker that ran beside the calls would take memory bandwidth from them. The price is that the pool gets pauses.
 - **The round trip is added only against the payload's direction,** since this kernel has no netem, and the payload must not pass through a process.
-- **The first floor was wrong.** All 32 ends of the streams were threads of one process, and lent pages of one shared region. On the machine below they carried 150 Gbit/s, at more CPU for each byte than kvtarn's restore, which a floor cannot do.
-  Each end is now a process with its own memory.
+- **The first floor was wrong.** Its streams carried 150 Gbit/s, at more CPU for each byte than kvtarn's restore, which a floor cannot do. The first guess was that its threads contended for one process's pages. With a process for
+  each end they carried 153, 205 and 180. Then three changes together, not timed apart, gave 321, 346 and 347 in alternate runs: no `TCP_NODELAY`, `MSG_WAITALL`, and an aligned buffer. CPU fell from 0.78 to 0.49 s/GB.
+  The data path should try the same three. A throw-away program of plain streams carried 244 to 291 in those runs.
 
 ## The figures
 
@@ -28,6 +29,7 @@ Mooncake Store is 0.3.15 with `hp_tcp`, and keeps one copy.
 | `shared`: restore, share of the link | 41% | 24% |
 | `shared`: publish | 29% | 11% |
 
+With the mended floor, three runs at 7e771ae restored at 134, 143 and 138 Gbit/s, which is 0.40 to 0.42 of the streams. At 2 ms they published at 7.7 to 7.9, where the streams carried 180.
 In `shared`, 16 plain streams took 68 to 74% of the link. In Mooncake's two `fast` publishes, 181 and 161 chunks were refused or could not be read back.
 
 | | p99, ms | Link limit | Mean over perfect | Shortest quarter's slowdown, p50 and p99 | Hits (ideal) | Puts refused | CPU s/GB |

@@ -70,7 +70,9 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [One full file system stopped every Remove of a shard](full-drive-blocks-removes.md)
 - [One node's full file system had objects evicted from a nearly empty pool](full-drive-empties-pool.md)
 - [A full file system failed its SSD at the first start after an upgrade](full-drive-fails-upgrade.md)
+- [A full drive of an earlier release is withheld, though it was never away (open)](full-old-drive-withheld.md)
 - [A node with a full SSD never joined again](full-ssd-never-attaches.md)
+- [A full XFS that an earlier release had stopped could not be opened](full-xfs-after-upgrade.md)
 - [The gate said yes just after another node had failed](gate-at-once.md)
 - [One bad sector in free space kept the gate at no](gate-bad-sector.md)
 - [The gate said yes beside a drive that had failed, took no writes, or hung while empty](gate-failed-ssd.md)
@@ -101,6 +103,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A late repeat of a proposal leaked its replica's space](late-proposal-leaks.md)
 - [A Clear's leap hid a rollback of etcd from a paused server](leap-hides-rollback.md)
 - [A restart of the metadata servers forgot a reserved yes](leave-forgotten.md)
+- [One start with less memory erased replicas from the SSD](less-memory-erases-ssd.md)
 - [A node with thousands of reads waiting delivered next to nothing](line-quadratic.md)
 - [One write to the link files stopped a machine's transfers for minutes](link-file.md)
 - [Behind LMCache, the adapter believed what it was told of the engine](lmcache-believes-engine.md)
@@ -155,6 +158,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Reading alone still evicted, if the write budget began full](reading-evicts-after-restart.md)
 - [With the write budget spent, reading alone evicted saved objects](reading-evicts-on-tight-budget.md)
 - [Reading a full pool with SSDs evicted up to 15% of it](reading-evicts.md)
+- [Reading evicted objects from a node whose file system was full](reads-evict-on-full-drive.md)
 - [Two tests asked for `/readyz` too soon](readyz-after-up.md)
 - [A node with no metadata server stayed ready](readyz-stale.md)
 - [After thousands of Removes a rebuild was slow, and on a busy etcd did not end](rebuild-cannot-read-bars.md)
