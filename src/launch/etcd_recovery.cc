@@ -97,7 +97,7 @@ absl::StatusOr<Json> ReadEveryKey(Launcher& launcher, const Process& member) {
     KVTARN_TRY(launcher.Await(member.name + " to serve alone", kStepPatience, [&] {
       range["limit"] = limit;
       page = Call(member, "/v3/kv/range", range);
-      limit = std::max(limit - limit / 4, 16);  // The values may be too large for one answer.
+      limit -= limit / 4;  // The values may be too large for one answer.
       return page.has_value();
     }));
     for (Json& entry : page->value("kvs", Json::array())) all.push_back(std::move(entry));

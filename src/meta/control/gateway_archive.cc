@@ -14,8 +14,13 @@ constexpr Duration kCallTimeout = 1s;
 constexpr size_t kMostCalls = 64;
 constexpr size_t kMostBytes = 128 << 10;
 // A shard may have thousands of keys, which a busy etcd could not give in the time of one call.
-constexpr int kKeysPerPage = 500;
-constexpr int kTriesPerPage = 3;
+// Values differ in size by four orders of magnitude, and an answer's size is bounded. So pages grow while
+// they are small, and shrink after a failure. The last try asks for one key.
+constexpr int kKeysInFirstPage = 64;
+constexpr int kMostKeysPerPage = 512;
+constexpr int kPageFactor = 8;
+constexpr size_t kSmallPageBytes = 256 << 10;
+constexpr int kTriesPerPage = 4;
 // Every write stays on etcd's disk until it next compacts, and any tenant can remove keys.
 constexpr int64_t kWrittenBytesPerSecond = 256 << 10;
 
@@ -50,19 +55,26 @@ std::optional<std::vector<std::string>> ReadValues(Gateway& gateway, const std::
                                                    const std::stop_token& stop) {
   std::vector<std::string> values;
   json range = RangeOf(prefix);
-  range["limit"] = kKeysPerPage;
+  int limit = kKeysInFirstPage;
   for (int failures = 0; failures < kTriesPerPage && !stop.stop_requested();) {
+    range["limit"] = limit;
     std::optional<json> responses = ReadRanges(gateway, {range});
     failures = responses ? 0 : failures + 1;
-    if (!responses) continue;
+    if (!responses) {
+      limit = std::max(limit / kPageFactor, 1);
+      continue;
+    }
     std::string key;
+    size_t bytes = 0;
     for (const json& pair : responses->front()["kvs"]) {
       const auto decode = [&](const char* field, std::string& into) {
         return pair[field].is_string() && absl::Base64Unescape(pair[field].get<std::string>(), &into);
       };
       if (!pair.contains("key") || !decode("key", key)) return std::nullopt;
       if (pair.contains("value") && !decode("value", values.emplace_back())) return std::nullopt;
+      if (pair.contains("value")) bytes += values.back().size();
     }
+    if (bytes < kSmallPageBytes) limit = std::min(limit * kPageFactor, kMostKeysPerPage);
     if (key.empty() || responses->front()["more"] != true) return values;
     range["key"] = absl::Base64Escape(key + '\0');
   }
