@@ -159,12 +159,14 @@ Instant Bars::Load() {
   return now;
 }
 
-// While objects are held because etcd has lost writes, other servers may put lost packs back.
+// While objects are held because etcd has lost writes, other servers may put lost packs back. Each then
+// begins an era (control/restitution.h).
 void Bars::FollowHold() {
   const SharedState& shared_state = leadership_.shared_state();
   const ShardLog& log = shared_state.log;
-  const auto version = log.IsHeld(Epoch{}) ? std::optional(log.generations_version()) : std::nullopt;
-  if (shared_state.archive == nullptr || std::exchange(read_under_hold_, version) == version) return;
+  const uint64_t newest = eras().by_rank().empty() ? 0 : eras().by_rank().back().base;
+  const auto era = log.IsHeld(Epoch{}) ? std::optional(newest) : std::nullopt;
+  if (shared_state.archive == nullptr || std::exchange(read_under_hold_, era) == era) return;
   must_read_ = true;
   reading_.reset();
   saved_.StartAfresh();

@@ -67,7 +67,7 @@ class Bars {
   Removals& removals_;
   SavedBars saved_{leadership_};
   bool must_read_ = false;
-  std::optional<uint64_t> read_under_hold_;  // The ShardLog::generations_version for which it last had to.
+  std::optional<uint64_t> read_under_hold_;  // The base of the era for which it last had to.
   std::shared_ptr<Reading> reading_;
   Instant read_again_at_ = kLongAgo;
   std::optional<uint64_t> clears_swept_;  // Their version, when the latest sweep began.
