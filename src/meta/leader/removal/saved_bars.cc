@@ -9,13 +9,20 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr size_t kMostWaiting = 512;
+constexpr size_t kMostWaiting = 512;  // Of one tenant.
+constexpr size_t kFewWaiting = 16;
+// A server's shards share one paced line to the archive, so a Remove waits for a write of each of them.
+constexpr size_t kRemovesInAServersWrites = 1024;
+// With a merge and a rewrite, and a name of full length for each bar, this stays within one request to etcd.
+constexpr size_t kMostRemovesPerWrite = 384;
 // A small pack's key and heading take about as much of etcd as this many bars.
 constexpr uint64_t kSmallPackOverhead = 4;
 // A rewrite must outrun the Removes that share its writes, without making them wait for a full pack.
 constexpr size_t kRewrittenPerRemove = 4;
 
 }  // namespace
+
+SavedBars::SavedBars(Leadership& leadership) : leadership_(leadership), places_(kMostWaiting, kFewWaiting) {}
 
 std::string SavedBars::Prefix() const {
   return absl::StrCat(leadership_.shared_state().archive_root, "bars/", Raw(leadership_.shard()), "/");
@@ -27,13 +34,18 @@ std::string SavedBars::NewKey() const {
 }
 
 bool SavedBars::HasPlaceFor(const Key& key, Birth cutoff) const {
-  return waiting_.size() < kMostWaiting || waiting_.contains({key, cutoff});
+  return places_.HasPlaceFor(leadership_.namespaces().TenantDigestOf(key.name_space)) ||
+         waiting_.contains({key, cutoff});
 }
 
 void SavedBars::Save(const Key& key, Birth cutoff, const Caller& remover) {
   KVTARN_INVARIANT(leadership_.index().bars().Find(key) != nullptr);
   const bool has_archive = leadership_.shared_state().archive != nullptr;
-  if (has_archive) waiting_[{key, cutoff}] = remover;
+  if (has_archive && waiting_.insert_or_assign(Name{key, cutoff}, remover).second) {
+    const uint64_t tenant = leadership_.namespaces().TenantDigestOf(key.name_space);
+    places_.Take(tenant);
+    lines_[tenant].emplace_back(key, cutoff);
+  }
   if (!has_archive || KVTARN_MUTANT("remove_confirmed_early")) leadership_.Answer<wire::Done>(remover);
 }
 
@@ -46,6 +58,21 @@ void SavedBars::BeginRewriteIfDue() {
   if (KVTARN_MUTANT("bars_erased_before_rewrite")) progress_.rewrite->next.reset();
 }
 
+std::vector<Key> SavedBars::ChooseRemoves(Write& write) const {
+  const size_t enough =
+      std::max(kRemovesInAServersWrites / leadership_.shared_state().shards_led, kFewWaiting);
+  std::vector<Key> keys;
+  for (size_t turn = 0; keys.size() < std::min(enough, waiting_.size()); ++turn) {
+    for (const auto& [tenant, line] : lines_) {
+      if (turn >= line.size()) continue;
+      write.tenants.push_back(tenant);
+      keys.push_back(line[turn].first);
+      if (keys.size() == kMostRemovesPerWrite) return keys;
+    }
+  }
+  return keys;
+}
+
 void SavedBars::BeginWrite() {
   const BarTable& bars = leadership_.index().bars();
   const SetBarState& state = *leadership_.index().bar_state();
@@ -56,11 +83,7 @@ void SavedBars::BeginWrite() {
   Tail& tail = write_->progress.tail;
   std::optional<Rewrite>& rewrite = write_->progress.rewrite;
 
-  std::vector<Key> keys;
-  for (const auto& [name, remover] : waiting_) {
-    write_->removes.push_back(name);
-    keys.push_back(name.first);
-  }
+  std::vector<Key> keys = ChooseRemoves(*write_);
   const bool ends_rewrite = rewrite && !rewrite->next;
   if (ends_rewrite) {
     KVTARN_REACHED("bars_rewritten");
@@ -112,7 +135,13 @@ void SavedBars::EndWrite(Write& write) {
   state.stored = write.stored;
   state.format_unsaved = false;
   leadership_.Commit(state);
-  for (const Name& name : write.removes) leadership_.Answer<wire::Done>(waiting_.extract(name).mapped());
+  for (const uint64_t tenant : write.tenants) {
+    std::deque<Name>& line = lines_.at(tenant);
+    leadership_.Answer<wire::Done>(waiting_.extract(line.front()).mapped());
+    line.pop_front();
+    if (line.empty()) lines_.erase(tenant);
+    places_.GiveBack(tenant);
+  }
 }
 
 Instant SavedBars::Poll(bool may_begin_rewrite) {

@@ -1,8 +1,8 @@
 // Writes a shard's bars to the archive, and confirms each Remove once its bar is there.
 //
 // Every write puts a pack under a new key, which sorts after all the shard's earlier keys. The Removes that
-// wait at one time share a write. Two kinds of write also erase, so that the archive stays in proportion to
-// the bars:
+// wait at one time share a write. If they are too many, their tenants take turns. Two kinds of write also
+// erase, so that the archive stays in proportion to the bars:
 //   - A *merge*. Once the small packs at the end add up to a full one, the write repeats their bars and
 //   erases
 //     them. So a bar is written twice, however few Removes come at a time.
@@ -13,20 +13,22 @@
 // from a leader that has been replaced. And a reader that goes through the keys in order misses no bar.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "meta/leader/leadership.h"
+#include "meta/leader/shares.h"
 
 namespace kvtarn::meta {
 
 class SavedBars {
  public:
-  explicit SavedBars(Leadership& leadership) : leadership_(leadership) {}
+  explicit SavedBars(Leadership& leadership);
 
   // What all the shard's keys begin with.
   std::string Prefix() const;
 
-  // Whether Save may be called. Too many Removes wait only while etcd is slow or out of reach.
+  // Whether Save may be called. Each tenant has its own places.
   bool HasPlaceFor(const Key& key, Birth cutoff) const;
   // The index must have the bar. A successor knows nothing of this call, so the client repeats its request.
   void Save(const Key& key, Birth cutoff, const Caller& remover);
@@ -60,7 +62,7 @@ class SavedBars {
   };
   // It may outlast this leader.
   struct Write {
-    std::vector<Name> removes;
+    std::vector<uint64_t> tenants;  // Of its Removes, which are the first in their lines.
     Progress progress;
     uint64_t stored = 0;
     std::optional<bool> written;
@@ -68,12 +70,16 @@ class SavedBars {
 
   std::string NewKey() const;
   void BeginRewriteIfDue();
+  // Gives the write its Removes, and returns their keys.
+  std::vector<Key> ChooseRemoves(Write& write) const;
   void BeginWrite();
   void EndWrite(Write& write);
 
   Leadership& leadership_;
   const size_t pack_size_ = leadership_.shared_state().bars_per_pack;
   absl::btree_map<Name, Caller> waiting_;
+  absl::btree_map<uint64_t, std::deque<Name>> lines_;  // The same Removes, by tenant. None is empty.
+  Shares places_;
   Progress progress_;
   std::shared_ptr<Write> write_;
   Instant retry_at_ = kLongAgo;
