@@ -73,9 +73,9 @@ uint64_t Eras::Begin(uint64_t last, uint64_t past, uint64_t random) {
 void Eras::ForgetEarliest() {
   if (by_rank_.size() <= kMostKept) return;
   const auto first_kept = by_rank_.end() - kMostKept;
-  for (auto era = by_rank_.begin(); era != first_kept; ++era) {
-    if (era->kept > 0) floor_ = era->base + era->kept;
-  }
+  // A lost version that stayed above the floor would count as unknown again, and so rank lowest.
+  for (auto era = by_rank_.begin(); era != first_kept; ++era)
+    floor_ = std::max(floor_, era->base + std::max(era->kept, era->given_back));
   by_rank_.erase(by_rank_.begin(), first_kept);
 }
 

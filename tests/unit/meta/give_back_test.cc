@@ -81,5 +81,18 @@ TEST_F(GiveBackTest, ErasTakeBoundedRoomAndForgottenOnesRaiseNoAlarm) {
   EXPECT_TRUE(record.eras.Before(record.eras.floor(), record.eras.by_rank().front().base + 1));
 }
 
+TEST_F(GiveBackTest, ALostEraThatIsForgottenKeepsItsOrderAndRaisesNoAlarm) {
+  const PoolRecord lost = InNewEra(InNewEra(InNewEra(backup_)));
+  PoolRecord record = Given(InNewEra(backup_), lost);
+  const uint64_t later = record.version;
+  for (size_t i = 0; i < Eras::kMostKept + 10; ++i) {
+    record.BeginEra(random_.Next());
+    ++record.version;
+    EXPECT_TRUE(record.eras.Before(backup_.version, lost.version)) << i;
+    EXPECT_TRUE(record.eras.Before(lost.version, later)) << i;
+    EXPECT_TRUE(AccountsFor(record, lost.version)) << i;
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::meta
