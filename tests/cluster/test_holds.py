@@ -5,7 +5,7 @@ import subprocess
 from collections.abc import Callable
 
 import pytest
-from harness import KIB, Pool, missing, save, scrape
+from harness import KIB, Pool, missing, run, save, scrape
 
 MakePool = Callable[..., Pool]
 
@@ -66,6 +66,14 @@ def test_a_drive_stands_in_for_every_etcd_disk(make_pool: MakePool) -> None:
     pool.release()
     assert not missing(pool.client(), objects)
     assert "chat/*" in pool.run("quota").stdout
+
+
+def test_recovery_from_a_drive_refuses_an_etcd_that_holds_another_pool(make_pool: MakePool) -> None:
+    old, new = make_pool(meta=1, nodes=2, ssd="16MiB"), make_pool(meta=1, nodes=2)
+    old.down()
+    new.kill("meta-a")
+    etcd, drive = f"--etcd=http://{new['etcd-a'].listen}", f"--from-ssd={old['store-a'].dir}"
+    assert "another pool" in run("recover", etcd, drive, code=3).stderr
 
 
 def test_up_on_three_old_disks_holds_the_objects_and_keeps_a_lost_quota(make_pool: MakePool) -> None:

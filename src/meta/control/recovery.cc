@@ -60,6 +60,12 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
     if (!recovered.empty() && *current == recovered) return true;  // The swap that seemed to fail has landed.
     const auto record = current->empty() ? notebook : ParseRecord(*current);
     if (!record) return WhyNotARecord(*current);
+    if (notebook && notebook->id != record->id) {
+      return absl::FailedPreconditionError(
+          "this etcd holds another pool than that SSD, so nothing was recovered. A metadata server makes a "
+          "new "
+          "pool in an empty etcd; if that has happened, stop them all, and empty etcd again");
+    }
     if (servers == Servers::kMayBeRunning && !record->servers.empty()) {
       if (unanswered_by == kNever) {
         challenge = Serialize(Challenged(*record));
