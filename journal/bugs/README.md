@@ -22,6 +22,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A token that made up tenants held all the claims of a shard](claim-hog-tenants.md)
 - [One tenant held all the claims of a shard](claim-hog.md)
 - [A Clear that was confirmed after etcd had lost writes was undone by the recovery](clear-while-etcd-behind.md)
+- [During a hold, one tenant's Clears stop every Remove](clears-starve-held-removes.md)
 - [A client moved to another pool that had taken one of its addresses](client-changes-pool.md)
 - [A client's threads passed over the program's own new-handler](client-ignores-new-handler.md)
 - [A client with no descriptor to spare aborted its process](client-no-descriptors.md)
@@ -61,6 +62,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A failover just after an upgrade let a drive of 0.2.0 bring removed objects back](failover-retrusts-old-drive.md)
 - [A fast clock spoils etcd's recovery, and can undo a Clear](fast-clock-undoes-clear.md)
 - [A drive that was out for 300 Removes lost its objects](few-removes-cost-a-drive.md)
+- [A lost era that is forgotten ranks lowest, and looks newly lost](forgotten-lost-era.md)
 - [A forked child could hang on a lock of OpenSSL's](fork-child-hangs.md)
 - [A forked child could take its parent's wake-up](fork-shares-completions.md)
 - [A file that hung could hold up a fork, or a child's first call](fork-waits-for-hung-file.md)
@@ -165,12 +167,15 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A rebuild ended while its leader was paused](rebuild-cut-short.md)
 - [A node in a restart loop kept a rebuild open](rebuild-endless.md)
 - [A rebuild, and so a lease, has no fixed bound (open)](rebuild-has-no-bound.md)
+- [`kvtarn recover --from-ssd` recovers another pool](recover-other-pool.md)
 - [A recovery brings back a smaller quota, which evicts at once](recovery-restores-small-quota.md)
 - [A recovery of etcd resumes a cancelled drain](recovery-resumes-drain.md)
 - [A server that reloaded its weights kept using the pool](reload-weights.md)
+- [One tenant's Removes make those of the others fail](remove-flood.md)
 - [A Remove could free a replica that was under a lease](remove-frees-leased-demotion.md)
 - [Removed objects came back after a rebuild or from a failed SSD, and a dead node blocked Removes](removed-returns-for-good.md)
 - [Removed objects came back with an absent node](removed-returns.md)
+- [One tenant's Removes keep a rebuilt shard closed for good](removes-close-shard.md)
 - [Removes of other keys freed objects whose nodes came back](removes-destroy-returning.md)
 - [A node that could reach no other drew every repair](repair-cut-off.md)
 - [Repairs into one small node evicted most of a pool that had room](repair-evicts-beside-room.md)
