@@ -1,7 +1,7 @@
 """After one tenant's Removes, a shard whose copies are lost never opens again, though etcd is intact.
 
-Its bars are read 500 packs at a time, and an answer from etcd may have 8 MiB. A pack names the namespaces of its
-bars, so a tenant with many long names gets there in 13,000 Removes.
+Its bars are read 500 packs at a time, and an answer from etcd may have 8 MiB. A pack names the namespaces
+of its bars, so a tenant with many long names gets there in 13,000 Removes.
 Passes if the pool serves after its metadata server has been killed, and another tenant's Remove still holds.
 """
 
