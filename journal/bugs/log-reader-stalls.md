@@ -15,6 +15,8 @@
 **What the first fix broke.** The fault pool `memory` reported two saved keys that missed for no logged reason, just after their leader was killed (seed 127275889391997). That leader's log ended 2 ms before the kill, among
 evictions, so the likely cause is that their lines were still queued. The checker is right to want every eviction on record, so a debug log that goes to a file is written at once, as before.
 
-**Test.** `tests/cluster/test_stalled_log.py`.
+**What the second fix broke.** The log's own thread blocks signals, and those that serve do not. So SIGXFSZ killed a metadata server whose debug log reached `ulimit -f`. Only nodes ignored that signal; now every server does.
+
+**Tests.** `tests/cluster/test_stalled_log.py` and `test_debug_log.py`.
 
 **Cost.** A thread is started for each burst of lines. A process that is killed may lose the lines of its last moment.

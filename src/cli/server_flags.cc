@@ -106,6 +106,7 @@ absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
   SetLogLevel(static_cast<LogLevel>(std::ranges::find(kLogLevels, flags.log_level) - kLogLevels.begin()));
   HoldStopSignals();
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
   net::RaiseFileLimit();
 
   absl::StatusOr<net::Fd> listener = net::Listen(flags.listen);

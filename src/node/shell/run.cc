@@ -3,7 +3,6 @@
 #include <malloc.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <thread>
 
 #include "base/log.h"
@@ -189,7 +188,6 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
                      const NodeHooks& hooks) {
   // Left to itself, malloc raises this, and then keeps what the catalogue and other passing lists took.
   mallopt(M_MMAP_THRESHOLD, 256 << 10);
-  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
   auto folders = LockSsdFolders(options);
   KVTARN_TRY(folders.status());
   KeptMemory kept;
