@@ -77,6 +77,8 @@ Fleet::Namespaces Fleet::Namespaces::Current() {
 void Fleet::Namespaces::Join() const {
   std::error_code ignored;
   const std::filesystem::path here = std::filesystem::current_path(ignored);
+  // No thread may join a mount namespace while it shares its root with another, such as ThreadSanitizer's.
+  KVTARN_CHECK(unshare(CLONE_FS) == 0);
   KVTARN_CHECK(setns(network.get(), CLONE_NEWNET) == 0 && setns(mounts.get(), CLONE_NEWNS) == 0);
   std::filesystem::current_path(here, ignored);  // Joining a mount namespace leads to its root.
 }

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 from harness import KIB, MIB, missing, payload, save, wait_until
+from harness.races import racy_buffer
 
 
 def test_by_default_a_byte_costs_a_quarter_more_and_outlives_one_node_after_another(make_pool):
@@ -66,7 +67,7 @@ def test_a_reader_that_misuses_its_buffers_takes_nothing_from_the_others(make_po
     client, careless = pool.client(), pool.client(timeout=3)
     objects = save(client, "key", 20, 4 * MIB)
     pool.kill("store-a")  # So that ranges are rebuilt from what is already in the buffer.
-    shared = bytearray(4 * MIB)
+    shared = racy_buffer(4 * MIB)
     with pytest.raises(ValueError, match="must not overlap"):
         careless.restore(list(objects), [shared] * len(objects))
     with pytest.raises(ValueError, match="must not overlap"):
