@@ -112,7 +112,8 @@ build_python_module() {
   if [[ -x build/$1/python/sanitized_python ]]; then
     PYTHONPATH+=:$("$PYTHON" -c 'import site; print(site.getsitepackages()[0])')
     PYTHON=$PWD/build/$1/python/sanitized_python
-    export TSAN_OPTIONS=suppressions=$PWD/tests/harness/tsan.supp:${TSAN_OPTIONS:-}
+    # ThreadSanitizer guesses the size of a loaded module's thread variables, and a wrong guess ends the process.
+    export TSAN_OPTIONS=suppressions=$PWD/tests/harness/tsan.supp:intercept_tls_get_addr=0:${TSAN_OPTIONS:-}
   fi
 }
 
