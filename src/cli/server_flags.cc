@@ -111,6 +111,7 @@ absl::StatusOr<net::Fd> PrepareServer(ServerFlags& flags) {
   });
   HoldStopSignals();
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then an error like any other.
   net::RaiseFileLimit();
 
   absl::StatusOr<net::Fd> listener = net::Listen(flags.listen);
