@@ -66,6 +66,7 @@ If you read only three, read the first of each of the first three tables.
 | [model-checking](model-checking.md) | What did modelling the protocol change in it? |
 | [simulator](simulator.md) | What does the simulator check, and would it notice a bug? |
 | [cost-of-fixes-0.4](cost-of-fixes-0.4.md), [0.3](cost-of-fixes-0.3.md) | What did each release's fixes cost on the main job? |
+| [thread-sanitizer](thread-sanitizer.md) | Which of its reports on the cluster suite are real? |
 | [last-runs-0.3](last-runs-0.3.md) | What did the sanitizers and the engines' tests show for this release? |
 | [promises-check-0.3](promises-check-0.3.md) | Which of [the 113 frozen promises](promises-list.md) does this release keep, by an outside check? |
 | [limits](limits.md) | Which of the limits that were written down after a failing run are allowed? |
