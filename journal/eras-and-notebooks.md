@@ -48,3 +48,16 @@ one value on which the proofs of swaps rest. So the record stays one value for t
 **Recoveries by the clock** stay as a frozen list in records that had them. Objects that a fast clock took beyond such a recovery may still be on drives, and a Clear since then must go on taking them.
 
 **Release 0.1.0's record** is refused if it has a Clear. One without is byte for byte a record of 0.2.0, and has nothing to lose.
+
+## Three cases that something could tell
+
+**An older loss behind a released one.** The record knew only its latest restore, and took every earlier loss for dealt with. But whoever released had repeated only the calls since the later backup.
+Holding for any witness that parts elsewhere than the latest hold would hold again for each late witness of an older, known loss. So the record lists its known restores.
+`kvtarn recover` lists two eras, since its challenge to the servers begins one. A draft also excused a notebook whose history contained `newest_lost`. That was wrong:
+a bare version of the older loss can set that field without any hold.
+
+**Two servers that missed the lost history** vouched for each other, dropped the third, and gave hits before any node's heartbeat. Always listening would add 1.5 s to each failover that meets an election in etcd.
+Such servers cannot have heard the witnesses either. So a peer's word now counts only while the server hears every node that it heard before it lost etcd.
+
+**A swap that outlives the restore** is open, and a scenario pins it. A second look at the clock before sending only narrows the window, and etcd's transactions cannot compare the Raft term.
+Notebooks would have to show more of a record than its version, such as its mark, and the record would have to remember those.

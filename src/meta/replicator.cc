@@ -36,6 +36,7 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
                    copies_->DoubtEpochs(now);
                    membership_.Listen();
                  }
+                 if (!record_store_.era_due() && membership_.HasListened()) witnesses_.ForgetSilentNodes(now);
                  copies_->EtcdAnswered();
                },
            // As after a swap that lost to another, the backups that resigned for it take batches again.
@@ -166,7 +167,7 @@ bool Replicator::TalkToEtcd(Instant now) {
     review_due_ = false;
     PoolRecord next = record();
     PlanEra(next);
-    if (copies_ && !membership_.Listening(record()))
+    if (copies_ && !membership_.Listening(record(), witnesses_.AllHeard(now)))
       Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
     clears_.Plan(next);
     quota_changes_.Plan(next);

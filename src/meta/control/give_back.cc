@@ -61,6 +61,38 @@ void GiveBackRetirements(const PoolRecord& lost, PoolRecord& next) {
   }
 }
 
+// A hold answers for one restore: whoever released it may not have known of an earlier one.
+bool WasLostInKnownRestore(const PoolRecord& record, uint64_t version) {
+  const uint64_t number = Eras::NumberOf(version);
+  const bool is_forgotten = number > 0 && number == Eras::NumberOf(record.eras.floor());
+  const uint64_t restored_before = record.eras.FirstAfter(version);
+  return record.known_restores.contains(restored_before) ||
+         (is_forgotten && restored_before <= record.held_before);
+}
+
+// Whether the era is of the record's own history, and has not been forgotten.
+bool IsListed(uint64_t era_base, const PoolRecord& record) {
+  return std::ranges::any_of(record.eras.by_rank(),
+                             [&](const Eras::Era& era) { return era.base == era_base && era.kept > 0; });
+}
+
+void NoteRestore(uint64_t era_base, PoolRecord& next) {
+  next.known_restores.insert(era_base);
+  absl::erase_if(next.known_restores, [&](uint64_t each) { return !IsListed(each, next); });
+}
+
+// Sees that the restore before this era has a hold, unless it has had one.
+void HoldFor(uint64_t era_base, PoolRecord& next) {
+  if (era_base > next.held_before) {
+    HoldBefore(era_base, next);
+  } else if (!next.holding && !next.known_restores.contains(era_base) &&
+             !KVTARN_MUTANT("older_loss_not_held")) {
+    // A hold is named by its era, and a late copy of the last release must not end this one.
+    HoldBefore(Eras::BaseOf(next.version), next);
+  }
+  NoteRestore(era_base, next);
+}
+
 }  // namespace
 
 bool HasFactsOf(const PoolRecord& record, uint64_t version) {
@@ -69,10 +101,11 @@ bool HasFactsOf(const PoolRecord& record, uint64_t version) {
 
 bool AccountsFor(const PoolRecord& record, uint64_t version) {
   return record.Contains(version) ||
-         (version <= record.newest_lost && record.eras.FirstAfter(version) <= record.held_before);
+         (version <= record.newest_lost && WasLostInKnownRestore(record, version));
 }
 
 void HoldBefore(uint64_t era_base, PoolRecord& next) {
+  NoteRestore(era_base, next);
   next.held_before = era_base;
   next.holding = !KVTARN_MUTANT("loss_holds_nothing");
   absl::erase_if(next.orders, [&](const auto& each) {
@@ -84,13 +117,17 @@ void NoteLoss(uint64_t version, PoolRecord& next) {
   KVTARN_CHECK(version < next.version);
   if (next.Contains(version)) return;
   next.newest_lost = std::max(next.newest_lost, version);
-  const uint64_t restored_before = next.eras.FirstAfter(version);
-  if (restored_before > next.held_before) HoldBefore(restored_before, next);
+  HoldFor(next.eras.FirstAfter(version), next);
 }
 
 void GiveBack(const PoolRecord& lost, PoolRecord& next) {
   next.eras.GiveBack(lost.eras, lost.version);
   NoteLoss(lost.version, next);
+  // The lost history may have noticed a restore from before the two parted.
+  for (const uint64_t era_base : lost.known_restores) {
+    if (!IsListed(era_base, next)) continue;
+    lost.holding ? HoldFor(era_base, next) : NoteRestore(era_base, next);
+  }
   next.newest_lost = std::max(next.newest_lost, lost.newest_lost);
   if (KVTARN_MUTANT("nothing_given_back")) return;
   GiveBackClears(lost, next);

@@ -15,6 +15,7 @@ bool AccountsFor(const PoolRecord& record, uint64_t version);
 // Holds every object from before the era. Cancels the drains from then too, as a lost history may have done.
 void HoldBefore(uint64_t era_base, PoolRecord& next);
 // Holds every object from before the restore that lost this version, unless that has been done before.
+// If a later restore's hold has been released meanwhile, it holds every object.
 void NoteLoss(uint64_t version, PoolRecord& next);
 // Also adds the eras, Clears, quotas and retirements of nodes of a lost record. What has been done since the
 // restore stands.

@@ -39,10 +39,10 @@ void Membership::EtcdFailed() {
   for (auto& [id, seen] : challenged_) seen.since = peers_.awake();
 }
 
-bool Membership::Listening(const PoolRecord& record) const {
-  if (peers_.awake() >= listens_until_ || record.servers.size() == 1 ||
-      KVTARN_MUTANT("doubted_copy_serves_at_once"))
+bool Membership::Listening(const PoolRecord& record, bool hears_its_nodes) const {
+  if (HasListened() || record.servers.size() == 1 || KVTARN_MUTANT("doubted_copy_serves_at_once"))
     return false;
+  if (!hears_its_nodes && !KVTARN_MUTANT("deaf_servers_vouch")) return true;
   return std::ranges::none_of(known_since_, [&](const auto& entry) {
     return entry.first != peers_.self() && peers_.awake() - entry.second >= config_.timing.node_absent &&
            peers_.Has(entry.first, record, Eras::BaseOf(record.version));

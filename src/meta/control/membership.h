@@ -30,9 +30,10 @@ class Membership {
 
   // etcd may have lost a history in which this server's copies were dropped as out of date. So it changes no
   // shard until the nodes have had time to show that, unless a server that has been listening to them has its
-  // record.
+  // record. Two servers may have been cut off together, so that counts only if this one hears its nodes too.
   void Listen() { listens_until_ = peers_.awake() + config_.timing.node_absent; }
-  bool Listening(const PoolRecord& record) const;
+  bool HasListened() const { return peers_.awake() >= listens_until_; }
+  bool Listening(const PoolRecord& record, bool hears_its_nodes) const;
 
   // Creates the pool if need be and adds this server; later, answers challenges and removes retired servers.
   void Plan(PoolRecord& next);

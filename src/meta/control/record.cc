@@ -153,6 +153,7 @@ std::string Serialize(const PoolRecord& record) {
   pool.set_clear_nonce(record.clear_nonce);
   WriteQuotas(record, pool);
   WriteEras(record.eras, pool);
+  for (const uint64_t era_base : record.known_restores) pool.add_known_restores(era_base);
   pool.set_held_before(record.held_before);
   pool.set_holding(record.holding);
   pool.set_newest_lost(record.newest_lost);
@@ -180,6 +181,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
                     .version = pool.version(),
                     .default_replicas = pool.default_replicas(),
                     .eras = *std::move(eras),
+                    .known_restores = {pool.known_restores().begin(), pool.known_restores().end()},
                     .held_before = pool.held_before(),
                     .holding = pool.holding(),
                     .newest_lost = pool.newest_lost(),

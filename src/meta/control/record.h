@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/status/status.h>
 
 #include <array>
@@ -89,8 +90,10 @@ struct PoolRecord {
   absl::btree_map<std::string, uint64_t> quota_changed_in;
   std::vector<ClockRecovery> clock_recoveries;  // In order.
   Eras eras;
-  // The base of the first era after the latest known restore of etcd, or zero. While `holding`, objects from
-  // before it miss (witnesses.h).
+  // For each restore of etcd that has had its hold, the base of the first era that surely followed it.
+  absl::btree_set<uint64_t> known_restores;
+  // The base of an era that began after all of those, or zero. While `holding`, objects from before it miss
+  // (witnesses.h).
   uint64_t held_before = 0;
   bool holding = false;
   uint64_t newest_lost = 0;       // The greatest version that etcd is known to have lost.

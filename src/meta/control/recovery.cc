@@ -80,7 +80,10 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
       }
       if (Now() < unanswered_by) continue;
     }
-    recovered = Serialize(Recovered(*record, FreshSeed()));
+    PoolRecord next = Recovered(*record, FreshSeed());
+    // The challenge began the first era after the restore.
+    if (!challenge.empty()) next.known_restores.insert(Eras::BaseOf(record->version));
+    recovered = Serialize(next);
     const auto result = gateway.Swap(*current, recovered, 2s);
     if (result.ok() && *result == recovered) return true;
     if (!result.ok()) failure = result.status();

@@ -41,6 +41,7 @@ wire::NotebookAnswer& Witnesses::Answer(const Address& to, const wire::Notebook&
 }
 
 void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& heartbeat) {
+  heard_at_[std::hash<std::string>()(heartbeat.name())] = now;
   bool asked = false;
   for (const wire::Notebook& notebook : heartbeat.notebooks()) {
     const bool trusted = KVTARN_MUTANT("notebook_replaced_unchecked");
@@ -96,13 +97,26 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
 
 bool Witnesses::Admits(Instant now, const wire::Inventory& page) {
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
-  const auto is_awaited = [&](const auto& entry) { return now < entry.second; };
-  if (now < listened_by_ || newest_missing() != 0 || std::ranges::any_of(awaited_until_, is_awaited))
-    return false;
+  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts(now)) return false;
   // A ticket can reach a node before the record that it was issued under does.
   return std::ranges::all_of(page.replicas(), [&](const wire::Inventory::Replica& offered) {
     return Check(offered.object().epoch()) && Check(offered.object().generation());
   });
+}
+
+bool Witnesses::AwaitsFacts(Instant now) const {
+  return std::ranges::any_of(awaited_until_, [&](const auto& entry) { return now < entry.second; });
+}
+
+void Witnesses::ForgetSilentNodes(Instant now) {
+  if (now < next_forgetting_) return;
+  next_forgetting_ = now + timing_.node_heartbeat;
+  absl::erase_if(heard_at_, [&](const auto& entry) { return now - entry.second >= timing_.node_absent; });
+}
+
+bool Witnesses::AllHeard(Instant now) const {
+  const auto is_recent = [&](const auto& entry) { return now - entry.second < timing_.node_absent; };
+  return !AwaitsFacts(now) && std::ranges::all_of(heard_at_, is_recent);
 }
 
 void Witnesses::FollowRecord() {

@@ -32,6 +32,11 @@ class Witnesses {
   // have had time to be heard, nor while anything that they have shown is unaccounted for.
   bool Admits(Instant now, const wire::Inventory& page);
 
+  // etcd answers, and has had no lapse lately. So a node that is silent by now was not cut off by one.
+  void ForgetSilentNodes(Instant now);
+  // Whether every other node has been heard lately, and none has yet to send its facts.
+  bool AllHeard(Instant now) const;
+
   // After each change of the record.
   void FollowRecord();
   // The greatest version that is unaccounted for, or zero.
@@ -43,6 +48,7 @@ class Witnesses {
   // Returns whether the record accounts for it.
   bool Check(uint64_t version);
   bool LacksFacts(uint64_t facts_version) const;
+  bool AwaitsFacts(Instant now) const;
   void AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook);
   void BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook);
   wire::NotebookAnswer& Answer(const Address& to, const wire::Notebook& notebook);
@@ -55,7 +61,9 @@ class Witnesses {
   absl::btree_map<uint64_t, Instant> awaited_until_;
   absl::btree_map<uint64_t, PoolRecord> missing_records_;
   absl::btree_set<uint64_t> unreadable_;
-  wire::Notebook current_;  // Kept for its facts, which are costly to encode.
+  wire::Notebook current_;                         // Kept for its facts, which are costly to encode.
+  absl::flat_hash_map<size_t, Instant> heard_at_;  // By the hash of a node's name.
+  Instant next_forgetting_{};
   Instant listened_by_ = kNever;
   Instant facts_paced_until_{};  // Until when sending them would last, at their allowed rate.
 };

@@ -40,6 +40,63 @@ class Restore : public Scenario {
       return true;
     };
   }
+  // The leader, a backup and a holder miss a history in which the third server confirms a Remove.
+  void LoseARemoveBehindTwoServers(bool asleep) {
+    BootForHolds({});
+    world().scheduler.excuses = [](std::string_view check) {
+      return check == "saved" || check == "revived" || check == "winners" || check == "deposed" ||
+             check == "committed";
+    };
+    const Item item = Saved();
+    RunFor(3s);
+    const EtcdCluster::Backup before = world().etcd.BackUp();
+    MetaHost& third = backup(1);
+    const Processes two = MetasBut({&third});
+    const Process* holder = HoldersOf(item).front();
+    const auto is_cut_off = [two, holder](const Process& process) {
+      return &process == holder || std::ranges::count(two, &process) > 0;
+    };
+    world().network.filter = [=](const Packet& packet) {
+      return is_cut_off(packet.from) == is_cut_off(packet.to);
+    };
+    for (Process* server : two) asleep ? server->Pause() : world().etcd.Cut(*server);
+    ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+    RunFor(3s);
+    third.Kill();
+    world().etcd.Restore(before);
+    world().Heal();
+    // The other nodes' connections are the last to recover.
+    world().network.filter = [this, holder](const Packet& packet) {
+      return &packet.from == holder || !IsNode(packet.from);
+    };
+    world().scheduler.After(1s, [this] { StopHolding(); });
+    for (int i = 0; i < 40; ++i, RunFor(20ms))
+      ASSERT_NE(world().Lookup(client(), item, 200ms), StopReason::kNone);
+    ASSERT_TRUE(AwaitReady() && world().ConfirmsRemove(client(), item));
+    ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  }
+  // etcd loses a Remove and the one swap that marked it. Another swap, from the same record, is still on its
+  // way.
+  void LoseARemoveWhileASwapIsDelayed(const Item& item, bool swap_arrives) {
+    RunFor(3s);
+    const EtcdCluster::Backup before = world().etcd.BackUp();
+    EtcdCluster::Landing delayed;
+    world().etcd.intercept = [&](Process& server, const meta::PoolRecord&, EtcdCluster::Landing landing) {
+      world().etcd.Cut(server);
+      delayed = std::move(landing);
+      return true;
+    };
+    world().SetQuota(backup(0), 1 << 30);
+    ASSERT_TRUE(RunUntil([&] { return delayed != nullptr; }));
+    world().etcd.intercept = nullptr;
+    ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+    RunFor(1s);
+    ASSERT_EQ(record().version, before.record.version + 1);
+    PutBack(before, /*recover=*/false);
+    if (swap_arrives) delayed();
+    world().Heal();
+    ASSERT_TRUE(AwaitReady());
+  }
 };
 
 TEST_F(Restore, AnObjectAloneShowsTheLoss) {
@@ -115,6 +172,56 @@ TEST_F(Restore, ALateReleaseLeavesALaterHold) {
   EXPECT_FALSE(world().ReleaseHold(record().hold() + 1));  // As from a lost history.
   EXPECT_EQ(Get(item), StopReason::kMiss);
   ASSERT_TRUE(world().ReleaseHold(record().hold()));
+}
+
+TEST_F(Restore, AnOlderLossIsHeldThoughALaterOneWasReleased) {
+  BootForHolds({.nodes = 2, .replicas = 1, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  auto& holder = static_cast<NodeHost&>(*HoldersOf(item).front());
+  NodeHost& witness = world().nodes[&holder == &world().nodes[0] ? 1 : 0];
+  RunFor(2s);
+  const EtcdCluster::Backup backup = world().etcd.BackUp();
+  holder.Terminate();
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  RunFor(1s);
+  witness.CutPower();
+  PutBack(backup, /*recover=*/false);
+  holder.Start();
+  ASSERT_TRUE(AwaitReady());
+  ASSERT_FALSE(record().holding);
+
+  PutBack(world().etcd.BackUp(), /*recover=*/true);
+  const uint64_t later_hold = record().hold();
+  ASSERT_TRUE(AwaitReady() && world().ReleaseHold(later_hold));
+  witness.Start();
+  RunFor(3s);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  EXPECT_FALSE(world().ReleaseHold(later_hold));
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
+}
+
+TEST_F(Restore, TwoServersThatSleptThroughTheLossHearTheNodesFirst) {
+  LoseARemoveBehindTwoServers(/*asleep=*/true);
+}
+
+TEST_F(Restore, TwoServersThatWereCutOffThroughTheLossHearTheNodesFirst) {
+  LoseARemoveBehindTwoServers(/*asleep=*/false);
+}
+
+TEST_F(Restore, TheLossOfOneVersionIsHeld) {
+  BootForHolds({});
+  LoseARemoveWhileASwapIsDelayed(Saved(), /*swap_arrives=*/false);
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+}
+
+// This pins a known issue (docs/restores.md). Its fix must make the pool hold, as above.
+TEST_F(Restore, ASwapThatOutlivesTheRestoreHidesTheLossOfOneVersion) {
+  BootForHolds({});
+  LoseARemoveWhileASwapIsDelayed(Saved(), /*swap_arrives=*/true);
+  EXPECT_FALSE(record().holding);
 }
 
 }  // namespace

@@ -61,6 +61,32 @@ TEST_F(GiveBackTest, MoreNewsOfALossThatWasReleasedHoldsNothing) {
   EXPECT_FALSE(Given(released, InNewEra(InNewEra(InNewEra(lost)))).holding);
 }
 
+TEST_F(GiveBackTest, EachOfTwoLossesIsHeldOnceWhicheverIsShownFirst) {
+  const PoolRecord older = InNewEra(backup_);
+  const PoolRecord second_backup = InNewEra(backup_);
+  const PoolRecord later = InNewEra(second_backup);
+  for (const auto& [first, second] : {std::pair(older, later), std::pair(later, older)}) {
+    PoolRecord record = Given(InNewEra(second_backup), first);
+    const uint64_t first_hold = record.hold();
+    record.holding = false;
+    EXPECT_FALSE(AccountsFor(record, second.version));
+    record = Given(record, second);
+    EXPECT_GT(record.hold(), first_hold);
+    record.holding = false;
+    EXPECT_FALSE(Given(Given(record, InNewEra(first)), InNewEra(second)).holding);
+  }
+}
+
+TEST_F(GiveBackTest, ALostHoldOfAnOlderLossComesBackUnlessItWasReleased) {
+  const PoolRecord second_backup = InNewEra(backup_);
+  PoolRecord noticed = Given(second_backup, InNewEra(backup_));
+  PoolRecord released = InNewEra(second_backup, [](PoolRecord& next) { HoldBefore(next.version, next); });
+  released.holding = false;
+  EXPECT_TRUE(Given(released, noticed).holding);
+  noticed.holding = false;
+  EXPECT_FALSE(Given(released, noticed).holding);
+}
+
 TEST_F(GiveBackTest, AChangeOfAQuotaSinceTheRestoreStands) {
   const PoolRecord backup = WithQuota(WithQuota(backup_, "a/*", 1), "e/x", 1);
   PoolRecord lost = WithQuota(WithQuota(backup, "a/*", 0), "e/x", 0);
