@@ -55,3 +55,8 @@ docs/promises.md allows that answer while a failover waits for etcd. The checker
 
 The checker is unchanged. Each pool now has [cores of its own](test-graph.md), which removes the load. Its etcd still shares a disk with the other tests, so
 slow flushes could bring the second failure back. The seed is in `tests/faults/failed-seeds`.
+
+## Seen once in the work on 0.4.0, and not explained
+
+- `test_evictions_are_counted_for_the_tenant_that_suffers_them` counted 6 evictions and not 8, on a busy machine. It then passed 60 times of 60, on the new code and on 7bf192d.
+- In one of four runs, a node that had been paused through 2,200 restarts of a metadata server was not heard for 60 s after it resumed. It logged nothing.
