@@ -65,3 +65,12 @@ The last two columns miss a use through `auto`, so they are floors. The plan, in
 3. To go below 44, give the outbox a typed `Add<Lookup>(peer)` and the receivers typed batches, so that only the code which routes messages sees `Message`.
 
 A precompiled header would gain less than the 2.5 s that `message.pb.h` takes to parse, of which 1.6 s is protobuf's own headers and `common.pb.h`.
+
+## Whole runs
+
+Each was in a fresh clone, with a warm ccache.
+
+| Commit | Cores | Time | Result |
+|---|---|---|---|
+| c549f7b | 21, beside other work, with many tests unweighed and clang-tidy's cache cold | 27 min 58 s | Five failures, all real: [lost log lines](bugs/log-reader-stalls.md), [stuck repairs](bugs/repair-cut-off.md), two groups of mutants that tripped other checks than the ones named, and a stale include that kept the fuzzers from running |
+| d1b4ddf | 28 | 17 min 39 s | All 353 passed |
