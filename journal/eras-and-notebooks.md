@@ -59,5 +59,7 @@ a bare version of the older loss can set that field without any hold.
 **Two servers that missed the lost history** vouched for each other, dropped the third, and gave hits before any node's heartbeat. Always listening would add 1.5 s to each failover that meets an election in etcd.
 Such servers cannot have heard the witnesses either. So a peer's word now counts only while the server hears every node that it heard before it lost etcd.
 
-**A swap that outlives the restore** is open, and a scenario pins it. A second look at the clock before sending only narrows the window, and etcd's transactions cannot compare the Raft term.
-Notebooks would have to show more of a record than its version, such as its mark, and the record would have to remember those.
+**A swap that outlives the restore** took the number of the first lost version, and so hid the loss of exactly one. A second look at the clock before sending only narrows the window, and etcd's transactions cannot compare the Raft term.
+Marks that count by two fail when the late swap is another server's mark. A second swap after each one doubles etcd's work, and still leaves a moment. So notebooks show a digest of their version, its *stamp*.
+Remembering every stamp seemed necessary at first, but a late swap is the last of its era: a server that reads it from etcd also sees that etcd has restarted. One that had it from a peer did not, so it now asks etcd before its next swap.
+A version with a strange stamp counts as the next number, which the history lacks, and the rest of the mechanism is unchanged.

@@ -165,7 +165,7 @@ Instant MetaServer::Poll(Instant now) {
 void MetaServer::FollowWrites(Instant now) {
   const RecordStore& store = replicator_.record_store();
   replicator_.NoteWrites(archive_.count());
-  archive_.NoteMark(store.mark().writes, store.mark().version);
+  archive_.NoteMark(store.mark().writes, store.mark().version, store.mark().stamp);
   if (std::exchange(lapses_seen_, store.lapses()) != store.lapses()) archive_.WriteBack(record());
   if (store.can_swap()) archive_.Poll(now);
 }

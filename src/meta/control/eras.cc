@@ -43,6 +43,11 @@ bool Eras::IsGivenBack(uint64_t version) const {
   return era != nullptr && version - era->base <= era->given_back;
 }
 
+uint64_t Eras::StampOf(uint64_t version) const {
+  const Era* era = Find(version);
+  return era != nullptr && version - era->base == era->kept ? era->last_stamp : 0;
+}
+
 // An unknown era followed one with a lower number, and nothing more can be said of it.
 uint64_t Eras::FirstAfter(uint64_t version) const {
   const Rank rank = RankOf(version);
@@ -54,12 +59,13 @@ uint64_t Eras::FirstAfter(uint64_t version) const {
   return first == by_rank_.end() ? 0 : first->base;
 }
 
-uint64_t Eras::Begin(uint64_t last, uint64_t past, uint64_t random) {
+uint64_t Eras::Begin(uint64_t last, uint64_t last_stamp, uint64_t past, uint64_t random) {
   if (by_rank_.empty()) {
     floor_ = last;
   } else {
     KVTARN_CHECK(by_rank_.back().base == BaseOf(last) && last != BaseOf(last));
     by_rank_.back().kept = static_cast<uint32_t>(last & kMaxCount) - KVTARN_MUTANT("era_ends_early");
+    by_rank_.back().last_stamp = last_stamp;
   }
   const uint64_t number = NumberOf(std::max(last, past)) + 1;
   const uint64_t base = (number << kTagBits | random % (uint64_t{1} << kTagBits)) << kCountBits;

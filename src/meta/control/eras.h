@@ -2,8 +2,9 @@
 //
 // A restored etcd would issue again the numbers that it has lost. So its history is cut into *eras*, and a
 // server begins one whenever etcd might have been restored without its knowledge. A version is 24 bits of the
-// era's number, 24 of a random tag, and 16 of a count. So two histories share no version after they part.
-// Epochs and generations are versions too.
+// era's number, 24 of a random tag, and 16 of a count. So after two histories part, they share at most
+// their first version, which its stamp tells apart (PoolRecord::Distinct). Epochs and generations are
+// versions too.
 //
 // Within one history a later version is greater. One from a lost history may be greater than those that came
 // after the restore, so whatever may be that old is compared by its *rank*.
@@ -39,6 +40,7 @@ class Eras {
     uint32_t kept = 0;
     // The last lost count whose Clears and quotas have been given back.
     uint32_t given_back = 0;
+    uint64_t last_stamp = 0;  // Of the version that ended it (PoolRecord::stamp).
 
     bool operator==(const Era&) const = default;
   };
@@ -68,11 +70,13 @@ class Eras {
   // Whether the version is of this history, or may yet be in its newest era.
   bool IsOwn(uint64_t version) const;
   bool IsGivenBack(uint64_t version) const;
+  // Zero unless the version ended an era.
+  uint64_t StampOf(uint64_t version) const;
   // The base of the first era of this history that surely began after the version was issued, or zero.
   uint64_t FirstAfter(uint64_t version) const;
 
   // Ends the newest era at the version `last`, and returns the base of the next, which is beyond `past` too.
-  uint64_t Begin(uint64_t last, uint64_t past, uint64_t random);
+  uint64_t Begin(uint64_t last, uint64_t last_stamp, uint64_t past, uint64_t random);
   // Adds what is missing of another history, which reached the version `last`.
   void GiveBack(const Eras& other, uint64_t last);
 

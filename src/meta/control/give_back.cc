@@ -120,6 +120,17 @@ void NoteLoss(uint64_t version, PoolRecord& next) {
   HoldFor(next.eras.FirstAfter(version), next);
 }
 
+PoolRecord Renumbered(PoolRecord lost, const PoolRecord& record) {
+  const uint64_t facts_version = record.Distinct(lost.facts_changed_in, lost.facts_stamp);
+  const auto renumber = [&](uint64_t& version) {
+    if (version == lost.facts_changed_in) version = facts_version;
+  };
+  for (auto& [pattern, version] : lost.quota_changed_in) renumber(version);
+  for (auto& [node, order] : lost.orders) renumber(order.given_in);
+  lost.version = record.Distinct(lost.version, lost.stamp);
+  return lost;
+}
+
 void GiveBack(const PoolRecord& lost, PoolRecord& next) {
   next.eras.GiveBack(lost.eras, lost.version);
   NoteLoss(lost.version, next);

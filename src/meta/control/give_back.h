@@ -9,6 +9,8 @@ namespace kvtarn::meta {
 bool HasFactsOf(const PoolRecord& record, uint64_t version);
 // Whether the version is of the record's history, or its loss has been dealt with.
 bool AccountsFor(const PoolRecord& record, uint64_t version);
+// The lost record with its versions as PoolRecord::Distinct counts them.
+PoolRecord Renumbered(PoolRecord lost, const PoolRecord& record);
 
 // These three edit a record that is about to be proposed, and that has begun an era beyond any lost version.
 

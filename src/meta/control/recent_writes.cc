@@ -30,17 +30,20 @@ void RecentWrites::Remember(Put put) {
   }
 }
 
-void RecentWrites::NoteMark(uint64_t count, uint64_t version) {
-  for (marked_ = std::max(marked_, forgotten_); marked_ < count; ++marked_)
+void RecentWrites::NoteMark(uint64_t count, uint64_t version, uint64_t stamp) {
+  for (marked_ = std::max(marked_, forgotten_); marked_ < count; ++marked_) {
     puts_[marked_ - forgotten_].marked_in = version;
+    puts_[marked_ - forgotten_].stamp = stamp;
+  }
 }
 
 void RecentWrites::WriteBack(const PoolRecord& record) {
   if (!record.Contains(forgotten_marked_in_))
     KVTARN_LOG(kError,
                "etcd has lost more Removes than this server remembers; repeat them before any release");
-  const auto first = std::ranges::partition_point(
-      puts_, [&](const Put& put) { return put.marked_in != 0 && record.Contains(put.marked_in); });
+  const auto first = std::ranges::partition_point(puts_, [&](const Put& put) {
+    return put.marked_in != 0 && record.Contains(record.Distinct(put.marked_in, put.stamp));
+  });
   if (first == puts_.end() || KVTARN_MUTANT("removes_not_written_back")) return;
   const uint64_t from = forgotten_ + (first - puts_.begin());
   write_back_next_ = unwritten() > 0 ? std::min(write_back_next_, from) : from;

@@ -21,7 +21,7 @@ class RecentWrites : public Archive {
   // How many puts etcd has confirmed.
   uint64_t count() const { return forgotten_ + puts_.size(); }
   // The swap that made this version began after the first `count` of them.
-  void NoteMark(uint64_t count, uint64_t version);
+  void NoteMark(uint64_t count, uint64_t version, uint64_t stamp);
 
   // Begins to put again whatever has no mark in that record. Erasures are not repeated.
   void WriteBack(const PoolRecord& record);
@@ -35,6 +35,7 @@ class RecentWrites : public Archive {
     std::string key;
     std::string value;
     uint64_t marked_in = 0;
+    uint64_t stamp = 0;  // Of that version.
   };
 
   void Remember(Put put);

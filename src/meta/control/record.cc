@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <google/protobuf/unknown_field_set.h>
 
+#include "base/key.h"
 #include "base/probe.h"
 #include "meta/control/record.pb.h"
 
@@ -22,12 +23,13 @@ void WriteEras(const Eras& eras, stored::Pool& pool) {
     out.set_base(era.base);
     out.set_kept(era.kept);
     out.set_given_back(era.given_back);
+    out.set_last_stamp(era.last_stamp);
   }
 }
 
 std::optional<Eras> ReadEras(const stored::Pool& pool) {
   std::vector<Eras::Era> eras;
-  for (const auto& in : pool.eras()) eras.push_back({in.base(), in.kept(), in.given_back()});
+  for (const auto& in : pool.eras()) eras.push_back({in.base(), in.kept(), in.given_back(), in.last_stamp()});
   const uint64_t base = Eras::BaseOf(pool.version());
   if (!eras.empty() && (eras.back() != Eras::Era{base, Eras::kMaxCount} || base == pool.version()))
     return std::nullopt;
@@ -71,6 +73,12 @@ bool PoolRecord::Contains(uint64_t other_version) const {
          (eras.by_rank().empty() || eras.IsOwn(other_version) || KVTARN_MUTANT("loss_judged_by_number"));
 }
 
+uint64_t PoolRecord::Distinct(uint64_t other_version, uint64_t other_stamp) const {
+  const uint64_t own = other_version == version ? stamp : eras.StampOf(other_version);
+  return other_version +
+         (own != 0 && other_stamp != 0 && own != other_stamp && !KVTARN_MUTANT("stamps_ignored"));
+}
+
 // A ticket from after a restore has the generation that the backup had, which a Clear that is given back
 // would take. Its epoch shows that it is later.
 //
@@ -87,11 +95,15 @@ Generation PoolRecord::GenerationForClears(Generation generation, Epoch epoch) c
 
 void PoolRecord::Succeed(const PoolRecord& previous) {
   ++version;
-  if (FactsOf(*this) != FactsOf(previous)) facts_changed_in = version;
+  stamp = Raw(HashNamespace(Serialize(*this)));
+  if (FactsOf(*this) == FactsOf(previous)) return;
+  facts_changed_in = version;
+  facts_stamp = stamp;
 }
 
 PoolRecord FactsOf(PoolRecord record) {
   record.version = record.facts_changed_in;
+  record.stamp = record.facts_stamp;
   record.servers.clear();
   std::ranges::fill(record.shards, ShardRecord{});
   record.clear_nonce = record.mark = 0;
@@ -105,6 +117,7 @@ std::optional<PoolRecord> RecordIn(const wire::Notebook& notebook) {
       Eras::BaseOf(record->version) != Eras::BaseOf(notebook.version()))
     return std::nullopt;
   record->version = notebook.version();
+  record->stamp = notebook.stamp();
   return record;
 }
 
@@ -159,6 +172,8 @@ std::string Serialize(const PoolRecord& record) {
   pool.set_newest_lost(record.newest_lost);
   pool.set_facts_changed_in(record.facts_changed_in);
   pool.set_mark(record.mark);
+  pool.set_stamp(record.stamp);
+  pool.set_facts_stamp(record.facts_stamp);
   for (const ClockRecovery& recovery : record.clock_recoveries) {
     auto& out = *pool.add_clock_recoveries();
     out.set_version(recovery.version);
@@ -186,7 +201,9 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
                     .holding = pool.holding(),
                     .newest_lost = pool.newest_lost(),
                     .facts_changed_in = pool.facts_changed_in(),
-                    .mark = pool.mark()};
+                    .mark = pool.mark(),
+                    .stamp = pool.stamp(),
+                    .facts_stamp = pool.facts_stamp()};
   for (const auto& server : pool.servers()) {
     if (server.id() == 0 || record.Server(Incarnation{server.id()}) != nullptr) return std::nullopt;
     record.servers.push_back({server.name(), server.address(), Incarnation{server.id()}, server.retiring(),

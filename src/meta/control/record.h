@@ -99,6 +99,9 @@ struct PoolRecord {
   uint64_t newest_lost = 0;       // The greatest version that etcd is known to have lost.
   uint64_t facts_changed_in = 0;  // A version: see FactsOf.
   uint64_t mark = 0;              // Drawn for each swap that marks writes to the archive (recent_writes.h).
+  // Digests of the record as it was proposed, in `version` and in `facts_changed_in`. Zero if unknown.
+  uint64_t stamp = 0;
+  uint64_t facts_stamp = 0;
   // Fields of stored::Pool that a later release wrote and this one does not know, still encoded. They are
   // written back with every swap, or a server that is yet to be upgraded would erase them.
   std::string unknown_fields;
@@ -108,6 +111,10 @@ struct PoolRecord {
   ServerRecord* Server(Incarnation server);
   // Whether this record is that version, or follows from it.
   bool Contains(uint64_t other_version) const;
+  // A swap that was planned before a restore of etcd may land after it, and take the number of the first lost
+  // version. Its era ends there. So a version with another stamp counts as the next, which this history
+  // lacks.
+  uint64_t Distinct(uint64_t other_version, uint64_t other_stamp) const;
   // The generation by which Clears judge an object.
   Generation GenerationForClears(Generation generation, Epoch epoch) const;
   // Names the hold that is in force. Zero if there is none.
@@ -118,7 +125,7 @@ struct PoolRecord {
 
   // These two edit a record that is about to be proposed. The first comes before any other edit, if at all,
   // and takes the version beyond `past`. The second comes last, and adds one to the version.
-  void BeginEra(uint64_t random, uint64_t past = 0) { version = eras.Begin(version, past, random); }
+  void BeginEra(uint64_t random, uint64_t past = 0) { version = eras.Begin(version, stamp, past, random); }
   void Succeed(const PoolRecord& previous);
 
   bool operator==(const PoolRecord&) const = default;

@@ -16,14 +16,15 @@ bool CanFollow(const PoolRecord& later, const PoolRecord& earlier) {
   const auto follows = [](const ShardRecord& now, const ShardRecord& before) {
     return now.epoch > before.epoch || (now.epoch == before.epoch && now.leader == before.leader);
   };
-  return later.id == earlier.id && later.Contains(earlier.version) &&
+  return later.id == earlier.id && later.Contains(later.Distinct(earlier.version, earlier.stamp)) &&
          std::ranges::equal(later.shards, earlier.shards, follows);
 }
 
 }  // namespace
 
 bool RecordStore::MayHaveLapsed(Instant now) const {
-  return etcd_.restarts() != restarts_seen_ || now - call_ended_ > kSilencesInAPause * timing_.copy_silence;
+  return overheard_ || etcd_.restarts() != restarts_seen_ ||
+         now - call_ended_ > kSilencesInAPause * timing_.copy_silence;
 }
 
 void RecordStore::Read() { etcd_.Read(BeginCall()); }
@@ -48,7 +49,7 @@ void RecordStore::Propose(PoolRecord next) {
   next.Succeed(record_);
   const std::string desired = Serialize(next);
   const auto heard = [=, this, lapses = lapses_,
-                      mark = Mark{writes_, next.version}](const std::string& value) {
+                      mark = Mark{writes_, next.version, next.stamp}](const std::string& value) {
     if (value != desired) return;
     if (begins_era) lapses_before_era_ = lapses;
     if (marks && lapses == lapses_) mark_ = mark;
@@ -66,6 +67,7 @@ void RecordStore::Propose(PoolRecord next) {
 
 Etcd::Done RecordStore::BeginCall(bool logged, std::function<void(const std::string& value)> heard) {
   busy_ = true;
+  overheard_ = false;
   return [this, logged, heard = std::move(heard), version_when_asked = record_.version](
              Instant now, std::optional<std::string> value) {
     busy_ = false;
@@ -87,7 +89,9 @@ Etcd::Done RecordStore::BeginCall(bool logged, std::function<void(const std::str
 
 void RecordStore::Overhear(Instant now, const std::string& bytes) {
   const auto heard = ParseRecord(bytes);
-  if (heard && heard->version > record_.version && CanFollow(*heard, record_)) Learn(now, bytes, 0);
+  if (!heard || heard->version <= record_.version || !CanFollow(*heard, record_)) return;
+  overheard_ = true;
+  Learn(now, bytes, 0);
 }
 
 void RecordStore::Learn(Instant now, const std::string& bytes, uint64_t at_least) {
@@ -99,7 +103,7 @@ void RecordStore::Learn(Instant now, const std::string& bytes, uint64_t at_least
   }
   if (*learned == record_) return;  // Another release has encoded it.
   if (learned->version >= at_least && learned->version < record_.version &&
-      record_.Contains(learned->version))
+      record_.Contains(record_.Distinct(learned->version, learned->stamp)))
     return;  // A peer was quicker.
   if (learned->version <= record_.version || !CanFollow(*learned, record_)) {
     KVTARN_REACHED("etcd_found_behind");

@@ -49,6 +49,7 @@ class RecordStore {
   struct Mark {
     uint64_t writes = 0;
     uint64_t version = 0;
+    uint64_t stamp = 0;
   };
   Mark mark() const { return mark_; }
 
@@ -92,6 +93,8 @@ class RecordStore {
   bool busy_ = false;
   bool reachable_ = false;
   bool undecided_ = false;  // A swap from the present version has been sent.
+  bool overheard_ =
+      false;  // A peer has brought a record since the last call began. It may be a restored etcd's.
   uint64_t failed_calls_ = 0;
   uint64_t logged_calls_ = 0;
   uint64_t lapses_ = 1;

@@ -41,7 +41,7 @@ void Restitution::Call() {
   if (!restored_) return etcd_.Read(std::move(done));
   PoolRecord next = *restored_;
   next.BeginEra(random_.Next(), remembered_.version);
-  GiveBack(remembered_, next);
+  GiveBack(Renumbered(remembered_, *restored_), next);
   next.Succeed(*restored_);
   proposed_bytes_ = Serialize(next);
   etcd_.Swap(restored_bytes_, proposed_bytes_, std::move(done));
@@ -56,8 +56,9 @@ void Restitution::Learn(const std::string& bytes) {
     if (bytes != proposed_bytes_) return;
     KVTARN_LOG(kWarn, "gave back to etcd the Clears, quotas and Removes that this server remembered");
     step_ = Step::kOver;
-  } else if (HasFactsOf(*restored_, remembered_.facts_changed_in) &&
-             AccountsFor(*restored_, remembered_.version)) {
+  } else if (HasFactsOf(*restored_,
+                        restored_->Distinct(remembered_.facts_changed_in, remembered_.facts_stamp)) &&
+             AccountsFor(*restored_, restored_->Distinct(remembered_.version, remembered_.stamp))) {
     step_ = Step::kWriteBack;
     writes_.WriteBack(*restored_);
   }

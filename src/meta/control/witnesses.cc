@@ -30,6 +30,14 @@ bool Witnesses::Check(uint64_t version) {
   return false;
 }
 
+uint64_t Witnesses::VersionOf(const wire::Notebook& notebook) const {
+  return record_.Distinct(notebook.version(), notebook.stamp());
+}
+
+uint64_t Witnesses::FactsVersionOf(const wire::Notebook& notebook) const {
+  return record_.Distinct(notebook.facts_version(), notebook.facts_stamp());
+}
+
 bool Witnesses::LacksFacts(uint64_t facts_version) const {
   return !HasFactsOf(record_, facts_version) && !unreadable_.contains(facts_version);
 }
@@ -37,6 +45,7 @@ bool Witnesses::LacksFacts(uint64_t facts_version) const {
 wire::NotebookAnswer& Witnesses::Answer(const Address& to, const wire::Notebook& notebook) {
   wire::NotebookAnswer& answer = *outbox_.To(to).add_notebook_answers();
   answer.set_version(notebook.version());
+  answer.set_stamp(notebook.stamp());
   return answer;
 }
 
@@ -45,10 +54,10 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
   bool asked = false;
   for (const wire::Notebook& notebook : heartbeat.notebooks()) {
     const bool trusted = KVTARN_MUTANT("notebook_replaced_unchecked");
-    if (!trusted && LacksFacts(notebook.facts_version())) {
+    if (!trusted && LacksFacts(FactsVersionOf(notebook))) {
       AskForFacts(now, from, notebook);
       asked = true;
-    } else if (trusted || Check(notebook.version())) {
+    } else if (trusted || Check(VersionOf(notebook))) {
       const bool is_own = &notebook == &heartbeat.notebooks(0);
       is_own ? BringUpToDate(now, from, notebook) : void(Answer(from, notebook));
     }
@@ -60,20 +69,22 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
 }
 
 void Witnesses::AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook) {
-  if (missing_records_.contains(notebook.facts_version()) || missing_records_.size() >= kMostMissing) return;
+  if (missing_records_.contains(FactsVersionOf(notebook)) || missing_records_.size() >= kMostMissing) return;
   absl::erase_if(awaited_until_, [&](const auto& entry) { return entry.second <= now; });
-  awaited_until_[notebook.facts_version()] = now + timing_.node_absent;
+  awaited_until_[FactsVersionOf(notebook)] = now + timing_.node_absent;
   Answer(from, notebook).set_wanted(true);
 }
 
 void Witnesses::BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook) {
-  if (notebook.version() == record_.version) return;
-  const bool needs_facts = notebook.facts_version() != record_.facts_changed_in;
+  if (VersionOf(notebook) == record_.version) return;
+  const bool needs_facts = FactsVersionOf(notebook) != record_.facts_changed_in;
   if (needs_facts && facts_paced_until_ > now + timing_.node_heartbeat) return;
   wire::NotebookAnswer& answer = Answer(from, notebook);
-  answer.set_was_lost(!record_.Contains(notebook.version()));
+  answer.set_was_lost(!record_.Contains(VersionOf(notebook)));
   answer.mutable_next()->set_version(record_.version);
   answer.mutable_next()->set_facts_version(record_.facts_changed_in);
+  answer.mutable_next()->set_stamp(record_.stamp);
+  answer.mutable_next()->set_facts_stamp(record_.facts_stamp);
   if (!needs_facts) return;
   if (current_.facts_version() != record_.facts_changed_in) {
     current_.set_facts_version(record_.facts_changed_in);
@@ -85,14 +96,14 @@ void Witnesses::BringUpToDate(Instant now, const Address& from, const wire::Note
 }
 
 void Witnesses::Hear(const wire::Notebook& notebook) {
-  if (awaited_until_.erase(notebook.facts_version()) == 0) return;
+  if (awaited_until_.erase(FactsVersionOf(notebook)) == 0) return;
   std::optional<PoolRecord> lost = RecordIn(notebook);
   if (lost && lost->id == record_.id && IsCredible(lost->version, record_)) {
-    missing_records_.emplace(notebook.facts_version(), *std::move(lost));
+    missing_records_.emplace(FactsVersionOf(notebook), Renumbered(*std::move(lost), record_));
     return;
   }
   KVTARN_LOG(kError, "a node's notebook cannot be read, so its Clears and quotas are not given back to etcd");
-  unreadable_.insert(notebook.facts_version());
+  unreadable_.insert(FactsVersionOf(notebook));
 }
 
 bool Witnesses::Admits(Instant now, const wire::Inventory& page) {

@@ -47,6 +47,8 @@ class Witnesses {
  private:
   // Returns whether the record accounts for it.
   bool Check(uint64_t version);
+  uint64_t VersionOf(const wire::Notebook& notebook) const;
+  uint64_t FactsVersionOf(const wire::Notebook& notebook) const;
   bool LacksFacts(uint64_t facts_version) const;
   bool AwaitsFacts(Instant now) const;
   void AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook);

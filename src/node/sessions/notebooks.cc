@@ -9,7 +9,7 @@
 namespace kvtarn::node {
 namespace {
 
-constexpr uint64_t kFormat = 1;
+constexpr uint64_t kFormat = 2;
 
 // The facts follow it.
 struct Header {
@@ -17,17 +17,24 @@ struct Header {
   uint64_t format;
   uint64_t version;
   uint64_t facts_version;
+  uint64_t stamp;  // Format 1 lacks these two.
+  uint64_t facts_stamp;
 };
-static_assert(std::endian::native == std::endian::little && sizeof(Header) == 32);
+static_assert(std::endian::native == std::endian::little && sizeof(Header) == 48);
 
 uint64_t DigestOf(std::string_view stored) {
   return Raw(HashNamespace(stored.substr(sizeof(Header::digest))));
 }
 
+bool HaveOneName(const auto& first, const auto& second) {
+  return first.version() == second.version() && first.stamp() == second.stamp();
+}
+
 }  // namespace
 
 std::string EncodeNotebook(const wire::Notebook& notebook) {
-  const Header header{0, kFormat, notebook.version(), notebook.facts_version()};
+  const Header header{
+      0, kFormat, notebook.version(), notebook.facts_version(), notebook.stamp(), notebook.facts_stamp()};
   std::string stored = std::string(sizeof header, '\0') + notebook.facts();
   std::memcpy(stored.data(), &header, sizeof header);
   const uint64_t digest = DigestOf(stored);
@@ -37,13 +44,17 @@ std::string EncodeNotebook(const wire::Notebook& notebook) {
 
 std::optional<wire::Notebook> DecodeNotebook(std::string_view stored) {
   Header header{};
-  if (stored.size() < sizeof header) return std::nullopt;
-  std::memcpy(&header, stored.data(), sizeof header);
-  if (header.format != kFormat || header.digest != DigestOf(stored)) return std::nullopt;
+  stored.copy(reinterpret_cast<char*>(&header), offsetof(Header, stamp));
+  const size_t header_bytes = header.format == 1 ? offsetof(Header, stamp) : sizeof header;
+  if (stored.size() < header_bytes || header.format > kFormat || header.digest != DigestOf(stored))
+    return std::nullopt;
+  std::memcpy(&header, stored.data(), header_bytes);
   wire::Notebook notebook;
+  notebook.set_stamp(header.stamp);
+  notebook.set_facts_stamp(header.facts_stamp);
   notebook.set_version(header.version);
   notebook.set_facts_version(header.facts_version);
-  notebook.set_facts(std::string(stored.substr(sizeof header)));
+  notebook.set_facts(std::string(stored.substr(header_bytes)));
   return notebook;
 }
 
@@ -51,7 +62,8 @@ bool Notebooks::Found(std::string_view stored) {
   if (stored.empty()) return false;
   std::optional<wire::Notebook> found = DecodeNotebook(stored);
   if (!found) KVTARN_LOG(kWarn, "a notebook from before the restart cannot be read; going on without it");
-  if (!found || std::ranges::count(unchecked_, found->version(), &wire::Notebook::version) > 0) return false;
+  if (!found || std::ranges::any_of(unchecked_, [&](const auto& each) { return HaveOneName(each, *found); }))
+    return false;
   unchecked_.push_back(*std::move(found));
   return true;
 }
@@ -61,14 +73,17 @@ void Notebooks::Show(wire::Heartbeat& heartbeat) const {
     wire::Notebook& shown = *heartbeat.add_notebooks();
     shown.set_version(notebook.version());
     shown.set_facts_version(notebook.facts_version());
+    shown.set_stamp(notebook.stamp());
+    shown.set_facts_stamp(notebook.facts_stamp());
   };
   show(own_);
   std::ranges::for_each(unchecked_, show);
 }
 
 bool Notebooks::Hear(const Address& from, const wire::NotebookAnswer& answer, Outbox& outbox) {
-  const auto found = std::ranges::find(unchecked_, answer.version(), &wire::Notebook::version);
-  const bool is_own = answer.version() == own_.version();
+  const auto found =
+      std::ranges::find_if(unchecked_, [&](const auto& each) { return HaveOneName(each, answer); });
+  const bool is_own = HaveOneName(answer, own_);
   if (answer.wanted()) {
     if (is_own || found != unchecked_.end()) *outbox.To(from).mutable_notebook() = is_own ? own_ : *found;
     return false;
@@ -76,6 +91,7 @@ bool Notebooks::Hear(const Address& from, const wire::NotebookAnswer& answer, Ou
   const bool replaces = is_own && answer.has_next();
   if (replaces) {
     if (answer.next().facts_version() != own_.facts_version()) own_ = answer.next();
+    own_.set_stamp(answer.next().stamp());
     own_.set_version(answer.next().version());
     own_encoded_ = std::make_shared<const std::string>(EncodeNotebook(own_));
   }

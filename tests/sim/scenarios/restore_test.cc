@@ -217,10 +217,14 @@ TEST_F(Restore, TheLossOfOneVersionIsHeld) {
   ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
 }
 
-// This pins a known issue (docs/restores.md). Its fix must make the pool hold, as above.
-TEST_F(Restore, ASwapThatOutlivesTheRestoreHidesTheLossOfOneVersion) {
+TEST_F(Restore, ASwapThatOutlivesTheRestoreHidesNoLoss) {
   BootForHolds({});
-  LoseARemoveWhileASwapIsDelayed(Saved(), /*swap_arrives=*/true);
+  const Item item = Saved();
+  LoseARemoveWhileASwapIsDelayed(item, /*swap_arrives=*/true);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(3s);
   EXPECT_FALSE(record().holding);
 }
 
