@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kUnknownPlace = 0;
 constexpr uint32_t kPlaceOfEarliest = 1;
 constexpr uint32_t kFirstListedPlace = 2;
+// Every swap carries the eras twice, and a stamp adds two thirds to the size of one.
+constexpr ptrdiff_t kMostStamped = 256;
 
 }  // namespace
 
@@ -71,6 +73,7 @@ uint64_t Eras::Begin(uint64_t last, uint64_t last_stamp, uint64_t past, uint64_t
   const uint64_t base = (number << kTagBits | random % (uint64_t{1} << kTagBits)) << kCountBits;
   KVTARN_CHECK(base > last);
   by_rank_.push_back({.base = base, .kept = kMaxCount});
+  for (ptrdiff_t i = 0; i < std::ssize(by_rank_) - kMostStamped; ++i) by_rank_[i].last_stamp = 0;
   ForgetEarliest();
   Reindex();
   return base;
