@@ -6,6 +6,7 @@
 #include "net/identity.h"
 #include "net/refusal.h"
 #include "wire/actor.h"
+#include "wire/payload.pb.h"
 
 namespace kvtarn::net {
 

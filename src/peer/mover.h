@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "base/pieces.h"
 #include "base/time.h"
 #include "wire/actor.h"
+#include "wire/payload.pb.h"
 
 namespace kvtarn {
 
@@ -17,6 +19,26 @@ namespace kvtarn {
 inline constexpr size_t kMostRelayReads = 8;
 
 enum class TransferId : uint64_t {};
+
+// One restore, publish or repair. Both ends of a link put jobs in order, and admit or turn away each as a
+// whole. Every transfer carries its job, and what the latest one says of it holds for all.
+struct Job {
+  uint64_t id = 0;  // Drawn at random.
+  wire::Job::Kind kind = wire::Job::RESTORE;
+  Instant began_at = {};
+  Instant deadline = kNever;   // Only for deciding whether to turn it away.
+  uint64_t lacking_bytes = 0;  // Yet to move, in the transfers that have been started and in those to come.
+  bool optional = false;       // It may be turned away, and its parts then end as BEHIND.
+  // Its place in the order, if that is not to follow from its start and size. A relay has its reader's.
+  std::optional<Instant> due = {};
+};
+
+// Shared by the writes of one object's pieces, so that the writer reads each byte once. The parity's write
+// makes all the sums, and the others end only after it has. So whoever cancels that write must cancel them
+// too.
+struct StripeSums {
+  std::vector<Checksum> of_data_pieces;  // The mover's own.
+};
 
 struct ReadPart {
   wire::Read request;
@@ -35,6 +57,7 @@ struct WritePart {
   ConstPieces from;  // Exactly as long as a replica of the object.
   // Optional, to write parity: what is sent is the XOR of `from` and all of these.
   std::vector<ConstPieces> xor_with = {};
+  std::shared_ptr<StripeSums> stripe = {};  // Without one, the write makes its own sum.
 };
 
 // Reads or writes, never both, done in order over one connection to one node. With neither it is a probe: it
@@ -53,6 +76,7 @@ struct Transfer {
   Instant begin_by = kNever;
   // A relay's fetch takes turns too, but among the restores, as one that is due then.
   std::optional<Instant> due = {};
+  Job job = {};  // The mover fills in each request's `flow` and `job`.
 };
 
 struct PartResult {
@@ -76,6 +100,26 @@ struct Reminders {
   uint64_t link_bytes_per_s = 0;  // As in the latest.
 };
 
+struct TransferProgress {
+  uint64_t moved_bytes = 0;  // Payload sent or received so far.
+  // Since when the next move has been the node's without a break, as when bytes have been pulled from it or
+  // it is being dialled. kNever while the transfer waits only for this process and its link.
+  Instant awaited_since = kNever;
+  uint64_t awaited_bytes = 0;  // Pulled, and yet to arrive.
+  // When the node last sent bytes, a pull or a reminder for this transfer, or bytes behind which it waits on
+  // its connection.
+  Instant heard_at = Instant::min();
+  bool waiting = false;           // That was a reminder.
+  uint64_t node_bytes_per_s = 0;  // As in the latest reminder.
+};
+
+// This server's inbound link, as the mover has measured it.
+struct InboundLink {
+  uint64_t bytes_per_s = 0;    // Zero until it is known.
+  Duration horizon = {};       // How long pulled bytes take to come from a sound node, when the link is full.
+  uint64_t backlog_bytes = 0;  // Of the restores that are under way or in line.
+};
+
 class Mover {
  public:
   // Called exactly once, as an event of the actor that started the transfer and never from within Start or
@@ -93,6 +137,8 @@ class Mover {
   // It is waiting for one of this process's connections, or for a turn on this server's link.
   virtual bool Queued(TransferId /*transfer*/) { return false; }
   virtual Reminders RemindersOf(TransferId /*transfer*/) const { return {}; }
+  virtual TransferProgress ProgressOf(TransferId /*transfer*/) const { return {}; }
+  virtual InboundLink inbound() const { return {}; }
 };
 
 }  // namespace kvtarn

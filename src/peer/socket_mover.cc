@@ -13,7 +13,7 @@
 namespace kvtarn {
 namespace {
 
-struct Job : Exchange {
+struct Errand : Exchange {
   TransferId id;
   Mover::Done done;
   bool outdated = false;  // Its connection was opened under an earlier token.
@@ -36,7 +36,7 @@ class SocketMover::Impl {
     const TransferId id{++started_};
     const size_t parts = transfer.result_count();
     auto& job = jobs_[id];
-    job.reset(new Job{{std::move(transfer), std::vector<PartResult>(parts)}, id, std::move(done)});
+    job.reset(new Errand{{std::move(transfer), std::vector<PartResult>(parts)}, id, std::move(done)});
     LineOf(*job).push_back(job.get());
     LaunchWaiting();
     return id;
@@ -45,7 +45,7 @@ class SocketMover::Impl {
   void Cancel(TransferId id) {
     const auto it = jobs_.find(id);
     if (it == jobs_.end()) return;
-    Job* job = it->second.get();
+    Errand* job = it->second.get();
     if (job->stream) {
       job->stream->Abort();
       job->signal.Raise();
@@ -62,7 +62,7 @@ class SocketMover::Impl {
   bool Queued(TransferId id) {
     const auto it = jobs_.find(id);
     if (it == jobs_.end()) return false;
-    Job& job = *it->second;
+    Errand& job = *it->second;
     return job.stream == nullptr || job.awaits_turn;
   }
 
@@ -90,13 +90,13 @@ class SocketMover::Impl {
     loop_.CheckTokens();  // Tickets are signed with the token of the connection that asked for them.
   }
 
-  std::deque<Job*>& LineOf(const Job& job) {
+  std::deque<Errand*>& LineOf(const Errand& job) {
     return job.transfer.writes.empty() ? waiting_reads_ : waiting_writes_;
   }
 
   // Reads go first, and writes, which may wait long for space, never hold all the connections. But a write
   // is not kept waiting while none is under way, so neither kind starves.
-  std::deque<Job*>* NextLine() {
+  std::deque<Errand*>* NextLine() {
     const bool may_write = !waiting_writes_.empty() && 2 * writing_ < max_connections_;
     if (waiting_reads_.empty()) return may_write ? &waiting_writes_ : nullptr;
     return may_write && writing_ == 0 && busy_ > 0 ? &waiting_writes_ : &waiting_reads_;
@@ -104,7 +104,7 @@ class SocketMover::Impl {
 
   void LaunchWaiting() {
     for (auto* line = NextLine(); line != nullptr && busy_ < max_connections_; line = NextLine()) {
-      Job& job = *line->front();
+      Errand& job = *line->front();
       line->pop_front();
       writing_ += line == &waiting_writes_;
       const bool dial = job.transfer.is_probe() || !TakeIdle(job);
@@ -118,7 +118,7 @@ class SocketMover::Impl {
   }
 
   // The most recently used, whose congestion window is likeliest to be open.
-  bool TakeIdle(Job& job) {
+  bool TakeIdle(Errand& job) {
     for (auto it = idle_.begin(); it != idle_.end();) {
       if (it->node != job.transfer.node) {
         ++it;
@@ -134,7 +134,7 @@ class SocketMover::Impl {
     return false;
   }
 
-  net::Task<void> Run(Job& job, bool dial) {
+  net::Task<void> Run(Errand& job, bool dial) {
     absl::Status connected;
     if (dial) connected = co_await net::Dial(*job.stream, job.transfer.node, identity_);
     if (dial && connected.ok()) job.same_host = link_.NoteConnection(*job.stream);
@@ -152,7 +152,7 @@ class SocketMover::Impl {
   }
 
   void Report(Instant now, TransferId id, bool reusable) {
-    const std::unique_ptr<Job> job = std::move(jobs_.extract(id).mapped());
+    const std::unique_ptr<Errand> job = std::move(jobs_.extract(id).mapped());
     if (job->stream) --busy_;
     if (job->stream && !job->transfer.writes.empty()) --writing_;
     if (reusable && !job->outdated)
@@ -169,9 +169,9 @@ class SocketMover::Impl {
   std::vector<std::string> tokens_ = identity_.Tokens();
   const size_t max_connections_;
   uint64_t started_ = 0;
-  absl::flat_hash_map<TransferId, std::unique_ptr<Job>> jobs_;
-  std::deque<Job*> waiting_reads_;
-  std::deque<Job*> waiting_writes_;
+  absl::flat_hash_map<TransferId, std::unique_ptr<Errand>> jobs_;
+  std::deque<Errand*> waiting_reads_;
+  std::deque<Errand*> waiting_writes_;
   std::list<Idle> idle_;  // Most recently used first.
   size_t busy_ = 0;
   size_t writing_ = 0;  // Of those.

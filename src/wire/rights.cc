@@ -6,6 +6,7 @@
 
 #include "base/key.h"
 #include "base/namespaces.h"
+#include "wire/payload.pb.h"
 
 namespace kvtarn {
 namespace {

@@ -10,6 +10,10 @@
 
 namespace kvtarn {
 
+namespace wire {
+class NodeMessage;
+}
+
 class Rights {
  public:
   Rights() = default;

@@ -2,6 +2,7 @@
 #include "fuzz/target.h"
 #include "meta/control/record.h"
 #include "wire/frame.h"
+#include "wire/payload.pb.h"
 #include "wire/rights.h"
 
 namespace kvtarn::fuzz {

@@ -11,6 +11,7 @@
 #include "kvtarn/client.h"
 #include "sim/process.h"
 #include "sim/settings.h"
+#include "wire/payload.pb.h"
 
 namespace kvtarn::sim {
 

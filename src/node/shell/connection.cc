@@ -6,6 +6,9 @@
 #include "node/trials/sample.h"
 #include "wire/frame.h"
 
+// GCC 12 takes the frames of large coroutines for mismatched allocations.
+#pragma GCC diagnostic ignored "-Wmismatched-new-delete"
+
 namespace kvtarn::node {
 namespace {
 

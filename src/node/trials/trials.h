@@ -17,6 +17,7 @@
 #include "base/checksum.h"
 #include "base/ids.h"
 #include "wire/actor.h"
+#include "wire/payload.pb.h"
 
 namespace kvtarn::node {
 
