@@ -1,17 +1,21 @@
 """The raw protocol: talking to one chosen server, with none of a client's retries."""
 
 import base64
+import collections
 import contextlib
+import ctypes
 import functools
 import hashlib
 import hmac
+import itertools
 import os
 import re
 import socket
 import ssl
 import struct
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from typing import Any, Self
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, text_format
@@ -246,3 +250,117 @@ def ask(address: str, message: str, timeout: float = 60, **who: str) -> dict:
     with Line(address, **who) as line:
         line.send(message)
         return line.receive(timeout)
+
+
+OK, NO_REPLICA, BUSY, DAMAGED, BEHIND = 1, 2, 3, 4, 6
+BLOCK_BYTES = 256 << 10
+MOST_OPEN_FLOWS = int(re.findall(r"kMostOpenFlows = (\d+)", (TREE / "src/peer/limits.h").read_text())[0])
+
+
+class _Hash(ctypes.Structure):
+    _fields_ = (("low", ctypes.c_uint64), ("high", ctypes.c_uint64))
+
+
+def payload_sum(data: bytes) -> dict[str, int]:
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_128bits_withSeed
+    xxh3.restype, xxh3.argtypes = _Hash, [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+    blocks = [data[at : at + BLOCK_BYTES] for at in range(0, len(data), BLOCK_BYTES)]
+    sums = [xxh3(block, len(block), seed) for seed, block in enumerate(blocks)]
+    return {half: sum(getattr(each, half) for each in sums) % 2**64 for half in ("high", "low")}
+
+
+@dataclass
+class Flow:
+    """What a node has said of one flow so far."""
+
+    data: bytes = b""
+    lent: bool = False  # It has asked for a receipt.
+    pulled: int = 0
+    end: Any = None
+
+
+class NodeLine(Line):
+    """A connection to a node (src/wire/payload.proto). To break the rules, `tell` it anything."""
+
+    def __init__(
+        self, address: str, token: str = "", namespace: str = "", tls: ssl.SSLContext | None = None
+    ) -> None:
+        super().__init__(address, "NodeMessage", token, namespace, tls)
+        assert self.admitted, self.rejection
+        self.flows: dict[int, Flow] = collections.defaultdict(Flow)
+        self._numbers = itertools.count(1)
+
+    def tell(self, payload: bytes = b"", **entries: Any) -> None:
+        """Sends one frame, with these fields of a NodeMessage."""
+        self.send_bytes(framed(NodeMessage(**entries)) + payload)
+
+    def numbered(self, **request: Any) -> dict[str, Any]:
+        """A Read or a Write with these fields, a new flow and, unless one is given, a job of its own."""
+        flow = next(self._numbers)
+        return {
+            "flow": flow,
+            "job": {"id": flow, "kind": "PUT" if "target" in request else "RESTORE"},
+        } | request
+
+    def hear(self, *, receipts: bool = True) -> Any:
+        """Returns the next frame, having noted it and its payload in `flows`, and answered any ping."""
+        heard = self.get()
+        for pull in heard.pulls:
+            self.flows[pull.flow].pulled = pull.until
+        for data in heard.data:
+            flow = self.flows[data.flow]
+            flow.data += self.receive_exactly(data.length)
+            flow.lent |= data.wants_receipt
+            if data.wants_receipt and receipts:
+                self.tell(receipts=[{"flow": data.flow, "until": len(flow.data)}])
+        for end in heard.ends:
+            self.flows[end.flow].end = end
+        if heard.ping:
+            self.tell(pong=heard.ping)
+        return heard
+
+    def wait_for(self, flow: int, enough: Callable[[Flow], object] = lambda _: False) -> Flow:
+        """Hears frames until the flow has ended, or `enough` holds for it."""
+        while self.flows[flow].end is None and not enough(self.flows[flow]):
+            self.hear()
+        return self.flows[flow]
+
+    def open_read(self, *, pull: bool = True, **read: Any) -> int:
+        """Sends a Read, and unless told otherwise pulls all of it. Returns its flow."""
+        read = self.numbered(**read)
+        self.tell(reads=[read], pulls=[{"flow": read["flow"], "until": read["length"]}] if pull else [])
+        return int(read["flow"])
+
+    def read(self, **read: Any) -> tuple[int, bytes]:
+        """A whole read: its status, and the bytes that came."""
+        flow = self.open_read(**read)
+        self.wait_for(flow, lambda heard: len(heard.data) == read["length"])
+        heard = self.flows.pop(flow)
+        return OK if heard.end is None else heard.end.status, heard.data
+
+    def offer(self, **write: Any) -> int:
+        """Sends a Write, and returns its flow."""
+        write = self.numbered(**write)
+        self.tell(writes=[write])
+        return int(write["flow"])
+
+    def supply(self, flow: int, data: bytes, sent: int = 0) -> None:
+        """Sends the bytes from `sent` on as they are pulled, unless the node ends the flow."""
+        while sent < len(data) and self.flows[flow].end is None:
+            if step := data[sent : self.flows[flow].pulled]:
+                self.tell(step, data=[{"flow": flow, "length": len(step)}])
+                sent += len(step)
+            else:
+                self.hear()
+
+    def finish(self, flow: int, data: bytes) -> Any:
+        """Sends the sum of `data`, and returns the node's End."""
+        self.tell(sums=[{"flow": flow, "payload_sum": payload_sum(data)}])
+        self.wait_for(flow)
+        return self.flows.pop(flow).end
+
+    def write(self, data: bytes, **write: Any) -> Any:
+        """A whole write. Returns the node's End."""
+        flow = self.offer(**write)
+        self.supply(flow, data)
+        return self.finish(flow, data)
